@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"quorate/internal/protocol"
+)
+
+// Cluster is how a gateway, or anything else, pushes to and reads from
+// repositories. Its methods block, retry and fail over by themselves.
+type Cluster interface {
+	// Push applies push at most once and returns its true answer. It chooses
+	// the push's id, and sets its time if that is zero. Pack is the inline pack
+	// that push.Pack describes. A push cannot be cancelled; the wait is bounded.
+	Push(repo string, push *protocol.Push, pack []byte) Answer
+	// Locate finds a position that includes every push acknowledged before the
+	// call. Concurrent calls for one repository share their messages.
+	Locate(ctx context.Context, repo string) (Place, error)
+	// Read asks one of the place's replicas, or another if that is slow or
+	// fails. It sets read.Min. With no read.What it returns the state alone.
+	Read(ctx context.Context, place Place, read *protocol.Read) (*protocol.Reading, error)
+	// Inspect asks every replica of a repository for its state.
+	Inspect(ctx context.Context, repo string) (Inspection, error)
+}
+
+// Status is how a push ended.
+type Status int
+
+const (
+	// Refused means that the push did not apply and never will.
+	Refused Status = iota
+	// Decided means that a majority agreed on the outcome. If that is ACCEPTED, the push is durable.
+	Decided
+	// Unknown means that the push applies whole or not at all.
+	Unknown
+)
+
+// Answer is the end of a push.
+type Answer struct {
+	Status Status
+	// ID is the id of the last submission, for logs.
+	ID []byte
+	// Outcome and Position are set if the push was decided. For a repeated
+	// key they are the first push's.
+	Outcome  *protocol.Outcome
+	Position uint64
+	// Reason is set otherwise, and starts with "no quorum: " or "busy: ".
+	Reason string
+}
+
+// Place says where a read may be served. Any state of the same lineage at
+// Position or later will do, a cached one too. Position 0 is a name never used.
+type Place struct {
+	Repo     string
+	Position uint64
+	Lineage  uint64
+	// Nodes lists the group's nodes, those known to be at Position first.
+	Nodes []string
+}
+
+// Inspection describes each replica of a repository.
+type Inspection struct {
+	// Coordinator is the node that coordinates the group, or would if asked.
+	Coordinator string
+	Replicas    []Replica
+}
+
+// Replica is one node's copy. State is nil if the node is down or the name was never used there.
+type Replica struct {
+	Node  string
+	Down  bool
+	Stale bool
+	State *protocol.State
+}
+
+var (
+	// ErrNoQuorum says that no replica could be proven current in time.
+	ErrNoQuorum = errors.New("no quorum: a majority of this repository's replicas is not answering")
+	// ErrTrimmed says that no replica has the entries asked for any more.
+	ErrTrimmed = errors.New("history does not reach that position")
+)

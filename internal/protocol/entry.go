@@ -1,0 +1,148 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+)
+
+// Exists reports whether the repository has been created and not deleted.
+func (s *State) Exists() bool {
+	return s.GetMeta().GetGeneration() != 0 && s.Meta.DeletedMs == 0
+}
+
+// Sealed reports whether the id vouches for everything else in s.
+func (s *State) Sealed() bool { return s.GetPosition() == 0 || bytes.Equal(s.Id, s.seal()) }
+
+func (s *State) seal() []byte {
+	h := make(hasher, 0, 256)
+	return h.number(s.Position).number(s.Born).bytes(s.Body).bytes(s.Digest).message(s.Meta).sum()
+}
+
+// Next returns the entry that applies pushes to s, and the state that it leads to.
+func (s *State) Next(pushes []*Voted, timeMs int64) (*Entry, *State) {
+	next := &State{Position: s.GetPosition() + 1, Meta: s.GetMeta(), Born: s.GetBorn()}
+	digest := ParseDigest(s.GetDigest())
+	body := make(hasher, 0, 256).bytes(s.GetId()).number(uint64(timeMs))
+	for _, v := range pushes {
+		body = body.bytes(v.Vote)
+		if meta := v.Outcome.Meta; meta != nil {
+			if meta.Shelf != next.Meta.GetShelf() {
+				digest = Digest{}
+			}
+			if meta.Generation != next.Meta.GetGeneration() {
+				next.Born = next.Position
+			}
+			next.Meta = meta
+		}
+		for _, u := range v.Applied() {
+			digest.Change(u.Ref, u.Old, u.New)
+		}
+	}
+	next.Digest, next.Body = digest.Bytes(), body.sum()
+	next.Id = next.seal()
+	return &Entry{
+		Position: next.Position, Parent: s.GetId(), Id: next.Id, Digest: next.Digest,
+		TimeMs: timeMs, Pushes: pushes,
+	}, next
+}
+
+// Apply returns the state that e leads to, or false if e does not follow from s.
+func (s *State) Apply(e *Entry) (*State, bool) {
+	_, next := s.Next(e.Pushes, e.TimeMs)
+	return next, bytes.Equal(next.Id, e.Id)
+}
+
+// Applied returns what the push did to references.
+func (v *Voted) Applied() []*Update {
+	switch {
+	case v.Outcome.Verdict != Verdict_ACCEPTED:
+		return nil
+	case v.Outcome.Landed != nil:
+		return []*Update{v.Outcome.Landed}
+	default:
+		return v.Push.Updates
+	}
+}
+
+// Joins reports whether the push belongs in an entry: it was accepted, or its
+// key obliges the repository to remember the rejection.
+func (v *Voted) Joins() bool {
+	switch v.Outcome.Verdict {
+	case Verdict_ACCEPTED:
+		return true
+	case Verdict_REPEATED, Verdict_NO_REPOSITORY, Verdict_WRONG_GENERATION, Verdict_INVALID, Verdict_MISSING_OBJECT:
+		return false
+	default:
+		return v.Push.Key != ""
+	}
+}
+
+// Refs yields the references that e sets, in order. A deleted one has no id.
+func (e *Entry) Refs() iter.Seq[*Ref] {
+	return func(yield func(*Ref) bool) {
+		for _, v := range e.Pushes {
+			tags := v.Outcome.Tags // In the order of the updates.
+			for _, u := range v.Applied() {
+				ref := &Ref{Name: u.Ref, Id: u.New}
+				if len(tags) > 0 && tags[0].Name == u.Ref {
+					ref, tags = tags[0], tags[1:]
+				}
+				if !yield(ref) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// VoteOn hashes what a replica was asked, what it saw and what it decided. A
+// reference that the outcome does not list as seen held its expected value.
+func VoteOn(repo string, generation uint64, p *Push, o *Outcome) []byte {
+	h := make(hasher, 0, 512).text(repo).number(generation).message(p).number(uint64(o.Verdict)).text(o.Ref)
+	for _, refs := range [][]*Ref{o.Seen, o.Tags} {
+		h = h.number(uint64(len(refs)))
+		for _, r := range refs {
+			h = h.message(r)
+		}
+	}
+	return h.message(o.Landed).message(o.Meta).number(o.FirstPosition).sum()
+}
+
+// VoteOnAll folds the votes on a run's pushes into one.
+func VoteOnAll(votes []*Voted) []byte {
+	if len(votes) == 1 {
+		return votes[0].Vote
+	}
+	var h hasher
+	for _, v := range votes {
+		h = h.bytes(v.Vote)
+	}
+	return h.sum()
+}
+
+// hasher gathers fields so that no two sequences of them read alike.
+type hasher []byte
+
+// encodable is a message without maps, which is encoded in field order.
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (h hasher) number(n uint64) hasher { return binary.AppendUvarint(h, n) }
+func (h hasher) bytes(b []byte) hasher  { return append(h.number(uint64(len(b))), b...) }
+func (h hasher) text(s string) hasher   { return append(h.number(uint64(len(s))), s...) }
+
+func (h hasher) message(m encodable) hasher {
+	size := m.SizeVT()
+	h = append(h.number(uint64(size)), make([]byte, size)...)
+	_, _ = m.MarshalToSizedBufferVT(h[len(h)-size:]) // Generated code fails only for foreign message types.
+	return h
+}
+
+func (h hasher) sum() []byte {
+	sum := sha256.Sum256(h)
+	return sum[:]
+}
