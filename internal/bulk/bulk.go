@@ -1,0 +1,70 @@
+// Package bulk streams what is too large for a message: staged packs, clones,
+// long listings and snapshots. It shares a node's port with messages, but never
+// their connections.
+package bulk
+
+import (
+	"context"
+	"errors"
+
+	"quorate/internal/protocol"
+)
+
+// Replica is what a Server needs of its node's replica.
+type Replica interface {
+	// Await waits until the replica is current for repo, at position min or later.
+	Await(ctx context.Context, repo string, min uint64) error
+	// Damaged marks the replica wrong and has it repaired.
+	Damaged(repo string)
+}
+
+// Source says where a read may be served.
+type Source struct {
+	Repo string
+	// Min is the least position.
+	Min uint64
+	// Nodes are tried in order.
+	Nodes []string
+}
+
+// Upload is one request to git upload-pack.
+type Upload struct {
+	Generation uint64
+	// Version is Git's protocol version: 0 or 2.
+	Version int
+	// Request is the client's whole body, uncompressed.
+	Request []byte
+}
+
+// Verified is one replica's state, and what is wrong with it.
+type Verified struct {
+	Repo  string
+	State *protocol.State
+	// Fault is empty if the replica is sound.
+	Fault string
+}
+
+// Listing selects repositories of one node.
+type Listing struct {
+	Prefix string
+	// After is the last name of the page before.
+	After string
+	Limit int
+	// Deleted asks for tombstones rather than repositories that exist.
+	Deleted bool
+}
+
+// Listed is one repository of a listing.
+type Listed struct {
+	Repo  string
+	State *protocol.State
+}
+
+var (
+	// ErrBusy says that the nodes have too much such work, and that a retry may succeed.
+	ErrBusy = errors.New("busy: too many transfers, try again shortly")
+	// ErrUnavailable says that too few replicas could do the work.
+	ErrUnavailable = errors.New("no quorum: too few of this repository's replicas are answering")
+	// ErrGeneration says that the repository was deleted or made anew.
+	ErrGeneration = errors.New("repository was deleted or made anew")
+)
