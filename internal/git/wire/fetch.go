@@ -1,0 +1,279 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"quorate/internal/protocol"
+)
+
+// FetchCapabilities is what ReadWants and AppendFetched support in protocol 0.
+const FetchCapabilities = "multi_ack thin-pack side-band side-band-64k ofs-delta shallow deepen-since deepen-not " +
+	"deepen-relative no-progress include-tag multi_ack_detailed allow-tip-sha1-in-want allow-reachable-sha1-in-want filter"
+
+// The commands of protocol 2.
+const (
+	CommandList  = "ls-refs"
+	CommandFetch = "fetch"
+)
+
+// AppendCommands adds the whole capability advertisement of protocol 2.
+func AppendCommands(dst []byte, agent string, idBytes int) []byte {
+	dst = Append(dst, "version 2\n")
+	dst = Append(dst, "agent=", agent, "\n")
+	dst = Append(dst, CommandList, "=unborn\n")
+	dst = Append(dst, CommandFetch, "=shallow wait-for-done filter\n")
+	dst = Append(dst, "server-option\n")
+	dst = Append(dst, "object-format=", FormatName(idBytes), "\n")
+	return append(dst, FlushPacket...)
+}
+
+// Request is what a reader asks for, in either protocol.
+type Request struct {
+	// Command is empty if the client asks for nothing.
+	Command string
+	V2      bool
+	// Format is the object format that the client named, if any.
+	Format string
+
+	// The arguments of a listing.
+	Prefixes              []string
+	Symrefs, Peel, Unborn bool
+
+	// Fetch holds what a replica needs to answer a plain fetch.
+	Fetch protocol.Fetch
+	// General says that the fetch needs more than that: it is shallow or
+	// filtered, or comes from a client of an older dialect.
+	General bool
+	// Deepens says that the answer begins with a list of shallow commits.
+	Deepens bool
+
+	detailed, sideBand, noDone bool
+}
+
+// ReadCommand reads one request of protocol 2.
+func ReadCommand(r *Reader) (*Request, error) {
+	q := &Request{V2: true}
+	end, err := r.Section(func(line []byte) error {
+		switch key, value, _ := bytes.Cut(line, []byte("=")); string(key) {
+		case "command":
+			if q.Command != "" || (string(value) != CommandList && string(value) != CommandFetch) {
+				return malformed("invalid command", value)
+			}
+			q.Command = string(value)
+		case "object-format":
+			q.Format = string(value)
+		case "agent", "server-option", "session-id":
+		default:
+			return malformed("unknown capability", line)
+		}
+		return nil
+	})
+	if err != nil || end == Flush {
+		return q, err
+	}
+	argument := q.fetchArgument
+	if q.Command == CommandList {
+		argument = q.listArgument
+	}
+	if end, err = r.Section(argument); err == nil && (end != Flush || q.Command == "") {
+		err = Error("protocol error: expected a command, its arguments and a flush")
+	}
+	return q, cutOff(err)
+}
+
+func (q *Request) listArgument(line []byte) error {
+	switch word, value, _ := bytes.Cut(line, []byte(" ")); string(word) {
+	case "symrefs":
+		q.Symrefs = true
+	case "peel":
+		q.Peel = true
+	case "unborn":
+		q.Unborn = true
+	case "ref-prefix":
+		q.Prefixes = append(q.Prefixes, string(value))
+	default:
+		return malformed("unexpected line", line)
+	}
+	return nil
+}
+
+func (q *Request) fetchArgument(line []byte) (err error) {
+	switch word, value, _ := bytes.Cut(line, []byte(" ")); string(word) {
+	case "want":
+		q.Fetch.Wants, err = appendParsed(q.Fetch.Wants, value)
+	case "have":
+		q.Fetch.Haves, err = appendParsed(q.Fetch.Haves, value)
+	case "done":
+		q.Fetch.Done = true
+	case "deepen", "deepen-since", "deepen-not":
+		q.General, q.Deepens = true, true
+	case "shallow", "deepen-relative", "filter", "wait-for-done":
+		q.General = true
+	default:
+		if !q.choose(line) {
+			err = malformed("unexpected line", line)
+		}
+	}
+	return err
+}
+
+// choose takes a choice that is a capability in protocol 0 and an argument in protocol 2.
+func (q *Request) choose(name []byte) bool {
+	switch string(name) {
+	case "thin-pack":
+		q.Fetch.Thin = true
+	case "ofs-delta":
+		q.Fetch.OfsDelta = true
+	case "include-tag":
+		q.Fetch.IncludeTag = true
+	case "no-progress":
+	default:
+		return false
+	}
+	return true
+}
+
+func appendParsed(ids [][]byte, text []byte) ([][]byte, error) {
+	id, err := parseID(text)
+	return append(ids, id), err
+}
+
+// ReadWants reads the first part of a fetch in protocol 0.
+func ReadWants(r *Reader) (*Request, error) {
+	q := &Request{}
+	_, err := r.Section(func(line []byte) error {
+		if want, ok := bytes.CutPrefix(line, []byte("want ")); ok {
+			id, capabilities, _ := bytes.Cut(want, []byte(" "))
+			q.Command, line = CommandFetch, line[:len("want ")+len(id)]
+			q.chooseAll(capabilities)
+		}
+		return q.fetchArgument(line)
+	})
+	q.General = q.General || !q.detailed || !q.sideBand
+	return q, err
+}
+
+func (q *Request) chooseAll(capabilities []byte) {
+	for name := range bytes.FieldsSeq(capabilities) {
+		q.choose(name)
+		q.detailed = q.detailed || string(name) == "multi_ack_detailed"
+		q.sideBand = q.sideBand || string(name) == "side-band-64k"
+		q.noDone = q.noDone || string(name) == "no-done"
+		if format, ok := bytes.CutPrefix(name, []byte("object-format=")); ok {
+			q.Format = string(format)
+		}
+	}
+}
+
+// ReadHaves reads one round of negotiation in protocol 0, and adds it to q.
+func (q *Request) ReadHaves(r *Reader) error {
+	for !q.Fetch.Done {
+		kind, line, err := r.Line()
+		if err != nil || kind != Data {
+			return err
+		}
+		if string(line) != "done" && !bytes.HasPrefix(line, []byte("have ")) {
+			return malformed("expected have or done", line)
+		}
+		if err := q.fetchArgument(line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Check reports whether q suits a repository with ids of that length.
+func (q *Request) Check(idBytes int) error {
+	ok := q.Format == "" || q.Format == FormatName(idBytes)
+	for _, ids := range [][][]byte{q.Fetch.Wants, q.Fetch.Haves} {
+		for _, id := range ids {
+			ok = ok && len(id) == idBytes
+		}
+	}
+	if !ok {
+		return Error("mismatched object format: this repository uses " + FormatName(idBytes))
+	}
+	return nil
+}
+
+// AppendFetched adds the answer to one round of a fetch that is not General.
+func (q *Request) AppendFetched(dst []byte, f *protocol.Fetched) []byte {
+	if len(f.Unknown) > 0 {
+		return AppendError(dst, fmt.Sprintf("upload-pack: not our ref %x", f.Unknown))
+	}
+	acknowledge := q.acknowledgeV0
+	if q.V2 {
+		acknowledge = q.acknowledgeV2
+	}
+	dst, packFollows := acknowledge(dst, f.Common, len(f.Pack) > 0 && len(f.Common) > 0)
+	if !packFollows {
+		return dst
+	}
+	return append(AppendBand(dst, BandData, f.Pack), FlushPacket...)
+}
+
+func (q *Request) acknowledgeV2(dst []byte, common [][]byte, ready bool) (_ []byte, packFollows bool) {
+	if !q.Fetch.Done && len(q.Fetch.Haves) > 0 {
+		dst = Append(dst, "acknowledgments\n")
+		if len(common) == 0 {
+			dst = Append(dst, "NAK\n")
+		}
+		for _, id := range common {
+			dst = AppendID(dst, "ACK ", id, "\n")
+		}
+		if !ready {
+			return append(dst, FlushPacket...), false
+		}
+		dst = append(Append(dst, "ready\n"), DelimPacket...)
+	}
+	return Append(dst, "packfile\n"), true
+}
+
+func (q *Request) acknowledgeV0(dst []byte, common [][]byte, ready bool) (_ []byte, packFollows bool) {
+	var last []byte
+	for _, last = range common {
+		dst = AppendID(dst, "ACK ", last, " common\n")
+	}
+	if ready && !q.Fetch.Done {
+		dst = AppendID(dst, "ACK ", last, " ready\n")
+	}
+	if last == nil || !q.Fetch.Done {
+		dst = Append(dst, "NAK\n")
+	}
+	packFollows = q.Fetch.Done || (ready && q.noDone)
+	if packFollows && last != nil {
+		dst = AppendID(dst, "ACK ", last, "\n")
+	}
+	return dst, packFollows
+}
+
+// AppendListed adds one reference of a listing. Target is set for a symbolic
+// one, and that may have no id.
+func (q *Request) AppendListed(dst []byte, name, target string, id, peeled []byte) []byte {
+	start := len(dst)
+	dst = append(dst, FlushPacket...)
+	if len(id) == 0 {
+		dst = append(dst, "unborn"...)
+	}
+	dst = append(append(hex.AppendEncode(dst, id), ' '), name...)
+	if q.Symrefs && target != "" {
+		dst = append(append(dst, " symref-target:"...), target...)
+	}
+	if q.Peel && len(peeled) > 0 {
+		dst = hex.AppendEncode(append(dst, " peeled:"...), peeled)
+	}
+	return seal(append(dst, '\n'), start)
+}
+
+// WantsV2 reports whether a Git-Protocol header or GIT_PROTOCOL variable asks for protocol 2.
+func WantsV2(parameters string) bool {
+	for parameter := range strings.SplitSeq(parameters, ":") {
+		if parameter == "version=2" {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,174 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"quorate/internal/protocol"
+)
+
+// PushCapabilities is what ReadPush and Report support.
+const PushCapabilities = "report-status report-status-v2 delete-refs side-band-64k quiet atomic ofs-delta push-options"
+
+// maxOptionBytes bounds a push's options together.
+const maxOptionBytes = 1 << 20
+
+// Push is what a pusher sends before its pack.
+type Push struct {
+	// Updates have no id where the client sent zeros. There are none in a
+	// probe, or when the client has nothing to push.
+	Updates []*protocol.Update
+	// IDBytes is the length of every id.
+	IDBytes int
+	Options []string
+
+	// The capabilities that the client chose.
+	Report, ReportV2, SideBand, Quiet, hasOptions bool
+}
+
+// ReadPush reads a push up to its pack. It calls admit for each update
+// once that is in the push, and stops at an error. Even then it returns what it has read.
+func ReadPush(r *Reader, admit func(*Push, *protocol.Update) error) (*Push, error) {
+	p := &Push{}
+	_, err := r.Section(func(line []byte) error {
+		// Replicas find out for themselves whether they have a shallow client's history.
+		if id, ok := bytes.CutPrefix(line, []byte("shallow ")); ok {
+			_, err := parseID(id)
+			return err
+		}
+		line, capabilities, _ := bytes.Cut(line, []byte{0})
+		p.choose(capabilities)
+		u, err := p.parseUpdate(line)
+		if err != nil {
+			return err
+		}
+		p.Updates = append(p.Updates, u)
+		return admit(p, u)
+	})
+	if err != nil || !p.hasOptions {
+		return p, err
+	}
+	size := 0
+	_, err = r.Section(func(line []byte) error {
+		if size += headerBytes + len(line); size > maxOptionBytes {
+			return Error(fmt.Sprintf("push options are over the limit of %d bytes", maxOptionBytes))
+		}
+		p.Options = append(p.Options, string(line))
+		return nil
+	})
+	return p, cutOff(err)
+}
+
+func (p *Push) choose(capabilities []byte) {
+	for name := range bytes.FieldsSeq(capabilities) {
+		switch string(name) {
+		case "report-status":
+			p.Report = true
+		case "report-status-v2":
+			p.Report, p.ReportV2 = true, true
+		case "side-band-64k":
+			p.SideBand = true
+		case "quiet":
+			p.Quiet = true
+		case "push-options":
+			p.hasOptions = true
+		}
+	}
+}
+
+func (p *Push) parseUpdate(line []byte) (*protocol.Update, error) {
+	from, rest, _ := bytes.Cut(line, []byte(" "))
+	to, name, _ := bytes.Cut(rest, []byte(" "))
+	if p.IDBytes == 0 {
+		p.IDBytes = len(from) / 2
+	}
+	if len(from) != 2*p.IDBytes || len(to) != len(from) || len(name) == 0 {
+		return nil, malformed("expected old, new and name", line)
+	}
+	u := &protocol.Update{Ref: string(name)}
+	var err error
+	if u.Old, err = parseValue(from); err == nil {
+		u.New, err = parseValue(to)
+	}
+	return u, err
+}
+
+func parseValue(text []byte) ([]byte, error) {
+	id, err := parseID(text)
+	if err != nil || bytes.Equal(id, ZeroID(len(id))) {
+		return nil, err
+	}
+	return id, nil
+}
+
+// HasPack reports whether a pack follows: it does unless every update is a delete.
+func (p *Push) HasPack() bool {
+	for _, u := range p.Updates {
+		if u.New != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// PackHeaderBytes is the length of a pack's header.
+const PackHeaderBytes = 12
+
+// PackObjects returns the number of objects that the start of a pack announces.
+func PackObjects(pack []byte) (uint32, error) {
+	if len(pack) < PackHeaderBytes || string(pack[:7]) != "PACK\x00\x00\x00" || (pack[7] != 2 && pack[7] != 3) {
+		return 0, Error("protocol error: the push has no pack, or a bad pack header")
+	}
+	return binary.BigEndian.Uint32(pack[8:]), nil
+}
+
+// Report is the answer to a push, which is all or nothing.
+type Report struct {
+	// Reason says why the push failed, for one of its references. Nil means that it succeeded.
+	Reason func(ref string) string
+	// Landed is what became of a push of one update that the server rewrote.
+	Landed *protocol.Update
+	// Message is shown to the pusher.
+	Message string
+}
+
+// AppendReport adds all of the answer to p, in the form that the client chose.
+func (p *Push) AppendReport(dst []byte, report Report) []byte {
+	if !p.SideBand {
+		return p.appendStatus(dst, report)
+	}
+	dst = p.AppendMessage(dst, BandProgress, report.Message)
+	dst = AppendBand(dst, BandData, p.appendStatus(make([]byte, 0, 256), report))
+	return append(dst, FlushPacket...)
+}
+
+// AppendMessage adds text for the pusher to see, if its client can show any.
+func (p *Push) AppendMessage(dst []byte, band Band, text string) []byte {
+	if !p.SideBand || text == "" {
+		return dst
+	}
+	return AppendBand(dst, band, append(bytes.TrimRight([]byte(Printable(text)), "\n"), '\n'))
+}
+
+func (p *Push) appendStatus(dst []byte, report Report) []byte {
+	if !p.Report {
+		return dst
+	}
+	dst = Append(dst, "unpack ok\n")
+	for _, u := range p.Updates {
+		if report.Reason == nil {
+			dst = Append(dst, "ok ", u.Ref, "\n")
+		} else {
+			dst = Append(dst, "ng ", u.Ref[:min(len(u.Ref), MaxPayloadBytes-2*maxReasonBytes)], " ", oneLine(report.Reason(u.Ref)), "\n")
+		}
+	}
+	if landed := report.Landed; landed != nil && p.ReportV2 {
+		dst = Append(dst, "option refname ", landed.Ref, "\n")
+		if len(landed.Old) > 0 {
+			dst = AppendID(dst, "option old-oid ", landed.Old, "\n")
+		}
+		dst = AppendID(dst, "option new-oid ", landed.New, "\n")
+	}
+	return append(dst, FlushPacket...)
+}

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"encoding/hex"
+	"strings"
+	"unicode"
+)
+
+// Object ids are this long.
+const (
+	SHA1Bytes   = 20
+	SHA256Bytes = 32
+)
+
+// maxReasonBytes keeps a reason and the longest name within one packet.
+const maxReasonBytes = 4000
+
+// FormatName returns the object-format value for ids of that length.
+func FormatName(idBytes int) string {
+	if idBytes == SHA256Bytes {
+		return "sha256"
+	}
+	return "sha1"
+}
+
+// ZeroID returns what stands for "no value" among ids of that length. It is shared.
+func ZeroID(idBytes int) []byte { return zeros[:idBytes:idBytes] }
+
+var zeros [SHA256Bytes]byte
+
+func parseID(text []byte) ([]byte, error) {
+	if len(text) == 2*SHA1Bytes || len(text) == 2*SHA256Bytes {
+		if id, err := hex.AppendDecode(make([]byte, 0, len(text)/2), text); err == nil {
+			return id, nil
+		}
+	}
+	return nil, malformed("bad object id", text)
+}
+
+// Printable makes text safe for a terminal: of the control characters it keeps newlines and tabs.
+func Printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) && r != '\n' && r != '\t' {
+			return -1
+		}
+		return r
+	}, text)
+}
+
+func oneLine(text string) string {
+	return strings.ReplaceAll(Printable(text[:min(len(text), maxReasonBytes)]), "\n", " ")
+}
