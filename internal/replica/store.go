@@ -2,8 +2,8 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
@@ -107,23 +107,15 @@ var (
 	// ErrNoPack says that the store does not have a push's pack.
 	ErrNoPack = errors.New("pack is not here")
 	// ErrLarge says that a fetch is work for stock Git.
-	ErrLarge = errors.New("too large to answer in process")
+	ErrLarge = git.ErrLarge
 	// ErrRecheck, from Record or Publish, says that objects were pruned since the check.
 	ErrRecheck = errors.New("objects changed since the check")
 	// ErrDamaged is wrapped by any error which shows that one repository's data is unsound.
-	ErrDamaged = errors.New("repository is damaged")
+	ErrDamaged = git.ErrDamaged
 )
 
 // Rejection is a fault of the push, which every sound replica finds alike.
-type Rejection struct {
-	// Verdict is INVALID, or CONFLICT from Land.
-	Verdict protocol.Verdict
-	Reason  string
-}
-
-func (r *Rejection) Error() string { return r.Reason }
+type Rejection = git.Rejection
 
 // Missing lists objects that a push needs and this replica lacks.
-type Missing struct{ IDs [][]byte }
-
-func (m *Missing) Error() string { return fmt.Sprintf("missing necessary object %x", m.IDs[0]) }
+type Missing = git.Missing

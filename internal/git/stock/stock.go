@@ -1,0 +1,111 @@
+// Package stock runs the installed Git, cut off from the machine's and the
+// user's configuration.
+package stock
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"quorate/internal/git"
+)
+
+const (
+	maxStderrBytes = 4 << 10
+	// pipeGrace is how long a cancelled command's pipes may stay open.
+	pipeGrace = 2 * time.Second
+)
+
+// Git is a way to run Git. The zero value runs it outside any repository.
+type Git struct {
+	// Dir is the bare repository.
+	Dir string
+	// Config holds settings as "key=value".
+	Config []string
+	// Env holds more of the environment, such as "GIT_PROTOCOL=version=2".
+	Env []string
+}
+
+// Command returns a command that dies, with its children, when ctx ends. Args
+// must be the program's own words: whatever a user chose goes on standard
+// input, or after "--end-of-options".
+func (g Git) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "git", args...)
+	cmd.Env = g.environment()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	cmd.WaitDelay = pipeGrace
+	return cmd
+}
+
+func (g Git) environment() []string {
+	env := []string{
+		"PATH=" + os.Getenv("PATH"), "LC_ALL=C", "HOME=" + os.DevNull,
+		"GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull, "GIT_ATTR_NOSYSTEM=1",
+		"GIT_TERMINAL_PROMPT=0", "GIT_NO_REPLACE_OBJECTS=1", "GIT_NO_LAZY_FETCH=1",
+	}
+	if g.Dir != "" {
+		env = append(env, "GIT_DIR="+g.Dir)
+	}
+	config := append([]string{"core.hooksPath=" + os.DevNull, "gc.auto=0", "maintenance.auto=false"}, g.Config...)
+	for i, setting := range config {
+		key, value, _ := strings.Cut(setting, "=")
+		env = append(env, fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", i, key), fmt.Sprintf("GIT_CONFIG_VALUE_%d=%s", i, value))
+	}
+	return append(append(env, "GIT_CONFIG_COUNT="+strconv.Itoa(len(config))), g.Env...)
+}
+
+// Run runs a command from Command. Its error quotes the end of what Git said.
+func Run(cmd *exec.Cmd) error {
+	var stderr tail
+	cmd.Stderr = &stderr
+	if err := cmd.Run(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(cmd.Args, " "), err, bytes.TrimSpace(stderr))
+	}
+	return nil
+}
+
+// Output runs Git on input and returns what it printed.
+func (g Git) Output(ctx context.Context, input []byte, args ...string) ([]byte, error) {
+	var stdout bytes.Buffer
+	cmd := g.Command(ctx, args...)
+	cmd.Stdin, cmd.Stdout = bytes.NewReader(input), &stdout
+	err := Run(cmd)
+	return stdout.Bytes(), err
+}
+
+// Init makes dir an empty bare repository whose HEAD points to head, without starting a process.
+func Init(dir string, format git.Format, head string) error {
+	if !git.ValidRefName(head) {
+		return fmt.Errorf("HEAD cannot point to %q", head)
+	}
+	for _, sub := range []string{"refs", "objects/pack", "objects/info"} {
+		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
+			return err
+		}
+	}
+	config := "[core]\n\tbare = true\n\trepositoryformatversion = 0\n"
+	if format != git.SHA1 {
+		config = fmt.Sprintf("[core]\n\tbare = true\n\trepositoryformatversion = 1\n[extensions]\n\tobjectformat = %s\n", format)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "config"), []byte(config), 0o600); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "HEAD"), []byte("ref: "+head+"\n"), 0o600)
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(p []byte) (int, error) {
+	*t = append(*t, p...)
+	*t = (*t)[max(0, len(*t)-maxStderrBytes):]
+	return len(p), nil
+}
