@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+	"quorate/internal/telemetry"
+)
+
+type configFlags struct {
+	Config string `required:"" short:"c" type:"path" placeholder:"FILE" help:"The process's TOML file."`
+	Check  bool   `help:"Check the file and the certificates, and exit."`
+}
+
+type (
+	controlCommand struct{ configFlags }
+	nodeCommand    struct{ configFlags }
+	gatewayCommand struct{ configFlags }
+)
+
+func unbuilt[C config.File](context.Context, C) error {
+	return errors.New("this role is not built yet")
+}
+
+func (c *controlCommand) Run(ctx context.Context) error {
+	return serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), unbuilt)
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	return serve(ctx, c.configFlags, auth.Node, config.DefaultNode(), unbuilt)
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	return serve(ctx, c.configFlags, auth.Gateway, config.DefaultGateway(), unbuilt)
+}
+
+func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role, cfg C, run func(context.Context, C) error) error {
+	if err := config.Load(flags.Config, cfg); err != nil {
+		return err
+	}
+	if _, err := auth.TLS(cfg.Common()); err != nil || flags.Check {
+		return err
+	}
+	if err := telemetry.Start(ctx, cfg.Common(), string(role)); err != nil {
+		return err
+	}
+	return run(ctx, cfg)
+}

@@ -1,0 +1,101 @@
+// Package authtest makes certificates and tokens for tests.
+package authtest
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+)
+
+// CA is a throw-away certificate authority.
+type CA struct {
+	t         testing.TB
+	file      string
+	authority *auth.Authority
+}
+
+// NewCA makes one.
+func NewCA(t testing.TB) *CA {
+	pair, err := auth.NewAuthority()
+	require.NoError(t, err)
+	authority, err := auth.OpenAuthority(pair)
+	require.NoError(t, err)
+	return &CA{t, write(t, pair.Cert), authority}
+}
+
+// Files issues a process's certificate.
+func (ca *CA) Files(name string, role auth.Role) config.TLS {
+	pair, err := ca.authority.Issue(auth.Identity{Name: name, Role: role})
+	require.NoError(ca.t, err)
+	return config.TLS{CA: ca.file, Cert: write(ca.t, pair.Cert), Key: write(ca.t, pair.Key)}
+}
+
+// TLS issues a process's certificate and returns what auth.TLS makes of it.
+func (ca *CA) TLS(name string, role auth.Role) *tls.Config {
+	conf, err := auth.TLS(&config.Process{Name: name, TLS: ca.Files(name, role)})
+	require.NoError(ca.t, err)
+	return conf
+}
+
+// NewAccess returns an Access that needs no control, and its admin token.
+func NewAccess(t testing.TB) (*auth.Access, *auth.Issued) {
+	key, err := auth.NewTokenKey()
+	require.NoError(t, err)
+	file := write(t, key)
+	access, err := auth.NewAccess(file, auth.Tables{
+		Keys: newTable[auth.SigningKey](), Revoked: newTable[auth.Revocation](), SSHKeys: newTable[auth.SSHKey](),
+	})
+	require.NoError(t, err)
+	admin, err := auth.AdminToken(file)
+	require.NoError(t, err)
+	return access, admin
+}
+
+func write(t testing.TB, text []byte) string {
+	path := filepath.Join(t.TempDir(), "file.pem")
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+	return path
+}
+
+type table[T any] struct {
+	mu   sync.RWMutex
+	rows map[string]T
+}
+
+func newTable[T any]() *table[T] { return &table[T]{rows: map[string]T{}} }
+
+func (t *table[T]) Get(key string) (T, bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	row, ok := t.rows[key]
+	return row, ok
+}
+
+func (t *table[T]) All() map[string]T {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return maps.Clone(t.rows)
+}
+
+func (t *table[T]) Put(_ context.Context, key string, row T) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.rows[key] = row
+	return nil
+}
+
+func (t *table[T]) Delete(_ context.Context, key string) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.rows, key)
+	return nil
+}

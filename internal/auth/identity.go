@@ -1,0 +1,132 @@
+// Package auth says who may do what: certificates between processes, and
+// tokens and SSH keys for clients.
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+
+	"quorate/internal/config"
+)
+
+// Role is the kind of a process.
+type Role string
+
+// The roles.
+const (
+	Control Role = "control"
+	Node    Role = "node"
+	Gateway Role = "gateway"
+)
+
+// ServerName is in the certificate of every process of the role. Dial it to accept any of them.
+func (r Role) ServerName() string { return string(r) + ".quorate" }
+
+// Identity is whom a certificate names.
+type Identity struct {
+	Name string
+	Role Role
+}
+
+// PeerOf returns the other end of a connection made with TLS's configuration.
+func PeerOf(state tls.ConnectionState) Identity {
+	if len(state.PeerCertificates) == 0 {
+		return Identity{}
+	}
+	return identityOf(state.PeerCertificates[0])
+}
+
+func identityOf(cert *x509.Certificate) Identity {
+	id := Identity{Name: cert.Subject.CommonName}
+	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
+		id.Role = Role(units[0])
+	}
+	return id
+}
+
+// TLS returns the process's configuration for mutual TLS, to dial and to listen
+// with. To dial, clone it and set ServerName to a process's name or a role's
+// ServerName: an address proves nothing. A listener agrees to the dialler's
+// first application protocol. Changed files apply to new connections.
+func TLS(p *config.Process) (*tls.Config, error) {
+	pair, err := watchKeyPair(p.TLS.Cert, p.TLS.Key)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := watch(func() (*x509.CertPool, error) { return readPool(p.TLS.CA) }, p.TLS.CA)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyChain([]*x509.Certificate{pair.get().Leaf}, roots.get(), p.Name); err != nil {
+		return nil, fmt.Errorf("%s: %w", p.TLS.Cert, err)
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The standard check cannot follow a changing CA file, so VerifyConnection makes it.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.ServerName == "" {
+				return errors.New("a process must be dialled by its name")
+			}
+			return verifyChain(state.PeerCertificates, roots.get(), state.ServerName)
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return pair.get(), nil },
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return &tls.Config{
+				MinVersion:             tls.VersionTLS13,
+				Certificates:           []tls.Certificate{*pair.get()},
+				ClientAuth:             tls.RequireAndVerifyClientCert,
+				ClientCAs:              roots.get(),
+				NextProtos:             hello.SupportedProtos,
+				SessionTicketsDisabled: true,
+			}, nil
+		},
+	}, nil
+}
+
+// HTTPS returns a gateway's configuration for clients, or nil if it speaks
+// plain HTTP. Changed files apply to new connections.
+func HTTPS(files config.HTTPS) (*tls.Config, error) {
+	if files.Cert == "" {
+		return nil, nil
+	}
+	pair, err := watchKeyPair(files.Cert, files.Key)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get(), nil },
+	}, nil
+}
+
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, name string) error {
+	options := x509.VerifyOptions{Roots: roots, DNSName: name, Intermediates: x509.NewCertPool()}
+	for _, cert := range chain[1:] {
+		options.Intermediates.AddCert(cert)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+func watchKeyPair(cert, key string) (*watched[tls.Certificate], error) {
+	return watch(func() (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(cert, key)
+		return &pair, err
+	}, cert, key)
+}
+
+func readPool(path string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, errors.New("no certificate in the file")
+	}
+	return pool, nil
+}

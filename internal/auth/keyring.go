@@ -1,0 +1,98 @@
+package auth
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// spreadTime is how long a new key gets to reach every gateway before it signs other people's tokens.
+const spreadTime = time.Minute
+
+// SigningKey is a row of Tables.Keys, whose key is the signing key's id. The
+// first key is in each gateway's file, and has a row only once it is retired.
+type SigningKey struct {
+	Seed    []byte    `json:"seed,omitempty"`
+	Created time.Time `json:"created"`
+	Retired bool      `json:"retired"`
+}
+
+// KeyInfo describes a signing key that is in use.
+type KeyInfo struct {
+	ID string `json:"id"`
+	// Created is zero for the first key.
+	Created time.Time `json:"created,omitzero"`
+}
+
+func keyID(key ed25519.PrivateKey) string {
+	sum := sha256.Sum256(key[ed25519.SeedSize:])
+	return hex.EncodeToString(sum[:6])
+}
+
+// key returns the key with that id, or nil if it is unknown or retired.
+func (a *Access) key(id string) ed25519.PrivateKey {
+	switch row, _ := a.tables.Keys.Get(id); {
+	case row.Retired:
+		return nil
+	case id == a.firstID:
+		return a.first
+	case len(row.Seed) == ed25519.SeedSize:
+		return ed25519.NewKeyFromSeed(row.Seed)
+	}
+	return nil
+}
+
+// signingKey returns the newest key that every gateway should know by now, or the parent's if that is newer.
+func (a *Access) signingKey(parent *Token) ed25519.PrivateKey {
+	chosen := a.first
+	for _, info := range a.Keys() {
+		if key := a.key(info.ID); key != nil && (info.ID == parent.Key || a.now().Sub(info.Created) >= spreadTime) {
+			chosen = key
+		}
+	}
+	return chosen
+}
+
+// Keys lists the keys whose tokens are accepted, oldest first.
+func (a *Access) Keys() []KeyInfo {
+	keys := []KeyInfo{}
+	if a.key(a.firstID) != nil {
+		keys = append(keys, KeyInfo{ID: a.firstID})
+	}
+	for id, row := range a.tables.Keys.All() {
+		if !row.Retired {
+			keys = append(keys, KeyInfo{id, row.Created})
+		}
+	}
+	slices.SortFunc(keys, func(a, b KeyInfo) int { return a.Created.Compare(b.Created) })
+	return keys
+}
+
+// Rotate adds a signing key, and returns the like of the caller's token, signed with it.
+func (a *Access) Rotate(ctx context.Context, by *Token) (*Issued, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.tables.Keys.Put(ctx, keyID(key), SigningKey{Seed: key.Seed(), Created: a.now().UTC()}); err != nil {
+		return nil, err
+	}
+	// It is no child of the caller's token, so that it can revoke that one.
+	return sign(key, by.Grant, by.Expires, by.ancestors)
+}
+
+// Retire ends a signing key, and every token that it signed.
+func (a *Access) Retire(ctx context.Context, by *Token, id string) error {
+	if id == by.Key {
+		return fmt.Errorf("%w: that key signed the token in use: rotate first, and use the new token", ErrInvalid)
+	}
+	row, known := a.tables.Keys.Get(id)
+	if !known && id != a.firstID {
+		return fmt.Errorf("signing key %w", ErrNotFound)
+	}
+	return a.tables.Keys.Put(ctx, id, SigningKey{Created: row.Created, Retired: true})
+}

@@ -1,0 +1,214 @@
+package auth
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	// DefaultTTL is the life of a token that asks for none.
+	DefaultTTL = 24 * time.Hour
+	// MaxTTL is the life of the first admin token, which no other outlives by more than that.
+	MaxTTL = 10 * 365 * 24 * time.Hour
+
+	maxTokenBytes = 2048
+	maxAncestors  = 8
+	cachedTokens  = 1 << 16
+)
+
+// Token is a verified token. It is shared, and nobody changes it.
+type Token struct {
+	Grant
+	ID      string    `json:"id"`
+	Expires time.Time `json:"expires"`
+	// Key is the id of the key that signed it.
+	Key string `json:"key"`
+	// ancestors are the tokens that it descends from. Revoking one of them revokes it.
+	ancestors []string
+}
+
+// Issued is a new token, with the text that its holder presents.
+type Issued struct {
+	Token
+	Secret string `json:"token"`
+}
+
+// Revocation is a row of Tables.Revoked, whose key is a token's id.
+type Revocation struct {
+	// Until is when the token has surely expired, and the row may go.
+	Until time.Time `json:"until"`
+}
+
+type claims struct {
+	jwt.RegisteredClaims
+	Repo      string   `json:"repo"`
+	Scope     Scope    `json:"scope"`
+	Ancestors []string `json:"via,omitempty"`
+}
+
+// Access checks and issues a cluster's tokens and SSH keys. It is safe for concurrent use.
+type Access struct {
+	tables   Tables
+	first    ed25519.PrivateKey
+	firstID  string
+	verified *lru.Cache[string, *Token]
+	now      func() time.Time
+}
+
+// NewAccess returns the access of a cluster whose first signing key is in keyFile.
+func NewAccess(keyFile string, tables Tables) (*Access, error) {
+	first, err := readKey[ed25519.PrivateKey](keyFile)
+	if err != nil {
+		return nil, err
+	}
+	verified, err := lru.New[string, *Token](cachedTokens)
+	return &Access{tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now}, err
+}
+
+// Authenticate verifies a request's bearer token or basic-auth password.
+func (a *Access) Authenticate(r *http.Request) (*Token, error) {
+	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return a.Verify(secret)
+	}
+	_, password, _ := r.BasicAuth()
+	return a.Verify(password)
+}
+
+// Verify checks a token's signature once, and its expiry and revocation every time.
+func (a *Access) Verify(secret string) (*Token, error) {
+	t, ok := a.verified.Get(secret)
+	if !ok {
+		var err error
+		if t, err = a.parse(secret); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+		}
+		a.verified.Add(strings.Clone(secret), t)
+	}
+	switch key, _ := a.tables.Keys.Get(t.Key); {
+	case !a.now().Before(t.Expires):
+		return nil, fmt.Errorf("%w: the token has expired", ErrUnauthenticated)
+	case key.Retired:
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, errKey)
+	case a.revoked(t.ID) || slices.ContainsFunc(t.ancestors, a.revoked):
+		return nil, fmt.Errorf("%w: the token was revoked", ErrUnauthenticated)
+	}
+	return t, nil
+}
+
+func (a *Access) revoked(id string) bool {
+	_, ok := a.tables.Revoked.Get(id)
+	return ok
+}
+
+var errKey = errors.New("the token's signing key is retired, or not of this cluster")
+
+// Verify checks the expiry, as it must for a cached token.
+var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
+	jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
+
+func (a *Access) parse(secret string) (*Token, error) {
+	if secret == "" || len(secret) > maxTokenBytes {
+		return nil, errors.New("give a token, as the password or as a bearer token")
+	}
+	var c claims
+	var id string
+	_, err := parser.ParseWithClaims(secret, &c, func(t *jwt.Token) (any, error) {
+		id, _ = t.Header["kid"].(string)
+		if key := a.key(id); key != nil {
+			return key.Public(), nil
+		}
+		return nil, errKey
+	})
+	switch {
+	case errors.Is(err, errKey):
+		return nil, errKey
+	case err != nil || c.ExpiresAt == nil:
+		return nil, errors.New("the token is not valid")
+	}
+	return &Token{Grant: Grant{c.Subject, c.Repo, c.Scope}, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, ancestors: c.Ancestors}, nil
+}
+
+// Issue makes a token that is no wider and lives no longer than parent. A zero
+// ttl is DefaultTTL, or what is left of the parent's life.
+func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, error) {
+	if err := grant.check(); err != nil {
+		return nil, err
+	}
+	left := parent.Expires.Sub(a.now())
+	switch {
+	case !parent.Allows(grant.Repo, Admin):
+		return nil, fmt.Errorf("%w: this token is not admin of all of %s", ErrForbidden, grant.Repo)
+	case ttl < 0:
+		return nil, fmt.Errorf("%w: ttl must be positive", ErrInvalid)
+	case ttl > left:
+		return nil, fmt.Errorf("%w: the new token would outlive this one, which expires at %s", ErrForbidden, parent.Expires.Format(time.RFC3339))
+	case len(parent.ancestors) >= maxAncestors:
+		return nil, fmt.Errorf("%w: this token is the last of a chain of %d, each made by the one before", ErrForbidden, maxAncestors)
+	case ttl == 0:
+		ttl = DefaultTTL
+	}
+	// Tokens count in seconds. Rounding up gives at least the time asked for.
+	expires := a.now().Add(ttl + time.Second - 1)
+	if expires.After(parent.Expires) {
+		expires = parent.Expires
+	}
+	return sign(a.signingKey(parent), grant, expires, append(slices.Clip(parent.ancestors), parent.ID))
+}
+
+// AdminToken makes an admin token for the whole cluster from the key in keyFile.
+func AdminToken(keyFile string) (*Issued, error) {
+	key, err := readKey[ed25519.PrivateKey](keyFile)
+	if err != nil {
+		return nil, err
+	}
+	return sign(key, Grant{"admin", Everything, Admin}, time.Now().Add(MaxTTL), nil)
+}
+
+func sign(key ed25519.PrivateKey, grant Grant, expires time.Time, ancestors []string) (*Issued, error) {
+	t := Token{Grant: grant, ID: rand.Text(), Expires: expires.UTC().Truncate(time.Second), Key: keyID(key), ancestors: ancestors}
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
+		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: grant.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
+		Repo:             grant.Repo, Scope: grant.Scope, Ancestors: ancestors,
+	})
+	unsigned.Header = map[string]any{"alg": unsigned.Method.Alg(), "kid": t.Key}
+	secret, err := unsigned.SignedString(key)
+	return &Issued{t, secret}, err
+}
+
+var tokenID = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
+// Revoke ends a token, given as its id or as itself, and all that descend from it.
+func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) error {
+	id, row := idOrSecret, Revocation{Until: a.now().Add(MaxTTL)}
+	if !tokenID.MatchString(id) {
+		t, err := a.parse(idOrSecret)
+		if err != nil {
+			return fmt.Errorf("%w: that is neither a token of this cluster nor a token's id", ErrInvalid)
+		}
+		id, row.Until = t.ID, t.Expires
+	}
+	if id == by.ID || slices.Contains(by.ancestors, id) {
+		return fmt.Errorf("%w: that would end the token in use, and might lock you out: use another admin token", ErrInvalid)
+	}
+	if err := a.tables.Revoked.Put(ctx, id, row); err != nil {
+		return err
+	}
+	// A day's margin covers any gateway whose clock is behind.
+	for id, row := range a.tables.Revoked.All() {
+		if a.now().Sub(row.Until) > 24*time.Hour && a.tables.Revoked.Delete(ctx, id) != nil {
+			break // The next revocation tidies up.
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package auth
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+)
+
+// watched is a value read from files, and read again when they change.
+type watched[T any] struct {
+	paths []string
+	read  func() (*T, error)
+	value atomic.Pointer[T]
+
+	mu    sync.Mutex
+	stamp string
+}
+
+func watch[T any](read func() (*T, error), paths ...string) (*watched[T], error) {
+	w := &watched[T]{paths: paths, read: read}
+	return w, w.refresh()
+}
+
+// get returns the newest good value: files that are half copied do no harm.
+func (w *watched[T]) get() *T {
+	// If the disk stalls, only one handshake waits for it.
+	if w.mu.TryLock() {
+		defer w.mu.Unlock()
+		if err := w.refresh(); err != nil {
+			slog.Warn("keeping the previous certificates", "error", err)
+		}
+	}
+	return w.value.Load()
+}
+
+func (w *watched[T]) refresh() error {
+	stamp := "seen"
+	for _, path := range w.paths {
+		if info, err := os.Stat(path); err == nil {
+			stamp += fmt.Sprintln(info.ModTime().UnixNano(), info.Size())
+		}
+	}
+	if stamp == w.stamp {
+		return nil
+	}
+	w.stamp = stamp
+	value, err := w.read()
+	if err != nil {
+		return fmt.Errorf("%s: %w", w.paths[0], err)
+	}
+	w.value.Store(value)
+	return nil
+}

@@ -1,0 +1,133 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+)
+
+// A name is one label of a host name, because certificates carry it as one.
+var processName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+const nameRule = "must be up to 63 lower-case letters, digits and inner hyphens, starting with a letter"
+
+// ValidName says what is wrong with the name of a process, or returns nil.
+func ValidName(name string) error {
+	if !processName.MatchString(name) {
+		return fmt.Errorf("process name %q %s", name, nameRule)
+	}
+	return nil
+}
+
+func (p *Process) check(c *checker) {
+	c.require(processName.MatchString(p.Name), "name", nameRule)
+	c.path("state", &p.State)
+	if p.Metrics != "" {
+		c.listen("metrics", p.Metrics)
+	}
+	c.require(len(p.Controls) > 0, "controls", "must list the host:port of each control")
+	for _, address := range p.Controls {
+		c.dial("controls", address)
+	}
+	c.readable("tls.ca", &p.TLS.CA)
+	c.readable("tls.cert", &p.TLS.Cert)
+	c.readable("tls.key", &p.TLS.Key)
+	c.require(p.Log.Format == "text" || p.Log.Format == "json", "log.format", `must be "text" or "json"`)
+}
+
+func (f *Control) check(c *checker) {
+	f.Process.check(c)
+	c.data(&f.Data, f.State)
+	c.endpoint(f.Listen, &f.Advertise)
+	c.listen("peer_listen", f.PeerListen)
+	c.require(f.Groups >= 1 && f.Groups <= 1<<20, "groups", "must be from 1 to 1048576")
+	c.require(f.Replicas >= 1 && f.Replicas <= 7, "replicas", "must be from 1 to 7")
+	c.require(f.InitialNodes >= 0, "initial_nodes", "must not be negative")
+	c.require(f.Peers[f.Name] != "", "peers", "must list every control, this one too")
+	for name, address := range f.Peers {
+		c.require(processName.MatchString(name), "peers."+name, nameRule)
+		c.dial("peers."+name, address)
+	}
+}
+
+func (f *Node) check(c *checker) {
+	f.Process.check(c)
+	c.data(&f.Data, f.State)
+	c.endpoint(f.Listen, &f.Advertise)
+	c.require(f.Machine != "", "machine", "must be set, so that no two replicas of a repository share a machine")
+	c.require(f.Weight > 0 && !math.IsInf(f.Weight, 0), "weight", "must be a positive number")
+}
+
+func (f *Gateway) check(c *checker) {
+	f.Process.check(c)
+	c.readable("token_key", &f.TokenKey)
+	host, ok := c.listen("listen", f.Listen)
+	if f.HTTPS != (HTTPS{}) {
+		c.readable("https.cert", &f.HTTPS.Cert)
+		c.readable("https.key", &f.HTTPS.Key)
+	} else if ok {
+		c.require(Loopback(host) || f.BehindProxy, "listen",
+			"tokens would cross the network in the clear: set https.cert and https.key, or behind_proxy = true if a proxy ends TLS")
+	}
+	if f.SSH.Listen != "" {
+		c.listen("ssh.listen", f.SSH.Listen)
+		c.readable("ssh.host_key", &f.SSH.HostKey)
+	}
+	c.require(f.Limits.MaxPackBytes > 0, "limits.max_pack_bytes", "must be positive")
+}
+
+// Loopback reports whether only this machine can reach host.
+func Loopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// path resolves a required path against the folder of the file.
+func (c *checker) path(key string, path *string) {
+	c.require(*path != "", key, "must be set")
+	if *path != "" && !filepath.IsAbs(*path) {
+		*path = filepath.Join(c.dir, *path)
+	}
+}
+
+func (c *checker) readable(key string, path *string) {
+	if c.path(key, path); *path != "" {
+		_, err := os.ReadFile(*path)
+		c.require(err == nil, key, fmt.Sprint(err))
+	}
+}
+
+func (c *checker) data(data *string, state string) {
+	c.path("data", data)
+	inner, err := filepath.Rel(*data, state)
+	c.require(*data == "" || err != nil || !filepath.IsLocal(inner), "state", "must be outside the data folder")
+}
+
+// endpoint checks an address to listen on and the one that others dial, which defaults to it.
+func (c *checker) endpoint(listen string, advertise *string) {
+	if _, ok := c.listen("listen", listen); ok {
+		*advertise = cmp.Or(*advertise, listen)
+		c.dial("advertise", *advertise)
+	}
+}
+
+func (c *checker) listen(key, address string) (host string, ok bool) {
+	host, port, err := net.SplitHostPort(address)
+	number, _ := strconv.ParseUint(port, 10, 64)
+	ok = err == nil && number >= 1 && number <= math.MaxUint16
+	c.require(ok, key, fmt.Sprintf("%q is not host:port, with a port from 1 to 65535", address))
+	return host, ok
+}
+
+func (c *checker) dial(key, address string) {
+	if host, ok := c.listen(key, address); ok {
+		c.require(host != "" && !net.ParseIP(host).IsUnspecified(), key,
+			fmt.Sprintf("others cannot dial %q: name this machine's host or address", address))
+	}
+}

@@ -1,0 +1,146 @@
+// Package config describes the one TOML file that each process reads.
+//
+// To add a setting: add its field here, its default to the role's Default
+// function, its check to check.go and its row to docs/configuration.md.
+package config
+
+import (
+	"log/slog"
+	"time"
+)
+
+// Process is what every role has. Load makes every path absolute.
+type Process struct {
+	// Name is permanent, unique in the cluster, and the name in the process's certificate.
+	Name string `toml:"name"`
+	// State is a folder, apart from any data folder, for what the process caches between runs.
+	State string `toml:"state"`
+	// Metrics is where /metrics and /debug/pprof listen. Empty turns them off.
+	Metrics string `toml:"metrics"`
+	// Controls has the host:port at which each control serves clients.
+	Controls []string `toml:"controls"`
+	TLS      TLS      `toml:"tls"`
+	Log      Log      `toml:"log"`
+}
+
+// TLS names the PEM files with which processes prove themselves to each other.
+type TLS struct {
+	CA   string `toml:"ca"`
+	Cert string `toml:"cert"`
+	Key  string `toml:"key"`
+}
+
+// Log says what goes to standard error.
+type Log struct {
+	Level slog.Level `toml:"level"`
+	// Format is "text" or "json".
+	Format string `toml:"format"`
+}
+
+// Control configures one member of control.
+type Control struct {
+	Process
+	Data string `toml:"data"`
+	// Listen serves nodes and gateways, who dial Advertise.
+	Listen    string `toml:"listen"`
+	Advertise string `toml:"advertise"`
+	// PeerListen serves the other controls, who dial Peers[Name].
+	PeerListen string `toml:"peer_listen"`
+	// Groups and Replicas are fixed when the cluster is made.
+	Groups   uint32 `toml:"groups"`
+	Replicas int    `toml:"replicas"`
+	// InitialNodes is how many nodes the cluster was made with. The first
+	// placement waits for them, so that a new cluster need not rebalance.
+	InitialNodes int `toml:"initial_nodes"`
+	// Peers maps each control's name to its host:port for other controls.
+	Peers map[string]string `toml:"peers"`
+}
+
+// Node configures a process that holds replicas.
+type Node struct {
+	Process
+	// Data holds only stored data, and may be a mount point.
+	Data string `toml:"data"`
+	// Listen is the node's one port. Other processes dial Advertise.
+	Listen    string `toml:"listen"`
+	Advertise string `toml:"advertise"`
+	// A group's members are in different zones where there are zones, and on different machines always.
+	Zone    string `toml:"zone"`
+	Machine string `toml:"machine"`
+	// Weight is the node's share of groups, relative to the others'.
+	Weight float64 `toml:"weight"`
+}
+
+// Gateway configures a process that speaks Git and the API.
+type Gateway struct {
+	Process
+	Listen string `toml:"listen"`
+	// BehindProxy allows plain HTTP off loopback, for a proxy that ends TLS.
+	BehindProxy bool `toml:"behind_proxy"`
+	// TokenKey is the file of the cluster's first token-signing key.
+	TokenKey string `toml:"token_key"`
+	HTTPS    HTTPS  `toml:"https"`
+	SSH      SSH    `toml:"ssh"`
+	Limits   Limits `toml:"limits"`
+}
+
+// HTTPS names the PEM files that a gateway shows to clients. Without them it speaks plain HTTP.
+type HTTPS struct {
+	Cert string `toml:"cert"`
+	Key  string `toml:"key"`
+}
+
+// SSH is off unless Listen is set.
+type SSH struct {
+	Listen string `toml:"listen"`
+	// HostKey is a private key in OpenSSH's format, the same on every gateway.
+	HostKey string `toml:"host_key"`
+}
+
+// Limits bounds what a client may ask of a gateway.
+type Limits struct {
+	MaxPackBytes int64 `toml:"max_pack_bytes"`
+	// These go into each push's protocol.Rules. Zero is the rules' own default.
+	MaxObjectBytes   uint64 `toml:"max_object_bytes"`
+	MaxObjects       uint64 `toml:"max_objects"`
+	MaxDeltaDepth    uint32 `toml:"max_delta_depth"`
+	MaxExpandedBytes uint64 `toml:"max_expanded_bytes"`
+	MaxTreeDepth     uint32 `toml:"max_tree_depth"`
+}
+
+// Duration is a time.Duration written as "90s" or "14h".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+func defaultProcess() Process { return Process{Log: Log{Format: "text"}} }
+
+// DefaultControl returns the settings that a control's file need not give.
+func DefaultControl() *Control {
+	return &Control{
+		Process: defaultProcess(),
+		Listen:  "127.0.0.1:7420", PeerListen: "127.0.0.1:7421",
+		Groups: 16384, Replicas: 3,
+	}
+}
+
+// DefaultNode returns the settings that a node's file need not give.
+func DefaultNode() *Node {
+	return &Node{Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1}
+}
+
+// DefaultGateway returns the settings that a gateway's file need not give.
+func DefaultGateway() *Gateway {
+	return &Gateway{
+		Process: defaultProcess(),
+		Listen:  "127.0.0.1:7400",
+		Limits:  Limits{MaxPackBytes: 8 << 30},
+	}
+}

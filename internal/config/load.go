@@ -1,0 +1,111 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// File is a *Control, a *Node or a *Gateway.
+type File interface {
+	Common() *Process
+	check(*checker)
+}
+
+// Common returns the settings that every role has.
+func (p *Process) Common() *Process { return p }
+
+// Load reads the file at path over the defaults in cfg, and checks it. Its
+// error names the line and the key of every mistake.
+func Load(path string, cfg File) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	c := &checker{file: path, dir: dir, text: text}
+
+	var unknown *toml.StrictMissingError
+	var malformed *toml.DecodeError
+	switch err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(cfg); {
+	case errors.As(err, &unknown):
+		for _, e := range unknown.Errors {
+			line, _ := e.Position()
+			c.failAt(line, strings.Join(e.Key(), "."), "unknown key")
+		}
+	case errors.As(err, &malformed):
+		line, _ := malformed.Position()
+		c.failAt(line, c.keyAt(line), strings.TrimPrefix(malformed.Error(), "toml: "))
+	case err != nil:
+		return fmt.Errorf("%s: %w", path, err)
+	default:
+		cfg.check(c)
+	}
+	return errors.Join(c.mistakes...)
+}
+
+// Format returns the text of cfg's file.
+func Format(cfg File) ([]byte, error) { return toml.Marshal(cfg) }
+
+// checker gathers the mistakes of one file.
+type checker struct {
+	file, dir string
+	text      []byte
+	mistakes  []error
+}
+
+// require records a mistake in key unless ok.
+func (c *checker) require(ok bool, key, problem string) {
+	if !ok {
+		c.failAt(c.lines()[key], key, problem)
+	}
+}
+
+func (c *checker) failAt(line int, key, problem string) {
+	where := c.file
+	if line > 0 {
+		where += fmt.Sprint(":", line)
+	}
+	if key != "" {
+		where += ": " + key
+	}
+	c.mistakes = append(c.mistakes, fmt.Errorf("%s: %s", where, problem))
+}
+
+func (c *checker) keyAt(line int) string {
+	for key, at := range c.lines() {
+		if at == line {
+			return key
+		}
+	}
+	return ""
+}
+
+// lines maps each dotted key, up to the first error of syntax, to its line.
+func (c *checker) lines() map[string]int {
+	lines, table := map[string]int{}, ""
+	var p unstable.Parser
+	for p.Reset(c.text); p.NextExpression(); {
+		var parts []string
+		line := 0
+		for it := p.Expression().Key(); it.Next(); {
+			parts, line = append(parts, string(it.Node().Data)), p.Shape(it.Node().Raw).Start.Line
+		}
+		if key := strings.Join(parts, "."); p.Expression().Kind == unstable.KeyValue {
+			lines[table+key] = line
+		} else {
+			lines[key], table = line, key+"."
+		}
+	}
+	return lines
+}

@@ -1,0 +1,75 @@
+// Package telemetry sets up a process's log, metrics and profiles.
+package telemetry
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"quorate/internal/config"
+)
+
+var buildInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "quorate_build_info", Help: "Always 1. The labels say what this process is.",
+}, []string{"name", "role", "version"})
+
+// Version returns the version that the Go toolchain stamped on the binary.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// Start sets slog's default logger, and serves metrics and profiles until ctx ends.
+func Start(ctx context.Context, p *config.Process, role string) error {
+	options := &slog.HandlerOptions{Level: p.Log.Level}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if p.Log.Format == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	slog.SetDefault(slog.New(handler).With("process", p.Name))
+	buildInfo.WithLabelValues(p.Name, role, Version()).Set(1)
+	if p.Metrics == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", p.Metrics)
+	if err != nil {
+		return fmt.Errorf("metrics: %w", err)
+	}
+	server := &http.Server{Handler: routes(), ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() { _ = server.Serve(listener) }()
+	return nil
+}
+
+func routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.Handle("GET /debug/pprof/", localOnly(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", localOnly(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", localOnly(pprof.Trace))
+	return mux
+}
+
+// localOnly keeps profiles, which cost CPU and need no token, from those who may only scrape metrics.
+func localOnly(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
+			http.Error(w, "profiles are served only to loopback", http.StatusForbidden)
+			return
+		}
+		next(w, r)
+	}
+}
