@@ -1,0 +1,311 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+)
+
+// Keys in etcd. Every client watches those under sharedKeys, and no others.
+const (
+	sharedKeys = "/quorate/shared/"
+	rowKeys    = sharedKeys + "row/"
+	// reignKey changes when a planner takes over.
+	reignKey = sharedKeys + "reign"
+	// headKey is written with every row.
+	headKey = "/quorate/head"
+	// checkpointKey holds a Snapshot, which is exact unless headKey was written later.
+	checkpointKey = "/quorate/checkpoint"
+	// planKey is the planner's heartbeat, and says what it is doing.
+	planKey     = "/quorate/plan"
+	reportKeys  = "/quorate/report/"
+	rollCallKey = "/quorate/roll-call"
+	processKeys = "/quorate/process/"
+)
+
+const (
+	// attemptTimeout is how long one member of etcd has to answer before the next is tried.
+	attemptTimeout = 2 * time.Second
+	// batchRows keeps a transaction within etcd's default limit of 128 operations.
+	batchRows = 120
+)
+
+// ErrUnavailable says that no member of control answered with a quorum behind it.
+var ErrUnavailable = errors.New("control is not answering")
+
+// link is a connection to etcd. It stays with one member until that fails.
+// etcd's own client spreads requests over all members and waits for those that
+// are down, so one paused member would delay a third of all requests.
+type link struct {
+	endpoints []string
+	tls       *tls.Config
+
+	mu     sync.Mutex
+	at     int
+	conn   *grpc.ClientConn
+	closed bool
+}
+
+func newLink(endpoints []string, config *tls.Config) (*link, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("no address of control is configured")
+	}
+	return &link{endpoints: endpoints, tls: config, at: rand.IntN(len(endpoints))}, nil
+}
+
+func (l *link) dial(endpoint string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(l.tls)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)))
+}
+
+func (l *link) current() (conn *grpc.ClientConn, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, context.Canceled
+	}
+	if l.conn == nil {
+		l.conn, err = l.dial(l.endpoints[l.at])
+	}
+	return l.conn, err
+}
+
+// drop leaves conn, which ends its watches, for the next member.
+func (l *link) drop(conn *grpc.ClientConn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == conn {
+		_ = conn.Close()
+		l.conn, l.at = nil, (l.at+1)%len(l.endpoints)
+	}
+}
+
+func (l *link) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed = true; l.conn != nil {
+		_ = l.conn.Close()
+	}
+}
+
+// txn runs ops if the conditions hold, trying each member once. It may run twice.
+func (l *link) txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (reply *etcd.TxnResponse, err error) {
+	for range len(l.endpoints) {
+		var conn *grpc.ClientConn
+		if conn, err = l.current(); err != nil {
+			return nil, err
+		}
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		reply, err = etcd.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil).Txn(attempt).If(conditions...).Then(ops...).Commit()
+		cancel()
+		if err == nil {
+			return reply, nil
+		}
+		// A caller in a hurry must not find the same silent member next time.
+		if !errors.Is(ctx.Err(), context.Canceled) && status.Code(err) != codes.Canceled {
+			l.drop(conn)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// entries is the answer to one read.
+type entries = *etcdserverpb.RangeResponse
+
+// get runs reads at one revision, which it returns too.
+func (l *link) get(ctx context.Context, reads ...etcd.Op) ([]entries, int64, error) {
+	reply, err := l.txn(ctx, nil, reads...)
+	if err != nil {
+		return nil, 0, err
+	}
+	found := make([]entries, len(reads))
+	for i, r := range reply.Responses {
+		found[i] = r.GetResponseRange()
+	}
+	return found, reply.Header.Revision, nil
+}
+
+// first returns the value of a single key and the revision that wrote it, which is zero if none has.
+func first(found entries) ([]byte, int64) {
+	if len(found.Kvs) == 0 {
+		return nil, 0
+	}
+	return found.Kvs[0].Value, found.Kvs[0].ModRevision
+}
+
+// watch calls fn with each batch of keys put under prefix after a revision. It
+// returns when fn fails, the connection breaks or that revision is compacted.
+func (l *link) watch(ctx context.Context, prefix string, after int64, fn func(entries) error) error {
+	conn, err := l.current()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := etcdserverpb.NewWatchClient(conn).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{
+			Key: []byte(prefix), RangeEnd: []byte(etcd.GetPrefixRangeEnd(prefix)), StartRevision: after + 1,
+			Filters: []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NODELETE},
+		},
+	}})
+	for err == nil {
+		var reply *etcdserverpb.WatchResponse
+		if reply, err = stream.Recv(); err != nil {
+			break
+		}
+		if reply.Canceled {
+			return errors.New("watch ended: " + reply.CancelReason)
+		}
+		batch := &etcdserverpb.RangeResponse{}
+		for _, event := range reply.Events {
+			batch.Kvs = append(batch.Kvs, event.Kv)
+		}
+		if len(batch.Kvs) > 0 {
+			err = fn(batch)
+		}
+	}
+	return err
+}
+
+// holds is the condition that key has exactly this row, or none if it is nil.
+func holds(key string, row *Row) etcd.Cmp {
+	if row == nil {
+		return etcd.Compare(etcd.CreateRevision(rowKeys+key), "=", 0)
+	}
+	return etcd.Compare(etcd.Value(rowKeys+key), "=", encode(row))
+}
+
+func put(row *Row) etcd.Op { return etcd.OpPut(rowKeys+row.Key, encode(row)) }
+
+var touchHead = etcd.OpPut(headKey, "")
+
+// swap writes each row if the conditions hold and control still has what base
+// has in its place. It returns how many it wrote.
+func (l *link) swap(ctx context.Context, base *View, rows []*Row, conditions ...etcd.Cmp) (int, error) {
+	var written atomic.Int64
+	var batches errgroup.Group
+	batches.SetLimit(4)
+	for batch := range slices.Chunk(rows, batchRows) {
+		batches.Go(func() error {
+			ops := make([]etcd.Op, 0, len(batch)+1)
+			for _, row := range batch {
+				ops = append(ops, etcd.OpTxn([]etcd.Cmp{holds(row.Key, base.like(row))}, []etcd.Op{put(row)}, nil))
+			}
+			reply, err := l.txn(ctx, conditions, append(ops, touchHead)...)
+			if err != nil {
+				return err
+			}
+			for _, r := range reply.Responses {
+				if r.GetResponseTxn().GetSucceeded() {
+					written.Add(1)
+				}
+			}
+			return nil
+		})
+	}
+	err := batches.Wait()
+	return int(written.Load()), err
+}
+
+// edit has change fill in the successor of a row, and writes that.
+func (l *link) edit(ctx context.Context, key string, change func(old, next *Row) error) (*Row, error) {
+	for {
+		found, _, err := l.get(ctx, etcd.OpGet(rowKeys+key))
+		if err != nil {
+			return nil, err
+		}
+		old, err := parseRow(found[0])
+		if err != nil {
+			return nil, err
+		}
+		next := revise(key, old)
+		if err := change(old.CloneVT(), next); err != nil {
+			return nil, err
+		}
+		reply, err := l.txn(ctx, []etcd.Cmp{holds(key, old)}, put(next), touchHead)
+		if err != nil || reply.Succeeded {
+			return next, err
+		}
+	}
+}
+
+func parseRows(found entries) ([]*Row, error) {
+	rows := make([]*Row, len(found.Kvs))
+	for i, kv := range found.Kvs {
+		rows[i] = new(Row)
+		if err := rows[i].UnmarshalVT(kv.Value); err != nil {
+			return nil, fmt.Errorf("reading %q: %w", kv.Key, err)
+		}
+	}
+	return rows, nil
+}
+
+// parseRow returns the row of a single key, or nil.
+func parseRow(found entries) (*Row, error) {
+	rows, err := parseRows(found)
+	if len(rows) == 0 {
+		return nil, err
+	}
+	return rows[0], nil
+}
+
+// loaded is control's rows at a revision, and the reign at that revision.
+type loaded struct {
+	view     *View
+	revision int64
+	reign    string
+}
+
+// load reads every row: from the checkpoint, which costs etcd far less, if that is exact.
+func (l *link) load(ctx context.Context) (loaded, error) {
+	found, revision, err := l.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(checkpointKey), etcd.OpGet(headKey))
+	if err != nil {
+		return loaded{}, err
+	}
+	var view *View
+	checkpoint, written := first(found[1])
+	if _, head := first(found[2]); written > 0 && written >= head {
+		view, err = parseSnapshot(checkpoint)
+	} else if found, revision, err = l.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(rowKeys, etcd.WithPrefix())); err == nil {
+		var rows []*Row
+		rows, err = parseRows(found[1])
+		view = viewOf(rows)
+	}
+	if err != nil {
+		return loaded{}, err
+	}
+	reign, _ := first(found[0])
+	return loaded{view, revision, string(reign)}, checkFormat(view.Cluster().GetFormat())
+}
+
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,186 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// checkEvery is how often a client checks that its watch can still be trusted.
+	checkEvery = 2 * time.Second
+	// publishGap lets a burst of rows share one write of the saved file.
+	publishGap = 25 * time.Millisecond
+)
+
+// errReload ends a watch after which nothing is wrong.
+var errReload = errors.New("reload")
+
+// follow keeps the view current until ctx ends.
+func (c *Client) follow(ctx context.Context) {
+	var failingSince time.Time
+	warned := false
+	for {
+		at, err := c.sync(ctx)
+		if err == nil {
+			if warned {
+				c.log.Info("control is answering")
+			}
+			failingSince, warned = time.Time{}, false
+			c.confirmReign(ctx)
+			err = c.watch(ctx, at)
+			c.synced.Store(nil)
+		} else if failingSince.IsZero() {
+			failingSince = time.Now()
+		} else if !warned && time.Since(failingSince) > 3*time.Second {
+			c.log.Warn("cannot follow control; working from the saved map", "error", err)
+			warned = true
+		}
+		// The larger the cluster, the more its clients spread their reloads.
+		spread := time.Duration(1+len(c.View().rows)) * time.Millisecond
+		if warned {
+			spread += time.Second
+		} else if !errors.Is(err, errReload) {
+			spread += 100 * time.Millisecond
+		}
+		if !pause(ctx, rand.N(min(spread, 3*time.Second))) {
+			return
+		}
+	}
+}
+
+// sync returns once this client and control have each other's rows.
+func (c *Client) sync(ctx context.Context) (*loaded, error) {
+	select {
+	case c.syncing <- struct{}{}:
+		defer func() { <-c.syncing }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	if at := c.synced.Load(); at != nil {
+		return at, nil
+	}
+	at, err := c.link.reconcile(ctx, c.View())
+	if err != nil {
+		return nil, err
+	}
+	if at.view.Cluster() != nil {
+		c.publish(at.view.all()...)
+	}
+	at.view = nil // The client's own view shares most of it; the rest need not be kept.
+	c.synced.Store(&at)
+	return &at, nil
+}
+
+// reconcile writes back the rows of known that control has forgotten, and returns control's.
+func (l *link) reconcile(ctx context.Context, known *View) (loaded, error) {
+	for {
+		at, err := l.load(ctx)
+		if err != nil || known.Cluster() == nil {
+			return at, err
+		}
+		if theirs := at.view.Cluster(); theirs != nil && theirs.Id != known.Cluster().Id {
+			return at, errors.New("control belongs to another cluster than the saved map does")
+		}
+		newer := slices.DeleteFunc(known.all(), func(row *Row) bool {
+			return row.Key == recoveryRow || at.view.like(row).GetVersion() >= row.Version
+		})
+		if len(newer) == 0 {
+			return at, nil
+		}
+		complete, err := l.offer(ctx, at.view, newer, known.recovery())
+		if err != nil {
+			return at, err
+		}
+		// Others are offering the same rows, and a fleet must not all do so at once.
+		if !complete && !pause(ctx, rand.N(time.Duration(50+2*len(known.rows))*time.Millisecond)) {
+			return at, ctx.Err()
+		}
+	}
+}
+
+// offer stops all moves, and then writes rows. It reports whether it wrote them all.
+func (l *link) offer(ctx context.Context, base *View, rows []*Row, known *Recovery) (bool, error) {
+	waiting := revise(recoveryRow, base.rows[recoveryRow])
+	waiting.Recovery = &Recovery{Waiting: true, LeastVersion: max(base.recovery().GetLeastVersion(), known.GetLeastVersion())}
+	// The cluster's row says that every group has one, so it goes last.
+	var last []*Row
+	if i := slices.IndexFunc(rows, func(row *Row) bool { return row.Cluster != nil }); i >= 0 {
+		last = []*Row{rows[i]}
+		rows = slices.Delete(rows, i, i+1)
+	}
+	for _, step := range [][]*Row{{waiting}, rows, last} {
+		if n, err := l.swap(ctx, base, step); err != nil || n < len(step) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// watch takes in changes after at, until the client must compare its rows with control's again.
+func (c *Client) watch(ctx context.Context, at *loaded) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		if c.View().Cluster() == nil {
+			// The first placement is cheaper to load than to watch.
+			return c.link.watch(ctx, rowKeys+clusterRow, at.revision, func(entries) error { return errReload })
+		}
+		return c.link.watch(ctx, sharedKeys, at.revision, c.receive)
+	})
+	tasks.Go(func() error {
+		// A watch is silent both on a member that is cut off and on one that went back in time.
+		for pause(ctx, checkEvery) {
+			found, revision, err := c.link.get(ctx, etcd.OpGet(reignKey))
+			if err != nil {
+				return err
+			}
+			if reign, _ := first(found[0]); string(reign) != at.reign || revision < at.revision {
+				break
+			}
+		}
+		return errReload
+	})
+	return tasks.Wait()
+}
+
+func (c *Client) receive(batch entries) error {
+	for _, kv := range batch.Kvs {
+		if string(kv.Key) == reignKey {
+			return errReload
+		}
+	}
+	rows, err := parseRows(batch)
+	c.incoming.Lock()
+	c.incoming.rows = append(c.incoming.rows, rows...)
+	backlog := len(c.incoming.rows)
+	c.incoming.Unlock()
+	select {
+	case c.incoming.wake <- struct{}{}:
+	default:
+	}
+	if backlog > 4*len(c.View().groups)+1000 {
+		return errReload // The saved file's disk is stalled; reloading waits for it.
+	}
+	return err
+}
+
+func (c *Client) publishIncoming(ctx context.Context) {
+	for pause(ctx, publishGap) {
+		select {
+		case <-c.incoming.wake:
+		case <-ctx.Done():
+			return
+		}
+		c.incoming.Lock()
+		rows := c.incoming.rows
+		c.incoming.rows = nil
+		c.incoming.Unlock()
+		c.publish(rows...)
+	}
+}

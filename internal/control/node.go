@@ -1,0 +1,197 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/protocol"
+)
+
+// What Report may say. Any other error is worth a retry.
+var (
+	// ErrDiskDead says that the node must take a new disk id. See Record.SetAside first.
+	ErrDiskDead = errors.New("this disk was replaced, declared lost, or is older than control's record of it")
+	// ErrRemoved says that the node must not run.
+	ErrRemoved = errors.New("this node was removed from the cluster; `quorate nodes undrain` takes it back")
+	// ErrUnfit says that the node must not run as it is.
+	ErrUnfit = errors.New("this node cannot join the cluster")
+)
+
+// Record is what control knows of a node.
+type Record struct {
+	// Mark is the highest reported for its present disk: nil if it has none.
+	Mark *protocol.Mark
+	// Dead lists disk ids that the node must never use again.
+	Dead []uint64
+	// SetAside says that groups were reopened without the node. Whatever its disk
+	// holds must be set aside, not used as a head start, before it reports a new disk id.
+	SetAside bool
+	Removed  bool
+}
+
+// Record returns what the view knows of a node, which is all but the mark's
+// counts. It is the next best thing to Recorded when control is down.
+func (v *View) Record(node string) Record { return recordOf(v.Node(node), nil) }
+
+func recordOf(node *Node, report *Report) Record {
+	r := Record{Dead: node.GetDead(), SetAside: node.GetLost(), Removed: node.GetState() == State_REMOVED}
+	if disk := node.GetDisk(); disk != 0 {
+		if r.Mark = report.GetMark(); r.Mark.GetDisk() != disk {
+			r.Mark = &protocol.Mark{Disk: disk}
+		}
+	}
+	return r
+}
+
+// stored is what etcd holds for one node.
+type stored struct {
+	row            *Row
+	report         *Report
+	reportRevision int64
+	reign          string
+}
+
+func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
+	// Until the comparison is done, control's record may be one that it has since forgotten replacing.
+	at, err := c.sync(ctx)
+	if err != nil {
+		return stored{}, err
+	}
+	found, _, err := c.link.get(ctx, etcd.OpGet(rowKeys+nodeRows+name), etcd.OpGet(reportKeys+name))
+	if err != nil {
+		return stored{}, err
+	}
+	s := stored{report: new(Report), reign: at.reign}
+	if s.row, err = parseRow(found[0]); err != nil {
+		return s, err
+	}
+	if s.row.GetVersion() < c.View().rows[nodeRows+name].GetVersion() {
+		return s, fmt.Errorf("%w: it is behind this node's saved map", ErrUnavailable)
+	}
+	var report []byte
+	report, s.reportRevision = first(found[1])
+	return s, s.report.UnmarshalVT(report)
+}
+
+// Recorded returns control's record of a node. It fails at once if control's processes are down.
+func (c *Client) Recorded(ctx context.Context, node string) (Record, error) {
+	s, err := c.readNode(ctx, node)
+	return recordOf(s.row.GetNode(), s.report), err
+}
+
+type nodeReport struct {
+	info  *Info
+	mark  *protocol.Mark
+	usage *Usage
+}
+
+// Report tells control that a node is alive and how far its disk has come. A
+// node calls it at its start, every few seconds, and as it stops. The first
+// report adds the node. A new disk id replaces the old one for good.
+func (c *Client) Report(ctx context.Context, info *Info, mark *protocol.Mark, usage *Usage) error {
+	if err := c.admit(info, mark); err != nil {
+		return err
+	}
+	c.reported.Store(&nodeReport{info, mark, usage})
+	for {
+		s, err := c.readNode(ctx, info.Name)
+		if err != nil {
+			return err
+		}
+		node, report, err := s.next(info, mark, usage)
+		if err != nil {
+			return err
+		}
+		key, reportKey := nodeRows+info.Name, reportKeys+info.Name
+		ops := []etcd.Op{etcd.OpPut(reportKey, encode(report))}
+		if !node.EqualVT(s.row.GetNode()) {
+			row := revise(key, s.row)
+			row.Node = node
+			ops = append(ops, put(row), touchHead)
+		}
+		unchanged := []etcd.Cmp{holds(key, s.row), etcd.Compare(etcd.ModRevision(reportKey), "=", s.reportRevision)}
+		if reply, err := c.link.txn(ctx, unchanged, ops...); err != nil || reply.Succeeded {
+			return err
+		}
+	}
+}
+
+func (c *Client) admit(info *Info, mark *protocol.Mark) error {
+	switch {
+	case info.GetName() == "" || info.Address == "" || mark.GetDisk() == 0:
+		return fmt.Errorf("%w: it needs a name, an address and a disk id", ErrUnfit)
+	case !(info.Weight >= 0) || math.IsInf(info.Weight, 0):
+		return fmt.Errorf("%w: its weight must be a positive number", ErrUnfit)
+	case info.Rules < c.Rules():
+		return fmt.Errorf("%w: it has version %d of the checking rules and the cluster uses %d; upgrade it", ErrUnfit, info.Rules, c.Rules())
+	}
+	return nil
+}
+
+// next applies rule 16 to a report.
+func (s stored) next(info *Info, mark *protocol.Mark, usage *Usage) (*Node, *Report, error) {
+	old := s.row.GetNode()
+	node := &Node{Info: info, State: old.GetState(), Disk: mark.Disk, Dead: old.GetDead()}
+	highest := mark.CloneVT()
+	switch recorded := recordOf(old, s.report).Mark; {
+	case node.State == State_REMOVED:
+		return nil, nil, ErrRemoved
+	case slices.Contains(node.Dead, mark.Disk):
+		return nil, nil, ErrDiskDead
+	case recorded == nil:
+	case recorded.Disk != mark.Disk:
+		node.Dead = append(slices.Clone(node.Dead), recorded.Disk)
+	case recorded.Starts > mark.Starts:
+		return nil, nil, ErrDiskDead
+	default:
+		// Two reports may cross, so fewer writes prove nothing here.
+		highest.Writes = max(mark.Writes, recorded.Writes)
+	}
+	return node, &Report{Mark: highest, Usage: usage, Reign: s.reign}, nil
+}
+
+// confirmReign repeats a node's last report, for which a new planner is waiting.
+func (c *Client) confirmReign(ctx context.Context) {
+	if r := c.reported.Load(); r != nil {
+		s, err := c.readNode(ctx, r.info.Name)
+		if err != nil || s.reportRevision == 0 || s.report.Reign == s.reign {
+			return
+		}
+		s.report.Reign = s.reign
+		key := reportKeys + r.info.Name
+		// If this fails, the next report does the same.
+		_, _ = c.link.txn(ctx, []etcd.Cmp{etcd.Compare(etcd.ModRevision(key), "=", s.reportRevision)}, etcd.OpPut(key, encode(s.report)))
+	}
+}
+
+// Moved says that these joint configurations have finished copying, and
+// replaces each with its new members. One that has been replaced meanwhile is
+// left alone, and is no error. Batch them: a call costs a write to etcd.
+func (c *Client) Moved(ctx context.Context, joint []*protocol.Config) error {
+	if _, err := c.sync(ctx); err != nil {
+		return err
+	}
+	view := c.View()
+	var before, after []*Row
+	for _, config := range joint {
+		if config.Joint() {
+			before = append(before, groupRow(config))
+			after = append(after, groupRow(view.successor(config, config.Next, nil)))
+		}
+	}
+	notWaiting := holds(recoveryRow, view.rows[recoveryRow])
+	if !view.recovery().GetWaiting() {
+		if n, err := c.link.swap(ctx, viewOf(before), after, notWaiting); err != nil || n == len(after) {
+			return err
+		}
+		if reply, err := c.link.txn(ctx, []etcd.Cmp{notWaiting}); err != nil || reply.Succeeded {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it lost data, and is waiting to hear from every node", ErrUnavailable)
+}
