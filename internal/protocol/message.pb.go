@@ -1361,6 +1361,7 @@ type Read struct {
 	//	*Read_Find
 	//	*Read_Fetch
 	//	*Read_Inspect
+	//	*Read_Ancestors
 	What          isRead_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1455,6 +1456,15 @@ func (x *Read) GetInspect() *Done {
 	return nil
 }
 
+func (x *Read) GetAncestors() *ReadAncestors {
+	if x != nil {
+		if x, ok := x.What.(*Read_Ancestors); ok {
+			return x.Ancestors
+		}
+	}
+	return nil
+}
+
 type isRead_What interface {
 	isRead_What()
 }
@@ -1480,6 +1490,10 @@ type Read_Inspect struct {
 	Inspect *Done `protobuf:"bytes,6,opt,name=inspect,proto3,oneof"`
 }
 
+type Read_Ancestors struct {
+	Ancestors *ReadAncestors `protobuf:"bytes,7,opt,name=ancestors,proto3,oneof"`
+}
+
 func (*Read_Refs) isRead_What() {}
 
 func (*Read_Entries) isRead_What() {}
@@ -1489,6 +1503,8 @@ func (*Read_Find) isRead_What() {}
 func (*Read_Fetch) isRead_What() {}
 
 func (*Read_Inspect) isRead_What() {}
+
+func (*Read_Ancestors) isRead_What() {}
 
 type ReadRefs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1587,17 +1603,64 @@ func (x *ReadEntries) GetLimit() uint32 {
 	return 0
 }
 
-type FindPush struct {
+// ReadAncestors asks for commits at growing distances behind a published one.
+type ReadAncestors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Tip           []byte                 `protobuf:"bytes,1,opt,name=tip,proto3" json:"tip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAncestors) Reset() {
+	*x = ReadAncestors{}
+	mi := &file_internal_protocol_message_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAncestors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAncestors) ProtoMessage() {}
+
+func (x *ReadAncestors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_message_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAncestors.ProtoReflect.Descriptor instead.
+func (*ReadAncestors) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReadAncestors) GetTip() []byte {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+type FindPush struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Since uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// If set, look instead for the newest push with this idempotency key.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindPush) Reset() {
 	*x = FindPush{}
-	mi := &file_internal_protocol_message_proto_msgTypes[15]
+	mi := &file_internal_protocol_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1672,7 @@ func (x *FindPush) String() string {
 func (*FindPush) ProtoMessage() {}
 
 func (x *FindPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[15]
+	mi := &file_internal_protocol_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1685,7 @@ func (x *FindPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPush.ProtoReflect.Descriptor instead.
 func (*FindPush) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindPush) GetId() []byte {
@@ -1637,6 +1700,13 @@ func (x *FindPush) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *FindPush) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // Fetch is one round of a Git fetch that may be small enough to answer in process.
@@ -1656,7 +1726,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_protocol_message_proto_msgTypes[16]
+	mi := &file_internal_protocol_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1738,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[16]
+	mi := &file_internal_protocol_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1751,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetch) GetGeneration() uint64 {
@@ -1747,7 +1817,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_protocol_message_proto_msgTypes[17]
+	mi := &file_internal_protocol_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1829,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[17]
+	mi := &file_internal_protocol_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1842,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fetched) GetCommon() [][]byte {
@@ -1809,13 +1879,14 @@ type Reading struct {
 	Entries       []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	Found         *Result  `protobuf:"bytes,7,opt,name=found,proto3" json:"found,omitempty"`
 	Fetched       *Fetched `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
+	Ancestors     [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_protocol_message_proto_msgTypes[18]
+	mi := &file_internal_protocol_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1898,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[18]
+	mi := &file_internal_protocol_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1911,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reading) GetState() *State {
@@ -1899,6 +1970,13 @@ func (x *Reading) GetFetched() *Fetched {
 	return nil
 }
 
+func (x *Reading) GetAncestors() [][]byte {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
 // Lead asks a node to name the group's coordinator, or to become it.
 type Lead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1910,7 +1988,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_protocol_message_proto_msgTypes[19]
+	mi := &file_internal_protocol_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2000,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[19]
+	mi := &file_internal_protocol_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2013,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lead) GetHandover() bool {
@@ -1956,7 +2034,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_protocol_message_proto_msgTypes[20]
+	mi := &file_internal_protocol_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2046,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[20]
+	mi := &file_internal_protocol_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2059,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -2008,7 +2086,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_protocol_message_proto_msgTypes[21]
+	mi := &file_internal_protocol_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2098,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[21]
+	mi := &file_internal_protocol_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2111,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Advance) GetPosition() uint64 {
@@ -2053,7 +2131,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_internal_protocol_message_proto_msgTypes[22]
+	mi := &file_internal_protocol_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2143,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[22]
+	mi := &file_internal_protocol_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2156,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fenced) GetPosition() uint64 {
@@ -2097,7 +2175,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_internal_protocol_message_proto_msgTypes[23]
+	mi := &file_internal_protocol_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2187,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[23]
+	mi := &file_internal_protocol_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2200,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{24}
 }
 
 type Claim struct {
@@ -2133,7 +2211,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_protocol_message_proto_msgTypes[24]
+	mi := &file_internal_protocol_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2223,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[24]
+	mi := &file_internal_protocol_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2236,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{25}
 }
 
 type Settle struct {
@@ -2169,7 +2247,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_protocol_message_proto_msgTypes[25]
+	mi := &file_internal_protocol_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2259,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[25]
+	mi := &file_internal_protocol_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2272,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{26}
 }
 
 type Settled struct {
@@ -2207,7 +2285,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_message_proto_msgTypes[26]
+	mi := &file_internal_protocol_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2297,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[26]
+	mi := &file_internal_protocol_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2310,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settled) GetRow() *Row {
@@ -2260,7 +2338,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_protocol_message_proto_msgTypes[27]
+	mi := &file_internal_protocol_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2350,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[27]
+	mi := &file_internal_protocol_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2363,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Dissent) GetOutvoted() bool {
@@ -2304,7 +2382,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_protocol_message_proto_msgTypes[28]
+	mi := &file_internal_protocol_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2394,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[28]
+	mi := &file_internal_protocol_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2407,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{29}
 }
 
 type Summary struct {
@@ -2345,7 +2423,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_protocol_message_proto_msgTypes[29]
+	mi := &file_internal_protocol_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2435,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[29]
+	mi := &file_internal_protocol_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2448,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Summary) GetRepo() string {
@@ -2419,7 +2497,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_protocol_message_proto_msgTypes[30]
+	mi := &file_internal_protocol_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2509,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[30]
+	mi := &file_internal_protocol_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2522,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Listed) GetRepos() []*Summary {
@@ -2472,7 +2550,7 @@ type Secure struct {
 
 func (x *Secure) Reset() {
 	*x = Secure{}
-	mi := &file_internal_protocol_message_proto_msgTypes[31]
+	mi := &file_internal_protocol_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2562,7 @@ func (x *Secure) String() string {
 func (*Secure) ProtoMessage() {}
 
 func (x *Secure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[31]
+	mi := &file_internal_protocol_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2575,7 @@ func (x *Secure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secure.ProtoReflect.Descriptor instead.
 func (*Secure) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Secure) GetPosition() uint64 {
@@ -2525,7 +2603,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_protocol_message_proto_msgTypes[32]
+	mi := &file_internal_protocol_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2615,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[32]
+	mi := &file_internal_protocol_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2628,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -2579,7 +2657,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_protocol_message_proto_msgTypes[33]
+	mi := &file_internal_protocol_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2669,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[33]
+	mi := &file_internal_protocol_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2682,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pulled) GetParcels() []*Parcel {
@@ -2639,7 +2717,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_protocol_message_proto_msgTypes[34]
+	mi := &file_internal_protocol_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2729,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[34]
+	mi := &file_internal_protocol_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2742,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -2691,7 +2769,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_protocol_message_proto_msgTypes[35]
+	mi := &file_internal_protocol_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2781,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[35]
+	mi := &file_internal_protocol_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2794,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -2739,7 +2817,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_protocol_message_proto_msgTypes[36]
+	mi := &file_internal_protocol_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2829,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[36]
+	mi := &file_internal_protocol_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2842,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Relay) GetPeer() string {
@@ -2869,23 +2947,27 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\x06parcel\x18\x01 \x01(\v2\x18.quorate.protocol.ParcelR\x06parcel\"5\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xa4\x02\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xe5\x02\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\x04R\x03min\x120\n" +
 	"\x04refs\x18\x02 \x01(\v2\x1a.quorate.protocol.ReadRefsH\x00R\x04refs\x129\n" +
 	"\aentries\x18\x03 \x01(\v2\x1d.quorate.protocol.ReadEntriesH\x00R\aentries\x120\n" +
 	"\x04find\x18\x04 \x01(\v2\x1a.quorate.protocol.FindPushH\x00R\x04find\x12/\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.quorate.protocol.FetchH\x00R\x05fetch\x122\n" +
-	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspectB\x06\n" +
+	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspect\x12?\n" +
+	"\tancestors\x18\a \x01(\v2\x1f.quorate.protocol.ReadAncestorsH\x00R\tancestorsB\x06\n" +
 	"\x04what\"\x1e\n" +
 	"\bReadRefs\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\"9\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"0\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"!\n" +
+	"\rReadAncestors\x12\x10\n" +
+	"\x03tip\x18\x01 \x01(\fR\x03tip\"B\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"\xb9\x01\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xb9\x01\n" +
 	"\x05Fetch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2900,7 +2982,7 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\aFetched\x12\x16\n" +
 	"\x06common\x18\x01 \x03(\fR\x06common\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x18\n" +
-	"\aunknown\x18\x03 \x01(\fR\aunknown\"\xbd\x02\n" +
+	"\aunknown\x18\x03 \x01(\fR\aunknown\"\xdb\x02\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x14\n" +
@@ -2909,7 +2991,8 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\x05delta\x18\x05 \x01(\bR\x05delta\x121\n" +
 	"\aentries\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12.\n" +
 	"\x05found\x18\a \x01(\v2\x18.quorate.protocol.ResultR\x05found\x123\n" +
-	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\"\"\n" +
+	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\x12\x1c\n" +
+	"\tancestors\x18\t \x03(\fR\tancestors\"\"\n" +
 	"\x04Lead\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\bR\bhandover\"H\n" +
 	"\aResolve\x12\x0e\n" +
@@ -2992,62 +3075,63 @@ func file_internal_protocol_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_message_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_protocol_message_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_protocol_message_proto_goTypes = []any{
-	(Role)(0),           // 0: quorate.protocol.Role
-	(Why)(0),            // 1: quorate.protocol.Why
-	(*Message)(nil),     // 2: quorate.protocol.Message
-	(*Refusal)(nil),     // 3: quorate.protocol.Refusal
-	(*Done)(nil),        // 4: quorate.protocol.Done
-	(*Probe)(nil),       // 5: quorate.protocol.Probe
-	(*Standing)(nil),    // 6: quorate.protocol.Standing
-	(*Submit)(nil),      // 7: quorate.protocol.Submit
-	(*Result)(nil),      // 8: quorate.protocol.Result
-	(*Run)(nil),         // 9: quorate.protocol.Run
-	(*Vote)(nil),        // 10: quorate.protocol.Vote
-	(*Parcel)(nil),      // 11: quorate.protocol.Parcel
-	(*Record)(nil),      // 12: quorate.protocol.Record
-	(*Publish)(nil),     // 13: quorate.protocol.Publish
-	(*Read)(nil),        // 14: quorate.protocol.Read
-	(*ReadRefs)(nil),    // 15: quorate.protocol.ReadRefs
-	(*ReadEntries)(nil), // 16: quorate.protocol.ReadEntries
-	(*FindPush)(nil),    // 17: quorate.protocol.FindPush
-	(*Fetch)(nil),       // 18: quorate.protocol.Fetch
-	(*Fetched)(nil),     // 19: quorate.protocol.Fetched
-	(*Reading)(nil),     // 20: quorate.protocol.Reading
-	(*Lead)(nil),        // 21: quorate.protocol.Lead
-	(*Resolve)(nil),     // 22: quorate.protocol.Resolve
-	(*Advance)(nil),     // 23: quorate.protocol.Advance
-	(*Fenced)(nil),      // 24: quorate.protocol.Fenced
-	(*Canvass)(nil),     // 25: quorate.protocol.Canvass
-	(*Claim)(nil),       // 26: quorate.protocol.Claim
-	(*Settle)(nil),      // 27: quorate.protocol.Settle
-	(*Settled)(nil),     // 28: quorate.protocol.Settled
-	(*Dissent)(nil),     // 29: quorate.protocol.Dissent
-	(*List)(nil),        // 30: quorate.protocol.List
-	(*Summary)(nil),     // 31: quorate.protocol.Summary
-	(*Listed)(nil),      // 32: quorate.protocol.Listed
-	(*Secure)(nil),      // 33: quorate.protocol.Secure
-	(*Pull)(nil),        // 34: quorate.protocol.Pull
-	(*Pulled)(nil),      // 35: quorate.protocol.Pulled
-	(*Compare)(nil),     // 36: quorate.protocol.Compare
-	(*Recall)(nil),      // 37: quorate.protocol.Recall
-	(*Relay)(nil),       // 38: quorate.protocol.Relay
-	(*Epoch)(nil),       // 39: quorate.protocol.Epoch
-	(*Mark)(nil),        // 40: quorate.protocol.Mark
-	(*Config)(nil),      // 41: quorate.protocol.Config
-	(*Push)(nil),        // 42: quorate.protocol.Push
-	(*Outcome)(nil),     // 43: quorate.protocol.Outcome
-	(*Voted)(nil),       // 44: quorate.protocol.Voted
-	(*Entry)(nil),       // 45: quorate.protocol.Entry
-	(*State)(nil),       // 46: quorate.protocol.State
-	(*Ref)(nil),         // 47: quorate.protocol.Ref
-	(*Row)(nil),         // 48: quorate.protocol.Row
+	(Role)(0),             // 0: quorate.protocol.Role
+	(Why)(0),              // 1: quorate.protocol.Why
+	(*Message)(nil),       // 2: quorate.protocol.Message
+	(*Refusal)(nil),       // 3: quorate.protocol.Refusal
+	(*Done)(nil),          // 4: quorate.protocol.Done
+	(*Probe)(nil),         // 5: quorate.protocol.Probe
+	(*Standing)(nil),      // 6: quorate.protocol.Standing
+	(*Submit)(nil),        // 7: quorate.protocol.Submit
+	(*Result)(nil),        // 8: quorate.protocol.Result
+	(*Run)(nil),           // 9: quorate.protocol.Run
+	(*Vote)(nil),          // 10: quorate.protocol.Vote
+	(*Parcel)(nil),        // 11: quorate.protocol.Parcel
+	(*Record)(nil),        // 12: quorate.protocol.Record
+	(*Publish)(nil),       // 13: quorate.protocol.Publish
+	(*Read)(nil),          // 14: quorate.protocol.Read
+	(*ReadRefs)(nil),      // 15: quorate.protocol.ReadRefs
+	(*ReadEntries)(nil),   // 16: quorate.protocol.ReadEntries
+	(*ReadAncestors)(nil), // 17: quorate.protocol.ReadAncestors
+	(*FindPush)(nil),      // 18: quorate.protocol.FindPush
+	(*Fetch)(nil),         // 19: quorate.protocol.Fetch
+	(*Fetched)(nil),       // 20: quorate.protocol.Fetched
+	(*Reading)(nil),       // 21: quorate.protocol.Reading
+	(*Lead)(nil),          // 22: quorate.protocol.Lead
+	(*Resolve)(nil),       // 23: quorate.protocol.Resolve
+	(*Advance)(nil),       // 24: quorate.protocol.Advance
+	(*Fenced)(nil),        // 25: quorate.protocol.Fenced
+	(*Canvass)(nil),       // 26: quorate.protocol.Canvass
+	(*Claim)(nil),         // 27: quorate.protocol.Claim
+	(*Settle)(nil),        // 28: quorate.protocol.Settle
+	(*Settled)(nil),       // 29: quorate.protocol.Settled
+	(*Dissent)(nil),       // 30: quorate.protocol.Dissent
+	(*List)(nil),          // 31: quorate.protocol.List
+	(*Summary)(nil),       // 32: quorate.protocol.Summary
+	(*Listed)(nil),        // 33: quorate.protocol.Listed
+	(*Secure)(nil),        // 34: quorate.protocol.Secure
+	(*Pull)(nil),          // 35: quorate.protocol.Pull
+	(*Pulled)(nil),        // 36: quorate.protocol.Pulled
+	(*Compare)(nil),       // 37: quorate.protocol.Compare
+	(*Recall)(nil),        // 38: quorate.protocol.Recall
+	(*Relay)(nil),         // 39: quorate.protocol.Relay
+	(*Epoch)(nil),         // 40: quorate.protocol.Epoch
+	(*Mark)(nil),          // 41: quorate.protocol.Mark
+	(*Config)(nil),        // 42: quorate.protocol.Config
+	(*Push)(nil),          // 43: quorate.protocol.Push
+	(*Outcome)(nil),       // 44: quorate.protocol.Outcome
+	(*Voted)(nil),         // 45: quorate.protocol.Voted
+	(*Entry)(nil),         // 46: quorate.protocol.Entry
+	(*State)(nil),         // 47: quorate.protocol.State
+	(*Ref)(nil),           // 48: quorate.protocol.Ref
+	(*Row)(nil),           // 49: quorate.protocol.Row
 }
 var file_internal_protocol_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	39, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	40, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3059,53 +3143,54 @@ var file_internal_protocol_message_proto_depIdxs = []int32{
 	12, // 11: quorate.protocol.Message.record:type_name -> quorate.protocol.Record
 	13, // 12: quorate.protocol.Message.publish:type_name -> quorate.protocol.Publish
 	14, // 13: quorate.protocol.Message.read:type_name -> quorate.protocol.Read
-	20, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
-	21, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
-	22, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
-	23, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
-	24, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
-	25, // 19: quorate.protocol.Message.canvass:type_name -> quorate.protocol.Canvass
-	26, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
-	27, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
-	28, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
-	29, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
-	30, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
-	32, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
-	33, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	34, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	35, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	36, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	37, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	40, // 31: quorate.protocol.Message.mark:type_name -> quorate.protocol.Mark
-	38, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	21, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
+	22, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
+	23, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
+	24, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
+	25, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
+	26, // 19: quorate.protocol.Message.canvass:type_name -> quorate.protocol.Canvass
+	27, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
+	28, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
+	29, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
+	30, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
+	31, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
+	33, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
+	34, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
+	35, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	36, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	37, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	38, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	41, // 31: quorate.protocol.Message.mark:type_name -> quorate.protocol.Mark
+	39, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
 	1,  // 33: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	41, // 34: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	42, // 35: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	43, // 36: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	42, // 37: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	44, // 38: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	45, // 39: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	42, // 34: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	43, // 35: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	44, // 36: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	43, // 37: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	45, // 38: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	46, // 39: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 40: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
 	15, // 41: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
 	16, // 42: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	17, // 43: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	18, // 44: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	18, // 43: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	19, // 44: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 45: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	46, // 46: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	47, // 47: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	45, // 48: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 49: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	19, // 50: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	39, // 51: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	48, // 52: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	31, // 53: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	11, // 54: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	2,  // 55: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	17, // 46: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
+	47, // 47: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	48, // 48: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	46, // 49: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 50: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	20, // 51: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	40, // 52: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	49, // 53: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	32, // 54: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	11, // 55: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	2,  // 56: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_message_proto_init() }
@@ -3152,6 +3237,7 @@ func file_internal_protocol_message_proto_init() {
 		(*Read_Find)(nil),
 		(*Read_Fetch)(nil),
 		(*Read_Inspect)(nil),
+		(*Read_Ancestors)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3159,7 +3245,7 @@ func file_internal_protocol_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_message_proto_rawDesc), len(file_internal_protocol_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,159 @@
+package refs
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"iter"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+
+	"quorate/internal/git/wire"
+)
+
+// Listing is an answer that lists references. It points to the cache's
+// chunks, so building it costs a step a chunk and copies next to nothing.
+type Listing struct {
+	pieces []piece
+	// capabilities wait for the first reference.
+	capabilities string
+}
+
+type piece struct {
+	text string
+	// chunk is set if text is all of it.
+	chunk *node
+}
+
+// Add appends packets.
+func (l *Listing) Add(packets string) { l.add(piece{text: packets}) }
+
+// Offer has the next reference carry capabilities, as the first one does in protocol 0.
+func (l *Listing) Offer(capabilities string) { l.capabilities = capabilities }
+
+// Offering reports whether capabilities still wait for a reference.
+func (l *Listing) Offering() bool { return l.capabilities != "" }
+
+func (l *Listing) add(p piece) {
+	if p.text == "" {
+		return
+	}
+	if l.pieces == nil {
+		l.pieces = make([]piece, 0, 8)
+	}
+	if l.Offering() {
+		ref, rest := cutLine(p.text)
+		first := wire.Append(make([]byte, 0, 512), ref.ID, " ", ref.Name, "\x00", l.capabilities, "\n")
+		l.pieces, l.capabilities, p = append(l.pieces, piece{text: string(first)}), "", piece{text: rest}
+	}
+	l.pieces = append(l.pieces, p)
+}
+
+// AddRefs appends a packet for each selected reference of v. If tag is not
+// nil, it makes the packets of annotated tags.
+func (l *Listing) AddRefs(v *View, selection Selection, tag func(dst []byte, ref Ref) []byte) {
+	for _, s := range selection {
+		v.root.chunks(s.start, pastAll, func(chunk *node, limit string) bool {
+			switch {
+			case tag != nil && chunk.peeled != nil:
+				l.Add(chunk.render(s, tag))
+			case s.start <= chunk.first && limit <= s.end:
+				l.add(piece{chunk.lines, chunk})
+			default:
+				l.Add(chunk.within(s))
+			}
+			return limit < s.end
+		})
+	}
+}
+
+// within returns the part of a chunk's lines that is in s.
+func (n *node) within(s span) string {
+	start, end := 0, 0
+	for ref, line := range n.refs() {
+		if ref.Name >= s.end {
+			break
+		}
+		if end += len(line); ref.Name < s.start {
+			start = end
+		}
+	}
+	return n.lines[start:end]
+}
+
+func (n *node) render(s span, tag func([]byte, Ref) []byte) string {
+	var out []byte
+	for ref, line := range n.refs() {
+		switch {
+		case ref.Name < s.start || ref.Name >= s.end:
+		case ref.Peeled != "":
+			out = tag(out, ref)
+		default:
+			out = append(out, line...)
+		}
+	}
+	return string(out)
+}
+
+// Size returns the length of the listing in bytes.
+func (l *Listing) Size() (size int) {
+	for _, p := range l.pieces {
+		size += len(p.text)
+	}
+	return size
+}
+
+// Pieces yields the listing's bytes.
+func (l *Listing) Pieces() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, p := range l.pieces {
+			if !yield(p.text) {
+				return
+			}
+		}
+	}
+}
+
+const (
+	gzipHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
+	// lastBlock is an empty final deflate block.
+	lastBlock = "\x01\x00\x00\xff\xff"
+)
+
+// Gzip returns the listing as one gzip member. Each chunk is compressed by
+// itself and only once, into a segment that ends on a byte boundary.
+func (l *Listing) Gzip() *Listing {
+	packed := &Listing{pieces: make([]piece, 0, len(l.pieces)+2)}
+	packed.Add(gzipHeader)
+	var sum uint32
+	var plain []byte
+	for _, p := range l.pieces {
+		plain = append(plain[:0], p.text...)
+		sum = crc32.Update(sum, crc32.IEEETable, plain)
+		if p.chunk == nil {
+			packed.Add(segment(plain))
+			continue
+		}
+		p.chunk.compress.Do(func() { p.chunk.deflated = segment(plain) })
+		packed.Add(p.chunk.deflated)
+	}
+	trailer := binary.LittleEndian.AppendUint32([]byte(lastBlock), sum)
+	packed.Add(string(binary.LittleEndian.AppendUint32(trailer, uint32(l.Size()))))
+	return packed
+}
+
+var compressors = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestSpeed) // Only a bad level fails.
+	return w
+}}
+
+func segment(plain []byte) string {
+	w := compressors.Get().(*flate.Writer)
+	defer compressors.Put(w)
+	var out bytes.Buffer // Never fails.
+	w.Reset(&out)
+	_, _ = w.Write(plain)
+	_ = w.Flush()
+	return out.String()
+}

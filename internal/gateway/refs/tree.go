@@ -1,0 +1,214 @@
+package refs
+
+import (
+	"encoding/hex"
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
+)
+
+const (
+	// A chunk that would pass twice this size is cut into chunks of this size.
+	chunkBytes = 4 << 10
+	// fanout does the same for the children of a node.
+	fanout = 16
+	// lengthBytes precede the id in each line.
+	lengthBytes = len(wire.FlushPacket)
+)
+
+// Ref is a reference with its ids in hexadecimal. Its strings point into the cache.
+type Ref struct {
+	Name, ID string
+	// Peeled is what an annotated tag finally points to; otherwise empty.
+	Peeled string
+}
+
+// node is part of an immutable B-tree of references, so a new version shares
+// all but the changed paths with the last. A leaf, or chunk, holds its
+// references as the very packets that advertise them. No node is empty.
+type node struct {
+	// first is the least name below.
+	first string
+	// size is the length of all lines below.
+	size     int
+	children []*node
+
+	lines string
+	// peeled is nil, or has an item for each line.
+	peeled []string
+
+	compress sync.Once
+	deflated string
+}
+
+// cutLine splits off the first packet of lines. No name contains a space or a newline.
+func cutLine(lines string) (ref Ref, rest string) {
+	line, rest, _ := strings.Cut(lines[lengthBytes:], "\n")
+	ref.ID, ref.Name, _ = strings.Cut(line, " ")
+	return ref, rest
+}
+
+// refs yields a chunk's references, each with its packet.
+func (n *node) refs() iter.Seq2[Ref, string] {
+	return func(yield func(Ref, string) bool) {
+		for i, lines := 0, n.lines; lines != ""; i++ {
+			ref, rest := cutLine(lines)
+			if n.peeled != nil {
+				ref.Peeled = n.peeled[i]
+			}
+			if !yield(ref, lines[:len(lines)-len(rest)]) {
+				return
+			}
+			lines = rest
+		}
+	}
+}
+
+// chunks calls each, in order, from the chunk in which name would be, until it
+// returns false. Every name in a chunk is below its limit.
+func (n *node) chunks(name, limit string, each func(chunk *node, limit string) bool) bool {
+	if n.children == nil {
+		return each(n, limit)
+	}
+	after := sort.Search(len(n.children), func(i int) bool { return n.children[i].first > name })
+	for i := max(after-1, 0); i < len(n.children); i++ {
+		next := limit
+		if i+1 < len(n.children) {
+			next = n.children[i+1].first
+		}
+		if !n.children[i].chunks(name, next, each) {
+			return false
+		}
+	}
+	return true
+}
+
+// update returns root with changes, which are in order and name no reference
+// twice, and accounts for them in digest. An empty tree is an empty chunk.
+func update(root *node, changes []*protocol.Ref, digest *protocol.Digest) *node {
+	level := root.apply(changes, digest)
+	for len(level) > 1 {
+		level = parents(level)
+	}
+	if len(level) == 0 {
+		return &node{}
+	}
+	return level[0]
+}
+
+// apply returns the nodes that take the place of n.
+func (n *node) apply(changes []*protocol.Ref, digest *protocol.Digest) []*node {
+	if n.children == nil {
+		return n.merge(changes, digest)
+	}
+	children := make([]*node, 0, len(n.children)+1)
+	for i, child := range n.children {
+		mine := len(changes)
+		if i+1 < len(n.children) {
+			mine = sort.Search(mine, func(c int) bool { return changes[c].Name >= n.children[i+1].first })
+		}
+		if mine == 0 {
+			children = append(children, child)
+			continue
+		}
+		children = append(children, child.apply(changes[:mine], digest)...)
+		changes = changes[mine:]
+	}
+	return parents(children)
+}
+
+func parents(children []*node) (nodes []*node) {
+	width := 2 * fanout
+	if len(children) > width {
+		width = fanout
+	}
+	for group := range slices.Chunk(children, width) {
+		// A copy, or a parent would keep its siblings' old children alive.
+		parent := &node{first: group[0].first, children: slices.Clone(group)}
+		for _, child := range group {
+			parent.size += child.size
+		}
+		nodes = append(nodes, parent)
+	}
+	return nodes
+}
+
+func (n *node) merge(changes []*protocol.Ref, digest *protocol.Digest) []*node {
+	b := builders.Get().(*builder)
+	defer builders.Put(b)
+	for ref, line := range n.refs() {
+		for len(changes) > 0 && changes[0].Name < ref.Name {
+			b.change(changes[0], nil, digest)
+			changes = changes[1:]
+		}
+		if len(changes) > 0 && changes[0].Name == ref.Name {
+			b.change(changes[0], rawID(ref.ID), digest)
+			changes = changes[1:]
+			continue
+		}
+		b.lines = append(b.lines, line...)
+		b.endLine(ref.Peeled)
+	}
+	for _, change := range changes {
+		b.change(change, nil, digest)
+	}
+	b.emit(len(b.ends))
+	chunks := b.chunks
+	b.chunks = nil
+	return chunks
+}
+
+func rawID(text string) []byte {
+	id, _ := hex.DecodeString(text) // This package wrote it.
+	return id
+}
+
+// builder cuts lines into chunks.
+type builder struct {
+	lines []byte
+	// ends and peeled have an item for each line.
+	ends   []int
+	peeled []string
+	chunks []*node
+}
+
+var builders = sync.Pool{New: func() any { return &builder{} }}
+
+func (b *builder) change(ref *protocol.Ref, old []byte, digest *protocol.Digest) {
+	digest.Change(ref.Name, old, ref.Id)
+	if len(ref.Id) > 0 {
+		b.lines = wire.AppendID(b.lines, "", ref.Id, " ", ref.Name, "\n")
+		b.endLine(hex.EncodeToString(ref.Peeled))
+	}
+}
+
+func (b *builder) endLine(peeled string) {
+	b.ends, b.peeled = append(b.ends, len(b.lines)), append(b.peeled, peeled)
+	if len(b.lines) > 2*chunkBytes {
+		b.emit(sort.SearchInts(b.ends, chunkBytes) + 1)
+	}
+}
+
+// emit makes a chunk of the first count lines.
+func (b *builder) emit(count int) {
+	if count == 0 {
+		return
+	}
+	size := b.ends[count-1]
+	chunk := &node{size: size, lines: string(b.lines[:size])}
+	first, _ := cutLine(chunk.lines)
+	chunk.first = first.Name
+	if slices.ContainsFunc(b.peeled[:count], func(id string) bool { return id != "" }) {
+		chunk.peeled = slices.Clone(b.peeled[:count])
+	}
+	b.chunks = append(b.chunks, chunk)
+	b.lines, b.ends, b.peeled = slices.Delete(b.lines, 0, size), slices.Delete(b.ends, 0, count), slices.Delete(b.peeled, 0, count)
+	for i := range b.ends {
+		b.ends[i] -= size
+	}
+}
