@@ -34,6 +34,6 @@ type Missing struct{ IDs [][]byte }
 func (m *Missing) Error() string { return fmt.Sprintf("missing necessary object %x", m.IDs[0]) }
 
 // Absent returns the error for an object that ought to be stored and is not.
-func Absent(id ID, kind Kind) error {
-	return fmt.Errorf("%w: %s %s is missing", ErrDamaged, kind, id)
+func Absent(id ID) error {
+	return fmt.Errorf("%w: object %s is missing or unsound", ErrDamaged, id)
 }

@@ -34,8 +34,6 @@ type Source interface {
 	Format() Format
 	Kind(id ID) (Kind, error)
 	Read(id ID) (Object, error)
-	// Packed returns an object as it is kept, valid for as long as the source.
-	Packed(id ID) (Packed, error)
 }
 
 // Packed is an object in the form in which packs carry it.
@@ -72,11 +70,15 @@ func ParsePacked(b []byte) (Packed, error) {
 	return Packed{}, fmt.Errorf("%w: malformed object record", ErrDamaged)
 }
 
-// ReadAs returns the content of an object that a stored one refers to as kind.
+// ReadAs returns the content of an object that a stored one refers to as
+// kind. The zero ID reads as empty.
 func ReadAs(source Source, id ID, kind Kind) ([]byte, error) {
+	if id.IsZero() {
+		return nil, nil
+	}
 	object, err := source.Read(id)
 	if err == nil && object.Kind != kind {
-		err = Absent(id, kind)
+		err = Absent(id)
 	}
 	return object.Data, err
 }

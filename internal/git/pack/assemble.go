@@ -1,0 +1,141 @@
+package pack
+
+import (
+	"bufio"
+	"io"
+
+	"quorate/internal/git"
+)
+
+const (
+	// maxAssembledDepth is Git's own default for the depth of deltas.
+	maxAssembledDepth = 50
+	// diffAboveBytes is the size of a whole entry that is worth an attempt at a delta.
+	diffAboveBytes = 2 << 10
+)
+
+// Selection is the objects for a pack.
+type Selection struct {
+	// IDs names each object once.
+	IDs []git.ID
+	// Outside holds the objects that the reader has, if the pack may be thin.
+	Outside map[git.ID]bool
+	// Former gives for some objects an earlier version, which is in IDs or which the reader has.
+	Former map[git.ID]git.ID
+}
+
+// Assemble writes a pack, reusing stored bytes where it can.
+func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, error) {
+	a := assembler{
+		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)),
+		out: NewWriter(out, source.ObjectFormat, len(selection.IDs)),
+	}
+	for _, id := range a.IDs {
+		a.depths[id] = unwritten
+	}
+	for _, id := range a.IDs {
+		if err := a.write(id); err != nil {
+			return nil, err
+		}
+	}
+	_, err := a.out.Close()
+	return a.out, err
+}
+
+// Fold writes those objects of source as a pack that needs no other, and its
+// index, and returns the pack's checksum. Deltas among them are kept.
+func Fold(source *Source, ids []git.ID, pack, index io.Writer) ([]byte, error) {
+	buffered := bufio.NewWriterSize(pack, 64<<10)
+	w, err := Assemble(buffered, source, Selection{IDs: ids})
+	if err == nil {
+		err = buffered.Flush()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w.checksum, w.WriteIndex(index)
+}
+
+// The depths of objects that are not in the pack yet.
+const (
+	unwritten = -1
+	writing   = -2
+)
+
+type assembler struct {
+	Selection
+	source *Source
+	out    *Writer
+	depths map[git.ID]int
+}
+
+func (a *assembler) write(id git.ID) error {
+	if a.depths[id] != unwritten {
+		return nil
+	}
+	a.depths[id] = writing
+	packed, err := a.source.Packed(id)
+	if err != nil {
+		return err
+	}
+	if packed.Kind == git.None {
+		return git.Absent(id)
+	}
+	depth, err := a.depthOver(packed.Base)
+	if err != nil {
+		return err
+	}
+	_, hasFormer := a.Former[id]
+	if depth > 0 || packed.Base.IsZero() && (!hasFormer || len(packed.Deflated) < diffAboveBytes) {
+		a.out.Packed(id, packed)
+	} else if depth, err = a.encode(id, packed); err != nil {
+		return err
+	}
+	a.depths[id] = depth
+	return a.out.out.err
+}
+
+// depthOver writes base if it belongs in the pack, and returns the depth that a
+// delta to it would have, or zero if there can be none. Writing bases first
+// breaks the cycles that two packs' choices of deltas can form.
+func (a *assembler) depthOver(base git.ID) (int, error) {
+	if _, inside := a.depths[base]; !inside {
+		if a.Outside[base] {
+			return 1, nil
+		}
+		return 0, nil
+	}
+	if err := a.write(base); err != nil || a.depths[base] == writing || a.depths[base] >= maxAssembledDepth {
+		return 0, err
+	}
+	return a.depths[base] + 1, nil
+}
+
+// encode writes an object as a new delta to its former version, or else whole.
+func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) {
+	former := a.Former[id]
+	if depth, err = a.depthOver(former); err != nil {
+		return 0, err
+	}
+	object, err := a.source.Load(id)
+	if err != nil {
+		return 0, err
+	}
+	defer object.Free()
+	if depth > 0 && len(object.Data) > 0 {
+		base, err := git.ReadAs(a.source, former, object.Kind)
+		if err != nil {
+			return 0, err
+		}
+		if delta := Diff(base, object.Data); len(delta) < len(object.Data)/4 {
+			a.out.Delta(id, former, delta)
+			return depth, nil
+		}
+	}
+	if packed.Base.IsZero() {
+		a.out.Packed(id, packed)
+	} else {
+		a.out.Object(id, object.Kind, object.Data)
+	}
+	return 0, nil
+}

@@ -1,0 +1,93 @@
+package pack
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+
+	"quorate/internal/git"
+)
+
+// File is a pack on disk with its index, both mapped. It is safe for concurrent use.
+type File struct {
+	path string
+	// serial tells the file's entries in a Cache from all others.
+	serial          uint64
+	data, indexData Buffer
+	index           index
+}
+
+var serials atomic.Uint64
+
+// Sibling returns the path of the file that belongs to the pack at path and has that extension.
+func Sibling(path, extension string) string { return strings.TrimSuffix(path, ".pack") + extension }
+
+// Open opens NAME.pack, at path, and NAME.idx. It keeps no file descriptor.
+func Open(path string, format git.Format) (*File, error) {
+	f := &File{path: path, serial: serials.Add(1)}
+	if err := f.open(format); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (f *File) open(format git.Format) (err error) {
+	defer Guard(debug.SetPanicOnFault(true), &err)
+	if f.data, err = Map(f.path); err != nil {
+		return err
+	}
+	if f.indexData, err = Map(Sibling(f.path, ".idx")); err != nil {
+		return err
+	}
+	if f.index, err = parseIndex(f.indexData.Data, format); err != nil {
+		return f.damaged(err)
+	}
+	count, err := ParseHeader(f.data.Data, format)
+	if err != nil {
+		return f.damaged(err)
+	}
+	if int(count) != f.index.count || !bytes.HasSuffix(f.data.Data, f.index.packChecksum) {
+		return f.damaged(errors.New("pack does not match its index"))
+	}
+	return nil
+}
+
+func (f *File) damaged(err error) error { return fmt.Errorf("%w: %s: %w", git.ErrDamaged, f.path, err) }
+
+// Close unmaps the pack. Nothing that Packed returned from it may be used after.
+func (f *File) Close() error {
+	f.index = index{}
+	f.data.Free()
+	f.indexData.Free()
+	return nil
+}
+
+// Path returns the path at which the pack was opened.
+func (f *File) Path() string { return f.path }
+
+// Bytes returns the whole pack.
+func (f *File) Bytes() []byte { return f.data.Data }
+
+// Len returns the number of objects.
+func (f *File) Len() int { return f.index.count }
+
+// Has reports whether the pack holds an object.
+func (f *File) Has(id git.ID) bool {
+	_, found := f.index.find(id)
+	return found
+}
+
+// IDs yields the objects' ids in order.
+func (f *File) IDs() iter.Seq[git.ID] {
+	return func(yield func(git.ID) bool) {
+		for i := range f.index.count {
+			if !yield(git.IDOf(f.index.id(i))) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package pack
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"sort"
+
+	"quorate/internal/git"
+)
+
+const (
+	indexSignature = "\xfftOc\x00\x00\x00\x02"
+	fanoutBytes    = 256 * 4
+	// largeOffset marks an offset that is a position in the table of 64-bit ones.
+	largeOffset = 1 << 31
+)
+
+// Place says where in a pack an object is.
+type Place struct {
+	Offset uint64
+	// CRC covers the entry's bytes.
+	CRC uint32
+	ID  git.ID
+}
+
+// WriteIndex sorts places, and writes them as the index of the pack with that checksum.
+func WriteIndex(out io.Writer, format git.Format, places []Place, checksum []byte) error {
+	slices.SortFunc(places, func(a, b Place) int { return a.ID.Compare(b.ID) })
+	sum := format.Checksum()
+	w := bufio.NewWriterSize(io.MultiWriter(out, sum), 64<<10) // Keeps its first error for Flush.
+	put := func(n uint32) { _, _ = w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), n)) }
+
+	_, _ = w.WriteString(indexSignature)
+	for first := range 256 {
+		put(uint32(sort.Search(len(places), func(i int) bool { return int(places[i].ID.Bytes()[0]) > first })))
+	}
+	for i := range places {
+		_, _ = w.Write(places[i].ID.Append(w.AvailableBuffer()))
+	}
+	for i := range places {
+		put(places[i].CRC)
+	}
+	var large []byte
+	for i := range places {
+		if offset := places[i].Offset; offset < largeOffset {
+			put(uint32(offset))
+		} else {
+			put(largeOffset | uint32(len(large)/8))
+			large = binary.BigEndian.AppendUint64(large, offset)
+		}
+	}
+	_, _ = w.Write(append(large, checksum...))
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	_, err := out.Write(sum.Sum(nil))
+	return err
+}
+
+// index is the tables of a pack index of version 2.
+type index struct {
+	fanout, ids, offsets, large []byte
+	packChecksum                []byte
+	count, idSize               int
+}
+
+func parseIndex(data []byte, format git.Format) (index, error) {
+	x := index{idSize: format.Size()}
+	rest, ok := bytes.CutPrefix(data, []byte(indexSignature))
+	if !ok || len(rest) < fanoutBytes {
+		return index{}, errors.New("not an index of version 2")
+	}
+	x.fanout, rest = rest[:fanoutBytes], rest[fanoutBytes:]
+	for first := range 256 {
+		if x.upTo(first) < x.count {
+			return index{}, errors.New("index is out of order")
+		}
+		x.count = x.upTo(first)
+	}
+	end := len(rest) - 2*x.idSize
+	if x.count*(x.idSize+8) > end {
+		return index{}, errors.New("index is cut short")
+	}
+	x.ids = rest[:x.count*x.idSize]
+	x.offsets = rest[x.count*(x.idSize+4):][:4*x.count]
+	x.large = rest[x.count*(x.idSize+8) : end]
+	x.packChecksum = rest[end:][:x.idSize]
+	return x, nil
+}
+
+// upTo counts the ids whose first byte is at most first.
+func (x *index) upTo(first int) int {
+	if first < 0 {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(x.fanout[4*first:]))
+}
+
+func (x *index) id(i int) []byte { return x.ids[i*x.idSize:][:x.idSize] }
+
+// find returns an object's offset. If the index is damaged, no entry may be there.
+func (x *index) find(id git.ID) (offset int, found bool) {
+	raw := id.Bytes()
+	if len(raw) != x.idSize {
+		return 0, false
+	}
+	low := x.upTo(int(raw[0]) - 1)
+	i, found := sort.Find(x.upTo(int(raw[0]))-low, func(i int) int { return bytes.Compare(raw, x.id(low+i)) })
+	if !found {
+		return 0, false
+	}
+	offset = int(binary.BigEndian.Uint32(x.offsets[4*(low+i):]))
+	if offset < largeOffset {
+		return offset, true
+	}
+	if at := 8 * (offset - largeOffset); at+8 <= len(x.large) {
+		return int(binary.BigEndian.Uint64(x.large[at:])), true
+	}
+	return 0, true
+}

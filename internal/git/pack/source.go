@@ -1,0 +1,281 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+
+	"quorate/internal/git"
+)
+
+const (
+	// MaxChain is the longest chain of deltas that is not taken for a cycle.
+	MaxChain = 1 << 16
+	// maxObjectBytes is the largest size that is not taken for damage.
+	maxObjectBytes = 1 << 40
+)
+
+// Source is a git.Source over single objects and packs. It is as safe for
+// concurrent use as its functions are.
+type Source struct {
+	ObjectFormat git.Format
+	// Recent returns what git.Packed.Append wrote for an object, or nil. The
+	// caller keeps the bytes. A delta's base may be here or in Files. Recent may be nil.
+	Recent func(id git.ID) ([]byte, error)
+	Files  []*File
+	// Pending, unless nil, adds objects that are not stored yet.
+	Pending func(id git.ID) (git.Packed, bool)
+	// Cache may be nil: then every read comes from the disk.
+	Cache   *Cache
+	Scratch Scratch
+	// MaxBytes, unless zero, makes the reading of a larger object fail with git.ErrLarge.
+	MaxBytes uint64
+}
+
+// link is one entry on a chain of deltas. In a file, Deflated runs on to the
+// file's end, and Kind is known only for a whole object.
+type link struct {
+	git.Packed
+	file       *File
+	baseOffset int
+	key        cacheKey
+}
+
+func (l *link) found() bool { return l.Deflated != nil }
+func (l *link) whole() bool { return l.Base.IsZero() && l.baseOffset == 0 }
+
+func (l *link) damaged(err error) error {
+	if l.file != nil {
+		return l.file.damaged(fmt.Errorf("at offset %d: %w", l.key.offset, err))
+	}
+	return fmt.Errorf("%w: object %s: %w", git.ErrDamaged, l.key.id, err)
+}
+
+// Format implements git.Source.
+func (s *Source) Format() git.Format { return s.ObjectFormat }
+
+func (s *Source) find(id git.ID) (link, error) {
+	l := link{key: cacheKey{id: id}}
+	if s.Pending != nil {
+		if l.Packed, _ = s.Pending(id); l.found() {
+			return l, nil
+		}
+	}
+	if s.Recent != nil {
+		record, err := s.Recent(id)
+		if record != nil && err == nil {
+			l.Packed, err = git.ParsePacked(record)
+		}
+		if record != nil || err != nil {
+			return l, err
+		}
+	}
+	for _, file := range s.Files {
+		if offset, found := file.index.find(id); found {
+			return s.entry(file, offset)
+		}
+	}
+	return link{}, nil
+}
+
+func (s *Source) entry(file *File, offset int) (link, error) {
+	e, err := ParseEntry(file.Bytes(), offset, s.ObjectFormat)
+	l := link{
+		Packed: git.Packed{Kind: e.Kind, Base: e.BaseID, Size: e.Size, Deflated: file.Bytes()[e.Start:]},
+		file:   file, baseOffset: e.BaseOffset, key: cacheKey{serial: file.serial, offset: uint64(offset)},
+	}
+	if err != nil {
+		return link{}, l.damaged(err)
+	}
+	return l, nil
+}
+
+// base returns the entry to which l, the one at that depth of a chain, is a delta.
+func (s *Source) base(l *link, depth int) (link, error) {
+	switch {
+	case depth > MaxChain:
+		return link{}, l.damaged(errors.New("deltas form a cycle"))
+	case l.baseOffset != 0:
+		return s.entry(l.file, l.baseOffset)
+	case l.file != nil:
+		if offset, found := l.file.index.find(l.Base); found {
+			return s.entry(l.file, offset)
+		}
+	default:
+		if base, err := s.find(l.Base); base.found() || err != nil {
+			return base, err
+		}
+	}
+	return link{}, l.damaged(fmt.Errorf("delta base %s is missing", l.Base))
+}
+
+// Kind implements git.Source.
+func (s *Source) Kind(id git.ID) (kind git.Kind, err error) {
+	defer Guard(debug.SetPanicOnFault(true), &err)
+	l, err := s.find(id)
+	if err != nil {
+		return git.None, err
+	}
+	return s.kind(l)
+}
+
+func (s *Source) kind(l link) (kind git.Kind, err error) {
+	for depth := 0; l.found() && l.Kind == git.None; depth++ {
+		l, err = s.base(&l, depth)
+	}
+	return l.Kind, err
+}
+
+// Loaded is an object's content, which must be freed.
+type Loaded struct {
+	Kind git.Kind
+	Buffer
+	// Depth is as in git.Packed.
+	Depth uint32
+}
+
+// Read implements git.Source.
+func (s *Source) Read(id git.ID) (git.Object, error) {
+	object, err := s.Load(id)
+	if object.Mapped {
+		defer object.Free()
+		return git.Object{Kind: object.Kind, Data: slices.Clone(object.Data)}, nil
+	}
+	return git.Object{Kind: object.Kind, Data: object.Data}, err
+}
+
+// Load is Read for an object that may be too large for the heap.
+func (s *Source) Load(id git.ID) (object Loaded, err error) {
+	defer Guard(debug.SetPanicOnFault(true), &err)
+	l, err := s.find(id)
+	if err != nil || !l.found() {
+		return Loaded{}, err
+	}
+	return s.load(l)
+}
+
+func (s *Source) load(l link) (object Loaded, err error) {
+	key, depth := l.key, l.Depth
+	var chain []link
+	cached, shared := s.Cache.get(key)
+	for !shared && !l.whole() {
+		chain = append(chain, l)
+		if l, err = s.base(&l, len(chain)); err != nil {
+			return Loaded{}, err
+		}
+		cached, shared = s.Cache.get(l.key)
+	}
+	object = Loaded{Kind: cached.Kind, Buffer: Buffer{Data: cached.Data}, Depth: depth}
+	if shared && len(chain) == 0 {
+		return object, nil
+	}
+	if !shared {
+		object.Kind = l.Kind
+		if object.Buffer, err = s.inflate(&l); err != nil {
+			return Loaded{}, err
+		}
+	}
+	var spare []byte // Two buffers serve a whole chain.
+	for i := range slices.Backward(chain) {
+		base := object.Buffer
+		object.Buffer, err = s.patch(base.Data, &chain[i], spare)
+		spare = nil
+		if !shared && !base.Mapped {
+			spare = base.Data
+		}
+		shared = false
+		base.Free()
+		if err != nil {
+			return Loaded{}, err
+		}
+	}
+	s.Cache.add(key, git.Object{Kind: object.Kind, Data: object.Data})
+	return object, nil
+}
+
+func (s *Source) allow(l *link, size uint64) error {
+	switch {
+	case l.Size/maxDeflateRatio > uint64(len(l.Deflated)) || size > maxObjectBytes:
+		return l.damaged(errStream)
+	case s.MaxBytes != 0 && size > s.MaxBytes:
+		return git.ErrLarge
+	default:
+		return nil
+	}
+}
+
+func (s *Source) inflate(l *link) (Buffer, error) {
+	if err := s.allow(l, l.Size); err != nil {
+		return Buffer{}, err
+	}
+	out, err := s.Scratch.Alloc(int(l.Size))
+	if err != nil {
+		return Buffer{}, err
+	}
+	if _, err := Inflate(out.Data, l.Deflated); err != nil {
+		out.Free()
+		return Buffer{}, l.damaged(err)
+	}
+	return out, nil
+}
+
+func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err error) {
+	delta, err := s.inflate(l)
+	if err != nil {
+		return Buffer{}, err
+	}
+	defer delta.Free()
+	size, _ := DeltaSize(delta.Data) // Patch reports a bad header.
+	if err := s.allow(l, size); err != nil {
+		return Buffer{}, err
+	}
+	if room := uint64(cap(spare)); size <= room && size >= room/2 {
+		out.Data = spare[:size]
+	} else if out, err = s.Scratch.Alloc(int(size)); err != nil {
+		return Buffer{}, err
+	}
+	if err := Patch(out.Data, base, delta.Data); err != nil {
+		out.Free()
+		return Buffer{}, l.damaged(err)
+	}
+	return out, nil
+}
+
+// Packed returns an object as it is kept, valid for as long as the source's files are open.
+func (s *Source) Packed(id git.ID) (packed git.Packed, err error) {
+	defer Guard(debug.SetPanicOnFault(true), &err)
+	l, err := s.find(id)
+	if err != nil || l.file == nil {
+		return l.Packed, err
+	}
+	if err := s.allow(&l, l.Size); err != nil {
+		return git.Packed{}, err
+	}
+	// Inflating finds the entry's end without a reverse index, and keeps damage from spreading.
+	length, err := InflateTo(io.Discard, l.Size, l.Deflated)
+	if err != nil {
+		return git.Packed{}, l.damaged(err)
+	}
+	packed = l.Packed
+	packed.Deflated = l.Deflated[:length]
+	if packed.Kind, err = s.kind(l); err == nil && l.baseOffset != 0 {
+		packed.Base, err = s.baseID(&l)
+	}
+	return packed, err
+}
+
+// baseID hashes the base that l names by its offset.
+func (s *Source) baseID(l *link) (git.ID, error) {
+	entry, err := s.base(l, 0)
+	if err != nil {
+		return git.ID{}, err
+	}
+	base, err := s.load(entry)
+	if err != nil {
+		return git.ID{}, err
+	}
+	defer base.Free()
+	return s.ObjectFormat.Hash(base.Kind, base.Data)
+}

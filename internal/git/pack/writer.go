@@ -1,0 +1,87 @@
+package pack
+
+import (
+	"errors"
+	"hash"
+	"hash/crc32"
+	"io"
+
+	"quorate/internal/git"
+)
+
+// Writer writes a pack. Its first error stays, and Close returns it.
+type Writer struct {
+	out      tally
+	format   git.Format
+	count    int
+	places   []Place
+	checksum []byte
+	header   [64]byte
+}
+
+// tally passes bytes on, and keeps the sums that a pack and its index need.
+type tally struct {
+	out    io.Writer
+	sum    hash.Hash
+	crc    uint32
+	offset uint64
+	err    error
+}
+
+func (t *tally) Write(p []byte) (int, error) {
+	if t.err == nil {
+		t.sum.Write(p)
+		t.crc = crc32.Update(t.crc, crc32.IEEETable, p)
+		t.offset += uint64(len(p))
+		_, t.err = t.out.Write(p)
+	}
+	return len(p), t.err
+}
+
+// NewWriter starts a pack of count objects. Give it a buffered writer.
+func NewWriter(out io.Writer, format git.Format, count int) *Writer {
+	w := &Writer{out: tally{out: out, sum: format.Checksum()}, format: format, count: count, places: make([]Place, 0, count)}
+	_, _ = w.out.Write(AppendHeader(w.header[:0], count))
+	return w
+}
+
+// Object adds a whole object.
+func (w *Writer) Object(id git.ID, kind git.Kind, data []byte) {
+	w.add(id, git.Packed{Kind: kind, Size: uint64(len(data))}, data)
+}
+
+// Delta adds an object as a delta to base, which need not be in the pack.
+func (w *Writer) Delta(id, base git.ID, delta []byte) {
+	w.add(id, git.Packed{Base: base, Size: uint64(len(delta))}, delta)
+}
+
+// Packed adds an object without compressing it again.
+func (w *Writer) Packed(id git.ID, p git.Packed) { w.add(id, p, nil) }
+
+// add compresses data unless p has it compressed. Errors stay in the tally.
+func (w *Writer) add(id git.ID, p git.Packed, data []byte) {
+	offset := w.out.offset
+	w.out.crc = 0
+	_, _ = w.out.Write(AppendEntry(w.header[:0], p.Kind, p.Base, p.Size))
+	if p.Deflated != nil {
+		_, _ = w.out.Write(p.Deflated)
+	} else {
+		_ = DeflateTo(&w.out, data)
+	}
+	w.places = append(w.places, Place{ID: id, Offset: offset, CRC: w.out.crc})
+}
+
+// Close ends the pack and returns its checksum.
+func (w *Writer) Close() ([]byte, error) {
+	if w.out.err == nil && len(w.places) != w.count {
+		return nil, errors.New("pack does not hold the declared number of objects")
+	}
+	w.checksum = w.out.sum.Sum(nil)
+	_, err := w.out.Write(w.checksum)
+	return w.checksum, err
+}
+
+// WriteIndex writes the index of a closed pack.
+func (w *Writer) WriteIndex(out io.Writer) error {
+	return WriteIndex(out, w.format, w.places, w.checksum)
+}
