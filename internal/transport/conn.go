@@ -1,0 +1,177 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+const (
+	// readBufferBytes holds a whole TLS record.
+	readBufferBytes = 16 << 10
+	// lingerFor is how long Close waits for a peer to take the last messages.
+	lingerFor = 200 * time.Millisecond
+)
+
+var errImpersonation = errors.New("a gateway may send only as a client")
+
+// conn is one connection, after its hellos.
+type conn struct {
+	peer   *peer
+	socket *socket
+	tls    *tls.Conn
+	// session is the other side's.
+	session uint64
+	dialled bool
+	// toNode says that the other side's certificate is a node's.
+	toNode bool
+
+	wake chan struct{}
+	// encoding says that the writer has a batch in hand.
+	encoding atomic.Bool
+	// batches counts the headers read.
+	batches atomic.Uint64
+	// The counts when receiving last looked, under peer.mu.
+	seenBatches, seenReads uint64
+}
+
+// run reads and writes until either fails or the transport closes.
+func (c *conn) run() {
+	defer context.AfterFunc(c.peer.t.ctx, func() {
+		_ = c.socket.SetDeadline(time.Now().Add(lingerFor)) // Fails only if it is closed already.
+		signal(c.wake)
+	})()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		if err := c.write(); err != nil {
+			c.fail(err)
+		}
+	}()
+	c.fail(c.read())
+	<-written
+}
+
+func (c *conn) fail(err error) {
+	p := c.peer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.Contains(p.conns, c) {
+		p.giveUp(err)
+		signal(p.t.rouse)
+	}
+}
+
+func (c *conn) write() error {
+	p := c.peer
+	var batch []queued
+	for {
+		select {
+		case <-c.wake:
+		case <-c.socket.closed:
+			return nil
+		}
+		closing := p.t.ctx.Err() != nil
+		p.mu.Lock()
+		if len(p.conns) == 0 || p.conns[0] != c {
+			p.mu.Unlock()
+			return nil
+		}
+		if !p.due && !closing {
+			p.mu.Unlock()
+			continue
+		}
+		batch = p.take(batch)
+		h := header{heard: p.heard.Load(), messages: uint32(len(batch)), ping: p.ping}
+		p.due, p.ping = false, false
+		c.encoding.Store(true)
+		p.mu.Unlock()
+
+		// Read after the queue, so that it covers every write that the messages report.
+		mark := p.t.mark()
+		h.disk, h.starts, h.writes = mark.GetDisk(), mark.GetStarts(), mark.GetWrites()
+		h.serving = p.t.self.serving.Load()
+		err := writeBatch(c.tls, &h, batch)
+		c.encoding.Store(false)
+		sentBatches.Inc()
+		sentMessages.Add(float64(len(batch)))
+		clear(batch)
+		if err != nil {
+			return err
+		}
+		if closing {
+			// Closing outright could reset the connection, and the peer would lose what it has not read.
+			return c.tls.CloseWrite()
+		}
+	}
+}
+
+func (c *conn) read() error {
+	p, opts := c.peer, &c.peer.t.opts
+	r := bufio.NewReaderSize(c.tls, readBufferBytes)
+	from := protocol.Peer{Node: p.name}
+	var h header
+	var mark *protocol.Mark
+	for {
+		if err := h.read(r); err != nil {
+			return err
+		}
+		c.batches.Add(1)
+		if !c.toNode {
+			h.serving = 0
+		} else if from.Disk = h.disk; opts.Heard != nil {
+			if mark == nil || mark.Writes != h.writes || mark.Starts != h.starts || mark.Disk != h.disk {
+				mark = &protocol.Mark{Disk: h.disk, Starts: h.starts, Writes: h.writes}
+			}
+			opts.Heard(p.name, mark)
+		}
+		p.mu.Lock()
+		current := slices.Contains(p.conns, c)
+		if current {
+			p.hear(&h)
+		}
+		p.mu.Unlock()
+		if !current {
+			return errReplaced
+		}
+		if h.messages > 0 {
+			// If these take long to read, the peer's pings wait behind them: it needs ours.
+			p.want()
+		}
+		for range h.messages {
+			m, err := readMessage(r)
+			if err != nil {
+				return err
+			}
+			if !c.toNode && !fromClient(m) {
+				return errImpersonation
+			}
+			opts.Receive(from, m)
+		}
+	}
+}
+
+// fromClient reports whether m, and any message that it asks to have relayed, is a client's own.
+func fromClient(m *protocol.Message) bool {
+	for ; m != nil; m = m.GetRelay().GetMessage() {
+		if m.From != protocol.Role_CLIENT || m.GetRelay().GetForwarded() {
+			return false
+		}
+	}
+	return true
+}
+
+// receiving reports whether the reader has work to do, or a long batch is
+// still arriving. It needs peer.mu.
+func (c *conn) receiving() bool {
+	batches, reads := c.batches.Load(), c.socket.reads.Load()
+	arriving := batches == c.seenBatches && reads != c.seenReads
+	c.seenBatches, c.seenReads = batches, reads
+	return arriving || !c.socket.reading.Load() || c.socket.readable()
+}

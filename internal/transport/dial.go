@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"quorate/internal/auth"
+	"quorate/internal/protocol"
+)
+
+const (
+	// alpn tells connections for messages from those for bulk streams.
+	alpn = "quorate-messages"
+
+	redialAfter      = 50 * time.Millisecond
+	handshakeTimeout = 5 * time.Second
+	// TCP sends a lost SYN again only after a second, so a redial gives up and
+	// starts again sooner. Now and then one waits, in case the path has become slow.
+	quickConnectTimeout = 100 * time.Millisecond
+	connectTimeout      = 3 * time.Second
+	quickConnectsInARow = 100
+)
+
+var errNoAddress = errors.New("not a known node")
+
+// dialer is the state of this side's attempts to connect.
+type dialer struct {
+	dialling  bool
+	dialledAt time.Duration
+	failures  int
+	// connectTook is how long TCP last needed, or zero.
+	connectTook time.Duration
+	// complaint is the last failure logged.
+	complaint string
+}
+
+// tickUnconnected redials, and reports whether the pair needs the next tick. It needs mu.
+func (p *peer) tickUnconnected(now time.Duration) bool {
+	if p.active(now, idleBeat) {
+		p.dialAfter(redialAfter)
+		return true
+	}
+	p.dialAfter(idleBeat)
+	return false
+}
+
+// dialAfter dials unless it has done so within pause. It needs mu.
+func (p *peer) dialAfter(pause time.Duration) {
+	now := p.t.now()
+	if p.dialling || now-p.dialledAt < pause {
+		return
+	}
+	timeout := connectTimeout
+	if p.connectTook > 0 && (p.failures+1)%quickConnectsInARow != 0 {
+		timeout = min(timeout, quickConnectTimeout+2*p.connectTook)
+	}
+	p.dialledAt = now
+	p.dialling = p.t.spawn(func() {
+		c, err := p.dial(timeout)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.dialling = false
+		switch {
+		case err == nil:
+			p.complaint = ""
+			p.attach(c)
+		case len(p.conns) == 0:
+			p.failures++
+			p.disconnect(err)
+			p.complain(err)
+		}
+	})
+}
+
+// complain logs a failure to dial, once for each cause.
+func (p *peer) complain(err error) {
+	cause := err
+	for errors.Unwrap(cause) != nil {
+		cause = errors.Unwrap(cause)
+	}
+	if cause.Error() != p.complaint && !errors.Is(err, errNoAddress) && p.t.ctx.Err() == nil {
+		p.complaint = cause.Error()
+		p.t.opts.Log.Warn("cannot connect", "peer", p.name, "error", err)
+	}
+}
+
+func (p *peer) dial(timeout time.Duration) (*conn, error) {
+	t := p.t
+	address := t.opts.Address(p.name)
+	if address == "" {
+		return nil, errNoAddress
+	}
+	start := t.now()
+	raw, err := (&net.Dialer{Timeout: timeout}).DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	p.connectTook = t.now() - start
+	p.mu.Unlock()
+
+	config := t.tlsConfig(alpn)
+	config.ServerName = p.name
+	c := &conn{peer: p, socket: newSocket(raw), dialled: true}
+	c.tls = tls.Client(c.socket, config)
+	return c, t.handshake(c, func(who auth.Identity) error {
+		if who.Name != p.name || !c.toNode {
+			return fmt.Errorf("%s is the address of %s %q", address, who.Role, who.Name)
+		}
+		return c.greet()
+	})
+}
+
+func (t *Transport) tlsConfig(protocols ...string) *tls.Config {
+	config := t.opts.TLS.Clone()
+	config.NextProtos = protocols
+	return config
+}
+
+// handshake learns who is at the other end of c and then calls next, all
+// within a bounded time. It closes c if anything fails.
+func (t *Transport) handshake(c *conn, next func(auth.Identity) error) (err error) {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	release := context.AfterFunc(ctx, func() { c.socket.Close() })
+	defer func() {
+		if !release() {
+			err = fmt.Errorf("handshake: %w", ctx.Err())
+		} else if err != nil {
+			c.socket.Close()
+		}
+	}()
+	if err := c.tls.Handshake(); err != nil {
+		return err
+	}
+	who := auth.PeerOf(c.tls.ConnectionState())
+	c.toNode = who.Role == auth.Node
+	return next(who)
+}
+
+// greet exchanges hellos.
+func (c *conn) greet() error {
+	c.peer.mu.Lock()
+	mine := hello{Version: protocol.WireVersion, Session: c.peer.session}
+	c.peer.mu.Unlock()
+	var theirs hello
+	if err := cmp.Or(binary.Write(c.tls, order, mine), binary.Read(c.tls, order, &theirs)); err != nil {
+		return err
+	}
+	if theirs.Version != mine.Version {
+		return fmt.Errorf("%s speaks wire version %d, and this process %d", c.peer.name, theirs.Version, mine.Version)
+	}
+	c.session, c.wake = theirs.Session, make(chan struct{}, 1)
+	return nil
+}

@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"quorate/internal/protocol"
+)
+
+// On the wire, each side sends a hello and then batches. A batch is a header
+// and its messages, each after its length. Numbers are little-endian.
+var order = binary.LittleEndian
+
+// hello opens a connection. Its layout is the same in every wire version.
+type hello struct {
+	Version uint64
+	Session uint64
+}
+
+const (
+	headerBytes = 5*8 + 4 + 1
+	lengthBytes = 4
+	// chunkBytes is how much of a batch is gathered for one write.
+	chunkBytes = 256 << 10
+)
+
+type header struct {
+	// The sender's mark.
+	disk, starts, writes uint64
+	// As in peer.
+	serving, heard uint64
+	messages       uint32
+	// ping asks for a batch in return.
+	ping bool
+}
+
+func (h *header) append(b []byte) []byte {
+	for _, n := range [...]uint64{h.disk, h.starts, h.writes, h.serving, h.heard} {
+		b = order.AppendUint64(b, n)
+	}
+	b = order.AppendUint32(b, h.messages)
+	if h.ping {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func (h *header) read(r *bufio.Reader) error {
+	b, err := r.Peek(headerBytes)
+	if err != nil {
+		return err
+	}
+	for i, n := range [...]*uint64{&h.disk, &h.starts, &h.writes, &h.serving, &h.heard} {
+		*n = order.Uint64(b[8*i:])
+	}
+	h.messages, h.ping = order.Uint32(b[headerBytes-5:]), b[headerBytes-1] != 0
+	_, err = r.Discard(headerBytes)
+	return err
+}
+
+// buffers are shared, so that an idle connection holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(b *[]byte) {
+	if cap(*b) <= 4*protocol.MaxInlinePackBytes {
+		buffers.Put(b)
+	}
+}
+
+func writeBatch(w io.Writer, h *header, batch []queued) error {
+	buffer := buffers.Get().(*[]byte)
+	defer recycle(buffer)
+	b := h.append((*buffer)[:0])
+	for _, q := range batch {
+		if len(b) >= chunkBytes {
+			if err := write(w, b); err != nil {
+				return err
+			}
+			b = b[:0]
+		}
+		b = order.AppendUint32(b, uint32(q.size))
+		b = slices.Grow(b, q.size)[:len(b)+q.size]
+		if _, err := q.message.MarshalToSizedBufferVT(b); err != nil {
+			return err
+		}
+	}
+	*buffer = b
+	return write(w, b)
+}
+
+func write(w io.Writer, b []byte) error {
+	n, err := w.Write(b)
+	sentBytes.Add(float64(n))
+	return err
+}
+
+// readMessage returns a message that shares no memory with r.
+func readMessage(r *bufio.Reader) (*protocol.Message, error) {
+	b, err := r.Peek(lengthBytes)
+	if err != nil {
+		return nil, err
+	}
+	length := order.Uint32(b)
+	if length > MaxMessageBytes {
+		return nil, fmt.Errorf("a message of %d bytes is over the limit", length)
+	}
+	size := lengthBytes + int(length)
+	if size <= r.Size() {
+		if b, err = r.Peek(size); err == nil {
+			_, err = r.Discard(size)
+		}
+	} else {
+		buffer := buffers.Get().(*[]byte)
+		defer recycle(buffer)
+		*buffer = slices.Grow((*buffer)[:0], size)
+		b = (*buffer)[:size]
+		_, err = io.ReadFull(r, b)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m := new(protocol.Message)
+	return m, m.UnmarshalVT(b[lengthBytes:])
+}

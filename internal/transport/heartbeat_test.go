@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/protocol"
+)
+
+func TestNodeIsUpOnlyWhileServing(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	a.awaitUp("b")
+	require.Positive(t, b.UpFor("b"))
+
+	b.SetServing(false)
+	require.Zero(t, b.UpFor("b"))
+	a.awaitChanges("b", true, false)
+	a.Send("b", numbered(1))
+	require.Equal(t, uint64(1), b.next().message.Id, "messages still flow")
+
+	b.SetServing(true)
+	a.awaitChanges("b", true, false, true)
+}
+
+func TestBriefestBreakInServingIsReported(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	a.awaitUp("b")
+	b.SetServing(false)
+	b.SetServing(true)
+	a.awaitChanges("b", true, false, true)
+}
+
+func TestRestartedNodeIsNoticedWithoutAsking(t *testing.T) {
+	n := newNetwork(t)
+	gateway, node := n.start("gateway", auth.Gateway), n.start("node", auth.Node)
+	gateway.awaitUp("node")
+	node.Close()
+	gateway.awaitChanges("node", true, false)
+	n.start("node", auth.Node)
+	gateway.awaitChanges("node", true, false, true)
+}
+
+func TestCutInEitherDirectionTakesBothSidesDownUntilItHeals(t *testing.T) {
+	for name, direction := range map[string]func(*link) *flow{
+		"to the node":   func(k *link) *flow { return &k.toNode },
+		"from the node": func(k *link) *flow { return &k.fromNode },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t)
+			a := n.start("a", auth.Node)
+			b := n.start("b", auth.Node, func(o *Options) { o.Address = func(string) string { return "" } })
+			cut := direction(n.linkToB())
+			a.awaitUp("b")
+			b.awaitUp("a")
+
+			cut.lost.Store(true)
+			require.Eventually(t, func() bool {
+				a.Send("b", numbered(1))
+				b.Send("a", numbered(1))
+				return a.UpFor("b")+b.UpFor("a") == 0
+			}, patience, time.Millisecond)
+
+			cut.lost.Store(false)
+			a.awaitUp("b")
+			b.awaitUp("a")
+		})
+	}
+}
+
+func TestIdlePairNoticesSilence(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	a := n.start("a", auth.Gateway)
+	n.start("b", auth.Node)
+	k := n.linkToB()
+	a.awaitUp("b")
+	peer := a.peer("b")
+	require.Eventually(t, func() bool {
+		peer.mu.Lock()
+		defer peer.mu.Unlock()
+		return !peer.wanted.Load() && !peer.active(a.now(), 2*activeFor)
+	}, patience, time.Millisecond)
+	k.toNode.lost.Store(true)
+	a.awaitChanges("b", true, false)
+}
+
+func TestNodeThatDialsInReplacesItsDeadConnection(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	k := n.linkToB()
+	a.awaitUp("b")
+	k.fromNode.lost.Store(true) // As in a power cut, a never sees the close.
+	b.Close()
+
+	b = n.start("b", auth.Node)
+	b.Send("a", numbered(1))
+	a.next()
+	a.Send("b", numbered(2))
+	require.Equal(t, uint64(2), b.next().message.Id)
+	a.awaitChanges("b", false, true)
+}
+
+// A connection is closed after closeTicks of silence, which would lose these messages.
+
+func TestLongMessageIsNotSilence(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	k := n.linkToB()
+	a.awaitUp("b")
+	k.toNode.pause.Store(int64(tick / 4))
+	a.Send("b", carrying(1, make([]byte, 2*closeTicks*4*4<<10)))
+	require.Equal(t, uint64(1), b.next().message.Id)
+}
+
+func TestSlowReceiverIsNotSilence(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	a := n.start("a", auth.Node)
+	b := n.start("b", auth.Node, func(o *Options) {
+		receive := o.Receive
+		o.Receive = func(from protocol.Peer, m *protocol.Message) {
+			receive(from, m)
+			if m.Id == 1 {
+				time.Sleep(2 * closeTicks * tick)
+			}
+		}
+	})
+	a.Send("b", numbered(1))
+	b.next()
+	a.Send("b", numbered(2))
+	require.Equal(t, uint64(2), b.next().message.Id)
+}

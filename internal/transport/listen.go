@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"quorate/internal/auth"
+)
+
+// Listen accepts connections on a node's port until Close, which closes it.
+// It returns at once, with a listener of those that are for bulk.Server.Serve.
+// Each of them is a *tls.Conn that has proved who its peer is.
+func (t *Transport) Listen(l net.Listener) net.Listener {
+	bulk := &handover{addr: l.Addr(), conns: make(chan net.Conn)}
+	bulk.ctx, bulk.close = context.WithCancel(t.ctx)
+	config := t.tlsConfig(alpn, "h2")
+	context.AfterFunc(t.ctx, func() { l.Close() })
+	t.spawn(func() {
+		defer l.Close() // So that the port is free when Close returns.
+		for t.ctx.Err() == nil {
+			raw, err := l.Accept()
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				t.opts.Log.Warn("cannot accept a connection", "error", err)
+				time.Sleep(redialAfter)
+			case !t.spawn(func() { t.accept(raw, config, bulk) }):
+				raw.Close()
+			}
+		}
+	})
+	return bulk
+}
+
+func (t *Transport) accept(raw net.Conn, config *tls.Config, bulk *handover) {
+	c := &conn{socket: newSocket(raw)}
+	c.tls = tls.Server(c.socket, config)
+	err := t.handshake(c, func(who auth.Identity) error {
+		if c.tls.ConnectionState().NegotiatedProtocol != alpn {
+			return bulk.give(c.tls)
+		}
+		if c.peer = t.peer(who.Name); c.peer == t.self {
+			return errors.New("another process has this one's name")
+		}
+		return c.greet()
+	})
+	switch {
+	case err != nil:
+		// The other side knows whom it meant to reach, and logs that.
+		t.opts.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
+		refused.Inc()
+	case c.peer != nil:
+		c.peer.mu.Lock()
+		defer c.peer.mu.Unlock()
+		c.peer.attach(c)
+	}
+}
+
+// handover is a listener of connections that were accepted elsewhere.
+type handover struct {
+	addr  net.Addr
+	conns chan net.Conn
+	ctx   context.Context
+	close context.CancelFunc
+}
+
+func (h *handover) give(c net.Conn) error {
+	select {
+	case h.conns <- c:
+		return nil
+	case <-h.ctx.Done():
+		return net.ErrClosed
+	case <-time.After(handshakeTimeout):
+		return errors.New("nothing serves bulk streams yet")
+	}
+}
+
+func (h *handover) Accept() (net.Conn, error) {
+	select {
+	case c := <-h.conns:
+		return c, nil
+	case <-h.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handover) Close() error   { h.close(); return nil }
+func (h *handover) Addr() net.Addr { return h.addr }

@@ -1,0 +1,19 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	sentMessages = promauto.NewCounter(metric("sent_messages_total", "Messages written to other processes."))
+	sentBatches  = promauto.NewCounter(metric("sent_batches_total", "Batches written, heartbeats included."))
+	sentBytes    = promauto.NewCounter(metric("sent_bytes_total", "Bytes written, before TLS."))
+	downs        = promauto.NewCounter(metric("peer_downs_total", "Times that a node which was up was found down."))
+	refused      = promauto.NewCounter(metric("refused_connections_total", "Accepted connections whose handshake failed."))
+	dropped      = promauto.NewCounterVec(metric("dropped_messages_total", "Messages dropped before they were written."), []string{"why"})
+)
+
+func metric(name, help string) prometheus.CounterOpts {
+	return prometheus.CounterOpts{Namespace: "quorate", Subsystem: "transport", Name: name, Help: help}
+}

@@ -1,0 +1,173 @@
+package transport
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/protocol"
+)
+
+const patience = 20 * time.Second
+
+// network is a set of transports on loopback.
+type network struct {
+	t         testing.TB
+	ca        *authtest.CA
+	addresses sync.Map
+}
+
+func newNetwork(t testing.TB) *network { return &network{t: t, ca: authtest.NewCA(t)} }
+
+func (n *network) address(name string) string {
+	address, _ := n.addresses.Load(name)
+	text, _ := address.(string)
+	return text
+}
+
+func (n *network) listen(name string) net.Listener {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.t, err)
+	n.addresses.Store(name, l.Addr().String())
+	return l
+}
+
+type delivery struct {
+	from    protocol.Peer
+	message *protocol.Message
+	// writes is from the last mark heard.
+	writes uint64
+}
+
+// process is a transport that records what it is told.
+type process struct {
+	*Transport
+	t      testing.TB
+	bulk   net.Listener
+	inbox  chan delivery
+	writes atomic.Uint64
+
+	mu      sync.Mutex
+	changes map[string][]bool
+}
+
+func (n *network) start(name string, role auth.Role, adjust ...func(*Options)) *process {
+	p := &process{t: n.t, inbox: make(chan delivery, 1<<16), changes: map[string][]bool{}}
+	var heard atomic.Uint64
+	opts := Options{
+		Name: name, TLS: n.ca.TLS(name, role), Address: n.address, Log: slog.New(slog.DiscardHandler),
+		Receive: func(from protocol.Peer, m *protocol.Message) { p.inbox <- delivery{from, m, heard.Load()} },
+		Heard:   func(_ string, mark *protocol.Mark) { heard.Store(mark.Writes) },
+		Changed: func(node string, up bool) {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.changes[node] = append(p.changes[node], up)
+		},
+	}
+	if role == auth.Node {
+		opts.Mark = func() *protocol.Mark { return &protocol.Mark{Disk: 7, Writes: p.writes.Load()} }
+	}
+	for _, change := range adjust {
+		change(&opts)
+	}
+	p.Transport = New(opts)
+	n.t.Cleanup(p.Close)
+	if role == auth.Node {
+		p.bulk = p.Listen(n.listen(name))
+		p.SetServing(true)
+	}
+	return p
+}
+
+func (p *process) next() delivery {
+	p.t.Helper()
+	select {
+	case d := <-p.inbox:
+		return d
+	case <-time.After(patience):
+		require.FailNow(p.t, "no message came")
+		return delivery{}
+	}
+}
+
+func (p *process) awaitUp(node string) {
+	p.t.Helper()
+	require.Eventually(p.t, func() bool { return p.UpFor(node) > 0 }, patience, time.Millisecond)
+}
+
+// awaitChanges waits until Changed has last said these things of node.
+func (p *process) awaitChanges(node string, want ...bool) {
+	p.t.Helper()
+	require.Eventually(p.t, func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		got := p.changes[node]
+		return slices.Equal(got[max(0, len(got)-len(want)):], want)
+	}, patience, time.Millisecond)
+}
+
+func numbered(id uint64) *protocol.Message { return &protocol.Message{Id: id} }
+
+func carrying(id uint64, pack []byte) *protocol.Message {
+	return &protocol.Message{Id: id, Body: &protocol.Message_Submit{Submit: &protocol.Submit{Pack: pack}}}
+}
+
+// link stands in front of a node, and can lose or slow either direction.
+type link struct {
+	toNode, fromNode flow
+}
+
+type flow struct {
+	lost atomic.Bool
+	// pause is the wait after each few kilobytes.
+	pause atomic.Int64
+}
+
+func (n *network) linkToB() *link {
+	const node = "b"
+	target, k := n.address(node), &link{}
+	l := n.listen(node)
+	n.t.Cleanup(func() { l.Close() })
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", target)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go k.toNode.carry(far, near)
+			go k.fromNode.carry(near, far)
+		}
+	}()
+	return k
+}
+
+func (f *flow) carry(to, from net.Conn) {
+	defer from.Close()
+	buffer := make([]byte, 4<<10)
+	for {
+		n, err := from.Read(buffer)
+		if f.lost.Load() {
+			_, _ = io.Copy(io.Discard, from)
+			return
+		}
+		if _, werr := to.Write(buffer[:n]); err != nil || werr != nil {
+			to.Close()
+			return
+		}
+		time.Sleep(time.Duration(f.pause.Load()))
+	}
+}

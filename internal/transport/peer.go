@@ -1,0 +1,186 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+const (
+	// MaxMessageBytes is the size of the largest message. A larger one is dropped.
+	MaxMessageBytes = 256 << 20
+	// maxQueueBytes bounds a peer's queue, apart from one message of over half that.
+	maxQueueBytes = 64 << 20
+	// messageOverheadBytes is about what a message holds in memory beyond its encoding.
+	messageOverheadBytes = 256
+)
+
+type queued struct {
+	message *protocol.Message
+	size    int
+}
+
+// peer is all that this process knows of another, or of itself.
+type peer struct {
+	t    *Transport
+	name string
+	// loop is signalled when the queue to this process itself has messages.
+	loop chan struct{}
+
+	// wanted is set by Send and UpFor, and cleared by each heartbeat.
+	wanted atomic.Bool
+	// upSince is zero while the peer is down. Flips counts its changes, so is odd while it is up.
+	upSince atomic.Int64
+	flips   atomic.Uint64
+	// announced is how many flips Changed was told of. Only announce uses it.
+	announced uint64
+	// serving names the peer's present spell of serving, or is zero. Written under mu.
+	serving atomic.Uint64
+	// heard rises whenever this process takes in something of the peer's. The
+	// peer sees it rise, and so knows that both directions work.
+	heard atomic.Uint64
+
+	mu         sync.Mutex
+	queue      []queued
+	queueBytes int
+	holdsLarge bool
+	// overflowed says that messages were dropped since the queue was last emptied.
+	overflowed bool
+	// due says that a batch is to be written even if it is empty, and ping that it asks for one back.
+	due, ping bool
+
+	// conns has two items if both sides dialled at once. Only the first is written to.
+	conns []*conn
+	// session changes whenever this side gives up on its connections, so that
+	// the other side, when dialled anew, knows that the old ones are dead.
+	session uint64
+	dialer
+	pulse
+}
+
+func newPeer(t *Transport, name string) *peer {
+	return &peer{t: t, name: name, loop: make(chan struct{}, 1), session: rand.Uint64()}
+}
+
+// want keeps the pair's heartbeat fast, and dials if need be.
+func (p *peer) want() {
+	if p.wanted.Load() || p.wanted.Swap(true) || p == p.t.self {
+		return
+	}
+	signal(p.t.rouse)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.conns) == 0 {
+		p.dialAfter(redialAfter)
+	}
+}
+
+func (p *peer) enqueue(m *protocol.Message) {
+	size := m.SizeVT()
+	if size > MaxMessageBytes {
+		p.t.opts.Log.Error("dropped a message that is too large", "peer", p.name, "repo", m.Repo, "bytes", size)
+		dropped.WithLabelValues("too_large").Inc()
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case size > maxQueueBytes/2 && !p.holdsLarge:
+		p.holdsLarge = true
+	case p.queueBytes+size > maxQueueBytes:
+		dropped.WithLabelValues("overflow").Inc()
+		p.overflowed = true
+		p.judge()
+		return
+	default:
+		p.queueBytes += size + messageOverheadBytes
+	}
+	p.queue = append(p.queue, queued{m, size})
+	if p == p.t.self {
+		signal(p.loop)
+	} else {
+		p.flush(false)
+	}
+}
+
+// The methods below need mu.
+
+// flush has the writer send a batch, if there is a connection.
+func (p *peer) flush(ping bool) {
+	if len(p.conns) > 0 {
+		p.due, p.ping = true, p.ping || ping
+		signal(p.conns[0].wake)
+	}
+}
+
+// take empties the queue, and lets it reuse spare.
+func (p *peer) take(spare []queued) []queued {
+	batch := p.queue
+	p.queue, p.queueBytes, p.holdsLarge = spare[:0], 0, false
+	if p.overflowed {
+		p.overflowed = false
+		p.judge()
+	}
+	return batch
+}
+
+// judge brings upSince in line with what is known.
+func (p *peer) judge() {
+	up := p.answering && p.serving.Load() != 0 && !p.overflowed
+	if up == (p.upSince.Load() != 0) {
+		return
+	}
+	if up {
+		p.upSince.Store(int64(p.t.now()))
+	} else {
+		p.upSince.Store(0)
+		downs.Inc()
+	}
+	p.flips.Add(1)
+	signal(p.t.news)
+}
+
+var errReplaced = errors.New("the peer connected anew")
+
+// attach starts to use c.
+func (p *peer) attach(c *conn) {
+	if slices.ContainsFunc(p.conns, func(old *conn) bool { return old.session != c.session || old.dialled == c.dialled }) {
+		p.disconnect(errReplaced)
+	}
+	if !p.t.spawn(c.run) {
+		c.socket.Close()
+		return
+	}
+	p.conns = append(p.conns, c)
+	p.failures = 0
+	p.heard.Add(1)
+	p.flush(true)
+}
+
+// giveUp disconnects because of a failure on this side of the connection.
+func (p *peer) giveUp(why error) {
+	p.disconnect(why)
+	p.session = rand.Uint64()
+}
+
+// disconnect closes the connections, and drops what was queued for them.
+func (p *peer) disconnect(why error) {
+	if len(p.conns) > 0 && p.t.ctx.Err() == nil {
+		p.t.opts.Log.Info("connection ended", "peer", p.name, "reason", why)
+	}
+	for _, c := range p.conns {
+		c.socket.Close()
+	}
+	p.conns, p.due, p.ping = nil, false, false
+	p.pulse = pulse{wantedAt: p.wantedAt}
+	p.judge()
+	dropped.WithLabelValues("disconnected").Add(float64(len(p.take(nil))))
+}
+
+// active reports whether the peer was wanted within d.
+func (p *peer) active(now, d time.Duration) bool { return now-p.wantedAt < d }

@@ -1,0 +1,236 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/protocol"
+)
+
+func TestMessagesOfEverySizeArriveInOrderAndOwnTheirBytes(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	a.awaitUp("b")
+	sizes := []int{0, 1, readBufferBytes - 20, readBufferBytes, 100, chunkBytes, chunkBytes, 3, maxQueueBytes + 1, 2000}
+	for i, size := range sizes {
+		a.Send("b", carrying(uint64(i), bytes.Repeat([]byte{byte(i)}, size)))
+	}
+	var got []delivery
+	for range sizes {
+		got = append(got, b.next())
+	}
+	for i, d := range got {
+		require.Equal(t, protocol.Peer{Node: "a", Disk: 7}, d.from)
+		require.Equal(t, uint64(i), d.message.Id)
+		require.Equal(t, sizes[i], bytes.Count(d.message.GetSubmit().Pack, []byte{byte(i)}))
+	}
+}
+
+func TestNodesThatDialEachOtherAtOnceLoseNothing(t *testing.T) {
+	n := newNetwork(t)
+	for range 20 {
+		a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+		for id := range uint64(200) {
+			a.Send("b", numbered(id))
+			b.Send("a", numbered(id))
+		}
+		for id := range uint64(200) {
+			require.Equal(t, id, a.next().message.Id)
+			require.Equal(t, id, b.next().message.Id)
+		}
+		a.Close()
+		b.Close()
+	}
+}
+
+func TestMarkIsHeardBeforeTheMessagesThatItCovers(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	for range 5000 {
+		a.Send("b", numbered(a.writes.Add(1)))
+	}
+	for range 5000 {
+		d := b.next()
+		require.GreaterOrEqual(t, d.writes, d.message.Id)
+	}
+}
+
+func TestSendToSelfDoesNotCallBack(t *testing.T) {
+	var held sync.Mutex
+	got := make(chan protocol.Peer, 1)
+	a := newNetwork(t).start("a", auth.Node, func(o *Options) {
+		o.Receive = func(from protocol.Peer, _ *protocol.Message) {
+			held.Lock()
+			defer held.Unlock()
+			got <- from
+		}
+	})
+	held.Lock()
+	a.Send("a", numbered(1))
+	held.Unlock()
+	require.Equal(t, protocol.Peer{Node: "a", Disk: 7}, <-got)
+}
+
+func TestNodeAnswersAGatewayOnItsConnection(t *testing.T) {
+	n := newNetwork(t)
+	node, gateway := n.start("node", auth.Node), n.start("gateway", auth.Gateway)
+	gateway.Send("node", numbered(1))
+	d := node.next()
+	require.Equal(t, protocol.Peer{Node: "gateway"}, d.from)
+	node.Send(d.from.Node, d.message.Answer(protocol.Yes))
+	require.NotNil(t, gateway.next().message.GetDone())
+	require.Zero(t, node.UpFor("gateway"))
+}
+
+func TestGatewayMaySendOnlyAsAClient(t *testing.T) {
+	relay := func(r *protocol.Relay) *protocol.Message {
+		return &protocol.Message{Body: &protocol.Message_Relay{Relay: r}}
+	}
+	for name, m := range map[string]*protocol.Message{
+		"directly":            {From: protocol.Role_COORDINATOR},
+		"through a relay":     relay(&protocol.Relay{Message: &protocol.Message{From: protocol.Role_REPLICA}}),
+		"posing as the relay": relay(&protocol.Relay{Forwarded: true, Message: numbered(1)}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			node, gateway := n.start("node", auth.Node), n.start("gateway", auth.Gateway)
+			gateway.awaitUp("node")
+			gateway.Send("node", m)
+			gateway.awaitChanges("node", false, true)
+			gateway.Send("node", numbered(2))
+			require.Equal(t, uint64(2), node.next().message.Id)
+		})
+	}
+}
+
+// awaitFailedDial waits until p has dropped what it had queued for node.
+func (p *process) awaitFailedDial(node string) {
+	peer := p.peer(node)
+	require.Eventually(p.t, func() bool {
+		peer.mu.Lock()
+		defer peer.mu.Unlock()
+		return peer.failures > 0 && len(peer.queue) == 0
+	}, patience, time.Millisecond)
+}
+
+func TestOnlyTheNamedNodeOfThisClusterIsSpokenTo(t *testing.T) {
+	for name, certificate := range map[string]func(*network) *tls.Config{
+		"another name":    func(n *network) *tls.Config { return n.ca.TLS("c", auth.Node) },
+		"another role":    func(n *network) *tls.Config { return n.ca.TLS("b", auth.Gateway) },
+		"another cluster": func(n *network) *tls.Config { return authtest.NewCA(n.t).TLS("b", auth.Node) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			a, b := n.start("a", auth.Node), n.start("b", auth.Node, func(o *Options) { o.TLS = certificate(n) })
+			a.Send("b", numbered(1))
+			a.awaitFailedDial("b")
+			require.Zero(t, a.UpFor("b"))
+			require.Empty(t, b.inbox)
+		})
+	}
+}
+
+func (n *network) dialRaw(node, application string) *tls.Conn {
+	config := n.ca.TLS("gateway", auth.Gateway)
+	config.ServerName, config.NextProtos = node, []string{application}
+	c, err := tls.Dial("tcp", n.address(node), config)
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { c.Close() })
+	require.NoError(n.t, c.SetDeadline(time.Now().Add(patience)))
+	return c
+}
+
+func TestBadInputEndsTheConnection(t *testing.T) {
+	batch := func(message ...byte) []byte { return append((&header{messages: 1}).append(nil), message...) }
+	for name, input := range map[string]struct {
+		version uint64
+		batch   []byte
+	}{
+		"another wire version": {protocol.WireVersion + 1, nil},
+		"a huge length":        {protocol.WireVersion, batch(0xff, 0xff, 0xff, 0xff)},
+		"a malformed message":  {protocol.WireVersion, batch(1, 0, 0, 0, 0xff)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			node := n.start("node", auth.Node)
+			c := n.dialRaw("node", alpn)
+			require.NoError(t, binary.Write(c, order, hello{Version: input.version}))
+			_, err := c.Write(input.batch)
+			require.NoError(t, err)
+			answer, err := io.ReadAll(c)
+			require.NoError(t, err)
+			if input.batch == nil {
+				require.Len(t, answer, binary.Size(hello{}), "nothing follows the hello")
+			}
+			require.Empty(t, node.inbox)
+		})
+	}
+}
+
+func TestBulkStreamsShareThePort(t *testing.T) {
+	n := newNetwork(t)
+	node := n.start("node", auth.Node)
+	n.dialRaw("node", "h2")
+	c, err := node.bulk.Accept()
+	require.NoError(t, err)
+	defer c.Close()
+	require.Equal(t, "gateway", auth.PeerOf(c.(*tls.Conn).ConnectionState()).Name)
+}
+
+func TestMessagesForAnAbsentNodeAreNotKept(t *testing.T) {
+	n := newNetwork(t)
+	a := n.start("a", auth.Node)
+	a.Send("b", numbered(1))
+	a.awaitFailedDial("b")
+	b := n.start("b", auth.Node)
+	a.awaitUp("b")
+	a.Send("b", numbered(2))
+	require.Equal(t, uint64(2), b.next().message.Id)
+}
+
+func TestCloseSendsWhatIsQueued(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	a.awaitUp("b")
+	a.Send("b", numbered(1))
+	a.Close()
+	require.Equal(t, uint64(1), b.next().message.Id)
+}
+
+func TestOverflowDropsAndShowsAsABreak(t *testing.T) {
+	n := newNetwork(t)
+	var stuck sync.Mutex
+	a := n.start("a", auth.Node)
+	b := n.start("b", auth.Node, func(o *Options) {
+		receive := o.Receive
+		o.Receive = func(from protocol.Peer, m *protocol.Message) {
+			stuck.Lock()
+			defer stuck.Unlock()
+			receive(from, numbered(m.Id))
+		}
+	})
+	a.awaitUp("b")
+	const sent = 3 * maxQueueBytes >> 20
+	pack := make([]byte, 1<<20)
+	stuck.Lock()
+	for range sent {
+		a.Send("b", carrying(1, pack))
+	}
+	stuck.Unlock()
+	a.awaitChanges("b", true, false, true)
+	a.Send("b", numbered(2))
+	received := 0
+	for b.next().message.Id == 1 {
+		received++
+	}
+	require.Less(t, received, sent)
+}
