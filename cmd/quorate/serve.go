@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
+	"quorate/internal/control"
 	"quorate/internal/telemetry"
 )
 
@@ -25,7 +26,7 @@ func unbuilt[C config.File](context.Context, C) error {
 }
 
 func (c *controlCommand) Run(ctx context.Context) error {
-	return serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), unbuilt)
+	return serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), control.Run)
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {

@@ -38,6 +38,11 @@ func (p *Process) check(c *checker) {
 	c.readable("tls.ca", &p.TLS.CA)
 	c.readable("tls.cert", &p.TLS.Cert)
 	c.readable("tls.key", &p.TLS.Key)
+	if p.Etcd != nil {
+		c.readable("etcd.ca", &p.Etcd.CA)
+		c.readable("etcd.cert", &p.Etcd.Cert)
+		c.readable("etcd.key", &p.Etcd.Key)
+	}
 	c.require(p.Log.Format == "text" || p.Log.Format == "json", "log.format", `must be "text" or "json"`)
 }
 
@@ -49,7 +54,7 @@ func (f *Control) check(c *checker) {
 	c.require(f.Groups >= 1 && f.Groups <= 1<<20, "groups", "must be from 1 to 1048576")
 	c.require(f.Replicas >= 1 && f.Replicas <= 7, "replicas", "must be from 1 to 7")
 	c.require(f.InitialNodes >= 0, "initial_nodes", "must not be negative")
-	c.require(f.Peers[f.Name] != "", "peers", "must list every control, this one too")
+	c.require(f.Etcd != nil || f.Peers[f.Name] != "", "peers", "must list every control, this one too")
 	for name, address := range f.Peers {
 		c.require(processName.MatchString(name), "peers."+name, nameRule)
 		c.dial("peers."+name, address)

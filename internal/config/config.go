@@ -20,7 +20,9 @@ type Process struct {
 	// Controls has the host:port at which each control serves clients.
 	Controls []string `toml:"controls"`
 	TLS      TLS      `toml:"tls"`
-	Log      Log      `toml:"log"`
+	// Etcd, if set, says that Controls is an etcd that the operator runs, and how to prove oneself to it.
+	Etcd *TLS `toml:"etcd,omitempty"`
+	Log  Log  `toml:"log"`
 }
 
 // TLS names the PEM files with which processes prove themselves to each other.

@@ -68,7 +68,7 @@ func newLink(endpoints []string, config *tls.Config) (*link, error) {
 }
 
 func (l *link) dial(endpoint string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithNoProxy(),
+	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithNoProxy(), grpc.WithDisableServiceConfig(),
 		grpc.WithTransportCredentials(credentials.NewTLS(l.tls)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)))
 }
@@ -197,6 +197,11 @@ func holds(key string, row *Row) etcd.Cmp {
 	return etcd.Compare(etcd.Value(rowKeys+key), "=", encode(row))
 }
 
+// unchanged is the condition that key was last written at a revision, or never if that is zero.
+func unchanged(key string, revision int64) []etcd.Cmp {
+	return []etcd.Cmp{etcd.Compare(etcd.ModRevision(key), "=", revision)}
+}
+
 func put(row *Row) etcd.Op { return etcd.OpPut(rowKeys+row.Key, encode(row)) }
 
 var touchHead = etcd.OpPut(headKey, "")
@@ -276,6 +281,11 @@ type loaded struct {
 	view     *View
 	revision int64
 	reign    string
+}
+
+// current is the condition that no row has changed since.
+func (at loaded) current() []etcd.Cmp {
+	return []etcd.Cmp{etcd.Compare(etcd.ModRevision(headKey), "<", at.revision+1)}
 }
 
 // load reads every row: from the checkpoint, which costs etcd far less, if that is exact.

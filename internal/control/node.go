@@ -114,8 +114,7 @@ func (c *Client) Report(ctx context.Context, info *Info, mark *protocol.Mark, us
 			row.Node = node
 			ops = append(ops, put(row), touchHead)
 		}
-		unchanged := []etcd.Cmp{holds(key, s.row), etcd.Compare(etcd.ModRevision(reportKey), "=", s.reportRevision)}
-		if reply, err := c.link.txn(ctx, unchanged, ops...); err != nil || reply.Succeeded {
+		if reply, err := c.link.txn(ctx, append(unchanged(reportKey, s.reportRevision), holds(key, s.row)), ops...); err != nil || reply.Succeeded {
 			return err
 		}
 	}
@@ -165,7 +164,7 @@ func (c *Client) confirmReign(ctx context.Context) {
 		s.report.Reign = s.reign
 		key := reportKeys + r.info.Name
 		// If this fails, the next report does the same.
-		_, _ = c.link.txn(ctx, []etcd.Cmp{etcd.Compare(etcd.ModRevision(key), "=", s.reportRevision)}, etcd.OpPut(key, encode(s.report)))
+		_, _ = c.link.txn(ctx, unchanged(key, s.reportRevision), etcd.OpPut(key, encode(s.report)))
 	}
 }
 

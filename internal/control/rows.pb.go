@@ -187,7 +187,7 @@ type Cluster struct {
 	Rules uint32 `protobuf:"varint,5,opt,name=rules,proto3" json:"rules,omitempty"`
 	// How long a node may be silent before its groups move elsewhere.
 	GraceSeconds uint32 `protobuf:"varint,6,opt,name=grace_seconds,json=graceSeconds,proto3" json:"grace_seconds,omitempty"`
-	// How many groups a node sends, or receives, at a time.
+	// About how many repositories a node helps to move at a time.
 	MovesPerNode  uint32 `protobuf:"varint,7,opt,name=moves_per_node,json=movesPerNode,proto3" json:"moves_per_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

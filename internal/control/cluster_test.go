@@ -1,0 +1,180 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/config"
+	"quorate/internal/protocol"
+)
+
+const patience = time.Minute
+
+// testCluster is real controls, and nodes that only talk to them.
+type testCluster struct {
+	t        testing.TB
+	ca       *authtest.CA
+	controls []*config.Control
+	stops    []func()
+	nodes    []*testNode
+}
+
+func freeAddress(t testing.TB) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer l.Close()
+	return l.Addr().String()
+}
+
+func newCluster(t testing.TB, controls, nodes int, groups uint32) *testCluster {
+	tc := &testCluster{t: t, ca: authtest.NewCA(t), stops: make([]func(), controls)}
+	peers := map[string]string{}
+	var addresses []string
+	for i := range controls {
+		cfg := config.DefaultControl()
+		cfg.Name, cfg.Data, cfg.State = fmt.Sprint("control", i+1), t.TempDir(), t.TempDir()
+		cfg.TLS, cfg.Listen, cfg.PeerListen = tc.ca.Files(cfg.Name, auth.Control), freeAddress(t), freeAddress(t)
+		cfg.Advertise, cfg.Peers, cfg.Groups, cfg.InitialNodes = cfg.Listen, peers, groups, nodes
+		peers[cfg.Name], addresses = cfg.PeerListen, append(addresses, cfg.Listen)
+		tc.controls = append(tc.controls, cfg)
+	}
+	for i, cfg := range tc.controls {
+		cfg.Controls = addresses
+		tc.startControl(i)
+	}
+	for range nodes {
+		tc.addNode()
+	}
+	for _, n := range tc.nodes {
+		require.NoError(t, n.Ready(tc.context()))
+	}
+	return tc
+}
+
+func (tc *testCluster) context() context.Context {
+	ctx, cancel := context.WithTimeout(tc.t.Context(), patience)
+	tc.t.Cleanup(cancel)
+	return ctx
+}
+
+// background runs fn until the returned function is called, or the test ends.
+func (tc *testCluster) background(fn func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var done sync.WaitGroup
+	done.Go(func() { fn(ctx) })
+	stop = func() { cancel(); done.Wait() }
+	tc.t.Cleanup(stop)
+	return stop
+}
+
+func (tc *testCluster) startControl(i int) {
+	tc.stops[i] = tc.background(func(ctx context.Context) {
+		if err := Run(ctx, tc.controls[i]); err != nil {
+			tc.t.Error(err)
+		}
+	})
+}
+
+// wipeControl stops a control, and empties its data and its saved map.
+func (tc *testCluster) wipeControl(i int) {
+	tc.stops[i]()
+	require.NoError(tc.t, os.RemoveAll(tc.controls[i].Data))
+	require.NoError(tc.t, os.RemoveAll(filepath.Join(tc.controls[i].State, "map")))
+}
+
+func (tc *testCluster) process(name string, role auth.Role) *config.Process {
+	return &config.Process{Name: name, State: tc.t.TempDir(), Controls: tc.controls[0].Controls, TLS: tc.ca.Files(name, role)}
+}
+
+func (tc *testCluster) eventually(what string, condition func() bool) {
+	tc.t.Helper()
+	require.Eventually(tc.t, condition, patience, 10*time.Millisecond, what)
+}
+
+type testNode struct {
+	*Client
+	cluster *testCluster
+	config  *config.Process
+	info    *Info
+	mark    *protocol.Mark
+	stop    func()
+}
+
+func (tc *testCluster) addNode() *testNode {
+	name := fmt.Sprint("node", len(tc.nodes)+1)
+	n := &testNode{
+		cluster: tc, config: tc.process(name, auth.Node), mark: &protocol.Mark{Disk: uint64(100 * (len(tc.nodes) + 1)), Starts: 1},
+		info: &Info{Name: name, Address: name + ":1", Machine: name, Rules: protocol.RulesVersion},
+	}
+	tc.nodes = append(tc.nodes, n)
+	n.start()
+	return n
+}
+
+func (n *testNode) start() {
+	c, err := Connect(n.config, Process{})
+	require.NoError(n.cluster.t, err)
+	mark := n.mark.CloneVT()
+	n.Client = c
+	n.stop = n.cluster.background(func(ctx context.Context) {
+		defer c.Close()
+		for wait := time.Duration(0); pause(ctx, wait); {
+			if wait = time.Second; c.Report(ctx, n.info, mark, &Usage{}) != nil {
+				wait = 20 * time.Millisecond
+			}
+		}
+	})
+}
+
+func (n *testNode) newDisk() {
+	n.stop()
+	n.mark.Disk++
+	n.start()
+}
+
+func (n *testNode) joint() []*protocol.Config {
+	return slices.DeleteFunc(slices.Clone(n.View().groups), func(c *protocol.Config) bool { return !c.Joint() })
+}
+
+// held counts the groups that have the node's present disk as a member.
+func (n *testNode) held(v *View) (count int) {
+	for _, c := range v.groups {
+		if slices.ContainsFunc(c.Members, protocol.Peer{Node: n.info.Name, Disk: n.mark.Disk}.Is) {
+			count++
+		}
+	}
+	return count
+}
+
+// copyUntil has the node finish every move that it sees, until the condition holds with none left.
+func (n *testNode) copyUntil(what string, condition func(*View) bool) {
+	n.cluster.t.Helper()
+	ctx := n.cluster.context()
+	n.cluster.eventually(what, func() bool {
+		view, joint := n.View(), n.joint()
+		_ = n.Moved(ctx, joint) // It is tried again.
+		return len(joint) == 0 && view == n.View() && condition(view)
+	})
+}
+
+func BenchmarkNewDiskInClusterOfThree(b *testing.B) {
+	began := time.Now()
+	tc := newCluster(b, 3, 3, 16384)
+	ready := time.Since(began)
+	for b.Loop() {
+		tc.nodes[2].newDisk()
+		tc.nodes[0].copyUntil("moved", func(v *View) bool { return tc.nodes[2].held(v) == 16384 })
+	}
+	b.ReportMetric(ready.Seconds(), "s-to-first-placement")
+}

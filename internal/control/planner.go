@@ -1,0 +1,269 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/config"
+)
+
+const (
+	// beatEvery is how often the planner shows that it lives; after takeoverAfter another takes over.
+	beatEvery     = time.Second
+	takeoverAfter = 4 * time.Second
+	// planGap is the least time between two plans.
+	planGap = 50 * time.Millisecond
+)
+
+var groupsGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "quorate_control_groups", Help: "Groups that are moving, waiting to move, or closed. Only the planner reports it.",
+}, []string{"state"})
+
+// heartbeat is the value of planKey.
+type heartbeat struct {
+	Planner string `json:"planner"`
+	// Silent has the seconds for which each missing node has sent no report.
+	Silent map[string]int `json:"silent,omitempty"`
+	// Unplaced says what the first placement is waiting for.
+	Unplaced string `json:"unplaced,omitempty"`
+}
+
+func (h heartbeat) put() etcd.Op {
+	data, _ := json.Marshal(h) // Strings and numbers always encode.
+	return etcd.OpPut(planKey, string(data))
+}
+
+// planner is one reign of the one member of control that starts and abandons
+// moves. Each of its writes is conditional on the reign, and on the row that it replaces.
+type planner struct {
+	*Client
+	config *config.Control
+	reign  string
+	began  time.Time
+	// news wakes the planner when a node comes back.
+	news broadcast
+
+	mu       sync.Mutex
+	heard    map[string]heard
+	unplaced string
+}
+
+type heard struct {
+	at    time.Time
+	usage *Usage
+}
+
+// campaign plans whenever no other member does, until ctx ends.
+func (c *Client) campaign(ctx context.Context, cfg *config.Control) {
+	var seen int64
+	var seenAt time.Time
+	for wait := time.Duration(0); pause(ctx, wait); {
+		wait = 100 * time.Millisecond
+		found, _, err := c.link.get(ctx, etcd.OpGet(planKey))
+		if err != nil {
+			seen = 0
+			continue
+		}
+		value, revision := first(found[0])
+		if revision != seen {
+			seen, seenAt = revision, time.Now()
+		}
+		var last heartbeat
+		if json.Unmarshal(value, &last) == nil && last.Planner != cfg.Name && time.Since(seenAt) < takeoverAfter {
+			wait = beatEvery / 2
+			continue
+		}
+		p := &planner{Client: c, config: cfg, reign: rand.Text(), began: time.Now(), heard: map[string]heard{}}
+		reply, err := c.link.txn(ctx, unchanged(planKey, revision), heartbeat{Planner: cfg.Name}.put(), etcd.OpPut(reignKey, p.reign))
+		if err == nil && reply.Succeeded {
+			c.log.Info("planning")
+			if err := p.run(ctx, reply.Header.Revision); ctx.Err() == nil {
+				c.log.Warn("no longer planning", "reason", err)
+			}
+		}
+	}
+}
+
+func (p *planner) run(ctx context.Context, revision int64) error {
+	defer groupsGauge.Reset()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.beat(ctx, revision) })
+	tasks.Go(func() error { return p.link.watch(ctx, reportKeys, revision, p.hear) })
+	tasks.Go(func() error { return p.plan(ctx) })
+	tasks.Go(func() error { return p.keepCheckpoint(ctx) })
+	return tasks.Wait()
+}
+
+func (p *planner) reigning() etcd.Cmp { return etcd.Compare(etcd.Value(reignKey), "=", p.reign) }
+
+// beat ends the reign if another has begun, or etcd has gone back in time.
+func (p *planner) beat(ctx context.Context, revision int64) error {
+	for pause(ctx, beatEvery) {
+		p.mu.Lock()
+		h := heartbeat{Planner: p.config.Name, Silent: map[string]int{}, Unplaced: p.unplaced}
+		p.mu.Unlock()
+		for _, n := range p.View().Nodes() {
+			if c := p.condition(n.Info.Name); !c.up {
+				h.Silent[n.Info.Name] = int(c.silence.Seconds())
+			}
+		}
+		reply, err := p.link.txn(ctx, unchanged(planKey, revision), h.put())
+		if err != nil {
+			return err
+		}
+		if !reply.Succeeded {
+			return errors.New("another member took over")
+		}
+		revision = reply.Header.Revision
+	}
+	return ctx.Err()
+}
+
+func (p *planner) hear(batch entries) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, kv := range batch.Kvs {
+		var report Report
+		if err := report.UnmarshalVT(kv.Value); err != nil {
+			return err
+		}
+		if name := string(kv.Key[len(reportKeys):]); report.Reign == p.reign {
+			if time.Since(p.heard[name].at) > quietFor {
+				p.news.fire()
+			}
+			p.heard[name] = heard{time.Now(), report.Usage}
+		}
+	}
+	return nil
+}
+
+// condition counts silence only within the reign, so time that control spent down is held against no node.
+func (p *planner) condition(node string) condition {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h, ok := p.heard[node]
+	if !ok {
+		return condition{silence: time.Since(p.began)}
+	}
+	return condition{up: time.Since(h.at) < quietFor, silence: time.Since(h.at), usage: h.usage}
+}
+
+// situation is all that a plan depends on, so that an idle cluster is not planned again.
+type situation struct {
+	view  *View
+	nodes []standing
+}
+
+type standing struct{ up, quiet, expired, full, readOnly bool }
+
+func (p *planner) situation() situation {
+	s := situation{view: p.View()}
+	grace := time.Duration(s.view.Cluster().GetGraceSeconds()) * time.Second
+	for _, n := range s.view.Nodes() {
+		c := p.condition(n.Info.Name)
+		s.nodes = append(s.nodes, standing{c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly()})
+	}
+	return s
+}
+
+func (p *planner) plan(ctx context.Context) error {
+	var last situation
+	for {
+		changed, news := p.changed.next(), p.news.next()
+		now := p.situation()
+		var err error
+		switch {
+		case now.view.Cluster() == nil:
+			err = p.bootstrap(ctx)
+		case now.view.recovery().GetWaiting():
+			err = p.finishRecovery(ctx)
+		case slices.ContainsFunc(now.nodes, func(s standing) bool { return !s.up }) && time.Since(p.began) < quietFor/2:
+			// A plan for the few that have reported so far would only be undone.
+		case now.view != last.view || !slices.Equal(now.nodes, last.nodes):
+			last, err = now, p.move(ctx, now.view)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-news:
+		case <-time.After(beatEvery):
+		}
+		if !pause(ctx, planGap) {
+			return ctx.Err()
+		}
+	}
+}
+
+// move takes the steps for which there is room, and raises the rules' version if it can.
+func (p *planner) move(ctx context.Context, view *View) error {
+	f := newFleet(view, p.condition)
+	steps := f.steps()
+	rows := f.admit(steps)
+	counts := f.count(steps)
+	groupsGauge.WithLabelValues("moving").Set(float64(counts.Moving))
+	groupsGauge.WithLabelValues("waiting").Set(float64(counts.Waiting))
+	groupsGauge.WithLabelValues("closed").Set(float64(counts.Closed))
+	if len(rows) > 0 {
+		p.log.Info("changing groups", "now", len(rows), "later", len(steps)-len(rows))
+	}
+	if rules := f.rules(); rules > view.Cluster().Rules {
+		row := revise(clusterRow, view.rows[clusterRow])
+		row.Cluster = view.Cluster().CloneVT()
+		row.Cluster.Rules = rules
+		rows = append(rows, row)
+	}
+	if _, err := p.link.swap(ctx, view, rows, p.reigning(), holds(recoveryRow, view.rows[recoveryRow])); err != nil {
+		return err
+	}
+	// A plan made before these rows arrive would take the same room twice.
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	_ = p.await(ctx, func(v *View) bool {
+		return !slices.ContainsFunc(rows, func(row *Row) bool { return v.like(row).GetVersion() < row.Version })
+	})
+	return nil
+}
+
+// keepCheckpoint writes a checkpoint whenever the rows have changed and come to rest.
+func (p *planner) keepCheckpoint(ctx context.Context) error {
+	var before, tried int64
+	for pause(ctx, beatEvery) {
+		found, _, err := p.link.get(ctx, etcd.OpGet(headKey), etcd.OpGet(checkpointKey, etcd.WithKeysOnly()))
+		if err != nil {
+			return err
+		}
+		_, head := first(found[0])
+		if _, written := first(found[1]); written < head && head == before && head != tried && p.View().Cluster() != nil {
+			at, err := p.link.load(ctx)
+			if err == nil {
+				_, err = p.link.txn(ctx, at.current(), checkpoint(at.view)...)
+			}
+			if err != nil {
+				return err
+			}
+			tried = head
+		}
+		before = head
+	}
+	return ctx.Err()
+}
+
+// checkpoint returns the write of a checkpoint, unless etcd would refuse its size.
+func checkpoint(view *View) []etcd.Op {
+	if data := view.Snapshot(); len(data) < 1<<20 {
+		return []etcd.Op{etcd.OpPut(checkpointKey, string(data))}
+	}
+	return nil
+}

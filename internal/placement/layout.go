@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/google/btree"
+)
+
+// none is no node.
+const none = -1
+
+// layout is a plan in the making.
+type layout struct {
+	nodes  []node
+	groups []Group
+	// takers holds the Open and the Full nodes of each zone, the emptiest first.
+	takers map[State][]*queue
+	// random breaks ties, so that a node shares groups with many others and can repair from them all.
+	random *rand.Rand
+}
+
+type node struct {
+	Node
+	index, zone, machine int
+	held                 []int
+	salt                 uint64
+}
+
+// with and without are the cost of one more group, and the gain from one fewer,
+// in a sum over nodes of load squared by weight. That sum is least when loads follow weights.
+func (n *node) with() float64    { return (float64(len(n.held)) + 0.5) / n.Weight }
+func (n *node) without() float64 { return (float64(len(n.held)) - 0.5) / n.Weight }
+
+type queue = btree.BTreeG[*node]
+
+func emptier(a, b *node) bool { return a.with() < b.with() || a.with() == b.with() && a.salt < b.salt }
+func fuller(a, b *node) bool {
+	return a.without() > b.without() || a.without() == b.without() && a.salt < b.salt
+}
+
+func newQueue(first func(a, b *node) bool) *queue { return btree.NewG(8, first) }
+
+func newLayout(nodes []Node, groups []Group) *layout {
+	l := &layout{
+		nodes: make([]node, len(nodes)), groups: slices.Clone(groups),
+		takers: map[State][]*queue{}, random: rand.New(rand.NewPCG(1, 1)),
+	}
+	zones, machines := map[string]int{}, map[string]int{}
+	for i, n := range nodes {
+		l.nodes[i] = node{Node: n, index: i, zone: number(zones, n.Zone), machine: number(machines, n.Machine), salt: l.random.Uint64()}
+	}
+	for g := range l.groups {
+		l.groups[g].Members = slices.Clone(l.groups[g].Members)
+		for _, n := range l.groups[g].Members {
+			l.nodes[n].held = append(l.nodes[n].held, g)
+		}
+	}
+	for _, state := range []State{Open, Full} {
+		for range zones {
+			l.takers[state] = append(l.takers[state], newQueue(emptier))
+		}
+	}
+	for i := range l.nodes {
+		if n := &l.nodes[i]; l.takers[n.State] != nil {
+			l.takers[n.State][n.zone].ReplaceOrInsert(n)
+		}
+	}
+	return l
+}
+
+func number(seen map[string]int, name string) int {
+	if _, ok := seen[name]; !ok {
+		seen[name] = len(seen)
+	}
+	return seen[name]
+}
+
+// crowd returns how many members of the group, apart from one, share a node's
+// zone, and whether the node may stand beside them.
+func (l *layout) crowd(g, candidate, apart int) (crowd int, allowed bool) {
+	group, n := &l.groups[g], &l.nodes[candidate]
+	allowed = len(group.Pin) == 0 || slices.Contains(group.Pin, n.Machine)
+	for _, m := range group.Members {
+		if m == apart {
+			continue
+		}
+		if l.nodes[m].zone == n.zone {
+			crowd++
+		}
+		allowed = allowed && l.nodes[m].machine != n.machine
+	}
+	return crowd, allowed
+}
+
+// best returns the node in a state that should take a member's place, or a new place if that is none.
+func (l *layout) best(g, member int, state State) int {
+	best, least := none, 0
+	for _, zone := range l.takers[state] {
+		zone.Ascend(func(n *node) bool {
+			crowd, allowed := l.crowd(g, n.index, member)
+			if best != none && (crowd > least || crowd == least && emptier(&l.nodes[best], n)) {
+				return false
+			}
+			if !allowed || n.index == member {
+				return true
+			}
+			best, least = n.index, crowd
+			return false
+		})
+	}
+	return best
+}
+
+func (l *layout) move(g, from, to int) {
+	members := l.groups[g].Members
+	members[slices.Index(members, from)] = to
+	l.release(from, g)
+	l.hold(to, g)
+}
+
+func (l *layout) hold(n, g int) {
+	l.reload(&l.nodes[n], func(held []int) []int { return append(held, g) })
+}
+
+func (l *layout) release(n, g int) {
+	l.reload(&l.nodes[n], func(held []int) []int {
+		held[slices.Index(held, g)] = held[len(held)-1]
+		return held[:len(held)-1]
+	})
+}
+
+// reload changes what a node holds, and so its place among the takers.
+func (l *layout) reload(n *node, change func(held []int) []int) {
+	if zones := l.takers[n.State]; zones != nil {
+		zones[n.zone].Delete(n)
+		defer zones[n.zone].ReplaceOrInsert(n)
+	}
+	n.held, n.salt = change(n.held), l.random.Uint64()
+}

@@ -1,0 +1,130 @@
+// Package placement decides which nodes should hold each group. It does no I/O,
+// and the same input always gives the same plan.
+//
+// In order of importance: no machine holds a group twice; a pinned group is on
+// its machines; a group spreads over as many zones as it can; nodes hold groups
+// in proportion to their weight; as little as possible moves.
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// State says what a node may keep and take.
+type State int
+
+const (
+	// Open nodes keep and take groups.
+	Open State = iota
+	// Full nodes keep their groups, and take only one that is short of members and has nowhere else to go.
+	Full
+	// Absent nodes keep their groups and take none. Their groups move only if they must.
+	Absent
+	// Leaving nodes give up each group as soon as another node can take it.
+	Leaving
+)
+
+// Node is a place for replicas.
+type Node struct {
+	Zone, Machine string
+	// Weight is positive.
+	Weight float64
+	State  State
+}
+
+// Group is where a group is now.
+type Group struct {
+	// Members are indexes of nodes, the home first. A new group has none.
+	Members []int
+	// Pin, unless empty, lists the only machines that may hold the group.
+	Pin []string
+	// Fixed groups count towards their nodes' loads, but stay as they are.
+	Fixed bool
+}
+
+// Plan returns the members that each group should have, the home first. A group
+// loses a member only for another, or if it has more than replicas.
+func Plan(nodes []Node, groups []Group, replicas int) [][]int {
+	l := newLayout(nodes, groups)
+	for changed := true; changed; {
+		for g := range l.groups {
+			if !l.groups[g].Fixed {
+				l.resize(g, replicas)
+				for l.mend(g) {
+				}
+			}
+		}
+		changed = l.balance()
+	}
+	for l.spreadHomes() {
+	}
+	plan := make([][]int, len(groups))
+	for g := range plan {
+		plan[g] = l.groups[g].Members
+	}
+	return plan
+}
+
+// resize adds or drops members until the group has enough, if it can.
+func (l *layout) resize(g, replicas int) {
+	group := &l.groups[g]
+	for len(group.Members) < replicas {
+		to := l.best(g, none, Open)
+		if to == none {
+			to = l.best(g, none, Full)
+		}
+		if to == none {
+			break
+		}
+		group.Members = append(group.Members, to)
+		l.hold(to, g)
+	}
+	for len(group.Members) > replicas && !l.degraded(g) {
+		worst := slices.MaxFunc(group.Members, func(a, b int) int {
+			return cmp.Or(cmp.Compare(l.misfit(g, a), l.misfit(g, b)), cmp.Compare(l.nodes[a].without(), l.nodes[b].without()))
+		})
+		group.Members = slices.DeleteFunc(group.Members, func(n int) bool { return n == worst })
+		l.release(worst, g)
+	}
+}
+
+// mend replaces the member that fits worst, if any node fits better, and reports whether it did.
+func (l *layout) mend(g int) bool {
+	from, to, most := none, none, 0
+	for _, n := range l.groups[g].Members {
+		misfit := l.misfit(g, n)
+		if misfit == 0 || misfit < forbidden && l.degraded(g) {
+			continue
+		}
+		other := l.best(g, n, Open)
+		if other == none {
+			continue
+		}
+		crowd, _ := l.crowd(g, other, n)
+		if gain := misfit - crowd; gain > most || gain > 0 && gain == most && l.nodes[n].without() > l.nodes[from].without() {
+			from, to, most = n, other, gain
+		}
+	}
+	if from != none {
+		l.move(g, from, to)
+	}
+	return from != none
+}
+
+// forbidden is the misfit of a member that must go. It exceeds any crowd.
+const forbidden = 1 << 10
+
+// misfit is zero for a member that is alone in its zone and may stay.
+func (l *layout) misfit(g, member int) int {
+	crowd, allowed := l.crowd(g, member, member)
+	if !allowed || l.nodes[member].State == Leaving {
+		return forbidden
+	}
+	return crowd
+}
+
+// degraded reports whether the group is too weak to be moved for tidiness.
+func (l *layout) degraded(g int) bool {
+	return slices.ContainsFunc(l.groups[g].Members, func(n int) bool { return l.nodes[n].State == Absent })
+}
