@@ -12,8 +12,8 @@ import (
 
 // Replica is what a Server needs of its node's replica.
 type Replica interface {
-	// Await waits until the replica is current for repo, at position min or later.
-	Await(ctx context.Context, repo string, min uint64) error
+	// Await waits until the replica is current for repo, at position least or later.
+	Await(ctx context.Context, repo string, least uint64) error
 	// Damaged marks the replica wrong and has it repaired.
 	Damaged(repo string)
 }

@@ -1,15 +1,46 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
 	"net"
+	"sync"
+	"time"
 
-	"quorate/internal/protocol"
+	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+
+	"quorate/internal/bulk/bulkpb"
 )
+
+const (
+	// A call that takes longer than pingEvery pings its node, and ends after so
+	// many pings in a row time out. One could be this process's own pause.
+	pingEvery   = 500 * time.Millisecond
+	pingTimeout = 2 * time.Second
+	missedPings = 2
+	// idleFor is how long an unused connection stays open.
+	idleFor = time.Minute
+)
+
+// window is how many bytes of one stream may wait at its receiver.
+type window int32
+
+const (
+	// narrow is for a gateway's reads, as it may hold a thousand for slow clients.
+	narrow window = 256 << 10
+	wide   window = 2 << 20
+	// connectionWindow costs no memory: it is given back as data reaches its stream.
+	connectionWindow = 16 << 20
+)
+
+var errSilent = errors.New("the node stopped answering")
 
 // ClientOptions configures a Client.
 type ClientOptions struct {
@@ -20,53 +51,116 @@ type ClientOptions struct {
 }
 
 // Client opens streams to nodes. It is safe for concurrent use.
-type Client struct{}
+type Client struct {
+	opts ClientOptions
+	ctx  context.Context
+	stop context.CancelFunc
+
+	mu    sync.Mutex
+	conns map[route]*grpc.ClientConn
+}
+
+type route struct {
+	node   string
+	window window
+}
 
 // NewClient returns a client that dials on demand.
-func NewClient(ClientOptions) *Client { return &Client{} }
+func NewClient(opts ClientOptions) *Client {
+	opts.Log = cmp.Or(opts.Log, slog.Default())
+	c := &Client{opts: opts, conns: map[route]*grpc.ClientConn{}}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	return c
+}
 
 // Close ends every stream.
-func (c *Client) Close() {}
-
-// Spool holds a whole pack. An *os.File will do.
-type Spool interface {
-	io.ReaderAt
-	io.Closer
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stop()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
 }
 
-// Stage streams the pack that push.Pack describes to all of a group's nodes,
-// and returns once a majority has checked and staged it under push.Rules. The
-// rest go on for a while, so Stage itself closes pack, whatever the outcome.
-// If a majority finds the pack invalid the error is a *replica.Rejection.
-func (c *Client) Stage(_ context.Context, _ *protocol.Config, _ string, _ uint64, _ *protocol.Push, _ Spool) error {
-	return errors.ErrUnsupported
+// call runs fn against a node, and cancels it if the node goes silent.
+func (c *Client) call(ctx context.Context, to route, fn func(context.Context, bulkpb.BulkClient) error) error {
+	conn, err := c.connect(to)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stub := bulkpb.NewBulkClient(conn)
+	defer time.AfterFunc(pingEvery, func() {
+		if wentSilent(ctx, stub) {
+			cancel(errSilent)
+			c.disconnect(to, conn)
+		}
+	}).Stop()
+	if err := fn(ctx, stub); err != nil {
+		return fmt.Errorf("%s: %w", to.node, cmp.Or(context.Cause(ctx), fromStatus(err)))
+	}
+	return nil
 }
 
-// UploadPack writes stock Git's answer to w. If it fails before the first byte, every node was tried.
-func (c *Client) UploadPack(context.Context, Source, Upload, io.Writer) error {
-	return errors.ErrUnsupported
+// wentSilent pings until the node misses too many, or ctx ends.
+func wentSilent(ctx context.Context, stub bulkpb.BulkClient) bool {
+	for missed := 0; missed < missedPings; {
+		ping, cancel := context.WithTimeout(ctx, pingTimeout)
+		_, err := stub.Ping(ping, &bulkpb.Empty{})
+		cancel()
+		if missed++; err == nil {
+			missed = 0
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(pingEvery):
+		}
+	}
+	return true
 }
 
-// Refs returns a repository's state with all its references, in order.
-func (c *Client) Refs(context.Context, Source) (*protocol.State, []*protocol.Ref, error) {
-	return nil, nil, errors.ErrUnsupported
+func (c *Client) connect(to route) (*grpc.ClientConn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn := c.conns[to]; conn != nil || c.ctx.Err() != nil {
+		return conn, c.ctx.Err()
+	}
+	conn, err := grpc.NewClient("passthrough:///"+to.node,
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			address := c.opts.Address(to.node)
+			if address == "" {
+				return nil, errors.New("not a known node")
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}),
+		// The authority, which is the node's name, is what its certificate must show.
+		grpc.WithTransportCredentials(credentials.NewTLS(c.opts.TLS)),
+		// Calls fail at once between attempts, so a node that returns must be noticed soon.
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond},
+			MinConnectTimeout: missedPings * pingTimeout,
+		}),
+		grpc.WithIdleTimeout(idleFor),
+		grpc.WithStaticStreamWindowSize(int32(to.window)),
+		grpc.WithStaticConnWindowSize(connectionWindow),
+		// The usual codec refuses names that are not UTF-8, which Git allows.
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(vtcodec.Codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+	)
+	if err == nil {
+		c.conns[to] = conn
+	}
+	return conn, err
 }
 
-// Verify has node check repo, or all it holds if that is empty, and calls each with every result.
-func (c *Client) Verify(_ context.Context, _, _ string, _ func(Verified) error) error {
-	return errors.ErrUnsupported
+// disconnect drops a connection that TCP might take minutes to find dead.
+func (c *Client) disconnect(to route, conn *grpc.ClientConn) {
+	c.mu.Lock()
+	if c.conns[to] == conn {
+		delete(c.conns, to)
+	}
+	c.mu.Unlock()
+	conn.Close()
 }
-
-// ListRepos returns a page of node's repositories, in order of name. A short page is the last.
-func (c *Client) ListRepos(context.Context, string, Listing) ([]Listed, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// Server answers streams on a node.
-type Server struct{}
-
-// Serve answers the connections that transport.Listen hands over, until Close.
-func (s *Server) Serve(net.Listener) error { return errors.ErrUnsupported }
-
-// Close ends every stream.
-func (s *Server) Close() {}

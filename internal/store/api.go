@@ -139,3 +139,11 @@ type GitDir struct{ Path string }
 
 // Close removes it.
 func (d *GitDir) Close() error { return nil }
+
+// TempDir is a scratch folder that Open empties.
+func (s *Store) TempDir() string { return "" }
+
+// Repos calls each, in order of name, for the repositories past after that have the prefix.
+func (s *Store) Repos(prefix, after string, each func(name string, row *protocol.Row) bool) error {
+	return errUnwritten
+}

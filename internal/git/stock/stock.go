@@ -19,6 +19,7 @@ import (
 
 const (
 	maxStderrBytes = 4 << 10
+	niceness       = 10
 	// pipeGrace is how long a cancelled command's pipes may stay open.
 	pipeGrace = 2 * time.Second
 )
@@ -63,10 +64,22 @@ func (g Git) environment() []string {
 }
 
 // Run runs a command from Command. Its error quotes the end of what Git said.
-func Run(cmd *exec.Cmd) error {
+func Run(cmd *exec.Cmd) error { return run(cmd, false) }
+
+// RunNice is Run at a low CPU priority, for work that must not slow pushes.
+func RunNice(cmd *exec.Cmd) error { return run(cmd, true) }
+
+func run(cmd *exec.Cmd, nice bool) error {
 	var stderr tail
 	cmd.Stderr = &stderr
-	if err := cmd.Run(); err != nil {
+	err := cmd.Start()
+	if err == nil {
+		if nice {
+			_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, niceness) // Fails if it has ended, or is nicer already.
+		}
+		err = cmd.Wait()
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w: %s", strings.Join(cmd.Args, " "), err, bytes.TrimSpace(stderr))
 	}
 	return nil

@@ -1,0 +1,273 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+	"quorate/internal/store"
+)
+
+// sliceBytes is about the most that is lost when a copy is cut off.
+const sliceBytes = 64 << 20
+
+// peers copies from other nodes into this one's store.
+type peers struct {
+	*Client
+	store      *store.Store
+	sliceBytes uint64
+}
+
+// Peers returns the means to copy into a node's store. Close ends its copies.
+func (c *Client) Peers(into *store.Store) replica.Peers { return &peers{c, into, sliceBytes} }
+
+func (p *peers) CopyPack(node, repo string, push *protocol.Push) error {
+	return p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+		stream, err := stub.CopyPack(ctx, &bulkpb.CopyRequest{Repo: repo, Pack: push.Pack})
+		if err != nil {
+			return err
+		}
+		// The source may be waiting for a Stage, and ours would hold up the gateway's.
+		pack := readChunks(stream)
+		if err := pack.fill(); err != nil {
+			return err
+		}
+		err = stage(ctx, p.store, repo, push, pack)
+		if _, rejected := errors.AsType[*replica.Rejection](err); rejected {
+			return fmt.Errorf("the pack that it staged is rejected here: %w", err)
+		}
+		return err
+	})
+}
+
+func (p *peers) Borrow(node, repo string, shelf uint64, ids [][]byte) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	format := protocol.ObjectFormat_SHA1
+	if len(ids[0]) == git.SHA256.Size() {
+		format = protocol.ObjectFormat_SHA256
+	}
+	return p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+		c := copying{p, stub, repo, shelf, format}
+		return c.bring(ctx, ids)
+	})
+}
+
+func (p *peers) Snapshot(node, repo string, mine *protocol.Row) (*protocol.Snapshot, error) {
+	var snapshot *protocol.Snapshot
+	err := p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+		stream, err := stub.Snapshot(ctx, &bulkpb.ReadRequest{Repo: repo, Min: mine.GetState().GetPosition()})
+		if err != nil {
+			return err
+		}
+		if snapshot, err = receiveSnapshot(stream); err != nil {
+			return err
+		}
+		if !whole(snapshot) {
+			return errors.New("its snapshot does not add up")
+		}
+		// Only now that a sound copy is at hand.
+		if mine.GetWrong() {
+			if err := p.store.SetAsideDamaged(ctx, repo); err != nil {
+				return err
+			}
+		}
+		meta := snapshot.State.GetMeta()
+		c := copying{p, stub, repo, meta.GetShelf(), meta.GetFormat()}
+		return c.bringSnapshot(ctx, snapshot)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// whole reports whether a snapshot's state vouches for its references, and its entries lead to it.
+func whole(s *protocol.Snapshot) bool {
+	id := s.State.GetId()
+	for _, entry := range slices.Backward(s.Entries) {
+		if !bytes.Equal(entry.Id, id) {
+			return false
+		}
+		id = entry.Parent
+	}
+	return s.State.Sealed() && s.State.Holds(s.Refs)
+}
+
+// copying brings objects from one node to one shelf.
+type copying struct {
+	*peers
+	stub   bulkpb.BulkClient
+	repo   string
+	shelf  uint64
+	format protocol.ObjectFormat
+}
+
+func (c *copying) bringSnapshot(ctx context.Context, snapshot *protocol.Snapshot) error {
+	if c.shelf == 0 {
+		return nil
+	}
+	tips := idSet{}
+	for _, ref := range snapshot.Refs {
+		tips.add(ref.Id)
+	}
+	// What a forced push replaced can be restored while history names it, so every replica keeps it.
+	wants := setOf(tips.list())
+	for _, entry := range snapshot.Entries {
+		for _, voted := range entry.Pushes {
+			for _, update := range voted.Applied() {
+				if len(update.Old) == git.Format(c.format).Size() {
+					wants.add(update.Old)
+				}
+			}
+		}
+	}
+	if err := c.bring(ctx, wants.list()); err != nil {
+		return err
+	}
+	lacking, err := c.lacks(tips.list())
+	if err == nil && len(lacking) > 0 {
+		err = fmt.Errorf("it did not send %x, which a reference names", lacking[0])
+	}
+	return err
+}
+
+// bring stores those of wants that the node has. A long copy comes in slices
+// that each stay once stored, so any later one, from any node, goes on from there.
+func (c *copying) bring(ctx context.Context, wants [][]byte) error {
+	request := &bulkpb.ObjectsRequest{Repo: c.repo, Shelf: c.shelf}
+	var err error
+	if request.Wants, err = c.lacks(wants); err != nil || len(request.Wants) == 0 {
+		return err
+	}
+	known, err := c.tips()
+	if err != nil {
+		return err
+	}
+	if request.Haves, err = c.holds(append(known, wants...)); err != nil {
+		return err
+	}
+	plan, err := c.stub.Plan(ctx, request)
+	if err != nil {
+		return err
+	}
+	rest := request.Wants
+	for _, slice := range cut(plan.Items, c.sliceBytes) {
+		if request.Wants, err = c.lacks(slice); err == nil {
+			err = c.fetch(ctx, request)
+		}
+		if err != nil {
+			return err
+		}
+		request.Haves = append(request.Haves, slice...)
+	}
+	if request.Wants, err = c.lacks(rest); err != nil {
+		return err
+	}
+	return c.fetch(ctx, request)
+}
+
+// cut groups milestones into slices. What is left over comes with the wants.
+func cut(milestones []*bulkpb.Milestone, sliceBytes uint64) (slices [][][]byte) {
+	var slice [][]byte
+	var size uint64
+	for _, m := range milestones {
+		slice = append(slice, m.Id)
+		if size += m.Bytes; size >= sliceBytes {
+			slices, slice, size = append(slices, slice), nil, 0
+		}
+	}
+	return slices
+}
+
+func (c *copying) fetch(ctx context.Context, request *bulkpb.ObjectsRequest) error {
+	if len(request.Wants) == 0 {
+		return nil
+	}
+	stream, err := c.stub.Objects(ctx, request)
+	if err != nil {
+		return err
+	}
+	pack := readChunks(stream)
+	if err := pack.fill(); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return pack.explain(c.store.Import(ctx, c.repo, c.shelf, c.format, pack))
+}
+
+// tips returns the values of this replica's references, if they are on the shelf.
+func (c *copying) tips() (ids [][]byte, err error) {
+	view, err := c.store.Read(c.repo)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	if view.Row().GetState().GetMeta().GetShelf() != c.shelf {
+		return nil, nil
+	}
+	err = view.Refs("", func(ref *protocol.Ref) bool {
+		ids = append(ids, ref.Id)
+		return true
+	})
+	if errors.Is(err, replica.ErrDamaged) {
+		err = nil // They only save bytes, and this copy is what mends them.
+	}
+	return ids, err
+}
+
+func (c *copying) lacks(ids [][]byte) ([][]byte, error) {
+	return c.store.Lacks(c.repo, c.shelf, c.format, ids)
+}
+
+func (c *copying) holds(ids [][]byte) ([][]byte, error) {
+	return held(c.store, c.repo, c.shelf, c.format, ids)
+}
+
+// held returns, once each, those of ids that are on a shelf.
+func held(s *store.Store, repo string, shelf uint64, format protocol.ObjectFormat, ids [][]byte) ([][]byte, error) {
+	set := setOf(ids)
+	lacking, err := s.Lacks(repo, shelf, format, set.list())
+	for _, id := range lacking {
+		delete(set, git.IDOf(id))
+	}
+	return set.list(), err
+}
+
+type idSet map[git.ID]struct{}
+
+func setOf(ids [][]byte) idSet {
+	set := make(idSet, len(ids))
+	for _, id := range ids {
+		set.add(id)
+	}
+	return set
+}
+
+func (s idSet) add(id []byte) {
+	if id := git.IDOf(id); !id.IsZero() {
+		s[id] = struct{}{}
+	}
+}
+
+func (s idSet) has(id []byte) bool {
+	_, ok := s[git.IDOf(id)]
+	return ok
+}
+
+func (s idSet) list() [][]byte {
+	ids := make([][]byte, 0, len(s))
+	for id := range s {
+		ids = append(ids, id.Bytes())
+	}
+	return ids
+}

@@ -1,0 +1,103 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git/stock"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+	"quorate/internal/store"
+)
+
+// milestoneBytes is the least that a milestone adds.
+const milestoneBytes = 1 << 20
+
+func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bulkpb.Milestones, error) {
+	plan := &bulkpb.Milestones{}
+	err := s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
+		small := &protocol.Fetch{Generation: view.Row().State.Meta.Generation, Wants: wants, Haves: haves, Done: true, Thin: true}
+		if _, err := view.Fetch(small); !errors.Is(err, replica.ErrLarge) {
+			return err
+		}
+		dir, err := view.GitDir()
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		plan.Items, err = milestones(ctx, stock.Git{Dir: dir.Path}, wants, haves)
+		return err
+	})
+	return plan, toStatus(err)
+}
+
+// milestones walks what wants reach and haves do not, oldest first.
+func milestones(ctx context.Context, git stock.Git, wants, haves [][]byte) (items []*bulkpb.Milestone, err error) {
+	var revisions []byte
+	for _, id := range wants {
+		revisions = fmt.Appendf(revisions, "%x\n", id)
+	}
+	for _, id := range haves {
+		revisions = fmt.Appendf(revisions, "^%x\n", id)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	run := func(stdin io.Reader, args ...string) io.Reader {
+		r, w := io.Pipe()
+		context.AfterFunc(ctx, func() { r.Close() })
+		cmd := git.Command(ctx, args...)
+		cmd.Stdin, cmd.Stdout = stdin, w
+		group.Go(func() error {
+			defer w.Close()
+			return stock.RunNice(cmd)
+		})
+		return r
+	}
+	ids := run(bytes.NewReader(revisions), "rev-list", "--objects", "--no-object-names", "--in-commit-order", "--topo-order", "--reverse", "--stdin")
+	objects := run(ids, "cat-file", "--buffer", "--batch-check=%(objectname) %(objecttype) %(objectsize:disk)")
+	group.Go(func() (err error) {
+		items, err = pickMilestones(objects)
+		return err
+	})
+	err = group.Wait()
+	return items, err
+}
+
+// pickMilestones reads a list in which each commit is followed by the objects
+// that it brings. A large blob is a milestone of its own, so that even one huge commit can be cut.
+func pickMilestones(objects io.Reader) (items []*bulkpb.Milestone, err error) {
+	var commit []byte
+	var pending uint64
+	lines := bufio.NewScanner(objects)
+	for lines.Scan() {
+		fields := bytes.Fields(lines.Bytes())
+		if len(fields) != 3 {
+			return nil, fmt.Errorf("git cat-file says %q", lines.Text())
+		}
+		id, badID := hex.AppendDecode(nil, fields[0])
+		size, badSize := strconv.ParseUint(string(fields[2]), 10, 64)
+		if err := errors.Join(badID, badSize); err != nil {
+			return nil, err
+		}
+		switch kind := string(fields[1]); {
+		case kind == "blob" && size >= milestoneBytes:
+			items = append(items, &bulkpb.Milestone{Id: id, Bytes: size})
+			continue
+		case kind == "commit":
+			if pending >= milestoneBytes && commit != nil {
+				items, pending = append(items, &bulkpb.Milestone{Id: commit, Bytes: pending}), 0
+			}
+			commit = id
+		}
+		pending += size
+	}
+	return items, lines.Err()
+}

@@ -1,0 +1,148 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+	"quorate/internal/store"
+)
+
+const (
+	// A node has firstPatience to take up a read. Those that were only slow
+	// get secondPatience, once the others have failed too.
+	firstPatience  = 250 * time.Millisecond
+	secondPatience = awaitFor + 2*time.Second
+
+	refsPerPart    = 2048
+	entriesPerPart = 16
+)
+
+var errSlow = errors.New("slow to take up the read")
+
+// readFromAny opens a stream on one node after another until consume succeeds or fails for good.
+func readFromAny[T any](ctx context.Context, c *Client, nodes []string,
+	open func(context.Context, bulkpb.BulkClient) (grpc.ServerStreamingClient[T], error),
+	consume func(grpc.ServerStreamingClient[T]) (retry bool, err error),
+) error {
+	var failures []error
+	queue := slices.Clone(nodes)
+	for i := 0; i < len(queue); i++ {
+		patience := firstPatience
+		if i >= len(nodes) || i == len(queue)-1 {
+			patience = secondPatience
+		}
+		attempt, cancel := context.WithCancelCause(ctx)
+		slow := time.AfterFunc(patience, func() { cancel(errSlow) })
+		retry := true
+		err := c.call(attempt, route{queue[i], narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+			stream, err := open(ctx, stub)
+			if err != nil {
+				return err
+			}
+			_, _ = stream.Header() // If this fails, so does the first Recv, with the reason.
+			if !slow.Stop() {
+				return errSlow
+			}
+			retry, err = consume(stream)
+			return err
+		})
+		slow.Stop()
+		cancel(nil)
+		switch {
+		case err == nil || !retry || ctx.Err() != nil:
+			return err
+		case errors.Is(err, ErrGeneration):
+			return ErrGeneration
+		case errors.Is(err, errSlow) && patience == firstPatience:
+			queue = append(queue, queue[i])
+		default:
+			failures = append(failures, err)
+		}
+	}
+	return unavailable(failures)
+}
+
+// takeUp is with for a gateway's read, which needs a current replica and is told once it has one.
+func (s *service) takeUp(stream grpc.ServerStream, at *bulkpb.ReadRequest, use func(*store.View) error) error {
+	if err := s.await(stream.Context(), at, awaitFor); err != nil {
+		return err
+	}
+	return s.with(at, func(view *store.View) error {
+		if err := stream.SendHeader(metadata.MD{}); err != nil {
+			return err
+		}
+		return use(view)
+	})
+}
+
+func (s Source) request() *bulkpb.ReadRequest { return &bulkpb.ReadRequest{Repo: s.Repo, Min: s.Min} }
+
+// Refs returns a repository's state with all its references, in order.
+func (c *Client) Refs(ctx context.Context, from Source) (*protocol.State, []*protocol.Ref, error) {
+	var snapshot *protocol.Snapshot
+	err := readFromAny(ctx, c, from.Nodes,
+		func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
+			return stub.Refs(ctx, from.request())
+		},
+		func(stream grpc.ServerStreamingClient[protocol.Snapshot]) (retry bool, err error) {
+			snapshot, err = receiveSnapshot(stream)
+			return true, err
+		})
+	return snapshot.GetState(), snapshot.GetRefs(), err
+}
+
+func (s *service) Refs(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[protocol.Snapshot]) error {
+	var snapshot *protocol.Snapshot
+	if err := s.takeUp(stream, at, func(view *store.View) (err error) {
+		snapshot, err = soundSnapshot(view, view.Row().GetState().GetPosition())
+		return err
+	}); err != nil {
+		return err
+	}
+	return sendSnapshot(snapshot, stream.Send)
+}
+
+func soundSnapshot(view *store.View, after uint64) (*protocol.Snapshot, error) {
+	snapshot, err := view.Snapshot(after)
+	if err == nil && !snapshot.State.Holds(snapshot.Refs) {
+		return nil, fmt.Errorf("%w: its references do not match their digest", replica.ErrDamaged)
+	}
+	return snapshot, err
+}
+
+func sendSnapshot(snapshot *protocol.Snapshot, send func(*protocol.Snapshot) error) error {
+	refs, entries := snapshot.Refs, snapshot.Entries
+	for {
+		part := &protocol.Snapshot{Refs: refs[:min(len(refs), refsPerPart)], Entries: entries[:min(len(entries), entriesPerPart)]}
+		refs, entries = refs[len(part.Refs):], entries[len(part.Entries):]
+		if len(refs)+len(entries) == 0 {
+			part.State = snapshot.State
+			return send(part)
+		}
+		if err := send(part); err != nil {
+			return err
+		}
+	}
+}
+
+func receiveSnapshot(stream grpc.ServerStreamingClient[protocol.Snapshot]) (*protocol.Snapshot, error) {
+	whole := &protocol.Snapshot{}
+	if err := each(stream, func(part *protocol.Snapshot) error {
+		whole.State = part.State
+		whole.Refs = append(whole.Refs, part.Refs...)
+		whole.Entries = append(whole.Entries, part.Entries...)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return whole, nil
+}

@@ -1,0 +1,81 @@
+package bulk
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+
+	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/protocol"
+	"quorate/internal/store"
+)
+
+// This file is the side of a copy that gives. Peers.go is the side that takes.
+
+func (s *service) CopyPack(request *bulkpb.CopyRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
+	if err := protocol.ValidRepoName(request.Repo); err != nil {
+		return err
+	}
+	pack, err := s.Store.Staged(stream.Context(), request.Repo, request.Pack)
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	return s.budget.pace(stream).copyFrom(pack)
+}
+
+// Snapshot does not wait for the replica to be current: a published state is true, however old.
+func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[protocol.Snapshot]) error {
+	var snapshot *protocol.Snapshot
+	if err := s.with(at, func(view *store.View) (err error) {
+		snapshot, err = soundSnapshot(view, at.Min)
+		return err
+	}); err != nil {
+		return err
+	}
+	return sendSnapshot(snapshot, func(part *protocol.Snapshot) error {
+		if err := s.budget.spend(stream.Context(), part.SizeVT()); err != nil {
+			return err
+		}
+		return stream.Send(part)
+	})
+}
+
+func (s *service) Objects(request *bulkpb.ObjectsRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
+	ctx := stream.Context()
+	return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
+		w := bufio.NewWriterSize(s.budget.pace(stream), chunkBytes)
+		if err := view.WritePack(ctx, w, wants, haves); err != nil {
+			return err
+		}
+		return w.Flush()
+	})
+}
+
+// lend calls use, in its turn, with those of the request's ids that are here, if any want is.
+func (s *service) lend(ctx context.Context, request *bulkpb.ObjectsRequest, use func(view *store.View, wants, haves [][]byte) error) error {
+	return s.budget.do(ctx, request.Repo, func() error {
+		return s.with(&bulkpb.ReadRequest{Repo: request.Repo}, func(view *store.View) error {
+			meta := view.Row().GetState().GetMeta()
+			if meta.GetShelf() != request.Shelf || request.Shelf == 0 {
+				return fmt.Errorf("the replica does not have shelf %d", request.Shelf)
+			}
+			wants, err1 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Wants)
+			haves, err2 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Haves)
+			err := errors.Join(err1, err2)
+			if err == nil && len(wants) < len(request.Wants) {
+				err = s.holdsTips(request.Repo, view, request.Wants)
+			}
+			if err != nil || len(wants) == 0 {
+				return err
+			}
+			if err = use(view, wants, haves); err != nil && ctx.Err() == nil {
+				s.suspect(request.Repo, err)
+			}
+			return err
+		})
+	})
+}

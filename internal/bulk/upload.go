@@ -1,0 +1,181 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git/stock"
+	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
+	"quorate/internal/store"
+)
+
+const (
+	// uploadWait is how long a request may wait for its turn.
+	uploadWait = 5 * time.Second
+	// holdFor is how long the start of an answer is held back, in case Git fails.
+	holdFor = time.Second
+)
+
+var uploadConfig = []string{
+	"uploadpack.allowFilter=true",
+	// This one has Git read a blob of the client's choice as patterns, at any cost.
+	"uploadpackfilter.sparse:oid.allow=false",
+	// For lazy fetches, and for a tip that a forced push replaced after it was advertised.
+	"uploadpack.allowAnySHA1InWant=true",
+	"uploadpack.keepAlive=2",
+}
+
+// clientsFault matches how upload-pack words its refusal of a request. Any other failure may be this replica's.
+var clientsFault = regexp.MustCompile(`fatal: (git upload-pack: (not our ref|protocol error|expected|ambiguous|deepen|filtering)|` +
+	`protocol error|unexpected line|expected |[Ii]nvalid (filter|deepen|shallow|command)|filter '|unknown (capability|ref)|` +
+	`no commits selected|mismatched object format|multiple filter|the remote end hung up)`)
+
+// UploadPack writes stock Git's answer to w, which may be Git's refusal. If it
+// fails before the first byte, every node was tried.
+func (c *Client) UploadPack(ctx context.Context, from Source, upload Upload, w io.Writer) error {
+	request := &bulkpb.UploadRequest{At: from.request(), Generation: upload.Generation, Version: uint32(upload.Version), Body: upload.Request}
+	return readFromAny(ctx, c, from.Nodes,
+		func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[bulkpb.Chunk], error) {
+			return stub.UploadPack(ctx, request)
+		},
+		func(stream grpc.ServerStreamingClient[bulkpb.Chunk]) (retry bool, err error) {
+			retry = true
+			err = each(stream, func(chunk *bulkpb.Chunk) error {
+				retry = false
+				_, err := w.Write(chunk.Data)
+				return err
+			})
+			return retry, err
+		})
+}
+
+// upload is one request to upload-pack.
+type upload struct {
+	*bulkpb.UploadRequest
+	wants [][]byte
+}
+
+func (s *service) UploadPack(request *bulkpb.UploadRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
+	u := upload{request, wantsOf(request)}
+	var key cacheKey
+	if err := s.takeUp(stream, u.At, func(view *store.View) (err error) {
+		key, err = s.keyOf(u, view)
+		return err
+	}); err != nil {
+		return err
+	}
+	r, fresh := s.cache.open(u.At.Repo, key)
+	defer r.close()
+	if fresh {
+		s.background.Go(func() { s.answer(u, r.answer) })
+	} else {
+		cacheHits.Inc()
+	}
+	return r.sendTo(stream.Context(), func(data []byte) error { return stream.Send(&bulkpb.Chunk{Data: data}) })
+}
+
+// wantsOf returns nothing for a malformed request, which Git will refuse in its own words.
+func wantsOf(request *bulkpb.UploadRequest) [][]byte {
+	read := wire.ReadWants
+	if request.Version == 2 {
+		read = wire.ReadCommand
+	}
+	parsed, err := read(wire.NewReader(bytes.NewReader(request.Body)))
+	if err != nil {
+		return nil
+	}
+	return parsed.Fetch.Wants
+}
+
+func (u upload) suits(state *protocol.State) error {
+	if !state.Exists() || state.Meta.Generation != u.Generation {
+		return ErrGeneration
+	}
+	return nil
+}
+
+func (u upload) mentions(words ...string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { return bytes.Contains(u.Body, []byte(word)) })
+}
+
+// keyOf hashes all that the answer depends on. That is seldom the position, so
+// a pack is still shared while pushes land on other branches.
+func (s *service) keyOf(u upload, view *store.View) (cacheKey, error) {
+	state := view.Row().GetState()
+	if err := u.suits(state); err != nil {
+		return cacheKey{}, err
+	}
+	meta := state.Meta
+	// Some time after a purge is published, its objects go.
+	lacking, err := s.Store.Lacks(u.At.Repo, meta.Shelf, meta.Format, u.wants)
+	if err != nil {
+		return cacheKey{}, err
+	}
+	h := sha256.New()
+	fmt.Fprintln(h, u.At.Repo, meta.Generation, meta.Shelf, meta.PurgedMs, len(lacking), u.Version, len(u.Body))
+	h.Write(u.Body)
+	switch {
+	case len(u.wants) == 0 || u.mentions("deepen-not", "deepen-relative", "want-ref"):
+		h.Write(state.Id)
+	case u.mentions("include-tag"):
+		err = view.Refs("refs/tags/", func(ref *protocol.Ref) bool {
+			if len(ref.Peeled) > 0 {
+				h.Write(ref.Id)
+			}
+			return true
+		})
+	}
+	return cacheKey(h.Sum(nil)), err
+}
+
+// answer runs Git for whoever reads a.
+func (s *service) answer(u upload, a *answer) {
+	repo := u.At.Repo
+	var refused bool
+	err := s.uploads.do(a.ctx, repo, func() error {
+		// A view of its own, since one held while waiting would keep old data alive.
+		var dir *store.GitDir
+		if err := s.with(u.At, func(view *store.View) (err error) {
+			if err = u.suits(view.Row().GetState()); err == nil {
+				dir, err = view.GitDir()
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		defer dir.Close()
+
+		packings.Inc()
+		defer time.AfterFunc(holdFor, a.release).Stop()
+		git := stock.Git{Dir: dir.Path, Config: uploadConfig, Env: []string{fmt.Sprintf("GIT_PROTOCOL=version=%d", u.Version)}}
+		cmd := git.Command(a.ctx, "upload-pack", "--stateless-rpc", dir.Path)
+		cmd.Stdin, cmd.Stdout = bytes.NewReader(u.Body), a
+		err := stock.RunNice(cmd)
+		if err == nil || a.ctx.Err() != nil {
+			return err
+		}
+		reason := clientsFault.FindStringIndex(err.Error())
+		if reason == nil {
+			s.suspect(repo, err)
+			return err
+		}
+		if err := s.with(u.At, func(view *store.View) error { return s.holdsTips(repo, view, u.wants) }); err != nil {
+			return err
+		}
+		// Git does not always tell the client. If it did, the client reads no further.
+		refused = true
+		_, err = a.Write(wire.AppendError(nil, err.Error()[reason[0]+len("fatal: "):]))
+		return err
+	})
+	a.end(err, !refused)
+}
