@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"time"
 )
 
 // A name is one label of a host name, because certificates carry it as one.
@@ -84,7 +85,23 @@ func (f *Gateway) check(c *checker) {
 		c.listen("ssh.listen", f.SSH.Listen)
 		c.readable("ssh.host_key", &f.SSH.HostKey)
 	}
-	c.require(f.Limits.MaxPackBytes > 0, "limits.max_pack_bytes", "must be positive")
+	if f.Spool != "" {
+		c.path("spool", &f.Spool)
+	}
+	c.require(f.Webhooks.Timeout.Duration > 0, "webhooks.timeout", "must be positive")
+	f.Limits.check(c)
+}
+
+func (l *Limits) check(c *checker) {
+	c.require(l.MaxPackBytes > 0, "limits.max_pack_bytes", "must be positive")
+	c.require(l.MaxUpdates > 0, "limits.max_updates", "must be positive")
+	c.require(l.MaxRefNameBytes > 0 && l.MaxRefNameBytes <= 32768, "limits.max_ref_name_bytes", "must be from 1 to 32768")
+	c.require(l.MaxFetchRequestBytes > 0, "limits.max_fetch_request_bytes", "must be positive")
+	c.require(l.IdleTime.Duration >= time.Second, "limits.idle_time", "must be at least 1s")
+	c.require(l.MaxConnections > 0, "limits.max_connections", "must be positive")
+	c.require(l.RequestMemoryBytes >= 1<<20, "limits.request_memory_bytes", "must be at least 1048576")
+	c.require(l.RefCacheBytes > 0, "limits.ref_cache_bytes", "must be positive")
+	c.require(l.SpoolBytes >= l.MaxPackBytes, "limits.spool_bytes", "must be at least limits.max_pack_bytes")
 }
 
 // Loopback reports whether only this machine can reach host.

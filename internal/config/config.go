@@ -6,6 +6,7 @@ package config
 
 import (
 	"log/slog"
+	"net/netip"
 	"time"
 )
 
@@ -84,6 +85,16 @@ type Gateway struct {
 	HTTPS    HTTPS  `toml:"https"`
 	SSH      SSH    `toml:"ssh"`
 	Limits   Limits `toml:"limits"`
+	// Spool is the folder in which large packs wait. Empty is the state folder.
+	Spool    string   `toml:"spool"`
+	Webhooks Webhooks `toml:"webhooks"`
+}
+
+// Webhooks says how a gateway calls the addresses in repositories' settings.
+type Webhooks struct {
+	// Allow lists the networks that may be called although they are not public, such as "10.1.0.0/16".
+	Allow   []netip.Prefix `toml:"allow"`
+	Timeout Duration       `toml:"timeout"`
 }
 
 // HTTPS names the PEM files that a gateway shows to clients. Without them it speaks plain HTTP.
@@ -102,6 +113,17 @@ type SSH struct {
 // Limits bounds what a client may ask of a gateway.
 type Limits struct {
 	MaxPackBytes int64 `toml:"max_pack_bytes"`
+	// MaxUpdates counts the references in a push.
+	MaxUpdates           int   `toml:"max_updates"`
+	MaxRefNameBytes      int   `toml:"max_ref_name_bytes"`
+	MaxFetchRequestBytes int64 `toml:"max_fetch_request_bytes"`
+	// IdleTime is how long a client may neither send nor read when it is its turn.
+	IdleTime Duration `toml:"idle_time"`
+	// These bound all clients together.
+	MaxConnections     int   `toml:"max_connections"`
+	RequestMemoryBytes int64 `toml:"request_memory_bytes"`
+	RefCacheBytes      int64 `toml:"ref_cache_bytes"`
+	SpoolBytes         int64 `toml:"spool_bytes"`
 	// These go into each push's protocol.Rules. Zero is the rules' own default.
 	MaxObjectBytes   uint64 `toml:"max_object_bytes"`
 	MaxObjects       uint64 `toml:"max_objects"`
@@ -143,6 +165,11 @@ func DefaultGateway() *Gateway {
 	return &Gateway{
 		Process: defaultProcess(),
 		Listen:  "127.0.0.1:7400",
-		Limits:  Limits{MaxPackBytes: 8 << 30},
+		Limits: Limits{
+			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 4096, MaxFetchRequestBytes: 64 << 20,
+			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
+			RequestMemoryBytes: 192 << 20, RefCacheBytes: 192 << 20, SpoolBytes: 64 << 30,
+		},
+		Webhooks: Webhooks{Timeout: Duration{10 * time.Second}},
 	}
 }

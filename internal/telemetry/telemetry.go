@@ -4,6 +4,7 @@ package telemetry
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -34,12 +35,7 @@ func Version() string {
 
 // Start sets slog's default logger, and serves metrics and profiles until ctx ends.
 func Start(ctx context.Context, p *config.Process, role string) error {
-	options := &slog.HandlerOptions{Level: p.Log.Level}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if p.Log.Format == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
-	}
-	slog.SetDefault(slog.New(handler).With("process", p.Name))
+	slog.SetDefault(newLogger(p, os.Stderr))
 	buildInfo.WithLabelValues(p.Name, role, Version()).Set(1)
 	if p.Metrics == "" {
 		return nil
@@ -52,6 +48,15 @@ func Start(ctx context.Context, p *config.Process, role string) error {
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go func() { _ = server.Serve(listener) }()
 	return nil
+}
+
+func newLogger(p *config.Process, to io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: p.Log.Level}
+	var handler slog.Handler = slog.NewTextHandler(to, options)
+	if p.Log.Format == "json" {
+		handler = slog.NewJSONHandler(to, options)
+	}
+	return slog.New(handler).With("process", p.Name)
 }
 
 func routes() http.Handler {

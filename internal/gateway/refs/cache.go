@@ -80,15 +80,6 @@ func (c *Cache) Peek(repo string) *View {
 	return nil
 }
 
-// Get returns a view that includes every push acknowledged before the call.
-func (c *Cache) Get(ctx context.Context, repo string) (*View, error) {
-	place, err := c.cluster.Locate(ctx, repo)
-	if err != nil {
-		return nil, err
-	}
-	return c.At(ctx, place)
-}
-
 // At returns a view at the place's position or later.
 func (c *Cache) At(ctx context.Context, place client.Place) (*View, error) {
 	for place.Position > 0 {

@@ -28,6 +28,11 @@ type Ref struct {
 	Peeled string
 }
 
+// Raw returns the reference with its ids as bytes.
+func (r Ref) Raw() *protocol.Ref {
+	return &protocol.Ref{Name: r.Name, Id: rawID(r.ID), Peeled: rawID(r.Peeled)}
+}
+
 // node is part of an immutable B-tree of references, so a new version shares
 // all but the changed paths with the last. A leaf, or chunk, holds its
 // references as the very packets that advertise them. No node is empty.

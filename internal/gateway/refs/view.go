@@ -81,7 +81,7 @@ func (v *View) first(name string) Ref {
 
 // Lookup returns a reference's value, or nil.
 func (v *View) Lookup(name string) []byte {
-	if ref := v.first(name); ref.Name == name && name != "" {
+	if ref := v.first(name); ref.Name == name {
 		return rawID(ref.ID)
 	}
 	return nil

@@ -2,7 +2,7 @@ package wire
 
 import (
 	"bytes"
-	"encoding/hex"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -12,6 +12,12 @@ import (
 // FetchCapabilities is what ReadWants and AppendFetched support in protocol 0.
 const FetchCapabilities = "multi_ack thin-pack side-band side-band-64k ofs-delta shallow deepen-since deepen-not " +
 	"deepen-relative no-progress include-tag multi_ack_detailed allow-tip-sha1-in-want allow-reachable-sha1-in-want filter"
+
+const (
+	// A fetch with more wants or more haves is General, and the rest are not kept.
+	maxIDs      = 8192
+	maxPrefixes = 65536
+)
 
 // The commands of protocol 2.
 const (
@@ -32,7 +38,6 @@ func AppendCommands(dst []byte, agent string, idBytes int) []byte {
 
 // Request is what a reader asks for, in either protocol.
 type Request struct {
-	// Command is empty if the client asks for nothing.
 	Command string
 	V2      bool
 	// Format is the object format that the client named, if any.
@@ -50,7 +55,10 @@ type Request struct {
 	// Deepens says that the answer begins with a list of shallow commits.
 	Deepens bool
 
-	detailed, sideBand, noDone bool
+	// Detailed says that a client of protocol 0 chose multi_ack_detailed.
+	Detailed bool
+
+	sideBand, noDone bool
 }
 
 // ReadCommand reads one request of protocol 2.
@@ -72,7 +80,8 @@ func ReadCommand(r *Reader) (*Request, error) {
 		return nil
 	})
 	if err != nil || end == Flush {
-		return q, err
+		q.General = true
+		return q, requested(q.Command != "", err)
 	}
 	argument := q.fetchArgument
 	if q.Command == CommandList {
@@ -81,6 +90,9 @@ func ReadCommand(r *Reader) (*Request, error) {
 	if end, err = r.Section(argument); err == nil && (end != Flush || q.Command == "") {
 		err = Error("protocol error: expected a command, its arguments and a flush")
 	}
+	// With no haves there is nothing to negotiate.
+	q.Fetch.Done = q.Fetch.Done || len(q.Fetch.Haves) == 0
+	q.General = q.General || len(q.Fetch.Wants) == 0
 	return q, cutOff(err)
 }
 
@@ -93,7 +105,11 @@ func (q *Request) listArgument(line []byte) error {
 	case "unborn":
 		q.Unborn = true
 	case "ref-prefix":
-		q.Prefixes = append(q.Prefixes, string(value))
+		if len(q.Prefixes) < maxPrefixes {
+			q.Prefixes = append(q.Prefixes, string(value))
+		} else {
+			q.Prefixes[0] = "" // Prefixes are only a hint, so list everything.
+		}
 	default:
 		return malformed("unexpected line", line)
 	}
@@ -103,9 +119,9 @@ func (q *Request) listArgument(line []byte) error {
 func (q *Request) fetchArgument(line []byte) (err error) {
 	switch word, value, _ := bytes.Cut(line, []byte(" ")); string(word) {
 	case "want":
-		q.Fetch.Wants, err = appendParsed(q.Fetch.Wants, value)
+		q.Fetch.Wants, err = q.appendParsed(q.Fetch.Wants, value)
 	case "have":
-		q.Fetch.Haves, err = appendParsed(q.Fetch.Haves, value)
+		q.Fetch.Haves, err = q.appendParsed(q.Fetch.Haves, value)
 	case "done":
 		q.Fetch.Done = true
 	case "deepen", "deepen-since", "deepen-not":
@@ -136,8 +152,12 @@ func (q *Request) choose(name []byte) bool {
 	return true
 }
 
-func appendParsed(ids [][]byte, text []byte) ([][]byte, error) {
+func (q *Request) appendParsed(ids [][]byte, text []byte) ([][]byte, error) {
 	id, err := parseID(text)
+	if len(ids) == maxIDs {
+		q.General = true
+		return ids, err
+	}
 	return append(ids, id), err
 }
 
@@ -152,14 +172,14 @@ func ReadWants(r *Reader) (*Request, error) {
 		}
 		return q.fetchArgument(line)
 	})
-	q.General = q.General || !q.detailed || !q.sideBand
-	return q, err
+	q.General = q.General || !q.Detailed || !q.sideBand
+	return q, requested(q.Command != "", err)
 }
 
 func (q *Request) chooseAll(capabilities []byte) {
 	for name := range bytes.FieldsSeq(capabilities) {
 		q.choose(name)
-		q.detailed = q.detailed || string(name) == "multi_ack_detailed"
+		q.Detailed = q.Detailed || string(name) == "multi_ack_detailed"
 		q.sideBand = q.sideBand || string(name) == "side-band-64k"
 		q.noDone = q.noDone || string(name) == "no-done"
 		if format, ok := bytes.CutPrefix(name, []byte("object-format=")); ok {
@@ -185,6 +205,14 @@ func (q *Request) ReadHaves(r *Reader) error {
 	return nil
 }
 
+// AppendHaves adds the haves of a client that is done, as ReadHaves reads them.
+func (q *Request) AppendHaves(dst []byte) []byte {
+	for _, id := range q.Fetch.Haves {
+		dst = AppendID(dst, "have ", id, "\n")
+	}
+	return Append(dst, "done\n")
+}
+
 // Check reports whether q suits a repository with ids of that length.
 func (q *Request) Check(idBytes int) error {
 	ok := q.Format == "" || q.Format == FormatName(idBytes)
@@ -194,7 +222,7 @@ func (q *Request) Check(idBytes int) error {
 		}
 	}
 	if !ok {
-		return Error("mismatched object format: this repository uses " + FormatName(idBytes))
+		return MismatchedFormat(idBytes)
 	}
 	return nil
 }
@@ -216,7 +244,7 @@ func (q *Request) AppendFetched(dst []byte, f *protocol.Fetched) []byte {
 }
 
 func (q *Request) acknowledgeV2(dst []byte, common [][]byte, ready bool) (_ []byte, packFollows bool) {
-	if !q.Fetch.Done && len(q.Fetch.Haves) > 0 {
+	if !q.Fetch.Done {
 		dst = Append(dst, "acknowledgments\n")
 		if len(common) == 0 {
 			dst = Append(dst, "NAK\n")
@@ -250,22 +278,12 @@ func (q *Request) acknowledgeV0(dst []byte, common [][]byte, ready bool) (_ []by
 	return dst, packFollows
 }
 
-// AppendListed adds one reference of a listing. Target is set for a symbolic
-// one, and that may have no id.
-func (q *Request) AppendListed(dst []byte, name, target string, id, peeled []byte) []byte {
-	start := len(dst)
-	dst = append(dst, FlushPacket...)
-	if len(id) == 0 {
-		dst = append(dst, "unborn"...)
+// AppendHead adds HEAD to a listing. The id is in hexadecimal, and empty if target is unborn.
+func (q *Request) AppendHead(dst []byte, id, target string) []byte {
+	if !q.Symrefs {
+		return Append(dst, id, " HEAD\n")
 	}
-	dst = append(append(hex.AppendEncode(dst, id), ' '), name...)
-	if q.Symrefs && target != "" {
-		dst = append(append(dst, " symref-target:"...), target...)
-	}
-	if q.Peel && len(peeled) > 0 {
-		dst = hex.AppendEncode(append(dst, " peeled:"...), peeled)
-	}
-	return seal(append(dst, '\n'), start)
+	return Append(dst, cmp.Or(id, "unborn"), " HEAD symref-target:", target, "\n")
 }
 
 // WantsV2 reports whether a Git-Protocol header or GIT_PROTOCOL variable asks for protocol 2.

@@ -37,6 +37,17 @@ type Error string
 
 func (e Error) Error() string { return string(e) }
 
+// ErrNoRequest says that a client asked for nothing: it is only probing, or it has finished.
+var ErrNoRequest = errors.New("no request")
+
+// requested returns the error of a section that may hold a request.
+func requested(found bool, err error) error {
+	if !found && (err == nil || errors.Is(err, io.EOF)) {
+		return ErrNoRequest
+	}
+	return err
+}
+
 func malformed(what string, text []byte) error {
 	return Error(fmt.Sprintf("protocol error: %s: %.100q", what, text))
 }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"quorate/internal/protocol"
@@ -11,17 +10,21 @@ import (
 // PushCapabilities is what ReadPush and Report support.
 const PushCapabilities = "report-status report-status-v2 delete-refs side-band-64k quiet atomic ofs-delta push-options"
 
-// maxOptionBytes bounds a push's options together.
-const maxOptionBytes = 1 << 20
+const (
+	// maxOptionBytes bounds a push's options together.
+	maxOptionBytes      = 1 << 20
+	optionOverheadBytes = 16
+)
 
 // Push is what a pusher sends before its pack.
 type Push struct {
-	// Updates have no id where the client sent zeros. There are none in a
-	// probe, or when the client has nothing to push.
+	// Updates have no id where the client sent zeros.
 	Updates []*protocol.Update
 	// IDBytes is the length of every id.
 	IDBytes int
 	Options []string
+	// OptionBytes is the memory that Options take.
+	OptionBytes int
 
 	// The capabilities that the client chose.
 	Report, ReportV2, SideBand, Quiet, hasOptions bool
@@ -46,12 +49,11 @@ func ReadPush(r *Reader, admit func(*Push, *protocol.Update) error) (*Push, erro
 		p.Updates = append(p.Updates, u)
 		return admit(p, u)
 	})
-	if err != nil || !p.hasOptions {
+	if err = requested(len(p.Updates) > 0, err); err != nil || !p.hasOptions {
 		return p, err
 	}
-	size := 0
 	_, err = r.Section(func(line []byte) error {
-		if size += headerBytes + len(line); size > maxOptionBytes {
+		if p.OptionBytes += optionOverheadBytes + len(line); p.OptionBytes > maxOptionBytes {
 			return Error(fmt.Sprintf("push options are over the limit of %d bytes", maxOptionBytes))
 		}
 		p.Options = append(p.Options, string(line))
@@ -112,17 +114,6 @@ func (p *Push) HasPack() bool {
 	return false
 }
 
-// PackHeaderBytes is the length of a pack's header.
-const PackHeaderBytes = 12
-
-// PackObjects returns the number of objects that the start of a pack announces.
-func PackObjects(pack []byte) (uint32, error) {
-	if len(pack) < PackHeaderBytes || string(pack[:7]) != "PACK\x00\x00\x00" || (pack[7] != 2 && pack[7] != 3) {
-		return 0, Error("protocol error: the push has no pack, or a bad pack header")
-	}
-	return binary.BigEndian.Uint32(pack[8:]), nil
-}
-
 // Report is the answer to a push, which is all or nothing.
 type Report struct {
 	// Reason says why the push failed, for one of its references. Nil means that it succeeded.
@@ -164,7 +155,7 @@ func (p *Push) appendStatus(dst []byte, report Report) []byte {
 		}
 	}
 	if landed := report.Landed; landed != nil && p.ReportV2 {
-		dst = Append(dst, "option refname ", landed.Ref, "\n")
+		// Given the branch's name too, Git would try to track a commit that it may not have, and print an error.
 		if len(landed.Old) > 0 {
 			dst = AppendID(dst, "option old-oid ", landed.Old, "\n")
 		}

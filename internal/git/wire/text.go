@@ -23,6 +23,11 @@ func FormatName(idBytes int) string {
 	return "sha1"
 }
 
+// MismatchedFormat is the error for ids that are not of a repository's length.
+func MismatchedFormat(idBytes int) error {
+	return Error("mismatched object format: this repository uses " + FormatName(idBytes))
+}
+
 // ZeroID returns what stands for "no value" among ids of that length. It is shared.
 func ZeroID(idBytes int) []byte { return zeros[:idBytes:idBytes] }
 

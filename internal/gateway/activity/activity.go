@@ -1,0 +1,146 @@
+// Package activity tallies a gateway's recent pushes, in bounded memory, for people to look at.
+package activity
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Step is the time that one Sample covers.
+	Step = 5 * time.Second
+	// steps makes ten minutes.
+	steps = 120
+	// Latencies are counted in bands, four to a doubling, from leastLatency to over a minute.
+	leastLatency = 100 * time.Microsecond
+	bands        = 80
+	// Any reference with more than one in maxCounted of a minute's pushes is counted.
+	maxCounted = 512
+)
+
+// Tally is safe for concurrent use. Its zero value is empty.
+type Tally struct {
+	mu    sync.Mutex
+	steps [steps]step
+	// minutes holds the present minute and the one before.
+	minutes [2]minute
+}
+
+type step struct {
+	number           int64
+	pushes, accepted int
+	latencies        [bands]uint32
+}
+
+type minute struct {
+	number int64
+	counts map[reference]int
+}
+
+type reference struct{ repo, ref string }
+
+// Sample is one Step of pushes. Its latencies are at most a fifth too high.
+type Sample struct {
+	Start    time.Time     `json:"start"`
+	Pushes   int           `json:"pushes"`
+	Accepted int           `json:"accepted"`
+	Median   time.Duration `json:"median_ns"`
+	P99      time.Duration `json:"p99_ns"`
+}
+
+// Hot is a reference and the least number of pushes that it had in this minute and the last.
+type Hot struct {
+	Repo   string `json:"repo"`
+	Ref    string `json:"ref"`
+	Pushes int    `json:"pushes"`
+}
+
+// Add counts a push. Ref is empty for one that names none.
+func (t *Tally) Add(now time.Time, repo, ref string, accepted bool, took time.Duration) {
+	band := min(int(math.Ceil(4*math.Log2(float64(max(took, leastLatency))/float64(leastLatency)))), bands-1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.step(now.UnixNano() / int64(Step))
+	s.pushes++
+	s.latencies[band]++
+	if accepted {
+		s.accepted++
+	}
+	if ref != "" {
+		t.minute(now.Unix() / 60).count(reference{repo, ref})
+	}
+}
+
+func (t *Tally) step(number int64) *step {
+	s := &t.steps[number%steps]
+	if s.number != number {
+		*s = step{number: number}
+	}
+	return s
+}
+
+func (t *Tally) minute(number int64) *minute {
+	m := &t.minutes[number%2]
+	if m.number != number {
+		*m = minute{number, map[reference]int{}}
+	}
+	return m
+}
+
+// count is the Misra-Gries summary: with no room, every count pays one.
+func (m *minute) count(r reference) {
+	if m.counts[r] > 0 || len(m.counts) < maxCounted {
+		m.counts[r]++
+		return
+	}
+	for other := range m.counts {
+		if m.counts[other]--; m.counts[other] == 0 {
+			delete(m.counts, other)
+		}
+	}
+}
+
+// Samples returns the finished steps of the last ten minutes, oldest first.
+func (t *Tally) Samples(now time.Time) []Sample {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	present := now.UnixNano() / int64(Step)
+	samples := make([]Sample, 0, steps)
+	for number := present - steps + 2; number < present; number++ {
+		s := t.step(number)
+		samples = append(samples, Sample{time.Unix(0, number*int64(Step)), s.pushes, s.accepted, s.quantile(0.5), s.quantile(0.99)})
+	}
+	return samples
+}
+
+func (s *step) quantile(q float64) time.Duration {
+	left := int(math.Ceil(q * float64(s.pushes)))
+	for band, count := range s.latencies {
+		if left -= int(count); left <= 0 && count > 0 {
+			return time.Duration(float64(leastLatency) * math.Exp2(float64(band)/4))
+		}
+	}
+	return 0
+}
+
+// Hottest returns up to limit references, the busiest first.
+func (t *Tally) Hottest(now time.Time, limit int) []Hot {
+	t.mu.Lock()
+	counts := maps.Clone(t.minute(now.Unix() / 60).counts)
+	for r, n := range t.minute(now.Unix()/60 - 1).counts {
+		counts[r] += n
+	}
+	t.mu.Unlock()
+	hot := make([]Hot, 0, len(counts))
+	for r, n := range counts {
+		hot = append(hot, Hot{r.repo, r.ref, n})
+	}
+	slices.SortFunc(hot, func(a, b Hot) int {
+		return cmp.Or(b.Pushes-a.Pushes, cmp.Compare(a.Repo, b.Repo), cmp.Compare(a.Ref, b.Ref))
+	})
+	return hot[:min(len(hot), limit)]
+}

@@ -1,0 +1,183 @@
+// Package gateway speaks Git to clients, over HTTP and SSH, and takes every
+// write to the cluster. It keeps nothing that matters.
+//
+// Each transport authenticates a client and makes a session. From there a push
+// goes through receive.go, pack.go and write.go, and a read through
+// advertise.go and fetch.go.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"quorate/internal/auth"
+	"quorate/internal/bulk"
+	"quorate/internal/client"
+	"quorate/internal/config"
+	"quorate/internal/gateway/activity"
+	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/webhook"
+	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
+)
+
+// Git's two services.
+const (
+	uploadPack  = "git-upload-pack"
+	receivePack = "git-receive-pack"
+)
+
+// greetingTime is how long a stranger has to send its headers or finish its handshake.
+const greetingTime = 30 * time.Second
+
+// Errors that clients are shown.
+var (
+	errNoRepository = errors.New("repository not found")
+	errBlocked      = errors.New("this repository is blocked")
+	errOverLimit    = errors.New("over the limit")
+	errBusy         = errors.New("busy: this gateway has too much to do, try again shortly")
+	errStopping     = errors.New("busy: this gateway is stopping, try again shortly")
+	errUnknown      = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all; fetch and look")
+)
+
+// Bulk moves what is too large for a message. A *bulk.Client is one.
+type Bulk interface {
+	refs.Lister
+	Stage(ctx context.Context, group *protocol.Config, repo string, least uint64, push *protocol.Push, pack bulk.Spool) error
+	UploadPack(context.Context, bulk.Source, bulk.Upload, io.Writer) error
+}
+
+// Options is what a Gateway is built on.
+type Options struct {
+	Config  *config.Gateway
+	Cluster client.Cluster
+	Bulk    Bulk
+	Map     *protocol.Map
+	Access  *auth.Access
+	// Rules returns the newest version of the checking rules that every node has.
+	Rules func() uint32
+	// Log gets a line for each push, so it should not block.
+	Log *slog.Logger
+}
+
+// Gateway serves Git clients. It is safe for concurrent use.
+type Gateway struct {
+	Options
+	// Activity tallies the pushes of the last few minutes.
+	Activity activity.Tally
+	// Webhooks calls the addresses that this gateway's settings allow.
+	Webhooks *webhook.Client
+
+	limits        *config.Limits
+	refs          *refs.Cache
+	memory, spool *gate
+}
+
+// New returns a gateway that listens nowhere yet.
+func New(o Options) *Gateway {
+	limits := &o.Config.Limits
+	return &Gateway{
+		Options:  o,
+		Webhooks: webhook.New(o.Config.Webhooks.Allow, o.Config.Webhooks.Timeout.Duration),
+		limits:   limits,
+		refs:     refs.New(o.Cluster, o.Bulk, limits.RefCacheBytes),
+		memory:   newGate(limits.RequestMemoryBytes, heldBytes.WithLabelValues("memory")),
+		spool:    newGate(limits.SpoolBytes, heldBytes.WithLabelValues("spool")),
+	}
+}
+
+// session is one HTTP request or SSH command, of a client who is allowed to make it.
+type session struct {
+	ctx          context.Context
+	repo, pusher string
+	v2           bool
+	// prefixes, if there are any, narrow a push.
+	prefixes []string
+	// stateful says that one stream carries the whole conversation, so its end marks nothing.
+	stateful bool
+	// sizeHint is the length of the input, or 0 if that is not known.
+	sizeHint int64
+	// memory is what the session holds. The transport releases it.
+	memory ticket
+	conn
+}
+
+// conn is a transport's side of a session. Reads and writes fail once the client has been idle for too long.
+type conn interface {
+	// A write is sent at once.
+	io.ReadWriter
+	// answer sends all, or the last part, of an answer.
+	answer(data []byte) error
+	// list sends a listing as all of an answer.
+	list(*refs.Listing) error
+	// interrupt sends message to a client that is still sending, and discards
+	// the rest of its input for a while: Git reads no report until it has finished.
+	interrupt(message []byte)
+}
+
+// authorize says why grant may not use a service of repo, or returns nil.
+func authorize(grant *auth.Grant, service, repo string) error {
+	if err := protocol.ValidRepoName(repo); err != nil {
+		return fmt.Errorf("%w: %w", errNoRepository, err)
+	}
+	scope := auth.Read
+	if service == receivePack {
+		scope = auth.Write
+	}
+	if !grant.Allows(repo, scope) {
+		return fmt.Errorf("%w: these credentials may not %s %s", auth.ErrForbidden, scope, repo)
+	}
+	return nil
+}
+
+// converse answers one request that follows an advertisement. It returns wire.ErrNoRequest if there was none.
+func (g *Gateway) converse(s *session, service string) error {
+	if service == receivePack {
+		return g.receive(s)
+	}
+	return g.upload(s)
+}
+
+// current returns a view that includes every push acknowledged before the call.
+func (g *Gateway) current(ctx context.Context, repo string) (client.Place, *refs.View, error) {
+	place, err := g.Cluster.Locate(ctx, repo)
+	if err != nil {
+		return place, nil, err
+	}
+	view, err := g.refs.At(ctx, place)
+	return place, view, err
+}
+
+// open is current for a Git client, to whom a missing or blocked repository is an error.
+func (g *Gateway) open(s *session) (client.Place, *refs.View, error) {
+	place, view, err := g.current(s.ctx, s.repo)
+	if err == nil {
+		err = served(view.State)
+	}
+	return place, view, err
+}
+
+func served(state *protocol.State) error {
+	switch {
+	case !state.Exists():
+		return errNoRepository
+	case state.Meta.Settings.GetBlocked():
+		return errBlocked
+	}
+	return nil
+}
+
+// overLimit is the refusal that names a limit.
+func overLimit(what, key string, limit int64) error {
+	return fmt.Errorf("%s %w of %d (limits.%s)", what, errOverLimit, limit, key)
+}
+
+// clientsFault reports whether the same request would fail again.
+func clientsFault(err error) bool {
+	_, malformed := errors.AsType[wire.Error](err)
+	return malformed || errors.Is(err, errOverLimit) || errors.Is(err, io.ErrUnexpectedEOF)
+}

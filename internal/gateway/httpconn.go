@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"quorate/internal/auth"
+	"quorate/internal/bulk"
+	"quorate/internal/gateway/refs"
+	"quorate/internal/git/wire"
+)
+
+const (
+	// A shorter listing is sent faster than it is compressed.
+	minGzipBytes = 32 << 10
+	// writeBytes is how much is handed to a connection at a time.
+	writeBytes = 64 << 10
+	// drainTime is how long a refused client may go on sending.
+	drainTime = 10 * time.Second
+)
+
+var writeBuffers = sync.Pool{New: func() any { return new([writeBytes]byte) }}
+
+// httpConn is one request and its response.
+type httpConn struct {
+	w     http.ResponseWriter
+	r     *http.Request
+	route *route
+	body  io.Reader
+	idle  time.Duration
+	// extended is when the deadline for reading was last set. The server sets the first.
+	extended time.Time
+	// ended is set at the end of the body. A deadline after that would cancel the request.
+	ended bool
+	begun bool
+}
+
+func (c *httpConn) controller() *http.ResponseController { return http.NewResponseController(c.w) }
+
+func (c *httpConn) Read(p []byte) (int, error) {
+	if c.ended {
+		return 0, io.EOF
+	}
+	if time.Since(c.extended) > c.idle/16 {
+		c.extended = time.Now()
+		_ = c.controller().SetReadDeadline(c.extended.Add(c.idle))
+	}
+	n, err := c.body.Read(p)
+	if c.ended = errors.Is(err, io.EOF); errors.Is(err, os.ErrDeadlineExceeded) {
+		err = idleError(c.idle)
+	}
+	return n, err
+}
+
+func idleError(idle time.Duration) error {
+	return overLimit("the client's silence, in seconds, is", "idle_time", int64(idle.Seconds()))
+}
+
+// begin sets the headers. A size below zero is not known.
+func (c *httpConn) begin(size int) {
+	if c.begun {
+		return
+	}
+	c.begun = true
+	header := c.w.Header()
+	header["Content-Type"], header["Cache-Control"] = c.route.answerType, noCache
+	if size >= 0 {
+		header["Content-Length"] = []string{strconv.Itoa(size)}
+	}
+}
+
+// send gives each part of data its own time, so that a slow client is not taken for an idle one.
+func (c *httpConn) send(data []byte) error {
+	for part := range slices.Chunk(data, writeBytes) {
+		_ = c.controller().SetWriteDeadline(time.Now().Add(c.idle))
+		if _, err := c.w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *httpConn) Write(p []byte) (int, error) {
+	c.begin(-1)
+	if err := c.send(p); err != nil {
+		return 0, err
+	}
+	// In HTTP/2 a deadline would end the stream even if nothing is waiting to be sent.
+	defer func() { _ = c.controller().SetWriteDeadline(time.Time{}) }()
+	return len(p), c.controller().Flush()
+}
+
+func (c *httpConn) answer(data []byte) error {
+	c.begin(len(data))
+	return c.send(data)
+}
+
+func (c *httpConn) list(listing *refs.Listing) error {
+	if listing.Size() >= minGzipBytes && acceptsGzip(c.r.Header.Get("Accept-Encoding")) {
+		listing = listing.Gzip()
+		c.w.Header().Set("Content-Encoding", "gzip")
+	}
+	c.begin(listing.Size())
+	return sendListing(listing, c.send)
+}
+
+func acceptsGzip(encodings string) bool {
+	for encoding := range strings.SplitSeq(encodings, ",") {
+		if name, weight, _ := strings.Cut(encoding, ";"); strings.TrimSpace(name) == "gzip" {
+			return weight == "" || strings.ContainsAny(weight, "123456789")
+		}
+	}
+	return false
+}
+
+// sendListing gathers a listing's many small pieces into few writes.
+func sendListing(listing *refs.Listing, send func([]byte) error) error {
+	buf := writeBuffers.Get().(*[writeBytes]byte)
+	defer writeBuffers.Put(buf)
+	used := 0
+	for piece := range listing.Pieces() {
+		for piece != "" {
+			n := copy(buf[used:], piece)
+			if piece, used = piece[n:], (used+n)%writeBytes; used == 0 {
+				if err := send(buf[:]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return send(buf[:used])
+}
+
+func (c *httpConn) interrupt(message []byte) {
+	if c.ended {
+		return
+	}
+	// Mostly the rest is short and already here, and the report can then go alone.
+	_ = c.controller().EnableFullDuplex()
+	if c.r.ContentLength < 0 || c.r.ContentLength > writeBytes {
+		_, _ = c.Write(message)
+	}
+	_ = c.controller().SetReadDeadline(time.Now().Add(min(drainTime, c.idle)))
+	_, _ = io.Copy(io.Discard, c.r.Body)
+}
+
+// finish tells the client of an error in the way that Git will print it.
+func (c *httpConn) finish(err error) {
+	switch {
+	case err == nil:
+		c.begin(0)
+	case c.begun:
+		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
+	case c.route == &postFetch && (errors.Is(err, errBusy) || errors.Is(err, bulk.ErrBusy) || errors.Is(err, errOverLimit)):
+		// Git does not print the body of an error to a POST, and these say what to do.
+		_ = c.answer(wire.AppendError(nil, err.Error()))
+	default:
+		status := statusOf(err)
+		if status == http.StatusServiceUnavailable {
+			c.w.Header().Set("Retry-After", "1")
+		}
+		http.Error(c.w, err.Error(), status)
+	}
+}
+
+func statusOf(err error) int {
+	switch {
+	case errors.Is(err, errNoRepository), errors.Is(err, bulk.ErrGeneration):
+		return http.StatusNotFound
+	case errors.Is(err, auth.ErrForbidden), errors.Is(err, errBlocked):
+		return http.StatusForbidden
+	case errors.Is(err, errUnknown):
+		return http.StatusGatewayTimeout
+	case clientsFault(err):
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}

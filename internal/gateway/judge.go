@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"quorate/internal/gateway/refs"
+	"quorate/internal/git"
+	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
+)
+
+// A push to landings+B asks for its commits to be replayed on branch B.
+const landings = "refs/land/"
+
+func reject(verdict protocol.Verdict, ref, reason string) *protocol.Outcome {
+	return &protocol.Outcome{Verdict: verdict, Ref: ref, Reason: reason}
+}
+
+func (g *Gateway) tooManyUpdates() error {
+	return overLimit("the number of references in this push is", "max_updates", int64(g.limits.MaxUpdates))
+}
+
+// validate rejects a push that no repository would take, and turns one to refs/land/ into a landing.
+func (g *Gateway) validate(push *protocol.Push) *protocol.Outcome {
+	if len(push.Updates) > g.limits.MaxUpdates {
+		return reject(protocol.Verdict_INVALID, "", g.tooManyUpdates().Error())
+	}
+	for _, u := range push.Updates {
+		if reason := g.fault(push, u); reason != "" {
+			return reject(protocol.Verdict_INVALID, u.Ref, reason)
+		}
+	}
+	if name := repeated(push.Updates); name != "" {
+		return reject(protocol.Verdict_INVALID, name, "multiple updates for one reference are not allowed")
+	}
+	if len(push.Updates) == 1 {
+		if branch, ok := strings.CutPrefix(push.Updates[0].Ref, landings); ok {
+			push.Op, push.Updates = protocol.Op_OP_LAND, []*protocol.Update{{Ref: refs.Branches + branch, New: push.Updates[0].New}}
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) fault(push *protocol.Push, u *protocol.Update) string {
+	byGit := push.Op == protocol.Op_OP_PUSH
+	switch {
+	case len(u.Ref) > g.limits.MaxRefNameBytes:
+		return overLimit("the length of this name is", "max_ref_name_bytes", int64(g.limits.MaxRefNameBytes)).Error()
+	// Stock Git lets a pusher delete a name such as refs/x, but not make one.
+	case !git.ValidRefName(u.Ref), byGit && len(u.New) > 0 && strings.Count(u.Ref, "/") < 2:
+		return "funny refname"
+	case strings.HasPrefix(u.Ref, landings) && (!byGit || len(push.Updates) > 1 || len(u.Old) > 0 || len(u.New) == 0):
+		return "refs/land/ is never stored: to land, git push one commit to it and nothing else"
+	}
+	return ""
+}
+
+// repeated returns a name that two updates share, if there is one.
+func repeated(updates []*protocol.Update) string {
+	if len(updates) < 2 {
+		return ""
+	}
+	names := make([]string, len(updates))
+	for i, u := range updates {
+		names[i] = u.Ref
+	}
+	slices.Sort(names)
+	for i, name := range names[1:] {
+		if name == names[i] {
+			return name
+		}
+	}
+	return ""
+}
+
+// judge returns the rejection that w meets at view, as far as the gateway can tell, or nil.
+func (w *write) judge(view *refs.View) *protocol.Outcome {
+	meta := view.State.Meta
+	switch {
+	case !view.State.Exists():
+		return reject(protocol.Verdict_NO_REPOSITORY, "", errNoRepository.Error())
+	case w.push.Generation != 0 && w.push.Generation != meta.Generation:
+		return reject(protocol.Verdict_WRONG_GENERATION, "", "the repository was deleted or made anew")
+	case meta.Settings.GetBlocked():
+		return reject(protocol.Verdict_DENIED, "", errBlocked.Error())
+	case meta.Settings.GetReadOnly():
+		return reject(protocol.Verdict_DENIED, "", "this repository is read-only")
+	}
+	if rejection := w.judgeNames(view); rejection != nil {
+		return rejection
+	}
+	// The replicas must see a keyed push lose, to remember that it did.
+	if w.push.Op == protocol.Op_OP_LAND || w.push.Key != "" {
+		return nil
+	}
+	var seen []*protocol.Ref
+	for _, u := range w.push.Updates {
+		if id := view.Lookup(u.Ref); !bytes.Equal(id, u.Old) {
+			seen = append(seen, &protocol.Ref{Name: u.Ref, Id: id})
+		}
+	}
+	if seen == nil {
+		return nil
+	}
+	return &protocol.Outcome{Verdict: protocol.Verdict_STALE, Ref: seen[0].Name, Seen: seen}
+}
+
+func (w *write) judgeNames(view *refs.View) *protocol.Outcome {
+	asked, visible := narrowed(view, w.prefixes), refs.Select(nil)
+	if w.push.Op != protocol.Op_OP_UPDATE {
+		visible = visible.Without(view.State.Meta.Settings.GetHidden())
+	}
+	fits := func(id []byte) bool { return len(id) == 0 || len(id) == view.IDBytes() }
+	for _, u := range w.push.Updates {
+		switch {
+		case !fits(u.Old) || !fits(u.New):
+			return reject(protocol.Verdict_INVALID, u.Ref, wire.MismatchedFormat(view.IDBytes()).Error())
+		case !visible.Has(u.Ref):
+			return reject(protocol.Verdict_DENIED, u.Ref, "deny updating a hidden ref")
+		// Git skips its own checks for a reference that it was not told of. A landing expects no value.
+		case !asked.Has(u.Ref) && w.push.Op != protocol.Op_OP_LAND:
+			return reject(protocol.Verdict_DENIED, u.Ref, "outside the prefixes of this push's narrow advertisement")
+		}
+	}
+	return nil
+}

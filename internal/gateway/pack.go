@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
+)
+
+const (
+	firstReadBytes = 16 << 10
+	spoolReadBytes = 256 << 10
+)
+
+var errSpool = errors.New("busy: this gateway cannot store a large pack now, try again shortly")
+
+// pack is a push's pack: none, inline, or in a spool until it is staged.
+type pack struct {
+	about  *protocol.Pack
+	inline []byte
+	spool  *spool
+}
+
+func (p *pack) discard() {
+	if p.spool != nil {
+		p.spool.Close()
+	}
+}
+
+// spool is a file with no name, so nothing is left of it however the gateway ends.
+type spool struct {
+	*os.File
+	room ticket
+}
+
+func (s *spool) Close() error {
+	defer s.room.release()
+	return s.File.Close()
+}
+
+// receivePack reads a pack to its end. It stays in memory while it is small and memory is plentiful.
+func (g *Gateway) receivePack(s *session, idBytes int, p *pack) error {
+	format := git.SHA1
+	if idBytes == git.SHA256.Size() {
+		format = git.SHA256
+	}
+	var in io.Reader = s
+	if s.stateful {
+		in = wire.UntilPackEnd(s, format.Checksum())
+	}
+	data, err := readSmall(in, s)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	whole := err != nil
+	objects, err := wire.PackObjects(data)
+	switch {
+	case err != nil:
+		return err
+	case int64(len(data)) > g.limits.MaxPackBytes:
+		return g.packTooLarge()
+	case !whole:
+		return g.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p)
+	case objects > 0:
+		p.about, p.inline = protocol.InlinePack(data), data
+		return nil
+	}
+	sum := format.Checksum()
+	sum.Write(data[:wire.PackHeaderBytes])
+	if !bytes.Equal(sum.Sum(nil), data[wire.PackHeaderBytes:]) {
+		return wire.Error("pack is corrupt: its checksum does not match")
+	}
+	return nil
+}
+
+func (g *Gateway) packTooLarge() error {
+	return overLimit("the pack's size in bytes is", "max_pack_bytes", g.limits.MaxPackBytes)
+}
+
+// readSmall reads until io.EOF, which it returns, or until it should hold no more.
+func readSmall(in io.Reader, s *session) ([]byte, error) {
+	data := make([]byte, 0, min(cmp.Or(s.sizeHint, firstReadBytes)+1, firstReadBytes))
+	for {
+		n, err := in.Read(data[len(data):cap(data)])
+		if data = data[:len(data)+n]; len(data) > protocol.MaxInlinePackBytes && errors.Is(err, io.EOF) {
+			return data, nil // The spool meets the end again.
+		}
+		if err != nil || len(data) > protocol.MaxInlinePackBytes {
+			return data, err
+		}
+		if len(data) == cap(data) {
+			more := min(max(len(data), firstReadBytes), protocol.MaxInlinePackBytes+1-len(data))
+			if !s.memory.takeSpare(int64(more)) && len(data) >= wire.PackHeaderBytes {
+				return data, nil
+			}
+			data = slices.Grow(data, more)
+		}
+	}
+}
+
+func (g *Gateway) spoolPack(s *session, in io.Reader, p *pack) error {
+	file, err := os.CreateTemp(cmp.Or(g.Config.Spool, g.Config.State), "spool-")
+	if err != nil {
+		return g.spoolFailed(err)
+	}
+	p.spool = &spool{file, ticket{gate: g.spool, repo: s.repo}}
+	if err := os.Remove(file.Name()); err != nil {
+		return g.spoolFailed(err)
+	}
+	buf := make([]byte, firstReadBytes)
+	if s.memory.takeSpare(spoolReadBytes) {
+		buf = make([]byte, spoolReadBytes)
+	}
+	hash, size := sha256.New(), int64(0)
+	for ended := false; !ended; {
+		n, err := in.Read(buf)
+		if ended = errors.Is(err, io.EOF); err != nil && !ended {
+			return err
+		}
+		if size += int64(n); size > g.limits.MaxPackBytes {
+			return g.packTooLarge()
+		}
+		if err := p.spool.room.take(int64(n)); err != nil {
+			return err
+		}
+		if _, err := file.Write(buf[:n]); err != nil {
+			return g.spoolFailed(err)
+		}
+		hash.Write(buf[:n])
+	}
+	p.about = &protocol.Pack{Hash: hash.Sum(nil), Size: uint64(size), Staged: size > protocol.MaxInlinePackBytes}
+	if p.about.Staged {
+		return nil
+	}
+	if err := s.memory.take(size); err != nil {
+		return err
+	}
+	p.inline = make([]byte, size)
+	if _, err := file.ReadAt(p.inline, 0); err != nil {
+		return g.spoolFailed(err)
+	}
+	return nil
+}
+
+func (g *Gateway) spoolFailed(err error) error {
+	g.Log.Error("cannot spool a pack", "error", err)
+	return errSpool
+}

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quorate/internal/client"
+	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
+)
+
+const (
+	// updateBytes is the memory that an update takes on its way to the replicas, apart from its name.
+	updateBytes = 256
+	// pulseInterval is how often a waiting pusher hears from the gateway.
+	pulseInterval = 2 * time.Second
+)
+
+// receive takes a whole push, and only then has it applied, so a slow client holds no turn.
+func (g *Gateway) receive(s *session) error {
+	in := wire.NewReader(s)
+	var unpaid int64
+	p, err := wire.ReadPush(in, func(p *wire.Push, u *protocol.Update) error {
+		if len(p.Updates) > g.limits.MaxUpdates {
+			return g.tooManyUpdates()
+		}
+		// A short list is read whole even under overload, so that each update gets its answer.
+		if unpaid += updateBytes + 2*int64(len(u.Ref)); unpaid < sessionBytes {
+			return nil
+		}
+		owed := unpaid
+		unpaid = 0
+		return s.memory.take(owed)
+	})
+	if len(p.Updates) == 0 {
+		return err
+	}
+	w := &write{
+		repo: s.repo, prefixes: s.prefixes, options: p.Options,
+		push: &protocol.Push{Pusher: s.pusher, Updates: p.Updates},
+	}
+	if err == nil {
+		err = s.memory.take(sessionBytes + unpaid + int64(p.OptionBytes))
+	}
+	if err == nil && p.HasPack() {
+		defer w.pack.discard()
+		err = g.receivePack(s, p.IDBytes, &w.pack)
+	}
+	if err != nil {
+		answer := failed(err)
+		g.record(w, answer, 0)
+		s.interrupt(p.AppendMessage(nil, wire.BandProgress, "error: "+err.Error()))
+		return report(s, p, answer, "")
+	}
+	pulse := startPulse(s, p)
+	answer := g.write(s.ctx, w)
+	pulse.stop()
+	return report(s, p, answer, w.message)
+}
+
+// report tells a pusher how its push ended.
+func report(s *session, p *wire.Push, answer client.Answer, message string) error {
+	r := wire.Report{Message: message}
+	switch {
+	case answer.Status == client.Unknown && p.SideBand:
+		return s.answer(p.AppendMessage(nil, wire.BandError, errUnknown.Error()))
+	case answer.Status == client.Unknown:
+		return errUnknown
+	case answer.Outcome.GetVerdict() != protocol.Verdict_ACCEPTED:
+		if r.Reason = reasons(p.Updates, answer); !p.Report {
+			return errors.New("push failed: " + reasonOf(answer))
+		}
+	case answer.Outcome.Landed != nil:
+		r.Landed = answer.Outcome.Landed
+		r.Message = strings.TrimLeft(fmt.Sprintf("%s\nlanded on %s as %x", strings.TrimSpace(message), r.Landed.Ref, r.Landed.New), "\n")
+	}
+	return s.answer(p.AppendReport(make([]byte, 0, 256), r))
+}
+
+// reasons returns what each reference of a failed push is told.
+func reasons(updates []*protocol.Update, answer client.Answer) func(ref string) string {
+	culprits := map[string]string{}
+	for _, seen := range answer.Outcome.GetSeen() {
+		if culprits[seen.Name] = "stale info: now at " + hex.EncodeToString(seen.Id); len(seen.Id) == 0 {
+			culprits[seen.Name] = "stale info: it does not exist"
+		}
+	}
+	if !slices.ContainsFunc(updates, func(u *protocol.Update) bool { return culprits[u.Ref] != "" }) {
+		named := slices.IndexFunc(updates, func(u *protocol.Update) bool { return u.Ref == answer.Outcome.GetRef() })
+		culprits[updates[max(named, 0)].Ref] = reasonOf(answer)
+	}
+	return func(ref string) string { return cmp.Or(culprits[ref], "atomic push failed") }
+}
+
+func reasonOf(answer client.Answer) string {
+	if answer.Status != client.Decided {
+		return answer.Reason
+	}
+	reason := cmp.Or(answer.Outcome.Reason, verdictName(answer.Outcome.Verdict))
+	if answer.Outcome.Verdict == protocol.Verdict_STALE && !strings.HasPrefix(reason, "stale info") {
+		return "stale info: " + reason
+	}
+	return reason
+}
+
+// pulse shows progress on a long push, which also keeps proxies from cutting it off.
+type pulse struct {
+	mu      sync.Mutex
+	timer   *time.Timer
+	stopped bool
+}
+
+func startPulse(s *session, p *wire.Push) *pulse {
+	u := &pulse{}
+	if !p.SideBand {
+		return u
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	var waited time.Duration
+	u.timer = time.AfterFunc(pulseInterval, func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if waited += pulseInterval; u.stopped {
+			return
+		}
+		beat := []byte(wire.KeepAlive)
+		if !p.Quiet {
+			beat = wire.AppendBand(nil, wire.BandProgress, fmt.Appendf(nil, "Checking and replicating: %v\r", waited))
+		}
+		if _, err := s.Write(beat); err == nil {
+			u.timer.Reset(pulseInterval)
+		}
+	})
+	return u
+}
+
+// stop returns once the pulse writes no more.
+func (u *pulse) stop() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.stopped = true; u.timer != nil {
+		u.timer.Stop()
+	}
+}
