@@ -20,6 +20,8 @@ type commands struct {
 	Node    nodeCommand    `cmd:"" group:"Real machines" help:"Run one storage node."`
 	Gateway gatewayCommand `cmd:"" group:"Real machines" help:"Run one gateway."`
 
+	Bench benchCommand `cmd:"" group:"Measuring" help:"Generate load, and check its history against the promises."`
+
 	Completion kongplete.InstallCompletions `cmd:"" help:"Print the line that turns on completion in your shell."`
 	Version    kong.VersionFlag             `help:"Print the version."`
 }

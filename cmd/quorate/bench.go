@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+
+	"quorate/internal/bench"
+	"quorate/internal/bench/baseline"
+	"quorate/internal/bench/history"
+	"quorate/internal/bench/report"
+)
+
+type benchCommand struct {
+	Fleet    fleetCommand    `cmd:"" help:"Uneven traffic over many repositories."`
+	Race     raceCommand     `cmd:"" help:"Rounds of pushes from one old value."`
+	Monorepo monorepoCommand `cmd:"" help:"Bots that all commit to main in a large repository."`
+	Contend  contendCommand  `cmd:"" help:"Many clients in one repository, a branch each."`
+	Check    checkCommand    `cmd:"" help:"Check a saved history again."`
+	Merge    mergeCommand    `cmd:"" help:"Add up the JSON reports of generators that ran together."`
+	Baseline baselineCommand `cmd:"" hidden:"" help:"Serve stock Git, for --stock."`
+}
+
+type fleetCommand struct {
+	Workload bench.Fleet `embed:""`
+	loadFlags
+}
+
+type raceCommand struct {
+	Workload bench.Race `embed:""`
+	loadFlags
+}
+
+type monorepoCommand struct {
+	Workload bench.Monorepo `embed:""`
+	loadFlags
+}
+
+type contendCommand struct {
+	Workload bench.Contend `embed:""`
+	loadFlags
+}
+
+func (c *fleetCommand) Run(ctx context.Context) error    { return c.drive(ctx, &c.Workload) }
+func (c *raceCommand) Run(ctx context.Context) error     { return c.drive(ctx, &c.Workload) }
+func (c *monorepoCommand) Run(ctx context.Context) error { return c.drive(ctx, &c.Workload) }
+func (c *contendCommand) Run(ctx context.Context) error  { return c.drive(ctx, &c.Workload) }
+
+type loadFlags struct {
+	Options  bench.Options `embed:""`
+	URL      []string
+	Token    string
+	JSON     bool
+	Timeline bool `help:"Print a row for each second."`
+
+	Stock     bool   `group:"Baseline" help:"Start one unreplicated stock Git, and drive that instead."`
+	StockGit  string `group:"Baseline" default:"git" help:"Its binary."`
+	StockDir  string `group:"Baseline" type:"existingdir" placeholder:"DIR" help:"Where its throw-away folder goes. Choose the disk that the cluster would use."`
+	StockCPUs string `group:"Baseline" name:"stock-cpus" placeholder:"0-15" help:"Pin it to these processors."`
+}
+
+// generatorGCPercent trades memory for fewer collections, which would show as the server's latency.
+const generatorGCPercent = 400
+
+func (f *loadFlags) drive(ctx context.Context, workload bench.Workload) (err error) {
+	target, stop, err := f.target()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stop()) }()
+	target.Progress = func(phase string) { fmt.Fprintln(os.Stderr, phase) }
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(generatorGCPercent)
+	}
+	result, err := bench.Run(ctx, target, f.Options, workload)
+	if result == nil {
+		return err
+	}
+	return errors.Join(printReport(result, f.JSON, f.Timeline), err)
+}
+
+func (f *loadFlags) target() (target bench.Target, stop func() error, err error) {
+	if !f.Stock {
+		return bench.Target{URLs: f.URL, Token: f.Token}, func() error { return nil }, err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return target, nil, err
+	}
+	address, stop, err := baseline.Start([]string{self, "bench", "baseline", "--git=" + f.StockGit, "--parent=" + f.StockDir}, f.StockCPUs)
+	return bench.Target{URLs: []string{address.URL}, Token: address.Token, Baseline: address.Version}, stop, err
+}
+
+func printReport(result *report.Report, asJSON, timeline bool) error {
+	if !asJSON {
+		result.WriteText(os.Stdout, timeline)
+	} else if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
+		return err
+	}
+	return result.Check.Err()
+}
+
+type baselineCommand struct{ Git, Parent string }
+
+func (c *baselineCommand) Run(ctx context.Context) error { return baseline.Serve(ctx, c.Git, c.Parent) }
+
+type checkCommand struct {
+	Record *os.File `arg:"" help:"A file that --record wrote."`
+}
+
+func (c *checkCommand) Run() error {
+	record, err := history.Load(c.Record)
+	if err != nil {
+		return err
+	}
+	verdict := record.Check()
+	report.WriteVerdict(os.Stdout, verdict)
+	return verdict.Err()
+}
+
+type mergeCommand struct {
+	Reports  []string `arg:"" type:"existingfile" help:"Files that --json wrote."`
+	JSON     bool     `help:"Print JSON."`
+	Timeline bool     `help:"Print a row for each second."`
+}
+
+func (c *mergeCommand) Run() error {
+	sum, err := report.MergeFiles(c.Reports)
+	if err != nil {
+		return err
+	}
+	return printReport(sum, c.JSON, c.Timeline)
+}

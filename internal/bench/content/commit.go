@@ -1,0 +1,131 @@
+package content
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"quorate/internal/git"
+)
+
+// Shape gives the number of entries in a folder at each depth. Files lie at the last.
+type Shape []int
+
+// Files returns the number of files in a tree of that shape.
+func (s Shape) Files() int {
+	files := 1
+	for _, width := range s {
+		files *= width
+	}
+	return files
+}
+
+func (s Shape) build(label string) *node {
+	if len(s) == 0 {
+		return newFile(nil, nil, label)
+	}
+	children := make([]*node, s[0])
+	for i := range children {
+		children[i] = s[1:].build(label + "/" + strconv.Itoa(i))
+	}
+	return newFolder(children)
+}
+
+// Commit is a commit with its tree. It keeps no history.
+type Commit struct {
+	ID       ID
+	root     *node
+	data     []byte
+	unixTime int64
+}
+
+// rootTime is fixed, so that a repository's first commit follows from its name.
+const rootTime = 1_700_000_000
+
+func newCommit(root *node, parent ID, unixTime int64, message string) *Commit {
+	data := append(append(make([]byte, 0, 320), "tree "...), root.id.String()...)
+	if !parent.IsZero() {
+		data = append(append(data, "\nparent "...), parent.String()...)
+	}
+	for _, role := range [...]string{"\nauthor", "\ncommitter"} {
+		data = append(append(data, role...), " Quorate Bench <bench@example.com> "...)
+		data = append(strconv.AppendInt(data, unixTime, 10), " +0000"...)
+	}
+	data = append(append(append(data, "\n\n"...), message...), '\n')
+	return &Commit{ID: hash(git.Commit, data), root: root, data: data, unixTime: unixTime}
+}
+
+// Root returns a first commit. Equal arguments give the same one.
+func Root(shape Shape, label string) *Commit {
+	return newCommit(shape.build(label), ID{}, rootTime, label)
+}
+
+// Child returns a commit on c that changes no file. Equal arguments give the same one.
+func (c *Commit) Child(label string) *Commit { return newCommit(c.root, c.ID, c.unixTime+1, label) }
+
+// File returns the id of a file's content.
+func (c *Commit) File(file int) ID {
+	path := c.root.path(file)
+	return path[len(path)-1].id
+}
+
+// Change is a commit that rewrites one file of its parent.
+type Change struct {
+	Parent, Commit *Commit
+	File           int
+	// delta says that the file begins as it did before, and travels as a delta.
+	delta bool
+}
+
+const (
+	// overheadBytes is about what a pack takes besides the file's text.
+	overheadBytes = 450
+	// maxKeptBytes bounds what a file's next version keeps of it.
+	maxKeptBytes = 8 << 10
+)
+
+// Edit returns a change on c whose pack has about packBytes. The label goes
+// into the file and is the message, so a new label makes every object new.
+func (c *Commit) Edit(rng *rand.Rand, file, packBytes int, label string) *Change {
+	change := &Change{Parent: c, File: file}
+	path := c.root.path(file)
+	kept, added := path[len(path)-1].parts[0], sharedCorpus().cut(rng, max(packBytes-overheadBytes, 32))
+	if change.delta = len(kept) > 0 && rng.IntN(4) > 0; !change.delta {
+		split := min(len(added), maxKeptBytes)
+		kept, added = added[:split], added[split:]
+	}
+	change.Commit = newCommit(c.root.with(file, newFile(kept, added, label)), c.ID, c.unixTime+1, label)
+	return change
+}
+
+// Header is what a commit says of itself.
+type Header struct {
+	ID, Tree, Parent ID
+	Message          string
+	data             []byte
+}
+
+// ParseHeader reads a commit that has one parent.
+func ParseHeader(id ID, data []byte) (Header, error) {
+	fields, message, _ := bytes.Cut(data, []byte("\n\n"))
+	_, parentField, _ := bytes.Cut(fields, []byte("\nparent "))
+	tree, hasTree := ParseID(bytes.TrimPrefix(fields, []byte("tree ")))
+	parent, hasParent := ParseID(parentField)
+	if !hasTree || !hasParent || bytes.Contains(parentField, []byte("\nparent ")) {
+		return Header{}, fmt.Errorf("commit %s does not have one tree and one parent", id)
+	}
+	return Header{ID: id, Tree: tree, Parent: parent, Message: string(bytes.TrimSuffix(message, []byte("\n"))), data: data}, nil
+}
+
+// Replay returns the change that a server made by landing change on c, and
+// checks that its tree is c's with that one file rewritten.
+func (c *Commit) Replay(change *Change, landed Header) (*Change, error) {
+	path := change.Commit.root.path(change.File)
+	root := c.root.with(change.File, path[len(path)-1])
+	if root.id != landed.Tree {
+		return nil, fmt.Errorf("commit %s has tree %s, but landing %s on %s gives %s", landed.ID, landed.Tree, change.Commit.ID, c.ID, root.id)
+	}
+	return &Change{Parent: c, File: change.File, Commit: &Commit{ID: landed.ID, root: root, data: landed.data, unixTime: time.Now().Unix()}}, nil
+}

@@ -1,0 +1,161 @@
+package content
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/go-git/go-git/v5/plumbing/format/packfile"
+	gitbinary "github.com/go-git/go-git/v5/utils/binary"
+	"github.com/klauspost/compress/flate"
+
+	"quorate/internal/git"
+)
+
+// ErrThin says that a pack has a delta whose base the reader does not keep.
+var ErrThin = errors.New("a delta's base is not at hand")
+
+// Objects is the content of a pack, by the ids that its bytes hash to.
+type Objects map[ID]git.Object
+
+const (
+	packHeaderBytes          = 12
+	offsetDelta     git.Kind = 6
+	idDelta         git.Kind = 7
+	maxObjectBytes           = 8 * maxPackBytes
+)
+
+// packEntry is an object, or a delta until that is resolved.
+type packEntry struct {
+	git.Object
+	offset, baseOffset int
+	baseID             ID
+}
+
+var inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
+// ReadPack unpacks a fetched pack. It shares nothing with the server's reader,
+// and the bases of a thin pack may be among what the given changes replaced.
+func ReadPack(data []byte, known ...*Change) (Objects, error) {
+	entries, err := readEntries(data)
+	if err != nil {
+		return nil, err
+	}
+	objects, byOffset := make(Objects, len(entries)), make(map[int]git.Object, len(entries))
+	for len(entries) > 0 {
+		waiting := entries[:0]
+		for _, e := range entries {
+			if e.Kind >= offsetDelta {
+				base, found := byOffset[e.baseOffset]
+				if e.Kind == idDelta {
+					base, found = objects.base(e.baseID, known)
+				}
+				if !found {
+					waiting = append(waiting, e)
+					continue
+				}
+				if e.Data, err = packfile.PatchDelta(base.Data, e.Data); err != nil {
+					return nil, fmt.Errorf("delta at %d: %w", e.offset, err)
+				}
+				e.Kind = base.Kind
+			}
+			objects[hash(e.Kind, e.Data)], byOffset[e.offset] = e.Object, e.Object
+		}
+		if len(waiting) == len(entries) {
+			return nil, ErrThin
+		}
+		entries = waiting
+	}
+	return objects, nil
+}
+
+func (o Objects) base(id ID, known []*Change) (git.Object, bool) {
+	if object, found := o[id]; found {
+		return object, true
+	}
+	for _, change := range known {
+		if id == change.Parent.ID {
+			return git.Object{Kind: git.Commit, Data: change.Parent.data}, true
+		}
+		for _, n := range change.Parent.root.path(change.File) {
+			if n.id == id {
+				return n.object(), true
+			}
+		}
+	}
+	return git.Object{}, false
+}
+
+func readEntries(data []byte) ([]packEntry, error) {
+	end := len(data) - sha1.Size
+	if end < packHeaderBytes || !bytes.HasPrefix(data, []byte("PACK\x00\x00\x00\x02")) || sha1.Sum(data[:end]) != [sha1.Size]byte(data[end:]) {
+		return nil, errors.New("the pack's header or checksum is wrong")
+	}
+	inflater := inflaters.Get().(io.ReadCloser)
+	defer inflaters.Put(inflater)
+	r := bytes.NewReader(data[packHeaderBytes:end])
+	entries := make([]packEntry, 0, 4)
+	for range binary.BigEndian.Uint32(data[8:]) {
+		e := packEntry{offset: end - r.Len()}
+		if err := e.read(r, inflater); err != nil {
+			return nil, fmt.Errorf("object at %d: %w", e.offset, err)
+		}
+		entries = append(entries, e)
+	}
+	if r.Len() > 0 {
+		return nil, errors.New("the pack goes on after its last object")
+	}
+	return entries, nil
+}
+
+func (e *packEntry) read(r *bytes.Reader, inflater io.Reader) error {
+	// The first byte of this number has the kind in bits 4 to 6.
+	header, err := binary.ReadUvarint(r)
+	size := header>>7<<4 | header&15
+	switch e.Kind = git.Kind(header >> 4 & 7); {
+	case err != nil:
+	case size > maxObjectBytes:
+		err = errors.New("larger than anything that was pushed")
+	case e.Kind == idDelta:
+		_, err = io.ReadFull(r, e.baseID[:])
+	case e.Kind == offsetDelta:
+		var distance int64
+		distance, err = gitbinary.ReadVariableWidthInt(r)
+		e.baseOffset = e.offset - int(distance)
+	}
+	if err != nil {
+		return err
+	}
+	// The object's id vouches for its content, so zlib's header and sum are passed over.
+	const zlibHeaderBytes, zlibSumBytes = 2, 4
+	_, _ = r.Seek(zlibHeaderBytes, io.SeekCurrent)
+	if err := inflater.(flate.Resetter).Reset(r, nil); err != nil {
+		return err
+	}
+	e.Data = make([]byte, size, size+1)
+	if _, err := io.ReadFull(inflater, e.Data); err != nil {
+		return err
+	}
+	if n, err := inflater.Read(e.Data[size : size+1]); n > 0 || !errors.Is(err, io.EOF) {
+		return errors.New("longer than its header says")
+	}
+	_, err = r.Seek(zlibSumBytes, io.SeekCurrent)
+	return err
+}
+
+// Hold checks that o has every object that change made.
+func (o Objects) Hold(change *Change) error {
+	if _, found := o[change.Commit.ID]; !found {
+		return fmt.Errorf("the pack lacks commit %s", change.Commit.ID)
+	}
+	path := change.Commit.root.path(change.File)
+	if i := slices.IndexFunc(path, func(n *node) bool { return o[n.id].Kind == git.None }); i >= 0 {
+		return fmt.Errorf("the pack lacks object %s of commit %s", path[i].id, change.Commit.ID)
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package content
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zlib"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+)
+
+// minDeltaTreeBytes is the size from which a folder travels as a delta.
+const minDeltaTreeBytes = 100
+
+// packWriter writes to memory, so it cannot fail.
+type packWriter struct{ *pack.Writer }
+
+type deflater struct {
+	*zlib.Writer
+	out bytes.Buffer
+}
+
+func newDeflater() *deflater {
+	w, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // The level is valid.
+	return &deflater{Writer: w}
+}
+
+var deflaters = sync.Pool{New: func() any { return newDeflater() }}
+
+// deflate returns bytes that are valid until its next call.
+func (d *deflater) deflate(data []byte) []byte {
+	d.out.Reset()
+	d.Reset(&d.out)
+	_, _ = d.Write(data)
+	_ = d.Close()
+	return d.out.Bytes()
+}
+
+// add deflates even the smallest object, as Git does, so that the server has as much to inflate.
+func (w packWriter) add(id ID, object git.Packed, data []byte) {
+	d := deflaters.Get().(*deflater)
+	defer deflaters.Put(d)
+	object.Size, object.Deflated = uint64(len(data)), d.deflate(data)
+	w.Packed(git.IDOf(id[:]), object)
+}
+
+func newPackWriter(out *bytes.Buffer, objects int) packWriter {
+	out.Reset()
+	return packWriter{pack.NewWriter(out, git.SHA1, objects)}
+}
+
+func (w packWriter) commit(c *Commit) { w.add(c.ID, git.Packed{Kind: git.Commit}, c.data) }
+
+func (w packWriter) whole(n *node) {
+	object := n.object()
+	w.add(n.id, git.Packed{Kind: object.Kind}, object.Data)
+}
+
+func (w packWriter) delta(n, base *node, d delta) {
+	w.add(n.id, git.Packed{Base: git.IDOf(base.id[:])}, d)
+}
+
+func (w packWriter) finish() { _, _ = w.Close() }
+
+// PackAll fills out with a pack that needs no other, given that c's parent is a first commit.
+func (c *Change) PackAll(out *bytes.Buffer) {
+	nodes := []*node{c.Parent.root}
+	for i := 0; i < len(nodes); i++ {
+		nodes = append(nodes, nodes[i].children...)
+	}
+	nodes = append(nodes, c.Commit.root.path(c.File)...)
+	w := newPackWriter(out, 2+len(nodes))
+	w.commit(c.Commit)
+	w.commit(c.Parent)
+	for _, n := range nodes {
+		w.whole(n)
+	}
+	w.finish()
+}
+
+// PackCommits fills out with a pack of those commits alone. With none it is the empty pack.
+func PackCommits(out *bytes.Buffer, commits ...*Commit) {
+	w := newPackWriter(out, len(commits))
+	for _, c := range commits {
+		w.commit(c)
+	}
+	w.finish()
+}
+
+// Pack fills out with the thin pack that brings c to a server which has its parent.
+func (c *Change) Pack(out *bytes.Buffer) {
+	before, after := c.Parent.root.path(c.File), c.Commit.root.path(c.File)
+	w := newPackWriter(out, 1+len(after))
+	w.commit(c.Commit)
+	file := c.File
+	for i, n := range after {
+		base := before[i]
+		switch {
+		case n.children != nil:
+			var child int
+			child, file = n.step(file)
+			if size := len(n.entries); size >= minDeltaTreeBytes {
+				start := n.idOffset(child)
+				end := start + len(ID{})
+				w.delta(n, base, newDelta(size, size).keep(0, start).insert(n.entries[start:end]).keep(end, size-end))
+			} else {
+				w.whole(n)
+			}
+		case c.delta:
+			d := newDelta(length(base.parts[:]), length(n.parts[:]))
+			w.delta(n, base, d.keep(0, len(n.parts[0])).insert(n.parts[1]).insert(n.parts[2]))
+		default:
+			w.whole(n)
+		}
+	}
+	w.finish()
+}
+
+// delta is written directly, since the generator knows what it changed.
+type delta []byte
+
+func newDelta(baseBytes, resultBytes int) delta {
+	return binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 64), uint64(baseBytes)), uint64(resultBytes))
+}
+
+// keep copies from the base. Offset and size are both under 16 MiB.
+func (d delta) keep(offset, size int) delta {
+	if size == 0 {
+		return d
+	}
+	return append(d, 0xf7, byte(offset), byte(offset>>8), byte(offset>>16), byte(size), byte(size>>8), byte(size>>16))
+}
+
+func (d delta) insert(data []byte) delta {
+	const maxInsertBytes = 127
+	d = slices.Grow(d, len(data)+len(data)/maxInsertBytes+64)
+	for piece := range slices.Chunk(data, maxInsertBytes) {
+		d = append(append(d, byte(len(piece))), piece...)
+	}
+	return d
+}

@@ -1,0 +1,174 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"quorate/internal/bench/smart"
+)
+
+// maxInFlight bounds an open loop, and so its connections. Beyond it work starts late, and is charged for that.
+const maxInFlight = 8192
+
+// Fleet is uneven traffic over many repositories.
+type Fleet struct {
+	Repos   int     `default:"1000" help:"Number of repositories."`
+	Rate    float64 `help:"Pushes a second, in an open loop. Without it the loop is closed."`
+	Clients int     `default:"64" help:"Clients of the closed loop."`
+	Zipf    float64 `default:"1" help:"How uneven the repositories' shares are; 0 is even."`
+	Writers int     `default:"64" help:"The most pushes in flight to one repository, each to its own branch. Others wait, and are charged for it."`
+	Reuse   bool    `help:"Skip the set-up: an earlier run made these repositories."`
+
+	// shares[i] is the weight of repositories 0 to i.
+	shares []float64
+	// opened has a slot for each repository, filled when it is first used.
+	opened []fleetSlot
+}
+
+type fleetSlot struct {
+	once sync.Once
+	repo *fleetRepo
+}
+
+type fleetRepo struct {
+	*repository
+	turns chan struct{}
+
+	mu      sync.Mutex
+	writers int
+	// idle is a stack, so a repository has no more branches than it ever had pushes at once.
+	idle []*writer
+}
+
+// Validate reports a setting that makes no sense.
+func (f *Fleet) Validate() error {
+	if f.Repos < 1 || f.Clients < 1 || f.Writers < 1 || f.Rate < 0 || f.Zipf < 0 {
+		return errors.New("--repos, --clients and --writers must be positive, and --rate and --zipf cannot be negative")
+	}
+	return nil
+}
+
+func fleetName(r *run, i int) string { return r.Prefix + "r" + strconv.Itoa(i) }
+
+func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err error) {
+	f.shares, f.opened = make([]float64, f.Repos), make([]fleetSlot, f.Repos)
+	var sum float64
+	for i := range f.shares {
+		sum += math.Pow(float64(i+1), -f.Zipf)
+		f.shares[i] = sum
+	}
+	if f.Reuse {
+		err = r.persist(ctx, func(s *smart.Session) error {
+			_, err := s.List(fleetName(r, f.Repos-1), nil)
+			return err
+		})
+	} else {
+		err = r.parallel(ctx, f.Repos, func(ctx context.Context, i int) error {
+			return r.create(ctx, fleetName(r, i), "{}", firstChange(fleetName(r, i), smallShape))
+		})
+	}
+	return "fleet", r.Prefix + "r*", err
+}
+
+func (f *Fleet) pick(r *run, rng *rand.Rand) *fleetRepo {
+	i, _ := slices.BinarySearch(f.shares, rng.Float64()*f.shares[len(f.shares)-1])
+	slot := &f.opened[i]
+	slot.once.Do(func() {
+		name := fleetName(r, i)
+		slot.repo = &fleetRepo{repository: r.open(name, firstChange(name, smallShape)), turns: make(chan struct{}, f.Writers)}
+		slot.repo.mainStays = true
+	})
+	return slot.repo
+}
+
+func (f *Fleet) push(r *run, rng *rand.Rand, due time.Duration) smart.Outcome {
+	repo := f.pick(r, rng)
+	o := r.operation(due, repo.repository, repo.all)
+	w := repo.takeWriter()
+	defer repo.giveBack(w)
+	return w.push(o, rng)
+}
+
+func (f *Fleet) read(r *run, rng *rand.Rand, due time.Duration) {
+	repo := f.pick(r, rng)
+	r.operation(due, repo.repository, repo.all).read(rng)
+}
+
+func (repo *fleetRepo) takeWriter() *writer {
+	repo.turns <- struct{}{}
+	repo.mu.Lock()
+	defer repo.mu.Unlock()
+	if len(repo.idle) == 0 {
+		repo.writers++
+		return newWriter(repo.writers)
+	}
+	w := repo.idle[len(repo.idle)-1]
+	repo.idle = repo.idle[:len(repo.idle)-1]
+	return w
+}
+
+func (repo *fleetRepo) giveBack(w *writer) {
+	repo.mu.Lock()
+	repo.idle = append(repo.idle, w)
+	repo.mu.Unlock()
+	<-repo.turns
+}
+
+func (f *Fleet) drive(ctx context.Context, r *run) {
+	if f.Rate > 0 {
+		f.openLoop(ctx, r)
+		return
+	}
+	r.closedLoop(ctx, f.Clients, func(_ int, rng *rand.Rand) func() bool {
+		return func() bool {
+			outcome := f.push(r, rng, r.now())
+			for range r.Reads {
+				f.read(r, rng, r.now())
+			}
+			return outcome == smart.Acknowledged
+		}
+	})
+}
+
+// openLoop starts pushes and reads at the times of a Poisson process, whatever became of earlier ones.
+func (f *Fleet) openLoop(ctx context.Context, r *run) {
+	type arrival struct {
+		number int
+		due    time.Duration
+	}
+	// Workers are kept, since growing a new goroutine's stack costs as much as a request.
+	arrivals := make(chan arrival)
+	var workers sync.WaitGroup
+	work := func(a arrival) {
+		for open := true; open; a, open = <-arrivals {
+			if rng := r.rng(a.number); rng.IntN(1+r.Reads) == 0 {
+				f.push(r, rng, a.due)
+			} else {
+				f.read(r, rng, a.due)
+			}
+		}
+	}
+	gaps, meanGap := r.rng(0), float64(time.Second)/(f.Rate*float64(1+r.Reads))
+	started := 0
+	for a := (arrival{1, -r.Warmup}); a.due < r.Duration && ctx.Err() == nil; a = (arrival{a.number + 1, a.due + time.Duration(gaps.ExpFloat64()*meanGap)}) {
+		time.Sleep(a.due - r.now())
+		select {
+		case arrivals <- a:
+		default:
+			if started == maxInFlight {
+				arrivals <- a
+				break
+			}
+			started++
+			workers.Go(func() { work(a) })
+		}
+	}
+	close(arrivals)
+	workers.Wait()
+}

@@ -1,0 +1,257 @@
+// Package smart is a Git client for smart HTTP that runs in process. It writes
+// requests itself on kept connections: net/http's transport hands each request
+// through three goroutines, and would choose for itself when to repeat one.
+package smart
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// deadFor is how long a gateway that failed is passed over.
+	deadFor     = time.Second
+	dialTimeout = 2 * time.Second
+)
+
+// Client spreads sessions over gateways. It is safe for concurrent use.
+type Client struct {
+	gateways []*gateway
+	turn     atomic.Uint32
+	sessions sync.Pool
+}
+
+type gateway struct {
+	url     *url.URL
+	address string
+	// headers go with every request.
+	headers   string
+	deadUntil atomic.Int64
+
+	mu sync.Mutex
+	// idle never holds more than the most sessions that were open at once.
+	idle []*connection
+}
+
+type connection struct {
+	net.Conn
+	reader  *bufio.Reader
+	gateway *gateway
+}
+
+// New returns a client of the gateways at those URLs.
+func New(urls []string, token string) (*Client, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("no gateway to drive")
+	}
+	c := &Client{}
+	c.sessions.New = func() any { return &Session{client: c} }
+	credentials := base64.StdEncoding.EncodeToString([]byte("bench:" + token))
+	for _, text := range urls {
+		u, err := url.Parse(strings.TrimSuffix(text, "/"))
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not an http or https URL", text)
+		}
+		g := &gateway{url: u, address: u.Host}
+		if u.Port() == "" {
+			g.address = net.JoinHostPort(u.Hostname(), u.Scheme)
+		}
+		g.headers = "Host: " + u.Host + "\r\nUser-Agent: git/quorate-bench\r\nAuthorization: Basic " + credentials + "\r\n"
+		c.gateways = append(c.gateways, g)
+	}
+	return c, nil
+}
+
+// Close drops the connections that no session holds.
+func (c *Client) Close() {
+	for _, g := range c.gateways {
+		g.dropIdle()
+	}
+}
+
+// next returns the gateways in turn, passing over dead ones unless all are.
+func (c *Client) next() (g *gateway) {
+	now, first := time.Now().UnixNano(), int(c.turn.Add(1)&math.MaxInt32)
+	for i := range c.gateways {
+		if g = c.gateways[(first+i)%len(c.gateways)]; g.deadUntil.Load() < now {
+			return g
+		}
+	}
+	return c.gateways[first%len(c.gateways)]
+}
+
+func (g *gateway) connect(deadline time.Time) (*connection, error) {
+	g.mu.Lock()
+	if n := len(g.idle) - 1; n >= 0 {
+		kept := g.idle[n]
+		g.idle = g.idle[:n]
+		g.mu.Unlock()
+		return kept, nil
+	}
+	g.mu.Unlock()
+	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline}
+	dial := dialer.Dial
+	if g.url.Scheme == "https" {
+		dial = (&tls.Dialer{NetDialer: dialer}).Dial
+	}
+	conn, err := dial("tcp", g.address)
+	if err != nil {
+		g.failed()
+		return nil, err
+	}
+	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 16<<10), gateway: g}, nil
+}
+
+func (g *gateway) failed() {
+	g.deadUntil.Store(time.Now().Add(deadFor).UnixNano())
+	g.dropIdle()
+}
+
+func (g *gateway) dropIdle() {
+	g.mu.Lock()
+	idle := g.idle
+	g.idle = nil
+	g.mu.Unlock()
+	for _, conn := range idle {
+		conn.Close()
+	}
+}
+
+// Session is one run of a Git command: a few requests on one connection, under one deadline.
+type Session struct {
+	// Pack is room in which the caller may build a pack.
+	Pack bytes.Buffer
+
+	client   *Client
+	deadline time.Time
+	conn     *connection
+	// narrow is the header that the advertisement was asked with; the push repeats it.
+	narrow string
+	head   []byte
+	body   []byte
+	// listing outlives the answers that follow it.
+	listing, answer bytes.Buffer
+}
+
+// Begin starts a session. What its methods return is valid until End, or until they are called again.
+func (c *Client) Begin(deadline time.Time) *Session {
+	s := c.sessions.Get().(*Session)
+	s.deadline, s.narrow = deadline, ""
+	return s
+}
+
+// End gives back the session's connection and memory.
+func (s *Session) End() {
+	if s.conn != nil {
+		g := s.conn.gateway
+		g.mu.Lock()
+		g.idle = append(g.idle, s.conn)
+		g.mu.Unlock()
+		s.conn = nil
+	}
+	s.client.sessions.Put(s)
+}
+
+// StatusError is an HTTP answer other than success.
+type StatusError struct {
+	Code int
+	Text string
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %.200s", e.Code, e.Text) }
+
+// request is sent with the session's body, followed by pack.
+type request struct {
+	method  string
+	path    [3]string
+	headers string
+	pack    []byte
+}
+
+// errUnsent wraps a failure before any byte of a request left.
+var errUnsent = errors.New("not sent")
+
+// repeatable sends a request that does no harm twice, and moves on from a gateway that fails.
+func (s *Session) repeatable(r request, into *bytes.Buffer) (err error) {
+	for range len(s.client.gateways) + 1 {
+		var answered *StatusError
+		if err = s.once(r, into); err == nil || errors.As(err, &answered) {
+			break
+		}
+	}
+	return err
+}
+
+func (s *Session) once(r request, into *bytes.Buffer) (err error) {
+	if time.Now().After(s.deadline) {
+		return fmt.Errorf("%w: timed out", errUnsent)
+	}
+	if s.conn == nil {
+		if s.conn, err = s.client.next().connect(s.deadline); err != nil {
+			return fmt.Errorf("%w: %w", errUnsent, err)
+		}
+	}
+	response, err := s.exchange(r, into)
+	if err != nil {
+		s.conn.gateway.failed()
+	}
+	if err != nil || response.Close {
+		s.conn.Close()
+		s.conn = nil
+	}
+	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
+		return &StatusError{response.StatusCode, strings.TrimSpace(into.String())}
+	}
+	return err
+}
+
+// status is what matters of a response once its body is read.
+type status struct {
+	StatusCode int
+	Close      bool
+}
+
+func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
+	g := s.conn.gateway
+	s.head = s.head[:0]
+	for _, part := range [...]string{r.method, " ", g.url.Path, r.path[0], r.path[1], r.path[2], " HTTP/1.1\r\n", g.headers, r.headers} {
+		s.head = append(s.head, part...)
+	}
+	if r.method != http.MethodGet {
+		s.head = append(strconv.AppendInt(append(s.head, "Content-Length: "...), int64(len(s.body)+len(r.pack)), 10), "\r\n"...)
+	}
+	s.head = append(s.head, "\r\n"...)
+	if err := s.conn.SetDeadline(s.deadline); err != nil {
+		return status{}, err
+	}
+	// A server may answer and hang up before it has read everything, so the answer is read either way.
+	_, writeErr := (&net.Buffers{s.head, s.body, r.pack}).WriteTo(s.conn.Conn)
+	response, err := http.ReadResponse(s.conn.reader, nil)
+	if err != nil {
+		return status{}, err
+	}
+	defer response.Body.Close()
+	into.Reset()
+	_, err = into.ReadFrom(response.Body)
+	return status{response.StatusCode, response.Close || writeErr != nil}, err
+}
+
+// Call makes a request of the API, at a path below /api/v1/. It may be sent more than once.
+func (s *Session) Call(method, path, body string) ([]byte, error) {
+	s.body = append(s.body[:0], body...)
+	err := s.repeatable(request{method: method, path: [3]string{"/api/v1/", path}, headers: "Content-Type: application/json\r\n"}, &s.answer)
+	return s.answer.Bytes(), err
+}
