@@ -128,8 +128,8 @@ func TestBrokenServersAreCaught(t *testing.T) {
 		race   bool
 		want   history.Kind
 	}{
-		"it ignores old values": {&fake{push: func(r *fakeRepo, p *fakePush) string { r.apply(p.updates...); return "" }}, true, history.FalseWin},
-		"every racer loses":     {&fake{push: func(*fakeRepo, *fakePush) string { return "stale info" }}, true, history.FalseRejection},
+		"it ignores old values":      {&fake{push: func(r *fakeRepo, p *fakePush) string { r.apply(p.updates...); return "" }}, true, history.FalseWin},
+		"every racer loses":          {&fake{push: func(*fakeRepo, *fakePush) string { return "stale info" }}, true, history.FalseRejection},
 		"it applies what it refuses": {onPush(func(r *fakeRepo, p *fakePush) string { r.swap(p); return "no quorum" }), false, history.FailedVisible},
 		"it applies half of an unknown push": {&fake{push: func(r *fakeRepo, p *fakePush) string {
 			if len(p.updates) == 1 {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -64,9 +65,17 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 		f.shares[i] = sum
 	}
 	if f.Reuse {
+		last := fleetName(r, f.Repos-1)
+		first := firstChange(last, smallShape)
 		err = r.persist(ctx, func(s *smart.Session) error {
-			_, err := s.List(fleetName(r, f.Repos-1), nil)
-			return err
+			listing, err := s.List(last, nil)
+			if err == nil && listing.Value(mainRef) != first.Commit.ID {
+				err = errors.New("this build did not set it up")
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", last, err)
+			}
+			return nil
 		})
 	} else {
 		err = r.parallel(ctx, f.Repos, func(ctx context.Context, i int) error {

@@ -35,7 +35,7 @@ type corpus struct {
 
 var sharedCorpus = sync.OnceValue(func() corpus {
 	rng := rand.New(rand.NewPCG(1, 1))
-	words := make([][]byte, 4096)
+	words := make([][]byte, 256)
 	for i := range words {
 		for range 2 + rng.IntN(9) {
 			words[i] = append(words[i], "eeettaaooiinnsshhrrdlcumwfgypbvkETAS_.()"[rng.IntN(40)])
@@ -47,7 +47,12 @@ var sharedCorpus = sync.OnceValue(func() corpus {
 	}
 	c, d := corpus{text: text}, newDeflater()
 	for k := range c.ratios {
-		c.ratios[k] = float64(int(1)<<k) / float64(len(d.deflate(text[:1<<k])))
+		const samples = 32
+		var deflated int
+		for i := range samples {
+			deflated += len(d.deflate(text[i<<k:][:1<<k]))
+		}
+		c.ratios[k] = float64(int(samples)<<k) / float64(deflated)
 	}
 	return c
 })
