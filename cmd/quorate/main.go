@@ -16,9 +16,20 @@ import (
 // commands is the command line. A command's Run method may take a
 // context.Context, which ends at the first SIGINT or SIGTERM.
 type commands struct {
+	Demo demoCommand `cmd:"" group:"One machine" help:"Show a throw-away cluster at work."`
+	Up   upCommand   `cmd:"" group:"One machine" help:"Start a cluster, or whatever part of it is not running."`
+	Down downCommand `cmd:"" group:"One machine" help:"Stop a cluster. The data stays."`
+
+	Init    initCommand    `cmd:"" group:"Real machines" help:"Make the keys and configuration of a cluster, or of more processes."`
+	Renew   renewCommand   `cmd:"" group:"Real machines" help:"Renew the certificates, or replace their authority."`
 	Control controlCommand `cmd:"" group:"Real machines" help:"Run one member of control."`
 	Node    nodeCommand    `cmd:"" group:"Real machines" help:"Run one storage node."`
 	Gateway gatewayCommand `cmd:"" group:"Real machines" help:"Run one gateway."`
+
+	Repo   repoCommand   `cmd:"" group:"Operating" help:"Create, show, change and delete repositories."`
+	Token  tokenCommand  `cmd:"" group:"Operating" help:"Create and revoke tokens, and rotate their signing key."`
+	SSHKey sshKeyCommand `cmd:"" group:"Operating" name:"ssh-key" help:"Register SSH keys and certificate authorities."`
+	Verify verifyCommand `cmd:"" group:"Operating" help:"Check that all replicas are sound and equal."`
 
 	Bench benchCommand `cmd:"" group:"Measuring" help:"Generate load, and check its history against the promises."`
 
@@ -33,7 +44,7 @@ func main() {
 	parser := kong.Must(&commands{},
 		kong.Name("quorate"),
 		kong.Description("A replicated Git store. To see it work, run: quorate demo"),
-		kong.Vars{"version": "quorate " + telemetry.Version()},
+		kong.Vars{"version": "quorate " + telemetry.Version(), "dir": defaultDir},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)

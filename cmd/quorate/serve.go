@@ -7,6 +7,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/control"
+	"quorate/internal/process"
 	"quorate/internal/telemetry"
 )
 
@@ -44,7 +45,13 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 	if _, err := auth.TLS(cfg.Common()); err != nil || flags.Check {
 		return err
 	}
-	if err := telemetry.Start(ctx, cfg.Common(), string(role)); err != nil {
+	lock, err := process.Lock(cfg.Common().State)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	process.Tune(role)
+	if err := telemetry.Start(cfg.Common(), string(role)); err != nil {
 		return err
 	}
 	return run(ctx, cfg)

@@ -1,9 +1,14 @@
-// Package api serves /api/v1. Every write goes through the voted path.
+// Package api serves /api/v1, which openapi.yaml describes. Every write goes through the voted path.
 package api
 
 import (
 	"context"
+	_ "embed"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
@@ -14,10 +19,13 @@ import (
 // Prefix starts the path of every request that the API answers.
 const Prefix = "/api/v1/"
 
+//go:embed openapi.yaml
+var specification []byte
+
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
 type Repos interface {
-	// Write submits a push that has no pack, after filling in its rules. For
-	// OP_UPDATE it first asks the pre-receive webhook, whose no is Decided and DENIED.
+	// Write submits a push that has no pack, after filling in its rules. If it
+	// updates references the pre-receive webhook is asked, whose no is Decided and DENIED.
 	Write(ctx context.Context, repo string, push *protocol.Push) client.Answer
 	// Refs returns a current state of repo and, from the same snapshot, up to
 	// limit references (hidden ones too) that start with prefix and sort after
@@ -25,25 +33,127 @@ type Repos interface {
 	Refs(ctx context.Context, repo, prefix, after string, limit int) (*protocol.State, []*protocol.Ref, error)
 }
 
+// Nodes asks single nodes. It is a *bulk.Client.
+type Nodes interface {
+	ListRepos(ctx context.Context, node string, listing bulk.Listing) ([]bulk.Listed, error)
+	Verify(ctx context.Context, node, repo string, each func(bulk.Verified) error) error
+}
+
 // Options is what the API is built on.
 type Options struct {
 	Access  *auth.Access
 	Cluster client.Cluster
 	Repos   Repos
-	Bulk    *bulk.Client
+	Bulk    Nodes
 	Map     *protocol.Map
 }
 
 // Server is the API's http.Handler. It authenticates each request itself.
 type Server struct {
 	Options
-	mux *http.ServeMux
+	// routes maps a path, as openapi.yaml writes it, and a method to what answers them.
+	routes map[string]map[string]route
+	added  *http.ServeMux
 }
 
-// New returns the API.
-func New(o Options) *Server { return &Server{o, http.NewServeMux()} }
+// route is an endpoint and the scope that it needs: over the repository in its path or, if there is none, over all.
+type route struct {
+	scope  auth.Scope
+	handle func(*call) error
+}
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+// anyToken is the scope of an endpoint that makes its own checks.
+const anyToken auth.Scope = ""
+
+const repoPath = "repos/{name}"
+
+// New returns the API.
+func New(o Options) *Server {
+	s := &Server{Options: o, added: http.NewServeMux()}
+	s.routes = map[string]map[string]route{
+		"repos":                     {"GET": {anyToken, s.listRepos}},
+		repoPath:                    {"GET": {auth.Read, s.show}, "PUT": {auth.Admin, s.create}, "DELETE": {auth.Admin, s.delete}},
+		repoPath + "/-/undelete":    {"POST": {auth.Admin, s.perform(protocol.Op_OP_UNDELETE)}},
+		repoPath + "/-/purge":       {"POST": {auth.Admin, s.perform(protocol.Op_OP_PURGE)}},
+		repoPath + "/-/prune":       {"POST": {auth.Admin, s.perform(protocol.Op_OP_PRUNE)}},
+		repoPath + "/-/settings":    {"GET": {auth.Admin, s.settings}, "PATCH": {auth.Admin, s.patchSettings}},
+		repoPath + "/-/protections": {"PUT": {auth.Admin, s.protect}, "DELETE": {auth.Admin, s.unprotect}},
+		repoPath + "/-/refs":        {"GET": {auth.Read, s.listRefs}, "POST": {auth.Write, s.updateRefs}},
+		repoPath + "/-/events":      {"GET": {auth.Read, s.events}},
+		repoPath + "/-/verify":      {"POST": {auth.Admin, s.verify}},
+		"tokens":                    {"POST": {anyToken, s.createToken}},
+		"tokens/self":               {"GET": {anyToken, s.ownToken}},
+		"tokens/revoke":             {"POST": {auth.Admin, s.revokeToken}},
+		"signing-keys":              {"GET": {auth.Admin, s.listKeys}, "POST": {auth.Admin, s.rotateKey}, "DELETE": {auth.Admin, s.retireKey}},
+		"ssh-keys":                  {"GET": {auth.Admin, s.listSSHKeys}, "POST": {auth.Admin, s.addSSHKey}, "DELETE": {auth.Admin, s.removeSSHKey}},
+		"openapi.yaml":              {"GET": {anyToken, serveSpecification}},
+	}
+	return s
+}
 
 // HandleAdmin adds a route, such as "GET /api/v1/status", that needs an admin token for all repositories.
-func (s *Server) HandleAdmin(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+func (s *Server) HandleAdmin(pattern string, handler http.Handler) { s.added.Handle(pattern, handler) }
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	c := &call{Request: r, w: w}
+	if err := s.serve(c); err != nil {
+		c.fail(err)
+	}
+}
+
+func (s *Server) serve(c *call) (err error) {
+	if c.token, err = s.Access.Authenticate(c.Request); err != nil {
+		return err
+	}
+	// Names hold slashes, which ServeMux could not match, and it would redirect bad ones to good ones.
+	path, target := strings.TrimPrefix(c.URL.Path, Prefix), auth.Everything
+	if rest, ok := strings.CutPrefix(path, "repos/"); ok {
+		c.repo, _, _ = strings.Cut(rest, "/-/")
+		if err := protocol.ValidRepoName(c.repo); err != nil {
+			return problem(http.StatusBadRequest, "%v", err)
+		}
+		path, target = repoPath+rest[len(c.repo):], c.repo
+	}
+	chosen, err := s.route(c, path)
+	if err != nil {
+		return err
+	}
+	if err := c.need(target, chosen.scope); err != nil {
+		return err
+	}
+	return chosen.handle(c)
+}
+
+func (s *Server) route(c *call, path string) (route, error) {
+	methods, known := s.routes[path]
+	if chosen, ok := methods[c.Method]; ok {
+		return chosen, nil
+	}
+	if known {
+		c.w.Header().Set("Allow", strings.Join(slices.Sorted(maps.Keys(methods)), ", "))
+		return route{}, problem(http.StatusMethodNotAllowed, "this endpoint takes %s", c.w.Header().Get("Allow"))
+	}
+	if _, pattern := s.added.Handler(c.Request); pattern == "" || c.repo != "" {
+		return route{}, problem(http.StatusNotFound, "no such endpoint: see %sopenapi.yaml", Prefix)
+	}
+	return route{auth.Admin, func(c *call) error {
+		s.added.ServeHTTP(c.w, c.Request)
+		return nil
+	}}, nil
+}
+
+// need refuses a token that lacks scope over target, a name or a glob.
+func (c *call) need(target string, scope auth.Scope) error {
+	if scope != anyToken && !c.token.Allows(target, scope) {
+		return fmt.Errorf("%w: this needs a token with %s scope over %s", auth.ErrForbidden, scope, target)
+	}
+	return nil
+}
+
+func serveSpecification(c *call) error {
+	c.w.Header().Set("Content-Type", "application/yaml")
+	_, _ = c.w.Write(specification)
+	return nil
+}

@@ -44,6 +44,9 @@ func OpenAuthority(files KeyPair) (*Authority, error) {
 	return &Authority{pair}, nil
 }
 
+// Certificate returns the text of the file that has the authority trusted.
+func (a *Authority) Certificate() []byte { return encodeCertificate(a.pair.Leaf.Raw) }
+
 // Issue makes a process's certificate.
 func (a *Authority) Issue(id Identity) (KeyPair, error) {
 	cert := leaf(pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}})
@@ -88,5 +91,9 @@ func certify(cert *x509.Certificate, issuer *Authority) (KeyPair, error) {
 		return KeyPair{}, err
 	}
 	keyText, err := encodeKey(key)
-	return KeyPair{pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), keyText}, err
+	return KeyPair{encodeCertificate(der), keyText}, err
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }

@@ -56,7 +56,7 @@ func TLS(p *config.Process) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots, err := watch(func() (*x509.CertPool, error) { return readPool(p.TLS.CA) }, p.TLS.CA)
+	roots, err := watch(func() (*x509.CertPool, error) { return ReadPool(p.TLS.CA) }, p.TLS.CA)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,8 @@ func watchKeyPair(cert, key string) (*watched[tls.Certificate], error) {
 	}, cert, key)
 }
 
-func readPool(path string) (*x509.CertPool, error) {
+// ReadPool reads a file of trusted certificates.
+func ReadPool(path string) (*x509.CertPool, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

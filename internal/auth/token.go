@@ -188,21 +188,21 @@ func sign(key ed25519.PrivateKey, grant Grant, expires time.Time, ancestors []st
 
 var tokenID = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 
-// Revoke ends a token, given as its id or as itself, and all that descend from it.
-func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) error {
+// Revoke ends a token, given as its id or as itself, and all that descend from it. It returns the id.
+func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) (string, error) {
 	id, row := idOrSecret, Revocation{Until: a.now().Add(MaxTTL)}
 	if !tokenID.MatchString(id) {
 		t, err := a.parse(idOrSecret)
 		if err != nil {
-			return fmt.Errorf("%w: that is neither a token of this cluster nor a token's id", ErrInvalid)
+			return "", fmt.Errorf("%w: that is neither a token of this cluster nor a token's id", ErrInvalid)
 		}
 		id, row.Until = t.ID, t.Expires
 	}
 	if id == by.ID || slices.Contains(by.ancestors, id) {
-		return fmt.Errorf("%w: that would end the token in use, and might lock you out: use another admin token", ErrInvalid)
+		return "", fmt.Errorf("%w: that would end the token in use, and might lock you out: use another admin token", ErrInvalid)
 	}
 	if err := a.tables.Revoked.Put(ctx, id, row); err != nil {
-		return err
+		return "", err
 	}
 	// A day's margin covers any gateway whose clock is behind.
 	for id, row := range a.tables.Revoked.All() {
@@ -210,5 +210,5 @@ func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) error
 			break // The next revocation tidies up.
 		}
 	}
-	return nil
+	return id, nil
 }

@@ -54,8 +54,24 @@ func Load(path string, cfg File) error {
 	return errors.Join(c.mistakes...)
 }
 
-// Format returns the text of cfg's file.
-func Format(cfg File) ([]byte, error) { return toml.Marshal(cfg) }
+// Format returns the text of cfg's file. Settings that have their default are
+// comments, so that the file follows the defaults of later versions.
+func Format(cfg, defaults File) ([]byte, error) {
+	text, err := toml.Marshal(cfg)
+	if err != nil {
+		return nil, err
+	}
+	usual, err := toml.Marshal(defaults)
+	usual = append([]byte("\n"), usual...)
+	var out []byte
+	for line := range bytes.Lines(text) {
+		if bytes.Contains(line, []byte(" = ")) && bytes.Contains(usual, append([]byte("\n"), line...)) {
+			out = append(out, "# "...)
+		}
+		out = append(out, line...)
+	}
+	return out, err
+}
 
 // checker gathers the mistakes of one file.
 type checker struct {

@@ -2,7 +2,6 @@
 package telemetry
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -33,8 +32,8 @@ func Version() string {
 	return "(devel)"
 }
 
-// Start sets slog's default logger, and serves metrics and profiles until ctx ends.
-func Start(ctx context.Context, p *config.Process, role string) error {
+// Start sets slog's default logger, and serves metrics and profiles for the life of the process.
+func Start(p *config.Process, role string) error {
 	slog.SetDefault(newLogger(p, os.Stderr))
 	buildInfo.WithLabelValues(p.Name, role, Version()).Set(1)
 	if p.Metrics == "" {
@@ -45,7 +44,6 @@ func Start(ctx context.Context, p *config.Process, role string) error {
 		return fmt.Errorf("metrics: %w", err)
 	}
 	server := &http.Server{Handler: routes(), ReadHeaderTimeout: 10 * time.Second}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go func() { _ = server.Serve(listener) }()
 	return nil
 }

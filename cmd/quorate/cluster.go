@@ -1,0 +1,119 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/alecthomas/kong"
+
+	"quorate/internal/api/apiclient"
+	"quorate/internal/auth"
+	"quorate/internal/provision"
+)
+
+const defaultDir = ".quorate"
+
+// clusterFlags find a cluster. There is no flag for the token, which other users could read from the process list.
+type clusterFlags struct {
+	Dir  string `type:"path" placeholder:"DIR" help:"The cluster's folder. Otherwise QUORATE_URL, QUORATE_TOKEN and, for a private authority, QUORATE_CA find it; or else ${dir}."`
+	JSON bool   `help:"Print JSON."`
+}
+
+// folder returns the cluster's folder, or nothing if the environment names the cluster.
+func (f *clusterFlags) folder() string {
+	if os.Getenv("QUORATE_URL") != "" {
+		return f.Dir
+	}
+	return cmp.Or(f.Dir, defaultDir)
+}
+
+// cluster returns the gateways' URLs, the token and the path of the CA file, if there is one.
+func (f *clusterFlags) cluster() (*provision.Cluster, error) {
+	dir := f.folder()
+	if dir == "" {
+		c := &provision.Cluster{
+			URLs:  strings.Split(os.Getenv("QUORATE_URL"), ","),
+			Token: strings.TrimSpace(os.Getenv("QUORATE_TOKEN")), CA: os.Getenv("QUORATE_CA"),
+		}
+		for _, url := range c.URLs {
+			if !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://") {
+				return nil, errors.New("QUORATE_URL must start with http:// or https://")
+			}
+		}
+		if c.Token == "" {
+			return nil, errors.New("QUORATE_URL is set, but QUORATE_TOKEN is not")
+		}
+		return c, nil
+	}
+	c, err := provision.ReadCluster(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no cluster in %s: give --dir, or set QUORATE_URL and QUORATE_TOKEN", dir)
+	}
+	// Someone who sets a narrow token must not act with the default folder's admin token.
+	if f.Dir == "" {
+		c.Token = cmp.Or(os.Getenv("QUORATE_TOKEN"), c.Token)
+	}
+	if c.CA != "" {
+		c.CA = filepath.Join(dir, c.CA)
+	}
+	return c, err
+}
+
+func (f *clusterFlags) client() (*apiclient.Client, error) {
+	c, err := f.cluster()
+	if err != nil {
+		return nil, err
+	}
+	var roots *x509.CertPool
+	if c.CA != "" {
+		if roots, err = auth.ReadPool(c.CA); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.CA, err)
+		}
+	}
+	return apiclient.New(c.URLs, c.Token, roots), nil
+}
+
+// session is what an operating command works with.
+type session struct {
+	*apiclient.Client
+	ctx  context.Context
+	json bool
+}
+
+// AfterApply lets the Run of each command under these flags take a *session.
+func (f *clusterFlags) AfterApply(ctx context.Context, command *kong.Context) error {
+	return command.BindToProvider(func() (*session, error) {
+		client, err := f.client()
+		return &session{client, ctx, f.JSON}, err
+	})
+}
+
+// output prints value as JSON, or has text describe it. Tabs in the text align columns.
+func output[T any](asJSON bool, value T, text func(io.Writer)) error {
+	if asJSON {
+		encoder := json.NewEncoder(os.Stdout)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	}
+	columns := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	text(columns)
+	return columns.Flush()
+}
+
+// done reports the end of a command that has no result but its effect.
+func (s *session) done(err error, message string) error {
+	if err != nil {
+		return err
+	}
+	return output(s.json, map[string]bool{"ok": true}, func(w io.Writer) { fmt.Fprintln(w, message) })
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"quorate/internal/provision"
+)
+
+type folderFlag struct {
+	Dir string `type:"path" default:"${dir}" placeholder:"DIR" help:"The cluster's folder (${default})."`
+}
+
+// fixedFlags converts to provision.Fixed.
+type fixedFlags struct {
+	Port     int    `placeholder:"7400" help:"The first gateway's port, from which the others are counted."`
+	Groups   uint32 `placeholder:"16384" help:"How many groups the repositories are spread over. Fixed for good."`
+	Replicas int    `placeholder:"3" help:"Copies of each repository. Fixed for good."`
+}
+
+type initCommand struct {
+	folderFlag
+	Nodes           []string `arg:"" optional:"" name:"host[@zone]" help:"The machines that store repositories."`
+	NodesPerMachine int      `default:"1" help:"How many nodes each of those machines is to have."`
+	Controls        []string `placeholder:"HOST" help:"The machines that run control. The default is three of the others, in different zones."`
+	Gateways        []string `placeholder:"HOST" help:"The machines that run a gateway. The default is the same."`
+	Root            string   `placeholder:"/var/lib/quorate" help:"Where the machines keep data."`
+	BehindProxy     bool     `help:"Gateways speak plain HTTP, to a proxy that ends TLS."`
+	fixedFlags
+	JSON bool `help:"Print JSON."`
+}
+
+func (c *initCommand) Help() string {
+	return "For example: quorate init --dir mycluster db1@east db2@west db3@north\n\nRun it again with more machines to add them. Files that exist are left alone."
+}
+
+func (c *initCommand) Run() error {
+	folder, err := provision.Create(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	added, err := folder.Init(provision.Request{
+		Fixed: provision.Fixed(c.fixedFlags), Nodes: c.Nodes, Controls: c.Controls, Gateways: c.Gateways,
+		NodesPerMachine: c.NodesPerMachine, Root: c.Root, BehindProxy: c.BehindProxy,
+	})
+	if err != nil {
+		return err
+	}
+	return output(c.JSON, map[string][]provision.Process{"added": added}, func(w io.Writer) {
+		if len(added) == 0 {
+			fmt.Fprintln(w, "Nothing to add.")
+			return
+		}
+		fmt.Fprintln(w, "HOST\tPORTS\tRUN THERE")
+		for _, p := range added {
+			fmt.Fprintf(w, "%s\t%v\tquorate %s --config /etc/quorate/%s/config.toml\n", p.Host, p.Ports(), p.Role, p.Name)
+		}
+		fmt.Fprintf(w, "\nFirst copy what is in %s to /etc/quorate on each HOST.\n", filepath.Join(c.Dir, "config", "HOST"))
+		fmt.Fprintf(w, "Keep %s private: it has the authority's key and an admin token.\n", c.Dir)
+		fmt.Fprintf(w, "Then: quorate status --dir %s --wait 1m\n", shellWord(c.Dir))
+	})
+}
+
+type renewCommand struct {
+	folderFlag
+	Authority string `enum:"keep,add,switch,drop" default:"keep" placeholder:"add|switch|drop" help:"To replace the authority: add a new one, switch to it, and drop the old. Copy the files out after each step."`
+}
+
+func (c *renewCommand) Run() error {
+	folder, err := provision.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	switch c.Authority {
+	case "add":
+		err = folder.AddAuthority()
+	case "switch":
+		err = folder.SwitchAuthority()
+	case "drop":
+		err = folder.DropAuthorities()
+	}
+	if err != nil {
+		return err
+	}
+	if err := folder.Renew(); err != nil {
+		return err
+	}
+	fmt.Printf("Renewed the certificates of %d processes.\n", len(folder.Plan.Processes))
+	if !folder.Plan.Local {
+		fmt.Printf("Copy the .crt and .key files in %s to each HOST.\n", filepath.Join(c.Dir, "config", "HOST"))
+	}
+	if c.Authority == "add" || c.Authority == "drop" {
+		fmt.Println("Restart the controls, one at a time: they read the authorities only as they start.")
+	}
+	return nil
+}

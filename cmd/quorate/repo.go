@@ -1,0 +1,272 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/api"
+	"quorate/internal/api/apiclient"
+	"quorate/internal/protocol"
+)
+
+type repoCommand struct {
+	clusterFlags
+	Create    repoCreate    `cmd:"" help:"Create a repository, unless it exists."`
+	Show      repoShow      `cmd:"" help:"Describe a repository and its replicas."`
+	List      repoList      `cmd:"" help:"List repositories."`
+	Delete    repoDelete    `cmd:"" help:"Delete a repository. It can be brought back for 14 days."`
+	Undelete  repoUndelete  `cmd:"" help:"Bring a deleted repository back."`
+	Purge     repoPurge     `cmd:"" help:"Delete a repository and destroy its contents, for good."`
+	Prune     repoPrune     `cmd:"" help:"Destroy a repository's unreachable objects, for good."`
+	Settings  repoSettings  `cmd:"" help:"Show a repository's settings, after changing those given."`
+	Protect   repoProtect   `cmd:"" help:"Restrict the references that match a pattern."`
+	Unprotect repoUnprotect `cmd:"" help:"Remove the rule with a pattern."`
+	Refs      repoRefs      `cmd:"" help:"List a repository's references."`
+	Update    repoUpdate    `cmd:"" help:"Compare and swap a reference, as to undo a forced push."`
+	Events    repoEvents    `cmd:"" help:"Show who changed what."`
+}
+
+type repoName struct {
+	Name string `arg:"" help:"The repository."`
+}
+
+func (n *repoName) Validate() error {
+	if n.Name == "" {
+		return nil // Kong says that it is missing.
+	}
+	return protocol.ValidRepoName(n.Name)
+}
+
+type repoCreate struct {
+	repoName
+	DefaultBranch string `default:"main" help:"The branch that HEAD points to."`
+	ObjectFormat  string `default:"sha1" enum:"sha1,sha256" help:"sha1 or sha256."`
+	Landing       bool   `help:"Let the server land pushes on a branch that has moved."`
+}
+
+func (c *repoCreate) Run(s *session) error {
+	repo, err := s.Create(s.ctx, c.Name, api.CreateRequest{DefaultBranch: c.DefaultBranch, ObjectFormat: c.ObjectFormat, Landing: c.Landing})
+	if err != nil {
+		return err
+	}
+	url, err := s.URL(s.ctx)
+	return cmp.Or(err, output(s.json, repo, func(w io.Writer) { fmt.Fprintf(w, "%s/%s.git\n", url, repo.Name) }))
+}
+
+type repoShow struct{ repoName }
+
+func (c *repoShow) Run(s *session) error {
+	repo, err := s.Show(s.ctx, c.Name)
+	if err != nil {
+		return err
+	}
+	return output(s.json, repo, func(w io.Writer) {
+		fmt.Fprintf(w, "name\t%s\ngeneration\t%d\nhead\t%s\nposition\t%d\nobject format\t%s\ncoordinator\t%s\n\n",
+			repo.Name, repo.Generation, repo.Head, repo.Position, repo.ObjectFormat, repo.Coordinator)
+		fmt.Fprintln(w, "NODE\tSTATE\tPOSITION\tDIGEST")
+		for _, r := range repo.Replicas {
+			fmt.Fprintf(w, "%s\t%s\t%d\t%.16s\n", r.Node, r.State, r.Position, r.Digest)
+		}
+		if !repo.Quorum {
+			fmt.Fprintln(w, "\nNo quorum: this may be out of date.")
+		}
+	})
+}
+
+type repoList struct {
+	Prefix  string `arg:"" optional:"" help:"List only names that start with this."`
+	Deleted bool   `help:"List deleted repositories instead."`
+}
+
+func (c *repoList) Run(s *session) error {
+	repos, err := apiclient.Collect(s.Repos(s.ctx, c.Prefix, c.Deleted))
+	if err != nil {
+		return err
+	}
+	return output(s.json, api.RepoPage{Repos: repos}, func(w io.Writer) {
+		for _, repo := range repos {
+			fmt.Fprintln(w, repo.Name)
+		}
+	})
+}
+
+type repoDelete struct {
+	repoName
+	Generation uint64 `placeholder:"N" help:"Delete only this generation."`
+}
+
+func (c *repoDelete) Run(s *session) error {
+	return s.done(s.Delete(s.ctx, c.Name, c.Generation), "Deleted "+c.Name)
+}
+
+type repoUndelete struct{ repoName }
+
+func (c *repoUndelete) Run(s *session) error {
+	return s.done(s.Undelete(s.ctx, c.Name), "Brought back "+c.Name)
+}
+
+type irreversible struct {
+	Yes bool `required:"" help:"Confirm that this cannot be undone."`
+}
+
+type repoPurge struct {
+	repoName
+	irreversible
+}
+
+func (c *repoPurge) Run(s *session) error { return s.done(s.Purge(s.ctx, c.Name), "Purged "+c.Name) }
+
+type repoPrune struct {
+	repoName
+	irreversible
+}
+
+func (c *repoPrune) Run(s *session) error {
+	return s.done(s.Prune(s.ctx, c.Name), "Each replica of "+c.Name+" will now destroy its unreachable objects")
+}
+
+type repoSettings struct {
+	repoName
+	DefaultBranch *string `placeholder:"BRANCH" help:"The branch that HEAD points to."`
+	Landing       *bool   `negatable:"" help:"Let the server land pushes on a branch that has moved."`
+	ReadOnly      *bool   `negatable:"" help:"Refuse pushes."`
+	Blocked       *bool   `negatable:"" help:"Refuse pushes and reads."`
+	Hidden        *string `placeholder:"PREFIX,..." help:"Prefixes that pushers neither see nor write. Empty for none."`
+	PreReceive    *string `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
+	PostReceive   *string `placeholder:"URL" help:"The webhook that is told after each push, signed likewise. Empty for none."`
+}
+
+func (c *repoSettings) Run(s *session) error {
+	patch := api.Settings{
+		DefaultBranch: c.DefaultBranch, Landing: c.Landing, ReadOnly: c.ReadOnly, Blocked: c.Blocked,
+		PreReceive: webhook(c.PreReceive), PostReceive: webhook(c.PostReceive),
+	}
+	if c.Hidden != nil {
+		patch.Hidden = new(slices.DeleteFunc(strings.Split(*c.Hidden, ","), func(prefix string) bool { return prefix == "" }))
+	}
+	if patch == (api.Settings{}) {
+		return s.printSettings(s.Settings(s.ctx, c.Name))
+	}
+	return s.printSettings(s.Configure(s.ctx, c.Name, patch))
+}
+
+func webhook(url *string) *api.Webhook {
+	switch {
+	case url == nil:
+		return nil
+	case *url == "":
+		return &api.Webhook{}
+	}
+	return &api.Webhook{URL: *url, Secret: os.Getenv("QUORATE_WEBHOOK_SECRET")}
+}
+
+func (s *session) printSettings(settings api.Settings, err error) error {
+	if err != nil {
+		return err
+	}
+	return output(s.json, settings, func(w io.Writer) {
+		fmt.Fprintf(w, "default branch\t%s\nlanding\t%t\nread-only\t%t\nblocked\t%t\nhidden\t%s\npre-receive\t%s\npost-receive\t%s\n",
+			*settings.DefaultBranch, *settings.Landing, *settings.ReadOnly, *settings.Blocked,
+			strings.Join(*settings.Hidden, ","), settings.PreReceive.URL, settings.PostReceive.URL)
+		for _, p := range *settings.Protections {
+			fmt.Fprintf(w, "protected\t%s\tno-force=%t no-delete=%t pushers=%q\n", p.Pattern, p.NoForce, p.NoDelete, p.Pushers)
+		}
+	})
+}
+
+type repoPattern struct {
+	repoName
+	Pattern string `arg:"" help:"A reference's full name, in which * matches any run of characters."`
+}
+
+type repoProtect struct {
+	repoPattern
+	NoForce  bool     `help:"Allow only fast-forwards."`
+	NoDelete bool     `help:"Forbid deletes."`
+	Pusher   []string `placeholder:"SUBJECT" help:"Allow only these pushers."`
+}
+
+func (c *repoProtect) Run(s *session) error {
+	return s.printSettings(s.Protect(s.ctx, c.Name, api.Protection{Pattern: c.Pattern, NoForce: c.NoForce, NoDelete: c.NoDelete, Pushers: c.Pusher}))
+}
+
+type repoUnprotect struct{ repoPattern }
+
+func (c *repoUnprotect) Run(s *session) error {
+	return s.printSettings(s.Unprotect(s.ctx, c.Name, c.Pattern))
+}
+
+type repoRefs struct {
+	repoName
+	Prefix string `arg:"" optional:"" help:"List only references that start with this."`
+}
+
+func (c *repoRefs) Run(s *session) error {
+	refs, err := apiclient.Collect(s.Refs(s.ctx, c.Name, c.Prefix))
+	if err != nil {
+		return err
+	}
+	return output(s.json, map[string][]api.Ref{"refs": refs}, func(w io.Writer) {
+		for _, ref := range refs {
+			fmt.Fprintf(w, "%s\t%s\n", ref.ID, ref.Ref)
+		}
+	})
+}
+
+type repoUpdate struct {
+	repoName
+	Ref string `arg:"" help:"The reference's full name."`
+	Old string `required:"" placeholder:"ID" help:"The value that it must hold. All zeros if it must not exist."`
+	New string `required:"" placeholder:"ID" help:"Its new value. All zeros to delete it."`
+}
+
+func (c *repoUpdate) Run(s *session) error {
+	if c.New == "" {
+		return errors.New("--new is empty: to delete the reference, give all zeros")
+	}
+	written, err := s.UpdateRefs(s.ctx, c.Name, "", api.Update{Ref: c.Ref, Old: c.Old, New: &c.New})
+	if e, ok := errors.AsType[*api.Error](err); ok && len(e.Refs) > 0 {
+		return fmt.Errorf("%w: it holds %s", err, e.Refs[0].ID)
+	} else if err != nil {
+		return err
+	}
+	return output(s.json, written, func(w io.Writer) { fmt.Fprintln(w, "Updated", c.Ref, "at position", written.Position) })
+}
+
+type repoEvents struct {
+	repoName
+	After uint64 `placeholder:"POSITION" help:"Show only what came after this position."`
+}
+
+func (c *repoEvents) Run(s *session) error {
+	all := api.EventPage{Events: []api.Event{}, Next: c.After}
+	for {
+		page, err := s.Events(s.ctx, c.Name, all.Next, true)
+		if e, ok := errors.AsType[*api.Error](err); ok && e.Resume != nil {
+			return fmt.Errorf("events up to position %d are no longer kept: give --after %[1]d", *e.Resume)
+		} else if err != nil {
+			return err
+		}
+		all = api.EventPage{Generation: page.Generation, Events: append(all.Events, page.Events...), Next: page.Next}
+		if len(page.Events) < api.MaxPage {
+			break
+		}
+	}
+	return output(s.json, all, func(w io.Writer) {
+		for _, e := range all.Events {
+			who := fmt.Sprintf("%d\t%s\t%s\t%s", e.Position, e.Time.Format(time.RFC3339), e.Pusher, e.Op)
+			if len(e.Updates) == 0 {
+				fmt.Fprintf(w, "%s\t\n", who)
+			}
+			for _, u := range e.Updates {
+				fmt.Fprintf(w, "%s\t%s %s %s\n", who, u.Old, *u.New, u.Ref)
+			}
+		}
+	})
+}

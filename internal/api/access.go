@@ -1,0 +1,133 @@
+package api
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"quorate/internal/auth"
+)
+
+// TokenRequest asks for a token. Its subject defaults to the caller's.
+type TokenRequest struct {
+	auth.Grant
+	// TTL is a duration such as "24h".
+	TTL string `json:"ttl,omitempty"`
+}
+
+// RevokeRequest names a token by itself or by its id.
+type RevokeRequest struct {
+	Token string `json:"token"`
+}
+
+// KeyList is the signing keys in use, oldest first.
+type KeyList struct {
+	Keys []auth.KeyInfo `json:"keys"`
+}
+
+// SSHKeyPage is some SSH keys in order of fingerprint.
+type SSHKeyPage struct {
+	Keys []auth.SSHKey `json:"keys"`
+	// Next is the following page's after. The last page has none.
+	Next string `json:"next,omitempty"`
+}
+
+// audit logs a change of access, which no repository's feed records.
+func (c *call) audit(what string, args ...any) {
+	slog.Info(what, append(args, "by", c.token.Subject, "by_token", c.token.ID)...)
+}
+
+func (s *Server) createToken(c *call) error {
+	request, err := decode[TokenRequest](c)
+	if err != nil {
+		return err
+	}
+	var ttl time.Duration
+	if request.TTL != "" {
+		if ttl, err = time.ParseDuration(request.TTL); err != nil || ttl <= 0 {
+			return invalid(`ttl must be a positive duration, such as "90m" or "24h"`)
+		}
+	}
+	request.Subject = cmp.Or(request.Subject, c.token.Subject)
+	issued, err := s.Access.Issue(c.token, request.Grant, ttl)
+	if err != nil {
+		return err
+	}
+	c.audit("token created", "id", issued.ID, "subject", issued.Subject, "repo", issued.Repo, "scope", issued.Scope, "expires", issued.Expires)
+	return reply(c, http.StatusCreated, issued)
+}
+
+func (s *Server) ownToken(c *call) error { return reply(c, http.StatusOK, c.token) }
+
+func (s *Server) revokeToken(c *call) error {
+	request, err := decode[RevokeRequest](c)
+	if err != nil {
+		return err
+	}
+	id, err := s.Access.Revoke(c.Context(), c.token, request.Token)
+	if err == nil {
+		c.audit("token revoked", "id", id)
+	}
+	return c.done(err)
+}
+
+func (s *Server) listKeys(c *call) error { return reply(c, http.StatusOK, KeyList{s.Access.Keys()}) }
+
+func (s *Server) rotateKey(c *call) error {
+	issued, err := s.Access.Rotate(c.Context(), c.token)
+	if err != nil {
+		return err
+	}
+	c.audit("signing key added", "key", issued.Key, "id", issued.ID)
+	return reply(c, http.StatusCreated, issued)
+}
+
+func (s *Server) retireKey(c *call) error {
+	err := s.Access.Retire(c.Context(), c.token, c.query("id"))
+	if err == nil {
+		c.audit("signing key retired", "key", c.query("id"))
+	}
+	return c.done(err)
+}
+
+func (s *Server) listSSHKeys(c *call) error {
+	limit, err := c.limit()
+	if err != nil {
+		return err
+	}
+	keys, after := s.Access.SSHKeys(), c.query("after")
+	page := SSHKeyPage{Keys: []auth.SSHKey{}}
+	for _, fingerprint := range slices.Sorted(maps.Keys(keys)) {
+		if len(page.Keys) == limit {
+			page.Next = page.Keys[limit-1].Fingerprint
+			break
+		}
+		if fingerprint > after {
+			page.Keys = append(page.Keys, keys[fingerprint])
+		}
+	}
+	return reply(c, http.StatusOK, page)
+}
+
+func (s *Server) addSSHKey(c *call) error {
+	key, err := decode[auth.SSHKey](c)
+	if err != nil {
+		return err
+	}
+	if key, err = s.Access.AddSSHKey(c.Context(), key); err != nil {
+		return err
+	}
+	c.audit("SSH key added", "fingerprint", key.Fingerprint, "subject", key.Subject, "repo", key.Repo, "scope", key.Scope)
+	return reply(c, http.StatusCreated, key)
+}
+
+func (s *Server) removeSSHKey(c *call) error {
+	err := s.Access.RemoveSSHKey(c.Context(), c.query("fingerprint"))
+	if err == nil {
+		c.audit("SSH key removed", "fingerprint", c.query("fingerprint"))
+	}
+	return c.done(err)
+}

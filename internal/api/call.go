@@ -1,0 +1,171 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"quorate/internal/auth"
+)
+
+const (
+	maxBodyBytes = 4 << 20
+	bodyTimeout  = 30 * time.Second
+	defaultPage  = 100
+	// MaxPage is the largest limit that a listing takes.
+	MaxPage = 1000
+)
+
+// call is one authenticated request.
+type call struct {
+	*http.Request
+	w     http.ResponseWriter
+	token *auth.Token
+	// repo is the valid name in the path, if there is one.
+	repo string
+}
+
+// admin reports whether the caller may see and write what settings keep from others.
+func (c *call) admin() bool { return c.token.Allows(c.repo, auth.Admin) }
+
+// Error is the body of every answer that is not a success.
+type Error struct {
+	Status  int    `json:"-"`
+	Message string `json:"error"`
+	// Refs has, after a lost race, the present values of the references that differed.
+	Refs []Ref `json:"refs,omitempty"`
+	// Resume is, for a reader who fell off the end of the events, the earliest cursor that still works.
+	Resume *uint64 `json:"resume,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func problem(status int, format string, args ...any) *Error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+func invalid(format string, args ...any) *Error {
+	return problem(http.StatusBadRequest, format, args...)
+}
+
+var errNoRepo = problem(http.StatusNotFound, "no such repository")
+
+func (c *call) fail(err error) {
+	// What is not the client's fault is the cluster's, and worth a retry.
+	e := &Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+	switch {
+	case errors.As(err, &e):
+	case errors.Is(err, auth.ErrUnauthenticated):
+		e.Status = http.StatusUnauthorized
+		c.w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
+	case errors.Is(err, auth.ErrForbidden):
+		e.Status = http.StatusForbidden
+	case errors.Is(err, auth.ErrInvalid):
+		e.Status = http.StatusBadRequest
+	case errors.Is(err, auth.ErrNotFound):
+		e.Status = http.StatusNotFound
+	}
+	if e.Status == http.StatusServiceUnavailable {
+		c.w.Header().Set("Retry-After", "1")
+	}
+	_ = reply(c, e.Status, e)
+}
+
+func reply[T any](c *call, status int, body T) error {
+	text, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", "application/json")
+	c.w.WriteHeader(status)
+	_, _ = c.w.Write(append(text, '\n')) // Only a client that has gone fails this.
+	return nil
+}
+
+// done answers 204 unless there was an error.
+func (c *call) done(err error) error {
+	if err == nil {
+		c.w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// decode reads the JSON body. An empty one is the zero value.
+func decode[T any](c *call) (body T, err error) {
+	deadlines := http.NewResponseController(c.w)
+	_ = deadlines.SetReadDeadline(time.Now().Add(bodyTimeout))
+	text, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, maxBodyBytes))
+	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+		return body, problem(http.StatusRequestEntityTooLarge, "the body is larger than %d bytes", maxBodyBytes)
+	} else if err != nil {
+		return body, invalid("reading the body: %v", err)
+	}
+	_ = deadlines.SetReadDeadline(time.Time{})
+	if text = bytes.TrimSpace(text); len(text) == 0 {
+		return body, nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&body); err != nil {
+		if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+			return body, invalid("invalid body: %s cannot be a JSON %s", cmp.Or(e.Field, "it"), e.Value)
+		}
+		return body, invalid("invalid body: %s", strings.TrimPrefix(err.Error(), "json: "))
+	}
+	if decoder.InputOffset() != int64(len(text)) {
+		return body, invalid("invalid body: text after the JSON value")
+	}
+	return body, nil
+}
+
+func (c *call) query(name string) string { return c.URL.Query().Get(name) }
+
+// number returns a parameter, or zero if it is absent.
+func (c *call) number(name string) (uint64, error) {
+	n, err := strconv.ParseUint(cmp.Or(c.query(name), "0"), 10, 63)
+	if err != nil {
+		return 0, invalid("%s must be a whole number", name)
+	}
+	return n, nil
+}
+
+func (c *call) flag(name string) (bool, error) {
+	on, err := strconv.ParseBool(cmp.Or(c.query(name), "false"))
+	if err != nil {
+		return false, invalid("%s must be true or false", name)
+	}
+	return on, nil
+}
+
+func (c *call) limit() (int, error) {
+	n, err := strconv.Atoi(cmp.Or(c.query("limit"), strconv.Itoa(defaultPage)))
+	if err != nil || n < 1 || n > MaxPage {
+		return 0, invalid("limit must be from 1 to %d", MaxPage)
+	}
+	return n, nil
+}
+
+// generation returns the generation that If-Match names, or zero if any will do.
+func (c *call) generation() (uint64, error) {
+	tag := strings.Join(c.Header.Values("If-Match"), ",")
+	if len(c.Header.Values("If-Match")) == 0 || tag == "*" {
+		return 0, nil
+	}
+	generation, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 64)
+	if err != nil {
+		return 0, invalid("If-Match must be one generation, such as \"3\"")
+	}
+	if generation == 0 {
+		return 0, errGeneration
+	}
+	return generation, nil
+}
+
+var errGeneration = problem(http.StatusPreconditionFailed, "the repository is not of that generation")

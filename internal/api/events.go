@@ -1,0 +1,124 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"quorate/internal/client"
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+)
+
+// Event is one accepted write. Those of one entry share its position.
+type Event struct {
+	Position uint64    `json:"position"`
+	Op       string    `json:"op"`
+	Pusher   string    `json:"pusher"`
+	Time     time.Time `json:"time"`
+	Updates  []Update  `json:"updates"`
+}
+
+// EventPage is the events of some whole entries, in order. It is empty only at the end of the feed.
+type EventPage struct {
+	Generation uint64  `json:"generation"`
+	Events     []Event `json:"events"`
+	// Next is the following page's after.
+	Next uint64 `json:"next"`
+}
+
+// EventsOf returns the events of an entry: those that changed references or, with all, every one.
+func EventsOf(entry *protocol.Entry, format protocol.ObjectFormat, all bool) (events []Event) {
+	size := git.Format(format).Size()
+	for _, v := range entry.Pushes {
+		event := Event{
+			Position: entry.Position, Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
+			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
+		}
+		for _, u := range v.Applied() {
+			event.Updates = append(event.Updates, Update{u.Ref, hexID(u.Old, size), new(hexID(u.New, size))})
+		}
+		audited := all && v.Outcome.Verdict == protocol.Verdict_ACCEPTED && v.Push.Op != protocol.Op_OP_DELIVERED
+		if len(event.Updates) > 0 || audited {
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+var errCursor = problem(http.StatusGone, "the cursor is not of this repository's present generation: start again from 0")
+
+func (s *Server) events(c *call) error {
+	after, afterErr := c.number("after")
+	generation, generationErr := c.number("generation")
+	all, allErr := c.flag("all")
+	limit, err := c.limit()
+	if err := cmp.Or(afterErr, generationErr, allErr, err); err != nil {
+		return err
+	}
+	state, place, err := s.state(c.Context(), c.repo)
+	if err != nil {
+		return err
+	}
+	switch err := c.readable(state); {
+	case err != nil:
+		return err
+	case c.query("generation") != "" && generation != state.Meta.Generation, after != 0 && after < state.Born:
+		return errCursor
+	case after > state.Position:
+		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", state.Position)
+	}
+
+	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
+	page := EventPage{Generation: state.Meta.Generation, Events: []Event{}, Next: max(after, state.Born-1)}
+	for page.Next < state.Position && len(page.Events) < limit {
+		entries, err := s.entries(c.Context(), place, page.Next, min(uint64(limit), state.Position-page.Next))
+		if errors.Is(err, client.ErrTrimmed) {
+			return s.trimmed(c.Context(), place, page.Next)
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if len(page.Events) < limit {
+				page.Events, page.Next = append(page.Events, EventsOf(entry, state.Meta.Format, all)...), entry.Position
+			}
+		}
+	}
+	return reply(c, http.StatusOK, page)
+}
+
+// entries returns from one to limit of the entries that follow after, which must be before place.
+func (s *Server) entries(ctx context.Context, place client.Place, after, limit uint64) ([]*protocol.Entry, error) {
+	reading, err := s.Cluster.Read(ctx, place, &protocol.Read{
+		What: &protocol.Read_Entries{Entries: &protocol.ReadEntries{After: after, Limit: uint32(limit)}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(reading.Entries) == 0 || reading.Entries[0].Position != after+1 {
+		return nil, problem(http.StatusServiceUnavailable, "no replica gave entry %d", after+1)
+	}
+	return reading.Entries, nil
+}
+
+// trimmed finds where history begins, which is past gone, and tells the reader.
+func (s *Server) trimmed(ctx context.Context, place client.Place, gone uint64) error {
+	kept := place.Position
+	for gone+1 < kept {
+		middle := gone + (kept-gone)/2
+		switch _, err := s.entries(ctx, place, middle, 1); {
+		case errors.Is(err, client.ErrTrimmed):
+			gone = middle
+		case err != nil:
+			return err
+		default:
+			kept = middle
+		}
+	}
+	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", kept)
+	e.Resume = &kept
+	return e
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"strings"
+
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+)
+
+const maxRefBytes = 1024
+
+// Ref is a reference and its value, which is all zeros if it does not exist.
+type Ref struct {
+	Ref string `json:"ref"`
+	ID  string `json:"id"`
+	// Peeled is what an annotated tag finally points to.
+	Peeled string `json:"peeled,omitempty"`
+}
+
+// RefPage is part of a repository's references at one position.
+type RefPage struct {
+	Generation uint64 `json:"generation"`
+	Position   uint64 `json:"position"`
+	Refs       []Ref  `json:"refs"`
+	// Next is the following page's after. The last page has none.
+	Next string `json:"next,omitempty"`
+}
+
+// Update is a compare-and-swap of one reference. All zeros, or nothing, is no value.
+type Update struct {
+	Ref string `json:"ref"`
+	Old string `json:"old"`
+	// New is a pointer so that leaving it out is a mistake, and not a delete.
+	New *string `json:"new"`
+}
+
+// UpdateRequest changes all its references or none.
+type UpdateRequest struct {
+	Updates []Update `json:"updates"`
+}
+
+// readable refuses to show the contents of a repository that is absent, or blocked to the caller.
+func (c *call) readable(state *protocol.State) error {
+	switch {
+	case !state.Exists():
+		return errNoRepo
+	case state.Meta.GetSettings().GetBlocked() && !c.admin():
+		return problem(http.StatusForbidden, "the repository is blocked")
+	}
+	return nil
+}
+
+func (s *Server) listRefs(c *call) error {
+	limit, err := c.limit()
+	if err != nil {
+		return err
+	}
+	state, refs, err := s.Repos.Refs(c.Context(), c.repo, c.query("prefix"), c.query("after"), limit+1)
+	if err != nil {
+		return err
+	}
+	if err := c.readable(state); err != nil {
+		return err
+	}
+	page := RefPage{Generation: state.Meta.Generation, Position: state.Position, Refs: []Ref{}}
+	if len(refs) > limit {
+		refs, page.Next = refs[:limit], refs[limit-1].Name
+	}
+	for _, ref := range refs {
+		page.Refs = append(page.Refs, Ref{ref.Name, hex.EncodeToString(ref.Id), hex.EncodeToString(ref.Peeled)})
+	}
+	c.tag(state)
+	return reply(c, http.StatusOK, page)
+}
+
+func (s *Server) updateRefs(c *call) error {
+	request, err := decode[UpdateRequest](c)
+	if err != nil {
+		return err
+	}
+	// Hidden references are the forge's. Whoever may only push gets no further here than with Git.
+	push := &protocol.Push{Op: protocol.Op_OP_PUSH}
+	if c.admin() {
+		push.Op = protocol.Op_OP_UPDATE
+	}
+	if push.Updates, err = parseUpdates(request.Updates); err != nil {
+		return err
+	}
+	if push.Key, err = c.idempotencyKey(); err != nil {
+		return err
+	}
+	written, err := s.write(c, push)
+	if err != nil {
+		return err
+	}
+	return reply(c, http.StatusOK, written)
+}
+
+func parseUpdates(updates []Update) (parsed []*protocol.Update, err error) {
+	if len(updates) == 0 {
+		return nil, invalid("updates must name at least one reference")
+	}
+	seen := make(map[string]bool, len(updates))
+	for i, u := range updates {
+		switch {
+		case !git.ValidRefName(u.Ref) || len(u.Ref) > maxRefBytes:
+			return nil, invalid("updates[%d].ref is not a reference's full name, such as refs/heads/main", i)
+		case seen[u.Ref]:
+			return nil, invalid("updates[%d] names %s again", i, u.Ref)
+		case u.New == nil:
+			return nil, invalid("updates[%d].new is missing: to delete, give all zeros", i)
+		}
+		seen[u.Ref] = true
+		from, fromOK := parseID(u.Old)
+		to, toOK := parseID(*u.New)
+		if !fromOK || !toOK {
+			return nil, invalid("updates[%d]: old and new must be full object ids in hexadecimal", i)
+		}
+		parsed = append(parsed, &protocol.Update{Ref: u.Ref, Old: from, New: to})
+	}
+	return parsed, nil
+}
+
+func parseID(text string) ([]byte, bool) {
+	id, err := hex.DecodeString(text)
+	if err != nil || len(id) > 0 && git.IDOf(id).IsZero() {
+		return nil, false
+	}
+	if !slices.ContainsFunc(id, func(b byte) bool { return b != 0 }) {
+		return nil, true
+	}
+	return id, true
+}
+
+// hexID writes an id, or as many zeros as one of that size has digits.
+func hexID(id []byte, size int) string {
+	if len(id) == 0 {
+		return strings.Repeat("0", 2*size)
+	}
+	return hex.EncodeToString(id)
+}
+
+// idBytes returns the size of the ids in updates.
+func idBytes(updates []*protocol.Update) int {
+	size := git.SHA1.Size()
+	for _, u := range updates {
+		size = max(size, len(u.Old), len(u.New))
+	}
+	return size
+}

@@ -1,0 +1,208 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/client"
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+)
+
+const (
+	branches = "refs/heads/"
+	// showPatience bounds the wait for a quorum, without which show still describes the replicas.
+	showPatience = 2 * time.Second
+	// publishLag is how long a replica on the live stream may take to publish what is committed.
+	publishLag = 250 * time.Millisecond
+)
+
+// CreateRequest is the optional body of a create.
+type CreateRequest struct {
+	DefaultBranch string `json:"default_branch,omitempty"`
+	ObjectFormat  string `json:"object_format,omitempty"`
+	Landing       bool   `json:"landing,omitempty"`
+}
+
+// Summary is a repository at one position.
+type Summary struct {
+	Name         string    `json:"name"`
+	Generation   uint64    `json:"generation"`
+	Head         string    `json:"head"`
+	Position     uint64    `json:"position"`
+	ObjectFormat string    `json:"object_format"`
+	Deleted      time.Time `json:"deleted,omitzero"`
+}
+
+// Repo is a repository and its replicas.
+type Repo struct {
+	Summary
+	// Quorum is false if no majority answered, so that the summary may be out of date.
+	Quorum      bool      `json:"quorum"`
+	Coordinator string    `json:"coordinator"`
+	Replicas    []Replica `json:"replicas"`
+}
+
+// Converged reports whether every replica is current, and all are alike.
+func (r Repo) Converged() bool {
+	return r.Quorum && !slices.ContainsFunc(r.Replicas, func(replica Replica) bool {
+		return replica.State != Current || replica.Position != r.Position || replica.Digest != r.Replicas[0].Digest
+	})
+}
+
+// Replica is one node's copy.
+type Replica struct {
+	Node     string `json:"node"`
+	State    string `json:"state"`
+	Position uint64 `json:"position"`
+	Digest   string `json:"digest"`
+}
+
+// The states of a Replica. Only verify finds one damaged.
+const (
+	Current = "current"
+	Stale   = "stale"
+	Down    = "down"
+	Damaged = "damaged"
+)
+
+func summarize(name string, state *protocol.State) Summary {
+	meta := state.GetMeta()
+	summary := Summary{
+		Name: name, Generation: meta.GetGeneration(), Head: meta.GetHead(),
+		Position: state.GetPosition(), ObjectFormat: git.Format(meta.GetFormat()).String(),
+	}
+	if meta.GetDeletedMs() != 0 {
+		summary.Deleted = time.UnixMilli(meta.DeletedMs).UTC()
+	}
+	return summary
+}
+
+// state returns a state that includes every write acknowledged before the call, and where to read more.
+func (s *Server) state(ctx context.Context, repo string) (*protocol.State, client.Place, error) {
+	place, err := s.Cluster.Locate(ctx, repo)
+	if err != nil || place.Position == 0 {
+		return nil, place, err
+	}
+	reading, err := s.Cluster.Read(ctx, place, &protocol.Read{})
+	place.Position = max(place.Position, reading.GetState().GetPosition())
+	return reading.GetState(), place, err
+}
+
+func (s *Server) create(c *call) error {
+	request, err := decode[CreateRequest](c)
+	if err != nil {
+		return err
+	}
+	meta := &protocol.Meta{Settings: &protocol.Settings{Landing: request.Landing}}
+	if meta.Head, err = head(cmp.Or(request.DefaultBranch, "main")); err != nil {
+		return err
+	}
+	switch request.ObjectFormat {
+	case "", git.SHA1.String():
+	case git.SHA256.String():
+		meta.Format = protocol.ObjectFormat_SHA256
+	default:
+		return invalid(`object_format must be "sha1" or "sha256"`)
+	}
+	push := &protocol.Push{Op: protocol.Op_OP_CREATE, Meta: meta}
+	answer, err := s.submit(c, push)
+	if err != nil {
+		return err
+	}
+	status, state := http.StatusCreated, &protocol.State{Position: answer.Position, Meta: answer.Outcome.Meta}
+	if answer.Outcome.Verdict == protocol.Verdict_EXISTS {
+		status = http.StatusOK
+		state, _, err = s.state(c.Context(), c.repo)
+	} else {
+		err = rejection(push, answer.Outcome)
+	}
+	if err != nil {
+		return err
+	}
+	c.tag(state)
+	return reply(c, status, summarize(c.repo, state))
+}
+
+// head returns the full name of a branch, which may be given in full.
+func head(branch string) (string, error) {
+	short := strings.TrimPrefix(branch, branches)
+	if !git.ValidRefName(branches+short) || short == "HEAD" || short[0] == '-' || len(short) > maxRefBytes {
+		return "", invalid("default_branch is not a valid branch name")
+	}
+	return branches + short, nil
+}
+
+// tag gives the value that If-Match takes.
+func (c *call) tag(state *protocol.State) {
+	c.w.Header().Set("ETag", fmt.Sprintf(`"%d"`, state.GetMeta().GetGeneration()))
+}
+
+func (s *Server) delete(c *call) error {
+	_, err := s.write(c, &protocol.Push{Op: protocol.Op_OP_DELETE})
+	return c.done(err)
+}
+
+// perform returns the endpoint of an operation that takes no arguments.
+func (s *Server) perform(op protocol.Op) func(*call) error {
+	return func(c *call) error {
+		_, err := s.write(c, &protocol.Push{Op: op})
+		return c.done(err)
+	}
+}
+
+func (s *Server) show(c *call) error {
+	ctx, cancel := context.WithTimeout(c.Context(), showPatience)
+	defer cancel()
+	state, _, doubt := s.state(ctx, c.repo)
+	if doubt == nil && !state.Exists() {
+		return errNoRepo
+	}
+	inspection, err := s.inspect(c, state.GetPosition())
+	if err != nil {
+		return err
+	}
+	repo := Repo{Quorum: doubt == nil, Coordinator: inspection.Coordinator}
+	least := state.GetPosition()
+	for _, r := range inspection.Replicas {
+		if doubt != nil && r.State.GetPosition() > state.GetPosition() {
+			state = r.State
+		}
+		replica := describe(r.Node, r.State)
+		if r.Down {
+			replica.State = Down
+		} else if r.Stale || replica.Position < least {
+			replica.State = Stale
+		}
+		repo.Replicas = append(repo.Replicas, replica)
+	}
+	if !state.Exists() {
+		return doubt
+	}
+	slices.SortFunc(repo.Replicas, func(a, b Replica) int { return strings.Compare(a.Node, b.Node) })
+	repo.Summary = summarize(c.repo, state)
+	c.tag(state)
+	return reply(c, http.StatusOK, repo)
+}
+
+func describe(node string, state *protocol.State) Replica {
+	return Replica{Node: node, State: Current, Position: state.GetPosition(), Digest: hex.EncodeToString(state.GetDigest())}
+}
+
+// inspect gives replicas that think themselves current a moment to reach position.
+func (s *Server) inspect(c *call, position uint64) (client.Inspection, error) {
+	lagging := func(r client.Replica) bool { return !r.Down && !r.Stale && r.State.GetPosition() < position }
+	for pause := publishLag / 64; ; pause *= 2 {
+		inspection, err := s.Cluster.Inspect(c.Context(), c.repo)
+		if err != nil || pause >= publishLag || !slices.ContainsFunc(inspection.Replicas, lagging) {
+			return inspection, err
+		}
+		time.Sleep(pause)
+	}
+}

@@ -1,0 +1,213 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+)
+
+const (
+	// Settings travel with every state, so they are kept small.
+	maxSettingsBytes = 64 << 10
+	// Each attempt that fails means that another change succeeded.
+	maxSettingsAttempts = 32
+)
+
+// Settings is a repository's settings. An answer has every field; a request has those to change.
+type Settings struct {
+	DefaultBranch *string       `json:"default_branch,omitempty"`
+	Landing       *bool         `json:"landing,omitempty"`
+	ReadOnly      *bool         `json:"read_only,omitempty"`
+	Blocked       *bool         `json:"blocked,omitempty"`
+	Hidden        *[]string     `json:"hidden,omitempty"`
+	Protections   *[]Protection `json:"protections,omitempty"`
+	PreReceive    *Webhook      `json:"pre_receive,omitempty"`
+	PostReceive   *Webhook      `json:"post_receive,omitempty"`
+}
+
+// Protection restricts the references that match a pattern, in which * matches any run of characters.
+type Protection struct {
+	Pattern  string `json:"pattern"`
+	NoForce  bool   `json:"no_force"`
+	NoDelete bool   `json:"no_delete"`
+	// Pushers, unless empty, are the only subjects who may change the references.
+	Pushers []string `json:"pushers,omitempty"`
+}
+
+// Webhook is off if URL is empty. No answer has its secret.
+type Webhook struct {
+	URL    string `json:"url"`
+	Secret string `json:"secret,omitempty"`
+}
+
+func describeSettings(meta *protocol.Meta) Settings {
+	s := cmp.Or(meta.Settings, &protocol.Settings{})
+	protections := []Protection{}
+	for _, p := range s.Protections {
+		protections = append(protections, Protection{p.Pattern, p.NoForce, p.NoDelete, p.Pushers})
+	}
+	return Settings{
+		DefaultBranch: new(strings.TrimPrefix(meta.Head, branches)),
+		Landing:       &s.Landing, ReadOnly: &s.ReadOnly, Blocked: &s.Blocked,
+		Hidden: new(append([]string{}, s.Hidden...)), Protections: &protections,
+		PreReceive: &Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &Webhook{URL: s.PostReceive.GetUrl()},
+	}
+}
+
+func (s *Server) settings(c *call) error {
+	state, _, err := s.state(c.Context(), c.repo)
+	if err != nil {
+		return err
+	}
+	if !state.Exists() {
+		return errNoRepo
+	}
+	c.tag(state)
+	return reply(c, http.StatusOK, describeSettings(state.Meta))
+}
+
+func (s *Server) patchSettings(c *call) error {
+	patch, err := decode[Settings](c)
+	if err != nil {
+		return err
+	}
+	return s.configure(c, patch.apply)
+}
+
+func (s *Server) protect(c *call) error {
+	rule, err := decode[Protection](c)
+	if err != nil {
+		return err
+	}
+	return s.configure(c, func(change *protocol.Meta) error { return rule.addTo(change.Settings) })
+}
+
+func (s *Server) unprotect(c *call) error {
+	return s.configure(c, func(change *protocol.Meta) error {
+		if !removeProtection(change.Settings, c.query("pattern")) {
+			return problem(http.StatusNotFound, "no protection rule has that pattern")
+		}
+		return nil
+	})
+}
+
+// configure has edit change a copy of the present settings, and swaps it in. If they changed meanwhile, it starts again.
+func (s *Server) configure(c *call, edit func(change *protocol.Meta) error) error {
+	generation, err := c.generation()
+	if err != nil {
+		return err
+	}
+	for range maxSettingsAttempts {
+		state, _, err := s.state(c.Context(), c.repo)
+		if err != nil {
+			return err
+		}
+		if !state.Exists() {
+			return errNoRepo
+		}
+		old := cmp.Or(state.Meta.Settings, &protocol.Settings{})
+		change := &protocol.Meta{Settings: old.CloneVT()}
+		if err := edit(change); err != nil {
+			return err
+		}
+		if change.Settings.SizeVT() > maxSettingsBytes {
+			return invalid("the settings would be larger than %d bytes", maxSettingsBytes)
+		}
+		generation = cmp.Or(generation, state.Meta.Generation)
+		push := &protocol.Push{Op: protocol.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old}
+		answer, err := s.submit(c, push)
+		if err != nil {
+			return err
+		}
+		if answer.Outcome.Verdict == protocol.Verdict_STALE {
+			continue
+		}
+		if err := rejection(push, answer.Outcome); err != nil {
+			return err
+		}
+		return reply(c, http.StatusOK, describeSettings(cmp.Or(answer.Outcome.Meta, state.Meta)))
+	}
+	return problem(http.StatusServiceUnavailable, "busy: the settings keep changing")
+}
+
+func (patch Settings) apply(change *protocol.Meta) (err error) {
+	s := change.Settings
+	if patch.DefaultBranch != nil {
+		if change.Head, err = head(*patch.DefaultBranch); err != nil {
+			return err
+		}
+	}
+	s.Landing = *cmp.Or(patch.Landing, &s.Landing)
+	s.ReadOnly = *cmp.Or(patch.ReadOnly, &s.ReadOnly)
+	s.Blocked = *cmp.Or(patch.Blocked, &s.Blocked)
+	s.Hidden = *cmp.Or(patch.Hidden, &s.Hidden)
+	for i, prefix := range s.Hidden {
+		if !git.ValidRefName(prefix + "x") {
+			return invalid("hidden[%d] is not the start of a reference's name, such as refs/pull/", i)
+		}
+	}
+	if patch.Protections != nil {
+		s.Protections = nil
+		for i, rule := range *patch.Protections {
+			if err := rule.addTo(s); err != nil {
+				return err
+			}
+			if len(s.Protections) != i+1 {
+				return invalid("two protection rules have the pattern %s", rule.Pattern)
+			}
+		}
+	}
+	return cmp.Or(patch.PreReceive.replace(&s.PreReceive), patch.PostReceive.replace(&s.PostReceive))
+}
+
+// addTo adds the rule, in place of any with its pattern.
+func (p Protection) addTo(s *protocol.Settings) error {
+	switch {
+	case !git.ValidRefName(strings.ReplaceAll(p.Pattern, "*", "x")):
+		return invalid("a protection's pattern must be a reference's full name, with * for any run of characters, such as refs/heads/release/*")
+	case !p.NoForce && !p.NoDelete && len(p.Pushers) == 0:
+		return invalid("the rule for %s restricts nothing: set no_force, no_delete or pushers", p.Pattern)
+	case len(s.Protections) >= MaxPage:
+		return invalid("a repository has at most %d protection rules", MaxPage)
+	}
+	removeProtection(s, p.Pattern)
+	s.Protections = append(s.Protections, &protocol.Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
+	return nil
+}
+
+func removeProtection(s *protocol.Settings, pattern string) (found bool) {
+	before := len(s.Protections)
+	s.Protections = slices.DeleteFunc(s.Protections, func(p *protocol.Protection) bool { return p.Pattern == pattern })
+	return len(s.Protections) < before
+}
+
+// replace applies a requested webhook, if there is one. The secret stays as long as the URL does.
+func (w *Webhook) replace(hook **protocol.Webhook) error {
+	if w == nil {
+		return nil
+	}
+	if w.URL == "" {
+		if w.Secret != "" {
+			return invalid("a webhook's secret needs its url too")
+		}
+		*hook = nil
+		return nil
+	}
+	if u, err := url.Parse(w.URL); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil {
+		return invalid("a webhook's url must be http:// or https://, with no password in it")
+	}
+	secret := w.Secret
+	if w.URL == (*hook).GetUrl() {
+		secret = cmp.Or(secret, (*hook).Secret)
+	}
+	if secret == "" {
+		return invalid("a webhook needs a secret, with which its calls are signed")
+	}
+	*hook = &protocol.Webhook{Url: w.URL, Secret: secret}
+	return nil
+}

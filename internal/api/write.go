@@ -1,0 +1,94 @@
+package api
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"net/http"
+
+	"quorate/internal/client"
+	"quorate/internal/protocol"
+)
+
+const maxKeyBytes = 255
+
+// Written answers a write that was accepted.
+type Written struct {
+	// Position is that of the entry which holds the write.
+	Position uint64 `json:"position"`
+}
+
+// submit sends a write on the caller's behalf, and returns what the replicas decided.
+func (s *Server) submit(c *call, push *protocol.Push) (client.Answer, error) {
+	push.Pusher = c.token.Subject
+	if push.Generation == 0 {
+		var err error
+		if push.Generation, err = c.generation(); err != nil {
+			return client.Answer{}, err
+		}
+	}
+	switch answer := s.Repos.Write(c.Context(), c.repo, push); answer.Status {
+	case client.Decided:
+		return answer, nil
+	case client.Refused:
+		return answer, problem(http.StatusServiceUnavailable, "%s", answer.Reason)
+	default:
+		return answer, problem(http.StatusGatewayTimeout, "unknown outcome: it applies whole or not at all (%s)", answer.Reason)
+	}
+}
+
+// write is submit for a write whose every rejection is an error.
+func (s *Server) write(c *call, push *protocol.Push) (Written, error) {
+	answer, err := s.submit(c, push)
+	if err != nil {
+		return Written{}, err
+	}
+	return Written{answer.Position}, rejection(push, answer.Outcome)
+}
+
+// rejection returns nil for an outcome that is ACCEPTED.
+func rejection(push *protocol.Push, o *protocol.Outcome) error {
+	reason := func(usual string) string {
+		if o.Ref != "" {
+			return o.Ref + ": " + cmp.Or(o.Reason, usual)
+		}
+		return cmp.Or(o.Reason, usual)
+	}
+	switch o.Verdict {
+	case protocol.Verdict_ACCEPTED:
+		return nil
+	case protocol.Verdict_NO_REPOSITORY:
+		return errNoRepo
+	case protocol.Verdict_WRONG_GENERATION:
+		return errGeneration
+	case protocol.Verdict_STALE:
+		e := problem(http.StatusConflict, "stale info: a reference did not hold the expected value")
+		for _, ref := range o.Seen {
+			e.Refs = append(e.Refs, Ref{Ref: ref.Name, ID: hexID(ref.Id, idBytes(push.Updates))})
+		}
+		return e
+	case protocol.Verdict_EXISTS:
+		return problem(http.StatusConflict, "%s", reason("the repository exists"))
+	case protocol.Verdict_NAME_CLASH, protocol.Verdict_CONFLICT:
+		return problem(http.StatusConflict, "%s", reason("it conflicts with what is there"))
+	case protocol.Verdict_DENIED:
+		return problem(http.StatusForbidden, "%s", reason("a setting forbids it"))
+	case protocol.Verdict_MISSING_OBJECT:
+		return problem(http.StatusUnprocessableEntity, "%s", reason("the repository lacks that object"))
+	default:
+		return invalid("%s", reason("invalid request"))
+	}
+}
+
+// idempotencyKey returns the caller's key, kept apart from other pushers', or nothing.
+func (c *call) idempotencyKey() (string, error) {
+	key := c.Header.Get("Idempotency-Key")
+	if len(key) > maxKeyBytes {
+		return "", invalid("Idempotency-Key is longer than %d bytes", maxKeyBytes)
+	}
+	if key == "" {
+		return "", nil
+	}
+	sum := sha256.Sum256([]byte(c.token.Subject + "\x00" + key))
+	return hex.EncodeToString(sum[:16]), nil
+}

@@ -1,0 +1,37 @@
+package process
+
+import (
+	"os"
+	"runtime"
+
+	"quorate/internal/auth"
+)
+
+const (
+	ballastBytesPerCore = 32 << 20
+	maxBallastBytes     = 256 << 20
+	controlCores        = 4
+)
+
+// ballast is never touched, so it takes no memory. It raises the heap size at
+// which the collector starts, which would otherwise run many times a second on
+// a small, busy heap. A higher GOGC would also multiply a large heap.
+var ballast []byte //nolint:unused // Only its size matters.
+
+// Tune sizes the collector for a role, unless GOGC or GOMEMLIMIT is set.
+func Tune(role auth.Role) {
+	if role != auth.Control && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		ballast = make([]byte, min(runtime.GOMAXPROCS(0)*ballastBytesPerCore, maxBallastBytes))
+	}
+}
+
+// Cores returns the GOMAXPROCS for one of several nodes and gateways that share
+// this machine: twice its even share. With more, their idle threads spin
+// looking for work on cores that the others need.
+func Cores(role auth.Role, sharers int) int {
+	cores := runtime.GOMAXPROCS(0)
+	if role == auth.Control {
+		return min(cores, controlCores)
+	}
+	return min(cores, max(2, (2*cores+sharers-1)/sharers))
+}

@@ -1,0 +1,77 @@
+package provision
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+)
+
+// configure writes a process's configuration. Its paths are relative where they can be, so that it may be moved.
+func (f *Folder) configure(p Process) error {
+	var cfg, defaults config.File
+	switch p.Role {
+	case auth.Control:
+		control := f.Plan.control()
+		control.Data, control.Advertise = f.Plan.stored(p.Name), p.Address(p.Port)
+		control.Listen, control.PeerListen = p.listen(p.Port), p.listen(p.SecondPort)
+		cfg, defaults = control, config.DefaultControl()
+	case auth.Node:
+		node := config.DefaultNode()
+		node.Data, node.Listen, node.Advertise = f.Plan.stored(p.Name), p.listen(p.Port), p.Address(p.Port)
+		node.Zone, node.Machine = p.Zone, f.Plan.machineLabel(p)
+		cfg, defaults = node, config.DefaultNode()
+	case auth.Gateway:
+		gateway := config.DefaultGateway()
+		gateway.Listen, gateway.BehindProxy, gateway.TokenKey = p.listen(p.Port), f.Plan.BehindProxy, tokenKey
+		gateway.SSH.Listen, gateway.SSH.HostKey = p.listen(p.SecondPort), hostKey
+		if f.Plan.https() {
+			gateway.HTTPS.Cert, gateway.HTTPS.Key = "https.crt", "https.key"
+		}
+		cfg, defaults = gateway, config.DefaultGateway()
+	}
+
+	common := cfg.Common()
+	common.Name, common.State = p.Name, f.Plan.stored("state", p.Name)
+	common.Metrics = fmt.Sprint("127.0.0.1:", p.MetricsPort)
+	common.TLS = config.TLS{CA: trusted, Cert: "tls.crt", Key: "tls.key"}
+	for _, control := range f.Plan.Of(auth.Control) {
+		common.Controls = append(common.Controls, control.Address(control.Port))
+	}
+	text, err := config.Format(cfg, defaults)
+	if err != nil {
+		return err
+	}
+	return writeFile(f.ConfigFile(p), fmt.Appendf(nil, "# Run with: quorate %s --config FILE\n\n%s", p.Role, text))
+}
+
+// control returns the settings that all controls share.
+func (p *Plan) control() *config.Control {
+	cfg := config.DefaultControl()
+	cfg.Groups, cfg.Replicas = cmp.Or(p.Groups, cfg.Groups), cmp.Or(p.Replicas, cfg.Replicas)
+	cfg.InitialNodes, cfg.Peers = len(p.Of(auth.Node)), map[string]string{}
+	for _, control := range p.Of(auth.Control) {
+		cfg.Peers[control.Name] = control.Address(control.SecondPort)
+	}
+	return cfg
+}
+
+// stored returns the path of a folder that a process writes, as its configuration gives it.
+func (p *Plan) stored(parts ...string) string {
+	return filepath.Join(cmp.Or(p.Root, "../.."), filepath.Join(parts...))
+}
+
+// listen returns the address to bind. A machine's name may lead to an address that it cannot bind, as behind NAT.
+func (p Process) listen(port int) string {
+	host := "0.0.0.0"
+	if ip := net.ParseIP(p.Host); ip != nil && (ip.IsLoopback() || ip.To4() == nil) {
+		host = p.Host
+	} else if p.Host == "localhost" {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}

@@ -1,0 +1,98 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"quorate/internal/auth"
+)
+
+// DefaultRoot is where real machines keep data and state.
+const DefaultRoot = "/var/lib/quorate"
+
+// Fixed is what is chosen once, as a cluster is made. Zero keeps the earlier choice, or takes the default.
+type Fixed struct {
+	Port     int
+	Groups   uint32
+	Replicas int
+}
+
+// Fix records the choices of a fresh cluster, and refuses to change those of another.
+func (f *Folder) Fix(local bool, want Fixed) error {
+	plan := &f.Plan
+	if f.Fresh() {
+		*plan = Plan{Local: local, Port: cmp.Or(want.Port, DefaultPort), Groups: want.Groups, Replicas: want.Replicas}
+		return nil
+	}
+	have := plan.control()
+	switch {
+	case local != plan.Local:
+		return fmt.Errorf("init and up cannot share the folder %s", f.Dir)
+	case want.Port != 0 && want.Port != plan.Port:
+		return fmt.Errorf("this cluster was made with --port %d, which cannot change", plan.Port)
+	case want.Groups != 0 && want.Groups != have.Groups:
+		return fmt.Errorf("this cluster was made with --groups %d, which cannot change", have.Groups)
+	case want.Replicas != 0 && want.Replicas != have.Replicas:
+		return fmt.Errorf("this cluster was made with --replicas %d, which cannot change", have.Replicas)
+	}
+	return nil
+}
+
+// Request is what init is asked for. Machines are written HOST or HOST@ZONE.
+type Request struct {
+	Fixed
+	Nodes, Controls, Gateways []string
+	NodesPerMachine           int
+	Root                      string
+	BehindProxy               bool
+}
+
+// Init plans and saves whatever the request names and the folder lacks, and returns those processes.
+func (f *Folder) Init(r Request) ([]Process, error) {
+	if err := f.Fix(false, r.Fixed); err != nil {
+		return nil, err
+	}
+	f.Plan.Root, f.Plan.BehindProxy = cmp.Or(r.Root, f.Plan.Root, DefaultRoot), f.Plan.BehindProxy || f.Fresh() && r.BehindProxy
+	nodes, controls, gateways := machines(r.Nodes), machines(r.Controls), machines(r.Gateways)
+	if f.Fresh() && len(controls) == 0 {
+		controls = Spread(nodes, 3)
+	}
+	if f.Fresh() && len(gateways) == 0 {
+		gateways = Spread(nodes, 3)
+	}
+	var errs []error
+	grow := func(role auth.Role, machines []Machine, count int) {
+		for _, m := range machines {
+			errs = append(errs, f.Plan.Grow(role, m, count))
+		}
+	}
+	controlsBefore := len(f.Plan.Of(auth.Control))
+	grow(auth.Node, nodes, r.NodesPerMachine)
+	grow(auth.Control, controls, 1)
+	grow(auth.Gateway, gateways, 1)
+	switch {
+	case cmp.Or(errs...) != nil:
+		return nil, cmp.Or(errs...)
+	case !filepath.IsAbs(f.Plan.Root):
+		return nil, errors.New("--root must be an absolute path")
+	case !f.Fresh() && len(f.Plan.Of(auth.Control)) != controlsBefore:
+		return nil, errors.New("the controls are fixed when the cluster is made")
+	}
+	added := f.Added()
+	if err := f.Save(); err != nil {
+		return nil, err
+	}
+	_, err := f.Describe(nil)
+	return added, err
+}
+
+func machines(names []string) (parsed []Machine) {
+	for _, name := range names {
+		host, zone, _ := strings.Cut(name, "@")
+		parsed = append(parsed, Machine{host, zone})
+	}
+	return parsed
+}
