@@ -30,7 +30,7 @@ func IsMajority(members []*Member, yes func(*Member) bool) bool {
 
 // Quorum reports whether peers include a majority.
 func (c *Config) Quorum(peers []Peer) bool {
-	return c.Majority(func(m *Member) bool { return slices.Contains(peers, Peer{m.Node, m.Disk}) })
+	return c.Majority(func(m *Member) bool { return m.Among(peers) })
 }
 
 // Reachable reports whether a majority seems to be up.
@@ -99,4 +99,22 @@ func (m *Map) Learn(c *Config) bool {
 			return true
 		}
 	}
+}
+
+// Among reports whether one of peers is the member.
+func (m *Member) Among(peers []Peer) bool { return slices.Contains(peers, Peer{m.Node, m.Disk}) }
+
+// Shared returns, for each of node's peers, the groups that both are in, in order.
+func (m *Map) Shared(node string) map[string][]uint32 {
+	shared := map[string][]uint32{}
+	is := func(member *Member) bool { return member.Node == node }
+	for group := range m.Groups() {
+		if c := m.Config(group); slices.ContainsFunc(c.GetMembers(), is) || slices.ContainsFunc(c.GetNext(), is) {
+			for _, peer := range c.Nodes() {
+				shared[peer] = append(shared[peer], group)
+			}
+		}
+	}
+	delete(shared, node)
+	return shared
 }

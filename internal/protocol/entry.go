@@ -2,9 +2,13 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"iter"
+	"log/slog"
+	"time"
 )
 
 // Exists reports whether the repository has been created and not deleted.
@@ -74,6 +78,8 @@ func (v *Voted) Joins() bool {
 		return true
 	case Verdict_REPEATED, Verdict_NO_REPOSITORY, Verdict_WRONG_GENERATION, Verdict_INVALID, Verdict_MISSING_OBJECT:
 		return false
+	case Verdict_STALE:
+		return v.Push.Key != "" && len(v.Outcome.Seen) > 0
 	default:
 		return v.Push.Key != ""
 	}
@@ -145,4 +151,18 @@ func (h hasher) message(m encodable) hasher {
 func (h hasher) sum() []byte {
 	sum := sha256.Sum256(h)
 	return sum[:]
+}
+
+// PushID shows a push's id in logs.
+type PushID []byte
+
+// LogValue implements slog.LogValuer.
+func (id PushID) LogValue() slog.Value { return slog.StringValue(hex.EncodeToString(id)) }
+
+// WithID returns a copy of p for one submission, made at the given time unless p has its own.
+func (p *Push) WithID(id []byte, at time.Time) *Push {
+	return &Push{
+		Id: id, Op: p.Op, Pusher: p.Pusher, TimeMs: cmp.Or(p.TimeMs, at.UnixMilli()), Generation: p.Generation,
+		Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key, Meta: p.Meta, OldSettings: p.OldSettings,
+	}
 }

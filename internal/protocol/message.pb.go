@@ -204,6 +204,8 @@ type Message struct {
 	//	*Message_Recall
 	//	*Message_Mark
 	//	*Message_Relay
+	//	*Message_Survey
+	//	*Message_Surveyed
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -558,6 +560,24 @@ func (x *Message) GetRelay() *Relay {
 	return nil
 }
 
+func (x *Message) GetSurvey() *Survey {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Survey); ok {
+			return x.Survey
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSurveyed() *Surveyed {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Surveyed); ok {
+			return x.Surveyed
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -682,6 +702,14 @@ type Message_Relay struct {
 	Relay *Relay `protobuf:"bytes,36,opt,name=relay,proto3,oneof"`
 }
 
+type Message_Survey struct {
+	Survey *Survey `protobuf:"bytes,37,opt,name=survey,proto3,oneof"`
+}
+
+type Message_Surveyed struct {
+	Surveyed *Surveyed `protobuf:"bytes,38,opt,name=surveyed,proto3,oneof"`
+}
+
 func (*Message_Refusal) isMessage_Body() {}
 
 func (*Message_Done) isMessage_Body() {}
@@ -741,6 +769,10 @@ func (*Message_Recall) isMessage_Body() {}
 func (*Message_Mark) isMessage_Body() {}
 
 func (*Message_Relay) isMessage_Body() {}
+
+func (*Message_Survey) isMessage_Body() {}
+
+func (*Message_Surveyed) isMessage_Body() {}
 
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1981,7 +2013,8 @@ func (x *Reading) GetAncestors() [][]byte {
 type Lead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The present coordinator itself asks.
-	Handover      bool `protobuf:"varint,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	Handover      bool    `protobuf:"varint,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	Config        *Config `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,6 +2054,13 @@ func (x *Lead) GetHandover() bool {
 		return x.Handover
 	}
 	return false
+}
+
+func (x *Lead) GetConfig() *Config {
+	if x != nil {
+		return x.Config
+	}
+	return nil
 }
 
 // Resolve asks what became of a push, which was submitted in epoch.
@@ -2594,9 +2634,11 @@ func (x *Secure) GetId() []byte {
 
 // Pull asks for published entries with their packs.
 type Pull struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Urgent        bool                   `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	After  uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Urgent bool                   `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// What the asker knows to be committed, in case the source does not.
+	Known         *Publish `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2645,12 +2687,18 @@ func (x *Pull) GetUrgent() bool {
 	return false
 }
 
+func (x *Pull) GetKnown() *Publish {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
 type Pulled struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Parcels []*Parcel              `protobuf:"bytes,1,rep,name=parcels,proto3" json:"parcels,omitempty"`
 	// How far the source has published.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Published     *Publish `protobuf:"bytes,2,opt,name=published,proto3" json:"published,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2692,16 +2740,9 @@ func (x *Pulled) GetParcels() []*Parcel {
 	return nil
 }
 
-func (x *Pulled) GetPosition() uint64 {
+func (x *Pulled) GetPublished() *Publish {
 	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Pulled) GetId() []byte {
-	if x != nil {
-		return x.Id
+		return x.Published
 	}
 	return nil
 }
@@ -2759,6 +2800,105 @@ func (x *Compare) GetDigests() []uint64 {
 	return nil
 }
 
+// Survey asks a node to compare itself with its peers now.
+type Survey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_internal_protocol_message_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_message_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{36}
+}
+
+type Surveyed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stale uint64                 `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Some of the stale repositories.
+	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// Peers that it could not compare itself with.
+	Unchecked     []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Surveyed) Reset() {
+	*x = Surveyed{}
+	mi := &file_internal_protocol_message_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Surveyed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Surveyed) ProtoMessage() {}
+
+func (x *Surveyed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_message_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
+func (*Surveyed) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Surveyed) GetStale() uint64 {
+	if x != nil {
+		return x.Stale
+	}
+	return 0
+}
+
+func (x *Surveyed) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Surveyed) GetUnchecked() []string {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
 // Recall asks for the highest mark that a node has heard from the asker's disk.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2769,7 +2909,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_protocol_message_proto_msgTypes[36]
+	mi := &file_internal_protocol_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2921,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[36]
+	mi := &file_internal_protocol_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2934,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -2817,7 +2957,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_protocol_message_proto_msgTypes[37]
+	mi := &file_internal_protocol_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2969,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_message_proto_msgTypes[37]
+	mi := &file_internal_protocol_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2982,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Relay) GetPeer() string {
@@ -2870,7 +3010,7 @@ var File_internal_protocol_message_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/message.proto\x12\x10quorate.protocol\x1a\x1dinternal/protocol/state.proto\"\xcb\r\n" +
+	"\x1finternal/protocol/message.proto\x12\x10quorate.protocol\x1a\x1dinternal/protocol/state.proto\"\xb9\x0e\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -2908,7 +3048,9 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\acompare\x18! \x01(\v2\x19.quorate.protocol.CompareH\x00R\acompare\x122\n" +
 	"\x06recall\x18\" \x01(\v2\x18.quorate.protocol.RecallH\x00R\x06recall\x12,\n" +
 	"\x04mark\x18# \x01(\v2\x16.quorate.protocol.MarkH\x00R\x04mark\x12/\n" +
-	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relayB\x06\n" +
+	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relay\x122\n" +
+	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
+	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyedB\x06\n" +
 	"\x04body\"|\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
@@ -2992,9 +3134,10 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12.\n" +
 	"\x05found\x18\a \x01(\v2\x18.quorate.protocol.ResultR\x05found\x123\n" +
 	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\x12\x1c\n" +
-	"\tancestors\x18\t \x03(\fR\tancestors\"\"\n" +
+	"\tancestors\x18\t \x03(\fR\tancestors\"T\n" +
 	"\x04Lead\x12\x1a\n" +
-	"\bhandover\x18\x01 \x01(\bR\bhandover\"H\n" +
+	"\bhandover\x18\x01 \x01(\bR\bhandover\x120\n" +
+	"\x06config\x18\x02 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"H\n" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"%\n" +
@@ -3022,17 +3165,22 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"4\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"e\n" +
 	"\x04Pull\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"h\n" +
+	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12/\n" +
+	"\x05known\x18\x03 \x01(\v2\x19.quorate.protocol.PublishR\x05known\"u\n" +
 	"\x06Pulled\x122\n" +
-	"\aparcels\x18\x01 \x03(\v2\x18.quorate.protocol.ParcelR\aparcels\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\";\n" +
+	"\aparcels\x18\x01 \x03(\v2\x18.quorate.protocol.ParcelR\aparcels\x127\n" +
+	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\";\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"\x1c\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"\b\n" +
+	"\x06Survey\"T\n" +
+	"\bSurveyed\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
+	"\tunchecked\x18\x03 \x03(\tR\tunchecked\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\"n\n" +
 	"\x05Relay\x12\x12\n" +
@@ -3075,7 +3223,7 @@ func file_internal_protocol_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_message_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_protocol_message_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_protocol_message_proto_goTypes = []any{
 	(Role)(0),             // 0: quorate.protocol.Role
 	(Why)(0),              // 1: quorate.protocol.Why
@@ -3115,23 +3263,25 @@ var file_internal_protocol_message_proto_goTypes = []any{
 	(*Pull)(nil),          // 35: quorate.protocol.Pull
 	(*Pulled)(nil),        // 36: quorate.protocol.Pulled
 	(*Compare)(nil),       // 37: quorate.protocol.Compare
-	(*Recall)(nil),        // 38: quorate.protocol.Recall
-	(*Relay)(nil),         // 39: quorate.protocol.Relay
-	(*Epoch)(nil),         // 40: quorate.protocol.Epoch
-	(*Mark)(nil),          // 41: quorate.protocol.Mark
-	(*Config)(nil),        // 42: quorate.protocol.Config
-	(*Push)(nil),          // 43: quorate.protocol.Push
-	(*Outcome)(nil),       // 44: quorate.protocol.Outcome
-	(*Voted)(nil),         // 45: quorate.protocol.Voted
-	(*Entry)(nil),         // 46: quorate.protocol.Entry
-	(*State)(nil),         // 47: quorate.protocol.State
-	(*Ref)(nil),           // 48: quorate.protocol.Ref
-	(*Row)(nil),           // 49: quorate.protocol.Row
+	(*Survey)(nil),        // 38: quorate.protocol.Survey
+	(*Surveyed)(nil),      // 39: quorate.protocol.Surveyed
+	(*Recall)(nil),        // 40: quorate.protocol.Recall
+	(*Relay)(nil),         // 41: quorate.protocol.Relay
+	(*Epoch)(nil),         // 42: quorate.protocol.Epoch
+	(*Mark)(nil),          // 43: quorate.protocol.Mark
+	(*Config)(nil),        // 44: quorate.protocol.Config
+	(*Push)(nil),          // 45: quorate.protocol.Push
+	(*Outcome)(nil),       // 46: quorate.protocol.Outcome
+	(*Voted)(nil),         // 47: quorate.protocol.Voted
+	(*Entry)(nil),         // 48: quorate.protocol.Entry
+	(*State)(nil),         // 49: quorate.protocol.State
+	(*Ref)(nil),           // 50: quorate.protocol.Ref
+	(*Row)(nil),           // 51: quorate.protocol.Row
 }
 var file_internal_protocol_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	40, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	42, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3159,38 +3309,43 @@ var file_internal_protocol_message_proto_depIdxs = []int32{
 	35, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
 	36, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
 	37, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	38, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	41, // 31: quorate.protocol.Message.mark:type_name -> quorate.protocol.Mark
-	39, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	1,  // 33: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	42, // 34: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	43, // 35: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	44, // 36: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	43, // 37: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	45, // 38: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	46, // 39: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 40: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 41: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	16, // 42: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	18, // 43: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	19, // 44: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 45: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	17, // 46: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
-	47, // 47: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	48, // 48: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	46, // 49: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 50: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	20, // 51: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	40, // 52: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	49, // 53: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	32, // 54: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	11, // 55: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	2,  // 56: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	40, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	43, // 31: quorate.protocol.Message.mark:type_name -> quorate.protocol.Mark
+	41, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	38, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	39, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	1,  // 35: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	44, // 36: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	45, // 37: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	46, // 38: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	45, // 39: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	47, // 40: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	48, // 41: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 42: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 43: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	16, // 44: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	18, // 45: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	19, // 46: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 47: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	17, // 48: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
+	49, // 49: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	50, // 50: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	48, // 51: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 52: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	20, // 53: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	44, // 54: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	42, // 55: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	51, // 56: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	32, // 57: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 58: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 59: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 60: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	2,  // 61: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_message_proto_init() }
@@ -3230,6 +3385,8 @@ func file_internal_protocol_message_proto_init() {
 		(*Message_Recall)(nil),
 		(*Message_Mark)(nil),
 		(*Message_Relay)(nil),
+		(*Message_Survey)(nil),
+		(*Message_Surveyed)(nil),
 	}
 	file_internal_protocol_message_proto_msgTypes[12].OneofWrappers = []any{
 		(*Read_Refs)(nil),
@@ -3245,7 +3402,7 @@ func file_internal_protocol_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_message_proto_rawDesc), len(file_internal_protocol_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

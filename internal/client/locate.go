@@ -1,0 +1,208 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/call"
+	"quorate/internal/protocol"
+)
+
+const (
+	// probeGap is the wait before silent replicas are asked again.
+	probeGap = 100 * time.Millisecond
+	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
+	advanceAfter = 25 * time.Millisecond
+	// freshFor is how long a located position spares a push its own probe. It
+	// is short, so that a push is not sent into a quorum lost long before.
+	freshFor = 250 * time.Millisecond
+)
+
+// probe is one round of asking a repository's replicas how far they are.
+//
+// An acknowledged push is recorded or published on a majority, so it is no
+// later than the furthest that any majority reaches. The probe ends when some
+// replica has published that far.
+type probe struct {
+	*Client
+	call.Call
+	repo     string
+	config   *protocol.Config
+	deadline time.Time
+	waiting  []func(Place, error)
+
+	standings []standing
+	// quorate is set once a majority has answered, and the next probe may start.
+	quorate bool
+	// awaited is the position that would end the probe, once a majority has answered.
+	awaited   uint64
+	advancing bool
+}
+
+type standing struct {
+	protocol.Peer
+	// reach is the last position that it had recorded or published when it first answered.
+	reach     uint64
+	published uint64
+	stale     bool
+}
+
+// Locate finds a position that includes every push acknowledged before the call.
+func (c *Client) Locate(repo string, done func(Place, error)) {
+	// A probe that is already on its way may miss a push acknowledged since.
+	later, busy := c.locating[repo]
+	if c.locating[repo] = append(later, done); !busy {
+		c.probe(repo)
+	}
+}
+
+func (c *Client) probe(repo string) {
+	p := &probe{Client: c, repo: repo, waiting: c.locating[repo], deadline: c.env.Now().Add(readPatience)}
+	c.locating[repo] = nil
+	p.Answer, p.Late = p.heard, p.late
+	p.start()
+}
+
+func (p *probe) start() {
+	p.calls.Close(&p.Call)
+	p.config, p.standings, p.awaited = p.cluster.Config(p.cluster.Group(p.repo)), nil, 0
+	p.calls.Open(&p.Call, probeGap)
+	p.ask(0)
+}
+
+// ask probes the replicas that have not answered or, given a position to wait for, all.
+func (p *probe) ask(position uint64) {
+	m := p.message(protocol.Role_REPLICA, p.repo, &protocol.Message_Probe{Probe: &protocol.Probe{MapVersion: p.config.GetVersion(), Min: position}})
+	m.Id = p.ID()
+	for _, node := range p.config.Nodes() {
+		if position > 0 || !slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node }) {
+			p.env.Send(node, m)
+		}
+	}
+}
+
+func (p *probe) heard(from protocol.Peer, m *protocol.Message) {
+	answer := m.GetStanding()
+	if answer == nil || !p.config.Has(from) {
+		if p.outdated() {
+			p.start()
+		}
+		return
+	}
+	i := slices.IndexFunc(p.standings, func(s standing) bool { return s.Peer == from })
+	if i < 0 {
+		i, p.standings = len(p.standings), append(p.standings, standing{Peer: from, reach: answer.Position})
+		if answer.Recorded {
+			p.standings[i].reach++
+		}
+	}
+	p.standings[i].published, p.standings[i].stale = answer.Position, answer.Stale
+
+	var published, reach uint64
+	for _, s := range p.standings {
+		published, reach = max(published, s.published), max(reach, s.reach)
+	}
+	switch {
+	case p.covered(published):
+		p.found(published)
+	case p.awaited == 0 && p.covered(reach):
+		p.awaited = reach
+		p.ask(reach)
+		p.calls.Wait(&p.Call, advanceAfter)
+		p.makeWay()
+	}
+}
+
+// covered reports whether some majority reached no further than position.
+func (p *probe) covered(position uint64) bool {
+	return p.config.Majority(func(m *protocol.Member) bool {
+		return slices.ContainsFunc(p.standings, func(s standing) bool { return s.Is(m) && s.reach <= position })
+	})
+}
+
+func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo)) != p.config }
+
+func (p *probe) late() {
+	switch {
+	case p.env.Now().After(p.deadline):
+		if !p.quorate { // Those who came since have waited as well, and a refusal is always true.
+			p.waiting, p.locating[p.repo] = append(p.waiting, p.locating[p.repo]...), nil
+		}
+		p.end(Place{}, ErrNoQuorum)
+		return
+	case p.outdated():
+		p.start()
+		return
+	case p.awaited > 0 && !p.advancing:
+		p.advancing = true
+		p.Advance(p.repo, p.awaited, func() { p.advancing = false })
+		p.ask(p.awaited)
+	}
+	p.ask(0)
+	p.calls.Wait(&p.Call, probeGap)
+}
+
+// makeWay starts the next probe, if anyone waits for one.
+func (p *probe) makeWay() {
+	switch {
+	case p.quorate:
+	case len(p.locating[p.repo]) > 0:
+		p.probe(p.repo)
+	default:
+		delete(p.locating, p.repo)
+	}
+	p.quorate = true
+}
+
+func (p *probe) found(position uint64) {
+	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: p.config.Nodes()}
+	first := 0
+	for _, s := range p.standings {
+		if s.published == position && !s.stale {
+			i := slices.Index(place.Nodes, s.Node)
+			place.Nodes[first], place.Nodes[i] = place.Nodes[i], place.Nodes[first]
+			first++
+		}
+	}
+	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage})
+	p.end(place, nil)
+}
+
+func (p *probe) end(place Place, err error) {
+	p.calls.Close(&p.Call)
+	p.makeWay()
+	for _, done := range p.waiting {
+		done(place, err)
+	}
+}
+
+type knownPosition struct{ position, lineage uint64 }
+
+// recentPositions remembers located positions for between one and two times freshFor.
+type recentPositions struct {
+	young, old map[string]knownPosition
+	since      time.Time
+}
+
+func (r *recentPositions) age(now time.Time) {
+	if elapsed := now.Sub(r.since); elapsed > freshFor || r.young == nil {
+		if r.old = r.young; elapsed > 2*freshFor {
+			r.old = nil
+		}
+		r.young, r.since = make(map[string]knownPosition, len(r.old)), now
+	}
+}
+
+func (r *recentPositions) put(now time.Time, repo string, known knownPosition) {
+	r.age(now)
+	r.young[repo] = known
+}
+
+func (r *recentPositions) get(now time.Time, repo string) (knownPosition, bool) {
+	r.age(now)
+	known, ok := r.young[repo]
+	if !ok {
+		known, ok = r.old[repo]
+	}
+	return known, ok
+}

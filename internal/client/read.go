@@ -1,0 +1,134 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/call"
+	"quorate/internal/protocol"
+)
+
+const (
+	// hedgeAfter is how long a replica gets before the next is asked as well. It doubles each time.
+	hedgeAfter    = 15 * time.Millisecond
+	maxHedgeAfter = 500 * time.Millisecond
+	// inspectPatience is how long a replica gets before it is shown as down.
+	inspectPatience = time.Second
+	surveyPatience  = 5 * time.Second
+)
+
+// reading is one read, put to one replica after another until any answers.
+type reading struct {
+	*Client
+	call.Call
+	request  *protocol.Message
+	done     func(*protocol.Reading, error)
+	deadline time.Time
+	hedge    time.Duration
+	// left lists the nodes not yet asked in this round, and trimmed those that lack the history.
+	left, trimmed []string
+}
+
+// Read has a replica at the place's position or later serve read.
+func (c *Client) Read(place Place, read *protocol.Read, done func(*protocol.Reading, error)) {
+	r := &reading{
+		Client: c, done: done, deadline: c.env.Now().Add(readPatience), hedge: hedgeAfter, left: place.Nodes,
+		request: c.message(protocol.Role_REPLICA, place.Repo, &protocol.Message_Read{Read: &protocol.Read{Min: place.Position, What: read.What}}),
+	}
+	r.Answer, r.Late = r.heard, r.next
+	r.request.Id = c.calls.Open(&r.Call, r.hedge)
+	r.next()
+}
+
+func (r *reading) next() {
+	if r.env.Now().After(r.deadline) {
+		r.end(nil, ErrNoQuorum)
+		return
+	}
+	if len(r.left) == 0 {
+		r.left = r.cluster.Config(r.request.Group).Nodes()
+	}
+	for asked := false; !asked && len(r.left) > 0; r.left = r.left[1:] {
+		if asked = r.env.UpFor(r.left[0]) > 0; asked {
+			r.Node = r.left[0]
+			r.env.Send(r.Node, r.request)
+		}
+	}
+	r.calls.Wait(&r.Call, r.hedge)
+	r.hedge = min(2*r.hedge, maxHedgeAfter)
+}
+
+func (r *reading) heard(from protocol.Peer, m *protocol.Message) {
+	if m.GetRefusal().GetWhy() == protocol.Why_TRIMMED {
+		r.trimmed = append(r.trimmed, from.Node)
+	}
+	mayHaveIt := func(node string) bool { return r.env.UpFor(node) > 0 && !slices.Contains(r.trimmed, node) }
+	switch {
+	case m.GetReading() != nil:
+		r.end(m.GetReading(), nil)
+	case len(r.trimmed) > 0 && !slices.ContainsFunc(r.cluster.Config(r.request.Group).Nodes(), mayHaveIt):
+		r.end(nil, ErrTrimmed)
+	case len(r.left) > 0:
+		r.next()
+	}
+}
+
+func (r *reading) end(answer *protocol.Reading, err error) {
+	r.calls.Close(&r.Call)
+	r.done(answer, err)
+}
+
+// Inspect asks every replica of a repository for its state.
+func (c *Client) Inspect(repo string, done func(Inspection, error)) {
+	g := c.group(c.cluster.Group(repo))
+	config := c.cluster.Config(g.id)
+	nodes := config.Nodes()
+	if len(nodes) == 0 {
+		done(Inspection{}, ErrNoQuorum)
+		return
+	}
+	replicas, left := make([]Replica, len(nodes)), len(nodes)
+	for i, node := range nodes {
+		wait := inspectPatience
+		if c.env.UpFor(node) == 0 {
+			wait = probeGap // It may only be that nothing has dialled it yet.
+		}
+		read := &protocol.Message_Read{Read: &protocol.Read{What: &protocol.Read_Inspect{Inspect: &protocol.Done{}}}}
+		c.calls.Ask(node, c.message(protocol.Role_REPLICA, repo, read), wait, func(answer *protocol.Message) {
+			reading := answer.GetReading()
+			replicas[i] = Replica{Node: node, Down: reading == nil, Stale: reading.GetStale(), State: reading.GetState()}
+			if left--; left == 0 {
+				done(summarize(replicas, g.epoch.GetNode()), nil)
+			}
+		})
+	}
+}
+
+// liveLag is how many entries a replica on the live stream may be behind when all are asked at once.
+const liveLag = 2
+
+func summarize(replicas []Replica, lastCoordinator string) Inspection {
+	inspection := Inspection{Replicas: replicas}
+	var newest uint64
+	for _, r := range replicas {
+		if newest = max(newest, r.State.GetPosition()); !r.Down && (inspection.Coordinator == "" || r.Node == lastCoordinator) {
+			inspection.Coordinator = r.Node
+		}
+	}
+	for i, r := range replicas {
+		replicas[i].Stale = r.Stale || !r.Down && r.State.GetPosition()+liveLag < newest
+	}
+	return inspection
+}
+
+// Survey has a node compare itself with its peers now.
+func (c *Client) Survey(node string, done func(Survey, error)) {
+	m := &protocol.Message{To: protocol.Role_REPAIR, From: protocol.Role_CLIENT, Body: &protocol.Message_Survey{Survey: &protocol.Survey{}}}
+	c.calls.Ask(node, m, surveyPatience, func(answer *protocol.Message) {
+		if s := answer.GetSurveyed(); s != nil {
+			done(Survey{Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked}, nil)
+		} else {
+			done(Survey{}, ErrNoAnswer)
+		}
+	})
+}

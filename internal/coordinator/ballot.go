@@ -1,0 +1,208 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+const (
+	// Bounds on one chain of landings, which the replicas replay one after another.
+	maxChainPushes = 256
+	maxChainBytes  = 4 << 20
+	// lateVotesFor is how long a decided ballot still listens for a dissenter.
+	lateVotesFor = time.Second
+)
+
+// ballot is one vote of the replicas: on a push, or on a chain of landings.
+type ballot struct {
+	*repo
+	poll   poll
+	pushes []*push
+	// before is the number of the last submission that arrived before the ballot was sent.
+	before uint64
+	cast   []castVote
+	// lender is a node that has objects which others found missing.
+	lender string
+	// winner is set once a majority agrees.
+	winner *protocol.Vote
+}
+
+type castVote struct {
+	by protocol.Peer
+	*protocol.Vote
+}
+
+// hold has the replicas run a push whose turn has come.
+func (r *repo) hold(first *push) {
+	if !r.Env.Now().Before(first.deadline) {
+		r.finish(first, protocol.Refuse(protocol.Why_BUSY, "the push waited too long for its turn"))
+		return
+	}
+	b := &ballot{repo: r, pushes: r.chain(first), before: r.arrivals}
+	pushes, packs := make([]*protocol.Push, len(b.pushes)), make([][]byte, len(b.pushes))
+	for i, p := range b.pushes {
+		p.voting, pushes[i], packs[i] = true, p.Push, p.pack
+	}
+	b.poll = poll{repo: r.name, heard: b.heard, expired: b.expired, deadline: first.deadline}
+	b.poll.question = func(string) protocol.Body {
+		return &protocol.Message_Run{Run: &protocol.Run{
+			Position: r.state.Position, Id: r.state.Id, Pushes: pushes, Packs: packs, Lender: b.lender,
+		}}
+	}
+	r.open(&b.poll)
+}
+
+// chain returns first and, if it is a landing, the landings that wait only for it.
+func (r *repo) chain(first *push) []*push {
+	chain, size := []*push{first}, first.bytes
+	if first.Op != protocol.Op_OP_LAND || len(first.Updates) != 1 {
+		return chain
+	}
+	ref := first.Updates[0].Ref
+	for p := range r.turns.behind(ref) {
+		size += p.bytes
+		if p.Op != protocol.Op_OP_LAND || len(p.Updates) != 1 || p.Updates[0].Ref != ref || p.blocked > 1 ||
+			len(chain) == maxChainPushes || size > maxChainBytes {
+			break
+		}
+		chain = append(chain, p)
+	}
+	return chain
+}
+
+func (b *ballot) heard(from protocol.Peer, m *protocol.Message) bool {
+	vote := castVote{from, m.GetVote()}
+	if b.winner != nil {
+		b.dissent(vote)
+		if len(b.poll.inFlight) == 0 {
+			b.poll.close()
+		}
+		return true
+	}
+	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
+		return false
+	}
+	b.cast = append(slices.DeleteFunc(b.cast, func(v castVote) bool { return v.by == from }), vote)
+	if b.config.Majority(func(member *protocol.Member) bool {
+		return slices.ContainsFunc(b.cast, func(v castVote) bool { return v.by.Is(member) && bytes.Equal(v.Hash, vote.Hash) })
+	}) {
+		b.decide(vote.Vote)
+		return true
+	}
+	if slices.ContainsFunc(b.cast, func(v castVote) bool { return !bytes.Equal(v.Hash, vote.Hash) }) {
+		b.split()
+		return false
+	}
+	return true
+}
+
+// split has replicas that disagree, with no majority yet, mend themselves and vote again.
+func (b *ballot) split() {
+	objectsOnly := slices.ContainsFunc(b.cast, castVote.missesObjects)
+	for _, v := range b.cast {
+		b.poll.await(v.by.Node)
+		if !objectsOnly {
+			b.Env.Send(v.by.Node, b.message(b.name, &protocol.Message_Dissent{Dissent: &protocol.Dissent{}}))
+		} else if !v.missesObjects() {
+			b.lender = v.by.Node
+		}
+	}
+}
+
+// missesObjects marks a vote that may differ only because replicas prune at different times.
+func (v castVote) missesObjects() bool {
+	return slices.ContainsFunc(v.Votes, func(v *protocol.Voted) bool { return v.Outcome.Verdict == protocol.Verdict_MISSING_OBJECT })
+}
+
+// dissent tells a replica that was outvoted.
+func (b *ballot) dissent(v castVote) {
+	if v.Vote == nil || bytes.Equal(v.Hash, b.winner.Hash) || v.missesObjects() || (castVote{Vote: b.winner}).missesObjects() {
+		return
+	}
+	outvoted.Inc()
+	b.Log.Warn("replica outvoted", "repo", b.name, "node", v.by.Node, "push", protocol.PushID(b.pushes[0].Id))
+	b.Env.Send(v.by.Node, b.message(b.name, &protocol.Message_Dissent{Dissent: &protocol.Dissent{Outvoted: true}}))
+}
+
+func (b *ballot) decide(winner *protocol.Vote) {
+	b.winner = winner
+	for _, v := range b.cast {
+		b.dissent(v)
+	}
+	if b.poll.awaited = nil; len(b.poll.inFlight) == 0 {
+		b.poll.close()
+	}
+	b.poll.deadline = b.Env.Now().Add(lateVotesFor)
+
+	b.rejectLosers(b.pushes[0], winner.Votes[0].Outcome)
+	if slices.ContainsFunc(b.votes(), (*protocol.Voted).Joins) {
+		b.accepted = append(b.accepted, b)
+	} else {
+		b.conclude()
+	}
+	b.proceed()
+}
+
+// votes pairs the winning outcomes with their pushes, which a vote does not repeat.
+func (b *ballot) votes() []*protocol.Voted {
+	votes := make([]*protocol.Voted, len(b.pushes))
+	for i, v := range b.winner.Votes {
+		votes[i] = &protocol.Voted{Push: b.pushes[i].Push, Outcome: v.Outcome, Vote: v.Vote}
+	}
+	return votes
+}
+
+// conclude answers the ballot's pushes. A landing that clashed with an earlier
+// one of its chain is told only now, when that one has committed.
+func (b *ballot) conclude() {
+	for i, p := range b.pushes {
+		b.finish(p, result(b.winner.Votes[i].Outcome, b.state.Position))
+	}
+}
+
+func (b *ballot) expired() {
+	if b.winner != nil {
+		return
+	}
+	for _, p := range b.pushes {
+		b.finish(p, protocol.Refuse(protocol.Why_EXPIRED, ""))
+	}
+	b.proceed()
+}
+
+// rejectLosers answers, without running them, the waiting pushes that expect
+// other values than a majority just saw. Only those that arrived before the
+// ballot was sent qualify: for a later one, what was seen may be in the past.
+func (b *ballot) rejectLosers(ran *push, outcome *protocol.Outcome) {
+	sawRefs := outcome.Verdict == protocol.Verdict_ACCEPTED || len(outcome.Seen) > 0
+	if !sawRefs || ran.Op == protocol.Op_OP_LAND {
+		return
+	}
+	for _, u := range ran.Updates {
+		var seen *protocol.Ref
+		for p := range b.turns.behind(u.Ref) {
+			if p.arrival > b.before {
+				break
+			}
+			if seen == nil {
+				seen = valueSeen(u, outcome)
+			}
+			if p.Op != protocol.Op_OP_LAND && p.Key == "" && slices.ContainsFunc(p.Updates, func(theirs *protocol.Update) bool {
+				return theirs.Ref == seen.Name && !bytes.Equal(theirs.Old, seen.Id)
+			}) {
+				losers.Inc()
+				b.finish(p, result(&protocol.Outcome{Verdict: protocol.Verdict_STALE, Ref: seen.Name, Seen: []*protocol.Ref{seen}}, b.state.Position))
+			}
+		}
+	}
+}
+
+func valueSeen(u *protocol.Update, outcome *protocol.Outcome) *protocol.Ref {
+	if i := slices.IndexFunc(outcome.Seen, func(r *protocol.Ref) bool { return r.Name == u.Ref }); i >= 0 {
+		return outcome.Seen[i]
+	}
+	return &protocol.Ref{Name: u.Ref, Id: u.Old}
+}

@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"slices"
+
+	"quorate/internal/protocol"
+)
+
+// maxEntryBytes bounds an entry with its packs, beyond its first ballot.
+const maxEntryBytes = 8 << 20
+
+// proposal is the entry in flight. There is never a second for its epoch and
+// position: if it cannot commit, the reign ends.
+type proposal struct {
+	*repo
+	poll   poll
+	parcel *protocol.Parcel
+	next   *protocol.State
+	// ballots is empty in an entry that was adopted or has no pushes.
+	ballots []*ballot
+	adopted bool
+
+	acked []protocol.Peer
+	// ownAck waits here until another node has heard of the write. Were the
+	// disk put back to before it, nobody could otherwise tell (rule 16).
+	ownAck []protocol.Peer
+	// needPacks lists the nodes that missed a run.
+	needPacks []string
+}
+
+// propose makes the accepted ballots, if any, the next entry.
+func (r *repo) propose() {
+	e := &proposal{repo: r, parcel: &protocol.Parcel{}}
+	var votes []*protocol.Voted
+	for size := 0; len(r.accepted) > 0 && size < maxEntryBytes; r.accepted[0], r.accepted = nil, r.accepted[1:] {
+		b := r.accepted[0]
+		e.ballots = append(e.ballots, b)
+		for i, v := range b.votes() {
+			if v.Joins() {
+				votes, e.parcel.Packs = append(votes, v), append(e.parcel.Packs, b.pushes[i].pack)
+				size += b.pushes[i].bytes
+			}
+		}
+	}
+	e.parcel.Entry, e.next = r.state.Next(votes, r.Env.Now().UnixMilli())
+	e.record()
+}
+
+// adopt commits an entry that an earlier epoch left recorded.
+func (r *repo) adopt(published *protocol.State, orphan *protocol.Parcel) {
+	next, ok := published.Apply(orphan.Entry)
+	if !ok {
+		r.Log.Error("a recorded entry does not follow from the published state", "repo", r.name, "position", next.Position)
+		r.end(protocol.Why_NO_QUORUM)
+		return
+	}
+	(&proposal{repo: r, parcel: orphan, next: next, adopted: true}).record()
+}
+
+func (e *proposal) record() {
+	e.proposal = e
+	bare := &protocol.Message_Record{Record: &protocol.Record{Parcel: &protocol.Parcel{Entry: e.parcel.Entry}}}
+	patience := claimPatience
+	for _, v := range e.parcel.Entry.Pushes {
+		patience = max(patience, v.Push.Patience())
+	}
+	e.poll = poll{repo: e.name, heard: e.heard, deadline: e.Env.Now().Add(patience)}
+	e.poll.expired = func() { e.end(protocol.Why_NO_QUORUM) }
+	e.poll.question = func(node string) protocol.Body {
+		if e.adopted || slices.Contains(e.needPacks, node) {
+			return &protocol.Message_Record{Record: &protocol.Record{Parcel: e.parcel}}
+		}
+		return bare
+	}
+	e.open(&e.poll)
+}
+
+func (e *proposal) heard(from protocol.Peer, m *protocol.Message) bool {
+	switch {
+	case m.GetDone() == nil:
+		if m.GetRefusal().GetWhy() == protocol.Why_NEED_PACKS && !slices.Contains(e.needPacks, from.Node) {
+			e.needPacks = append(e.needPacks, from.Node)
+		}
+		return false
+	case from.Node == e.Self && len(e.nodes) > 1:
+		e.ownAck = []protocol.Peer{from}
+	default:
+		e.acked = append(e.acked, from)
+	}
+	if e.config.Quorum(e.acked) {
+		e.commit()
+	} else if from.Node != e.Self {
+		e.askWitness(from.Node)
+	} else {
+		for _, p := range e.acked {
+			e.askWitness(p.Node)
+		}
+	}
+	return true
+}
+
+// askWitness commits on the own acknowledgement, if that completes a majority,
+// once node has heard the disk's write count. Any message carries the count.
+func (e *proposal) askWitness(node string) {
+	if e.proposal != e || e.ended || !e.config.Quorum(slices.Concat(e.acked, e.ownAck)) {
+		return
+	}
+	recall := &protocol.Message{
+		To: protocol.Role_WITNESS, From: protocol.Role_COORDINATOR,
+		Body: &protocol.Message_Recall{Recall: &protocol.Recall{Disk: e.ownAck[0].Disk}},
+	}
+	e.calls.Ask(node, recall, firstResend, func(answer *protocol.Message) {
+		if answer == nil {
+			e.Env.After(firstRetry, func() { e.askWitness(node) })
+		} else if e.proposal == e && !e.ended {
+			e.commit()
+		}
+	})
+}
+
+func (e *proposal) commit() {
+	e.poll.close()
+	e.proposal, e.state = nil, e.next
+	e.fenced = e.fenced || !e.adopted
+	entries.Inc()
+	e.publish()
+	for _, b := range e.ballots {
+		b.conclude()
+	}
+	e.proceed()
+	if !e.ended {
+		e.offerHome()
+	}
+}
+
+// publish tells every replica the committed position.
+func (r *repo) publish() {
+	m := r.message(r.name, &protocol.Message_Publish{Publish: &protocol.Publish{Position: r.state.Position, Id: r.state.Id}})
+	for _, node := range r.nodes {
+		r.Env.Send(node, m)
+	}
+}

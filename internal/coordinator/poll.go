@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/call"
+	"quorate/internal/protocol"
+)
+
+const (
+	// A lost message is rare, and a second copy of a large one is costly.
+	firstResend = 100 * time.Millisecond
+	lastResend  = 2 * time.Second
+	// An abstention usually ends within an fsync or two.
+	firstRetry = 2 * time.Millisecond
+	lastRetry  = 100 * time.Millisecond
+)
+
+// poll puts one question to every member of a group, and asks those again
+// that are silent or abstain, until it is closed or the reign ends.
+type poll struct {
+	call.Call
+	reign *reign
+	repo  string
+	// question returns what to send to a node now.
+	question func(node string) protocol.Body
+	// heard takes a member's answer, and reports whether to stop asking it.
+	heard func(from protocol.Peer, m *protocol.Message) bool
+	// expired is called, with the poll closed, if it is still open at deadline.
+	expired  func()
+	deadline time.Time
+
+	awaited  []string
+	inFlight []string // The awaited nodes that have not abstained since they were asked.
+	resendAt time.Time
+	resend   time.Duration
+	retry    time.Duration
+}
+
+func always(body protocol.Body) func(string) protocol.Body {
+	return func(string) protocol.Body { return body }
+}
+
+func (g *reign) open(p *poll) {
+	p.reign, p.awaited = g, slices.Clone(g.nodes)
+	p.resend, p.retry = firstResend, firstRetry
+	p.resendAt = g.Env.Now().Add(p.resend)
+	p.Answer, p.Late = p.receive, p.late
+	g.calls.Open(&p.Call, p.resend)
+	for _, node := range p.awaited {
+		p.ask(node)
+	}
+}
+
+func (p *poll) close() { p.reign.calls.Close(&p.Call) }
+
+func (p *poll) ask(node string) {
+	p.await(node)
+	if !slices.Contains(p.inFlight, node) {
+		p.inFlight = append(p.inFlight, node)
+	}
+	m := p.reign.message(p.repo, p.question(node))
+	m.Id = p.ID()
+	p.reign.Env.Send(node, m)
+}
+
+// await has node asked again at the next retry.
+func (p *poll) await(node string) {
+	if !slices.Contains(p.awaited, node) {
+		p.awaited = append(p.awaited, node)
+	}
+}
+
+func (p *poll) receive(from protocol.Peer, m *protocol.Message) {
+	g := p.reign
+	switch {
+	case g.ended:
+		p.close()
+	case m.GetRefusal().GetWhy() == protocol.Why_OUTDATED:
+		g.Map.Learn(m.GetRefusal().Config)
+		g.successor = m.Epoch
+		g.end(protocol.Why_NOT_COORDINATOR)
+	case g.config.Has(from):
+		p.inFlight = without(p.inFlight, from.Node)
+		if p.heard(from, m) {
+			p.awaited = without(p.awaited, from.Node)
+		} else {
+			p.retrySoon()
+		}
+	}
+}
+
+func (p *poll) retrySoon() {
+	p.reign.calls.Hurry(&p.Call, p.retry)
+	p.retry = min(2*p.retry, lastRetry)
+}
+
+func (p *poll) late() {
+	g, now := p.reign, p.reign.Env.Now()
+	switch {
+	case !g.sound():
+		p.close()
+		return
+	case !now.Before(p.deadline):
+		p.close()
+		p.expired()
+		return
+	case !now.Before(p.resendAt):
+		p.resend = min(2*p.resend, lastResend)
+		p.resendAt, p.inFlight = now.Add(p.resend), nil
+	}
+	for _, node := range p.awaited {
+		if g.Env.UpFor(node) == 0 {
+			p.inFlight = without(p.inFlight, node) // Ask as soon as it is back.
+		} else if !slices.Contains(p.inFlight, node) {
+			p.ask(node)
+		}
+	}
+	g.calls.Wait(&p.Call, min(p.resendAt.Sub(now), p.deadline.Sub(now)))
+}
+
+// gather asks every member for a plain yes, and calls done once enough have said it.
+func (g *reign) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
+	var agreed []protocol.Peer
+	p.heard = func(from protocol.Peer, m *protocol.Message) bool {
+		if m.GetDone() == nil {
+			return false
+		}
+		if agreed = append(agreed, from); enough(agreed) {
+			p.close()
+			done()
+		}
+		return true
+	}
+	g.open(p)
+}
+
+func without(nodes []string, node string) []string {
+	if i := slices.Index(nodes, node); i >= 0 {
+		return slices.Delete(nodes, i, i+1)
+	}
+	return nodes
+}

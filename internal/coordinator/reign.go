@@ -1,0 +1,210 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+const (
+	// claimPatience covers an fsync on a struggling majority.
+	claimPatience = 3 * time.Second
+	// steadyFor is how long a group's home must be up before it is given the group back.
+	steadyFor = 5 * time.Second
+	// handoverGap spaces the offers to a home that does not take the group.
+	handoverGap = 10 * time.Second
+	// maxAskers bounds those who wait for a claim. They ask again.
+	maxAskers = 256
+)
+
+// reign is this node's coordination of one group in one epoch, from the
+// canvass before its claim until it ends. Nothing of it carries into the next.
+type reign struct {
+	*Coordinator
+	config *protocol.Config
+	nodes  []string
+	epoch  *protocol.Epoch
+	// leading is set once a majority has promised epoch.
+	leading bool
+	ended   bool
+	// successor is the epoch that ended the reign, if it is known.
+	successor *protocol.Epoch
+	askers    []request
+	repos     map[string]*repo
+	// banned holds the pushes that were resolved before they arrived.
+	banned map[string]bool
+	// pushes counts the unanswered submissions.
+	pushes     int
+	handoverAt time.Time
+	move       moveState
+}
+
+// leading returns the reign in which the node may serve req, or refuses it.
+func (c *Coordinator) leading(req request, known *protocol.Epoch) *reign {
+	g := c.current(req.Group, known)
+	if g == nil || !g.leading {
+		c.refuse(req, protocol.Why_NOT_COORDINATOR, "")
+		return nil
+	}
+	return g
+}
+
+// current returns the group's reign, unless known shows that it is over.
+func (c *Coordinator) current(group uint32, known *protocol.Epoch) *reign {
+	g := c.reigns[group]
+	if g == nil {
+		return nil
+	}
+	if g.leading && known.Compare(g.epoch) > 0 || c.Map.Config(group).Version > g.config.Version {
+		g.end(protocol.Why_NOT_COORDINATOR)
+		return nil
+	}
+	return g
+}
+
+// lead answers with the node's epoch, claiming one first if it has none.
+func (c *Coordinator) lead(req request) {
+	c.Map.Learn(req.GetLead().Config)
+	config := c.Map.Config(req.Group)
+	switch g := c.current(req.Group, req.Epoch); {
+	case c.Env.UpFor(c.Self) == 0:
+		c.refuse(req, protocol.Why_NOT_COORDINATOR, "")
+	case !slices.Contains(config.Nodes(), c.Self):
+		c.answer(req, nil, &protocol.Message_Refusal{Refusal: &protocol.Refusal{Why: protocol.Why_OUTDATED, Config: config}})
+	case !config.Reachable(c.Env):
+		c.refuse(req, protocol.Why_NO_QUORUM, "")
+	case g == nil:
+		g = c.begin(config)
+		g.askers = []request{req}
+		if req.GetLead().Handover {
+			g.claim(req.Epoch)
+		} else {
+			g.canvass(req.Epoch)
+		}
+	case g.leading:
+		c.answer(req, g.epoch, protocol.Yes)
+	case len(g.askers) < maxAskers:
+		g.askers = append(g.askers, req)
+	}
+}
+
+func (c *Coordinator) begin(config *protocol.Config) *reign {
+	g := &reign{
+		Coordinator: c, config: config, nodes: config.Nodes(),
+		epoch: &protocol.Epoch{Version: config.Version, Node: c.Self},
+	}
+	c.reigns[config.Group] = g
+	return g
+}
+
+// canvass claims the group only if a majority no longer hears its
+// coordinator, so that a node with bad links cannot keep deposing a good one.
+func (g *reign) canvass(highest *protocol.Epoch) {
+	var willing, loyal []protocol.Peer
+	p := g.reignPoll(&protocol.Message_Canvass{Canvass: &protocol.Canvass{}})
+	p.heard = func(from protocol.Peer, m *protocol.Message) bool {
+		highest = protocol.MaxEpoch(highest, m.Epoch)
+		switch {
+		case m.GetDone() != nil:
+			willing = append(willing, from)
+		case m.GetRefusal().GetWhy() == protocol.Why_LOYAL:
+			loyal = append(loyal, from)
+		default:
+			return false
+		}
+		mayAgree := func(member *protocol.Member) bool {
+			return g.Env.UpFor(member.Node) > 0 && !member.Among(loyal)
+		}
+		if g.config.Quorum(willing) {
+			p.close()
+			g.claim(highest)
+		} else if len(loyal) > 0 && !g.config.Majority(mayAgree) {
+			g.successor = highest
+			g.end(protocol.Why_LOYAL)
+		}
+		return true
+	}
+	p.deadline = g.Env.Now().Add(3 * firstResend)
+	g.open(p)
+}
+
+func (g *reign) claim(highest *protocol.Epoch) {
+	g.epoch = &protocol.Epoch{Version: g.config.Version, Round: highest.GetRound() + 1, Node: g.Self, Nonce: g.Env.Random()}
+	g.gather(g.reignPoll(&protocol.Message_Claim{Claim: &protocol.Claim{}}), g.config.Quorum, func() {
+		claims.Inc()
+		g.leading = true
+		for _, req := range g.askers {
+			g.answer(req, g.epoch, protocol.Yes)
+		}
+		g.askers = nil
+		if g.config.Joint() {
+			g.queueMove()
+		}
+	})
+}
+
+// reignPoll returns a poll without which the reign cannot go on.
+func (g *reign) reignPoll(body protocol.Body) *poll {
+	return &poll{
+		question: always(body), deadline: g.Env.Now().Add(claimPatience),
+		expired: func() { g.end(protocol.Why_NO_QUORUM) },
+	}
+}
+
+// sound ends the reign if it has lost its majority or its configuration, and
+// reports whether it goes on.
+func (g *reign) sound() bool {
+	if !g.ended && g.current(g.config.Group, nil) != nil && !g.config.Reachable(g.Env) {
+		g.end(protocol.Why_NO_QUORUM)
+	}
+	return !g.ended
+}
+
+// end gives up the epoch and answers everyone who waits. An entry in flight
+// is left for the next epoch to adopt or to kill.
+func (g *reign) end(why protocol.Why) {
+	if g.ended {
+		return
+	}
+	g.ended = true
+	delete(g.reigns, g.config.Group)
+	for _, req := range g.askers {
+		g.answer(req, g.successor, protocol.Refuse(why, ""))
+	}
+	for _, name := range slices.Sorted(maps.Keys(g.repos)) {
+		g.repos[name].abandon(why)
+	}
+	g.leaveMove()
+}
+
+// offerHome spreads coordination out again after a failover. It waits for a
+// quiet moment, but not for ever: a handover costs the pushes in flight a resolve.
+func (g *reign) offerHome() {
+	home := g.nodes[0]
+	if home == g.Self || g.config.Joint() {
+		return
+	}
+	steady := g.Env.UpFor(home)
+	if steady < steadyFor || g.pushes > 0 && steady < steadyFor+handoverGap || g.Env.Now().Before(g.handoverAt) {
+		return
+	}
+	g.handoverAt = g.Env.Now().Add(handoverGap)
+	g.Env.Send(home, leadRequest(g.config, g.epoch, true))
+}
+
+func leadRequest(config *protocol.Config, epoch *protocol.Epoch, handover bool) *protocol.Message {
+	return &protocol.Message{
+		To: protocol.Role_COORDINATOR, From: protocol.Role_COORDINATOR, Group: config.Group, Epoch: epoch,
+		Body: &protocol.Message_Lead{Lead: &protocol.Lead{Handover: handover, Config: config}},
+	}
+}
+
+// message returns a request to a replica.
+func (g *reign) message(repo string, body protocol.Body) *protocol.Message {
+	return &protocol.Message{
+		To: protocol.Role_REPLICA, From: protocol.Role_COORDINATOR,
+		Group: g.config.Group, Repo: repo, Epoch: g.epoch, Body: body,
+	}
+}

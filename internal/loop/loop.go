@@ -1,0 +1,104 @@
+// Package loop is the real protocol.Env: a lock that admits one event at a
+// time, the system's clock, and goroutines for work that blocks.
+package loop
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+// maxIdleWorkers bounds the goroutines kept for their grown stacks.
+const maxIdleWorkers = 128
+
+// Network is the part of an Env that the transport provides.
+type Network interface {
+	Send(to string, m *protocol.Message)
+	UpFor(node string) time.Duration
+}
+
+// Loop runs events on whichever goroutine brings them, which saves a hand-off for each.
+type Loop struct {
+	Network
+
+	mu      sync.Mutex
+	stopped bool
+
+	jobs    chan job
+	idle    atomic.Int32
+	working sync.WaitGroup
+}
+
+type job struct{ work, done func() }
+
+// New returns a running loop.
+func New(network Network) *Loop { return &Loop{Network: network, jobs: make(chan job)} }
+
+// Do runs fn as an event, unless the loop has stopped.
+func (l *Loop) Do(fn func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.stopped {
+		fn()
+	}
+}
+
+// Stop ends all events, and waits for the work in progress.
+func (l *Loop) Stop() {
+	l.Do(func() {
+		l.stopped = true
+		close(l.jobs)
+	})
+	l.working.Wait()
+}
+
+// Now implements protocol.Env.
+func (*Loop) Now() time.Time { return time.Now() }
+
+// Random implements protocol.Env.
+func (*Loop) Random() uint64 { return rand.Uint64() }
+
+// After implements protocol.Env.
+func (l *Loop) After(d time.Duration, fn func()) { time.AfterFunc(d, func() { l.Do(fn) }) }
+
+// Go implements protocol.Env. Callers bound how much work they start.
+func (l *Loop) Go(work, done func()) {
+	select {
+	case l.jobs <- job{work, done}:
+	default:
+		l.working.Go(func() { l.serve(job{work, done}) })
+	}
+}
+
+func (l *Loop) serve(j job) {
+	for more := true; more; l.idle.Add(-1) {
+		j.work()
+		l.Do(j.done)
+		if more = l.idle.Add(1) <= maxIdleWorkers; more {
+			j, more = <-l.jobs
+		}
+	}
+}
+
+// Await runs start as an event, and waits until that or a later event calls done.
+func Await[T any](ctx context.Context, l *Loop, start func(done func(T, error))) (T, error) {
+	var value T
+	ended := make(chan error, 1)
+	l.Do(func() {
+		start(func(v T, err error) {
+			value = v
+			ended <- err
+		})
+	})
+	select {
+	case err := <-ended:
+		return value, err
+	case <-ctx.Done():
+		var none T
+		return none, ctx.Err()
+	}
+}

@@ -1,0 +1,251 @@
+package repair
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/call"
+	"quorate/internal/protocol"
+)
+
+const (
+	// compareGap is the time between routine comparisons. They catch only what
+	// no broken connection gave away, so they can be rare.
+	compareGap      = 30 * time.Second
+	comparePatience = 5 * time.Second
+	// maxListed bounds one answer, beyond its last group.
+	maxListed = 4096
+	// maxBacklog holds back a comparison that would find more than memory should hold.
+	maxBacklog = 20_000
+	// retryGap is the wait for room in the backlog, or for a peer that did not answer.
+	retryGap = 250 * time.Millisecond
+)
+
+// Disk is what a Finder reads of the store.
+type Disk interface {
+	// GroupDigest returns the sum of protocol.GroupTerm over a group. It does not block.
+	GroupDigest(group uint32) uint64
+	List(group uint32) ([]*protocol.Summary, error)
+}
+
+// Replica is what a Finder needs of the replica, whose Env it shares.
+type Replica interface {
+	// Learn says that source has published more of a repository.
+	Learn(ahead *protocol.Summary, source string)
+	// Backlog counts the repositories that await repair.
+	Backlog() int
+	// Unsettled returns the repositories that are stale or have a recorded
+	// entry, each with the position that would settle it.
+	Unsettled() map[string]uint64
+	// Reached reports whether the replica is sound and has published a position that it learned of.
+	Reached(repo string, position uint64) bool
+}
+
+// Options is what a Finder is made from.
+type Options struct {
+	Env     protocol.Env
+	Self    string
+	Map     *protocol.Map
+	Log     *slog.Logger
+	Disk    Disk
+	Replica Replica
+}
+
+// Finder compares a node with its peers, one digest a group, and lists only the groups that differ.
+type Finder struct {
+	Options
+	calls *call.Table
+	// shared holds the groups that each peer has too. It is nil after the map changes.
+	shared map[string][]uint32
+	// comparing holds the peers being compared with, each with those who wait
+	// for a comparison that starts after theirs did.
+	comparing map[string][]func(*comparison)
+	listing   int
+}
+
+// comparison is one pass over the groups shared with a peer.
+type comparison struct {
+	peer   string
+	groups []uint32
+	// ahead holds the positions that the peer has and this node lacked.
+	ahead    map[string]uint64
+	complete bool
+	waiting  []func(*comparison)
+}
+
+// NewFinder returns a finder that compares at once, and then now and then.
+func NewFinder(o Options) *Finder {
+	f := &Finder{Options: o, calls: call.NewTable(o.Env), comparing: map[string][]func(*comparison){}}
+	f.routine()
+	return f
+}
+
+func (f *Finder) routine() {
+	for _, peer := range f.Peers() {
+		f.compare(peer, nil)
+	}
+	f.Env.After(compareGap/2+time.Duration(f.Env.Random()%uint64(compareGap)), f.routine)
+}
+
+// Peers returns the nodes that share a group with this one, in order.
+func (f *Finder) Peers() []string {
+	if f.shared == nil {
+		f.shared = f.Map.Shared(f.Self)
+	}
+	return slices.Sorted(maps.Keys(f.shared))
+}
+
+// MapChanged tells the finder that configurations have changed.
+func (f *Finder) MapChanged() { f.shared = nil }
+
+// Changed tells the finder that a node came up or went down. Either side of a
+// broken connection may have missed entries.
+func (f *Finder) Changed(node string, up bool) {
+	if f.calls.Changed(node, up); up && slices.Contains(f.Peers(), node) {
+		f.compare(node, nil)
+	}
+}
+
+// Receive handles a message addressed to the finder.
+func (f *Finder) Receive(from protocol.Peer, m *protocol.Message) {
+	answer := func(body protocol.Body) { f.Env.Send(from.Node, m.Answer(body)) }
+	switch body := m.Body.(type) {
+	case *protocol.Message_Compare:
+		f.list(body.Compare, answer)
+	case *protocol.Message_Survey:
+		f.survey(answer)
+	default:
+		f.calls.Deliver(from, m)
+	}
+}
+
+// compare has a comparison with peer start, now or after the one in progress, and then calls done.
+func (f *Finder) compare(peer string, done func(*comparison)) {
+	if done == nil {
+		done = func(*comparison) {}
+	}
+	next, busy := f.comparing[peer]
+	if f.comparing[peer] = append(next, done); !busy {
+		f.begin(peer)
+	}
+}
+
+func (f *Finder) begin(peer string) {
+	f.Peers()
+	c := &comparison{peer: peer, groups: f.shared[peer], ahead: map[string]uint64{}, waiting: f.comparing[peer]}
+	f.comparing[peer] = nil
+	f.ask(c)
+}
+
+func (f *Finder) end(c *comparison) {
+	if len(f.comparing[c.peer]) > 0 {
+		f.begin(c.peer)
+	} else {
+		delete(f.comparing, c.peer)
+	}
+	for _, done := range c.waiting {
+		done(c)
+	}
+}
+
+func (f *Finder) ask(c *comparison) {
+	if f.Replica.Backlog() >= maxBacklog {
+		c.ahead = map[string]uint64{} // The backlog has them.
+		f.Env.After(retryGap, func() { f.ask(c) })
+		return
+	}
+	digests := make([]uint64, len(c.groups))
+	for i, group := range c.groups {
+		digests[i] = f.Disk.GroupDigest(group)
+	}
+	m := &protocol.Message{
+		To: protocol.Role_REPAIR, From: protocol.Role_REPAIR,
+		Body: &protocol.Message_Compare{Compare: &protocol.Compare{Groups: c.groups, Digests: digests}},
+	}
+	f.calls.Ask(c.peer, m, comparePatience, func(answer *protocol.Message) {
+		if listed := answer.GetListed(); listed != nil {
+			f.differences(c, listed)
+		} else if f.Env.UpFor(c.peer) > 0 {
+			f.Env.After(retryGap, func() { f.ask(c) })
+		} else {
+			f.end(c)
+		}
+	})
+}
+
+// differences tells the replica of each listed repository in which the peer is ahead.
+func (f *Finder) differences(c *comparison, listed *protocol.Listed) {
+	var ahead []*protocol.Summary
+	var err error
+	f.Env.Go(func() { ahead, err = f.aheadOfMine(listed.Repos) }, func() {
+		for _, theirs := range ahead {
+			c.ahead[theirs.Repo] = theirs.Position
+			f.Replica.Learn(theirs, c.peer)
+		}
+		if err != nil {
+			f.Log.Error("could not list a group", "error", err)
+		} else if listed.Resume != 0 {
+			i, _ := slices.BinarySearch(c.groups, listed.Resume)
+			c.groups = c.groups[i:]
+			f.ask(c)
+			return
+		}
+		c.complete = err == nil
+		f.end(c)
+	})
+}
+
+func (f *Finder) aheadOfMine(theirs []*protocol.Summary) (ahead []*protocol.Summary, err error) {
+	listed, mine := map[uint32]bool{}, map[string]uint64{}
+	for _, s := range theirs {
+		if group := f.Map.Group(s.Repo); !listed[group] {
+			listed[group] = true
+			repos, err := f.Disk.List(group)
+			if err != nil {
+				return nil, err
+			}
+			for _, own := range repos {
+				mine[own.Repo] = own.Position
+			}
+		}
+		if s.Position > mine[s.Repo] {
+			ahead = append(ahead, s)
+		}
+	}
+	return ahead, nil
+}
+
+// list answers a peer's comparison.
+func (f *Finder) list(theirs *protocol.Compare, answer func(protocol.Body)) {
+	if f.listing >= maxBudget {
+		answer(protocol.Refuse(protocol.Why_BUSY, ""))
+		return
+	}
+	f.listing++
+	listed := &protocol.Listed{}
+	var err error
+	f.Env.Go(func() {
+		for i, group := range theirs.Groups {
+			if digest := f.Disk.GroupDigest(group); digest == 0 || digest == theirs.Digests[i] {
+				continue
+			}
+			if len(listed.Repos) >= maxListed {
+				listed.Resume = group
+				return
+			}
+			var repos []*protocol.Summary
+			if repos, err = f.Disk.List(group); err != nil {
+				return
+			}
+			listed.Repos = append(listed.Repos, repos...)
+		}
+	}, func() {
+		if f.listing--; err != nil {
+			answer(protocol.Refuse(protocol.Why_ABSTAIN, err.Error()))
+		} else {
+			answer(&protocol.Message_Listed{Listed: listed})
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package repair
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	maxBudget, minBudget = 16, 2
+	// calmLatency is the time to record an entry below which repair has its whole budget.
+	calmLatency = 3 * time.Millisecond
+	// forgetAfter is how long the last pushes speak for the present.
+	forgetAfter = time.Second
+)
+
+var backlog = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "quorate_repair_backlog", Help: "Stale replicas on this node that are waiting or being repaired.",
+})
+
+// Gauge follows the latency of live pushes, so that background work can yield
+// to them. One goroutine at a time observes, and any may read.
+type Gauge struct {
+	mean     atomic.Int64
+	observed atomic.Pointer[time.Time]
+}
+
+// Observe takes in how long an entry took to record.
+func (g *Gauge) Observe(now time.Time, took time.Duration) {
+	g.observed.Store(&now)
+	mean := g.mean.Load()
+	g.mean.Store(mean + (int64(min(took, 10*calmLatency))-mean)/32)
+}
+
+// Budget returns how many repairs a node may run, and serve, at once.
+func (g *Gauge) Budget(now time.Time) int {
+	mean, observed := time.Duration(g.mean.Load()), g.observed.Load()
+	if mean <= calmLatency || now.Sub(*observed) > forgetAfter {
+		return maxBudget
+	}
+	return max(minBudget, int(maxBudget*calmLatency/mean))
+}
+
+// Busy reports whether live pushes are slow enough that background work should wait.
+func (g *Gauge) Busy(now time.Time) bool { return g.Budget(now) <= maxBudget/4 }

@@ -1,0 +1,305 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/protocol"
+	"quorate/internal/repair"
+)
+
+const (
+	pullPatience = 2 * time.Second
+	// maxPulledEntries bounds one answer to a pull, as maxPageBytes does.
+	maxPulledEntries = 512
+	// wantedFor is how long a repository counts as busy after a push.
+	wantedFor = time.Second
+	// recheckGap spaces a replica's checks of itself while a vote stays split.
+	recheckGap = time.Second
+	// retryPause follows a round in which no source could help.
+	retryPause = 50 * time.Millisecond
+)
+
+// mending is the state of a repository's repair.
+type mending struct {
+	// unflagged is set while row.Wrong has yet to be written.
+	unflagged bool
+	// needSnapshot is set when entries alone cannot bring the replica up to date.
+	needSnapshot bool
+	pulling      bool
+	// attempts counts the fruitless ones in a row, and so picks the next source.
+	attempts int
+	// wantedAt is when a push last needed this replica.
+	wantedAt  time.Time
+	checkedAt time.Time
+}
+
+// stale reports whether the replica needs a peer's help. One that is an entry
+// or two behind on the live stream does not.
+func (p *repo) stale() bool {
+	next := p.offers[p.published()+1]
+	return p.row.Wrong || p.known.GetPosition() > p.published() && (next == nil || !next.committed)
+}
+
+// review keeps the repository in the repair queue for as long as it is stale,
+// and holds its place in the budget until what was fetched has been applied.
+func (p *repo) review() {
+	stale := p.stale()
+	switch {
+	case !stale && !p.repairs.Has(p.name), p.pulling, p.busy && p.repairs.Running(p.name):
+	case !stale || !p.group.member() || p.paused() || p.busy:
+		p.repairs.Remove(p.name)
+	default:
+		p.repairs.Add(p.name, p.urgency())
+	}
+}
+
+func (p *repo) urgency() repair.Urgency {
+	nodes := p.Map.Config(p.group.id).Nodes()
+	scarce := slices.ContainsFunc(nodes, func(node string) bool { return p.Env.UpFor(node) == 0 })
+	switch wanted := p.Env.Now().Sub(p.wantedAt) < wantedFor; {
+	case wanted && scarce:
+		return repair.Awaited
+	case scarce:
+		return repair.Scarce
+	case wanted:
+		return repair.Busy
+	default:
+		return repair.Rest
+	}
+}
+
+// others returns the group's other nodes that are up, the likeliest source first.
+func (p *repo) others() []string {
+	nodes := slices.DeleteFunc(p.Map.Config(p.group.id).Nodes(), func(node string) bool {
+		return node == p.Self || p.Env.UpFor(node) == 0
+	})
+	if i := slices.Index(nodes, p.source); i > 0 {
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+	}
+	return nodes
+}
+
+// mend makes one attempt at repair. The queue calls it when the budget allows.
+func (p *repo) mend() {
+	sources := p.others()
+	switch {
+	case p.busy || !p.stale() || !p.group.member():
+		p.repairs.Remove(p.name)
+	case len(sources) == 0:
+		p.pause(failurePause)
+		p.repairs.Remove(p.name)
+	case p.row.Wrong || p.needSnapshot:
+		p.snapshot(sources[p.attempts%len(sources)], len(sources))
+	default:
+		p.pull(sources[p.attempts%len(sources)], len(sources))
+	}
+}
+
+func (p *repo) fruitless(sources int) {
+	if p.attempts++; p.attempts%sources == 0 {
+		p.pause(min(time.Duration(p.attempts/sources)*retryPause, 2*time.Second))
+	}
+}
+
+func (p *repo) pull(source string, sources int) {
+	p.pulling = true
+	after := p.published()
+	m := &protocol.Message{
+		To: protocol.Role_REPLICA, From: protocol.Role_REPLICA, Group: p.group.id, Repo: p.name,
+		Body: &protocol.Message_Pull{Pull: &protocol.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited}},
+	}
+	p.calls.Ask(source, m, pullPatience, func(answer *protocol.Message) {
+		if p.pulling = false; p.place == nil {
+			return
+		}
+		switch pulled := answer.GetPulled(); {
+		case len(pulled.GetParcels()) > 0:
+			repairs.WithLabelValues("entries").Inc()
+			p.attempts = 0
+			p.learn(pulled.Published.Position, pulled.Published.Id, source)
+			for _, parcel := range pulled.Parcels {
+				p.heard(&protocol.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
+				if o := p.accept(parcel); o != nil {
+					o.committed = true
+				}
+			}
+		case answer.GetRefusal().GetWhy() == protocol.Why_TRIMMED:
+			p.needSnapshot = p.published() == after
+		default:
+			p.fruitless(sources)
+		}
+		p.advance()
+	})
+}
+
+// servePull sends a peer the entries that it lacks. They prove themselves, and
+// the peer runs each one, so even a wrong replica cannot pass on its fault.
+func (p *repo) servePull(req request, pull *protocol.Pull) {
+	p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
+	send := func() {
+		if !pull.Urgent && p.pulls >= p.Gauge.Budget(p.Env.Now()) {
+			p.refuse(req, protocol.Why_BUSY)
+			return
+		}
+		p.pulls++
+		look(p, func(v View) (*protocol.Pulled, error) { return parcelsAfter(v, pull.After) }, func(pulled *protocol.Pulled, err error) {
+			switch p.pulls--; {
+			case errors.Is(err, ErrTrimmed) || errors.Is(err, ErrNoPack):
+				p.refuse(req, protocol.Why_TRIMMED)
+			case err != nil:
+				p.abstain(req)
+			default:
+				p.answer(req, &protocol.Message_Pulled{Pulled: pulled})
+			}
+		})
+	}
+	switch {
+	case p.published() > pull.After:
+		send()
+	case p.stale() || p.known.GetPosition() <= pull.After:
+		p.abstain(req)
+	default:
+		p.awaitFor(req, pull.After+1, send)
+	}
+}
+
+func parcelsAfter(v View, after uint64) (*protocol.Pulled, error) {
+	state := v.Row().State
+	pulled := &protocol.Pulled{Published: &protocol.Publish{Position: state.GetPosition(), Id: state.GetId()}}
+	entries, err := page(v, after, maxPulledEntries)
+	for i, size := 0, 0; err == nil && i < len(entries) && size < maxPageBytes; i++ {
+		parcel := &protocol.Parcel{Entry: entries[i]}
+		if parcel.Packs, err = packsOf(v, entries[i], nil); err == nil {
+			pulled.Parcels, size = append(pulled.Parcels, parcel), size+parcel.SizeVT()
+		}
+	}
+	return pulled, err
+}
+
+var errUnsound = errors.New("the snapshot does not match its digest, or is behind")
+
+func (p *repo) snapshot(source string, sources int) {
+	mine := p.row
+	var state *protocol.State
+	p.exclusively(func() error {
+		snapshot, err := p.Peers.Snapshot(source, p.name, mine)
+		if err != nil {
+			return err
+		}
+		if state = snapshot.State; !state.Sealed() || !state.Holds(snapshot.Refs) || state.GetPosition() < mine.State.GetPosition() {
+			return errUnsound
+		}
+		return p.Store.Install(p.name, snapshot)
+	}, func(err error) {
+		if err != nil {
+			p.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
+			p.fruitless(sources)
+			return
+		}
+		repairs.WithLabelValues("snapshot").Inc()
+		// Damage found during the copy of a replica that was merely behind has not been mended.
+		row := &protocol.Row{State: state, Wrong: p.unflagged}
+		if state.GetPosition() == mine.State.GetPosition() {
+			row.Recorded = mine.Recorded
+			p.fruitless(sources)
+		} else {
+			p.attempts = 0
+		}
+		if p.needSnapshot = false; mine.Wrong {
+			p.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
+			p.attempts, p.pausedUntil = 0, time.Time{}
+			for _, o := range p.offers {
+				o.checked, o.next = nil, nil
+			}
+		}
+		p.setRow(row)
+		p.expireOffers(p.changedAt)
+	})
+}
+
+// markWrong takes the replica out of votes and reads until it has a snapshot.
+func (p *repo) markWrong(reason string) {
+	if p.row == nil || p.row.Wrong || p.place == nil {
+		return
+	}
+	wrong.Inc()
+	p.Log.Warn("replica is wrong", "repo", p.name, "position", p.published(), "reason", reason)
+	p.row = &protocol.Row{State: p.row.State, Recorded: p.row.Recorded, Wrong: true}
+	p.unflagged = true
+	for _, n := range p.runs {
+		p.dropRun(n)
+	}
+	p.release(false, func(waiter) bool { return true })
+	p.watch()
+}
+
+func (p *repo) flag() {
+	p.exclusively(func() error { return p.Store.MarkWrong(p.name) }, func(err error) {
+		if p.unflagged = err != nil; err != nil {
+			p.failed("flag", p.name, err)
+			p.pause(failurePause)
+		}
+	})
+}
+
+// dissent deals with a vote that differed from others'. With no majority to
+// say who is wrong, the digest does.
+func (p *repo) dissent(d *protocol.Dissent) {
+	if d.Outvoted {
+		p.markWrong("outvoted")
+		return
+	}
+	if now := p.Env.Now(); now.Sub(p.checkedAt) >= recheckGap {
+		p.checkedAt = now
+		look(p, func(v View) (protocol.Digest, error) {
+			var digest protocol.Digest
+			err := v.Refs("", func(ref *protocol.Ref) bool {
+				digest.Change(ref.Name, nil, ref.Id)
+				return true
+			})
+			if err == nil && digest != protocol.ParseDigest(v.Row().State.GetDigest()) {
+				err = errDigest
+			}
+			return digest, err
+		}, func(protocol.Digest, error) { p.advance() })
+	}
+}
+
+// Suspect marks a repository wrong, as something outside the replica found it damaged.
+func (r *Replica) Suspect(name string) {
+	r.repo(name).receive(request{Message: &protocol.Message{
+		Repo: name, Body: &protocol.Message_Dissent{Dissent: &protocol.Dissent{Outvoted: true}},
+	}})
+}
+
+// Learn implements repair.Replica.
+func (r *Replica) Learn(ahead *protocol.Summary, source string) {
+	p := r.repo(ahead.Repo)
+	p.learn(ahead.Position, ahead.Id, source)
+	p.advance()
+}
+
+// Backlog implements repair.Replica.
+func (r *Replica) Backlog() int { return r.repairs.Len() }
+
+// Reached implements repair.Replica.
+func (r *Replica) Reached(name string, position uint64) bool {
+	p := r.repos[name]
+	return p == nil || !p.group.member() || p.row != nil && !p.row.Wrong && p.published() >= position
+}
+
+// Unsettled implements repair.Replica.
+func (r *Replica) Unsettled() map[string]uint64 {
+	targets := map[string]uint64{}
+	for _, name := range slices.AppendSeq(r.repairs.Names(), maps.Keys(r.watched)) {
+		if p := r.repos[name]; p.row == nil || p.stale() {
+			targets[name] = p.known.GetPosition()
+		} else if p.row.Recorded != nil && p.group.member() {
+			targets[name] = p.published() + 1
+		}
+	}
+	return targets
+}

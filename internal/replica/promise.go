@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"slices"
+
+	"quorate/internal/protocol"
+)
+
+// group is the replica's promise to one group.
+type group struct {
+	*Replica
+	id uint32
+	// Work from an epoch below promised is refused. Work from promised waits
+	// until durable has caught up, which it does only after every record from
+	// earlier epochs has ended. So a new coordinator sees all such records.
+	promised, durable *protocol.Epoch
+	waiting           []request
+	promising         bool
+	recording         int
+
+	// writes counts the repositories that are being written or mended.
+	writes int
+	// leaving is set while the group's data is being deleted.
+	leaving, dropping bool
+}
+
+func (r *Replica) group(id uint32) *group {
+	g := r.groups[id]
+	if g == nil {
+		g = &group{Replica: r, id: id}
+		r.groups[id] = g
+	}
+	return g
+}
+
+// obeys reports whether req may be handled now. If not, it is refused, or
+// handled again once its epoch is durably promised.
+func (g *group) obeys(req request) bool {
+	switch {
+	case req.Epoch.Compare(g.promised) < 0:
+		g.refuse(req, protocol.Why_OUTDATED)
+	case g.leaving:
+		g.abstain(req)
+	case req.Epoch.Compare(g.durable) == 0:
+		return true
+	default:
+		g.promised = req.Epoch
+		g.waiting = g.postpone(g.waiting, req)
+		g.proceed()
+	}
+	return false
+}
+
+// proceed takes the group's next step, if nothing in progress forbids it.
+func (g *group) proceed() {
+	switch {
+	case g.promising || g.recording > 0:
+	case g.promised != g.durable:
+		g.promising = true
+		epoch := g.promised
+		g.write(func() error { return g.Store.Promise(g.id, epoch) }, func(err error) {
+			if g.promising = false; err != nil {
+				g.failed("promise", "", err)
+				g.resume(&g.waiting, g.abstain)
+				g.leaving = false
+				return
+			}
+			g.durable = epoch
+			g.resume(&g.waiting, g.redeliver)
+			g.proceed()
+		})
+	case g.leaving && !g.dropping && g.writes == 0:
+		g.drop()
+	}
+}
+
+// canvass says whether the replica would welcome a new coordinator.
+func (g *group) canvass(req request) {
+	present := g.promised.GetNode()
+	switch {
+	case req.Epoch.Version < g.promised.GetVersion():
+		g.refuse(req, protocol.Why_OUTDATED)
+	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node && g.Env.UpFor(present) > 0:
+		g.refuse(req, protocol.Why_LOYAL)
+	default:
+		g.answer(req, protocol.Yes)
+	}
+}
+
+func (g *group) list(req request) {
+	work(g.Replica, func() ([]*protocol.Summary, error) { return g.Store.List(g.id) }, func(repos []*protocol.Summary, err error) {
+		if err != nil {
+			g.failed("list", "", err)
+			g.abstain(req)
+			return
+		}
+		g.answer(req, &protocol.Message_Listed{Listed: &protocol.Listed{Repos: repos}})
+	})
+}
+
+// settle tells a new coordinator what is published and recorded. A replica
+// that is stale answers too, and one that has lost a pack still names the entry.
+func (p *repo) settle(req request) {
+	settled := &protocol.Settled{Row: p.row}
+	answer := func() { p.answer(req, &protocol.Message_Settled{Settled: settled}) }
+	if p.row.Recorded == nil {
+		answer()
+		return
+	}
+	look(p, func(v View) ([][]byte, error) { return packsOf(v, settled.Row.Recorded.Entry, nil) }, func(packs [][]byte, _ error) {
+		settled.Packs = packs
+		answer()
+	})
+}
+
+// secure answers once the replica holds a committed position durably.
+func (p *repo) secure(req request, s *protocol.Secure) {
+	p.learn(s.Position, s.Id, req.from.Node)
+	p.awaitFor(req, s.Position, func() {
+		p.write(p.Store.Sync, func(err error) {
+			if err != nil {
+				p.abstain(req)
+			} else {
+				p.answer(req, protocol.Yes)
+			}
+		})
+	})
+}
+
+// member reports whether the replica should hold the group. A promise newer
+// than the map comes from a coordinator that knows better.
+func (g *group) member() bool {
+	config := g.Map.Config(g.id)
+	return !g.leaving && (g.promised.GetVersion() > config.GetVersion() || slices.Contains(config.Nodes(), g.Self))
+}
+
+// Leave deletes a group's data if the node is no longer a member. It first
+// promises the version that removed it, so that it never tells anyone with an
+// older map that the repositories do not exist. Holds says whether the store
+// has published anything of the group.
+func (r *Replica) Leave(id uint32, holds bool) {
+	if !holds && r.groups[id].getPromised().GetRound() == 0 {
+		return
+	}
+	if g := r.group(id); !g.leaving && !g.member() {
+		g.leaving = true
+		g.promised = protocol.MaxEpoch(g.promised, &protocol.Epoch{Version: r.Map.Config(id).Version})
+		g.proceed()
+	}
+}
+
+func (g *group) getPromised() *protocol.Epoch {
+	if g == nil {
+		return nil
+	}
+	return g.promised
+}
+
+func (g *group) drop() {
+	g.dropping = true
+	g.write(func() error { return g.Store.Drop(g.id) }, func(err error) {
+		if err != nil {
+			g.failed("drop", "", err)
+		}
+		g.forget(g)
+		g.leaving, g.dropping = false, false
+	})
+}
