@@ -8,6 +8,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/control"
 	"quorate/internal/process"
+	"quorate/internal/node"
 	"quorate/internal/telemetry"
 )
 
@@ -31,7 +32,7 @@ func (c *controlCommand) Run(ctx context.Context) error {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
-	return serve(ctx, c.configFlags, auth.Node, config.DefaultNode(), unbuilt)
+	return serve(ctx, c.configFlags, auth.Node, config.DefaultNode(), node.Run)
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {

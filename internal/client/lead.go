@@ -80,7 +80,7 @@ func (g *group) ask(r *route, m *protocol.Message, wait time.Duration, done func
 
 func (g *group) send(r *route, m *protocol.Message) {
 	if m.Epoch = r.epoch; r.via != r.epoch.Node {
-		m = &protocol.Message{Body: &protocol.Message_Relay{Relay: &protocol.Relay{Peer: r.epoch.Node, Message: m}}}
+		m = protocol.Relayed(m, r.epoch.Node, false)
 	}
 	g.env.Send(r.via, m)
 }

@@ -126,7 +126,7 @@ func (c *Client) Survey(node string, done func(Survey, error)) {
 	m := &protocol.Message{To: protocol.Role_REPAIR, From: protocol.Role_CLIENT, Body: &protocol.Message_Survey{Survey: &protocol.Survey{}}}
 	c.calls.Ask(node, m, surveyPatience, func(answer *protocol.Message) {
 		if s := answer.GetSurveyed(); s != nil {
-			done(Survey{Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked}, nil)
+			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked}, nil)
 		} else {
 			done(Survey{}, ErrNoAnswer)
 		}

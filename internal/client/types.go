@@ -74,7 +74,20 @@ type Replica struct {
 	State *protocol.State
 }
 
+// Survey is what a node found when it compared itself with its peers.
+type Survey struct {
+	// Disk is the node's present disk id.
+	Disk uint64
+	// Stale counts its stale replicas, and Names has some of them.
+	Stale int
+	Names []string
+	// Unchecked lists the peers that it could not compare itself with.
+	Unchecked []string
+}
+
 var (
+	// ErrNoAnswer says that a node is down or silent.
+	ErrNoAnswer = errors.New("the node is not answering")
 	// ErrNoQuorum says that no replica could be proven current in time.
 	ErrNoQuorum = errors.New("no quorum: a majority of this repository's replicas is not answering")
 	// ErrTrimmed says that no replica has the entries asked for any more.

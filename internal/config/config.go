@@ -72,6 +72,8 @@ type Node struct {
 	Machine string `toml:"machine"`
 	// Weight is the node's share of groups, relative to the others'.
 	Weight float64 `toml:"weight"`
+	// History is how long events, the objects that they name and deleted repositories are kept.
+	History Duration `toml:"history"`
 }
 
 // Gateway configures a process that speaks Git and the API.
@@ -157,7 +159,7 @@ func DefaultControl() *Control {
 
 // DefaultNode returns the settings that a node's file need not give.
 func DefaultNode() *Node {
-	return &Node{Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1}
+	return &Node{Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1, History: Duration{14 * 24 * time.Hour}}
 }
 
 // DefaultGateway returns the settings that a gateway's file need not give.

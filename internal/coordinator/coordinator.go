@@ -60,12 +60,17 @@ func New(o Options) *Coordinator {
 // request is a message that awaits an answer.
 type request struct {
 	from protocol.Peer
+	// via is the node that relayed it, if one did.
+	via string
 	*protocol.Message
 }
 
 // Receive handles a message addressed to the coordinator.
-func (c *Coordinator) Receive(from protocol.Peer, m *protocol.Message) {
-	req := request{from, m}
+func (c *Coordinator) Receive(from protocol.Peer, m *protocol.Message) { c.ReceiveVia("", from, m) }
+
+// ReceiveVia handles a message whose answer must go back through the node that relayed it.
+func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *protocol.Message) {
+	req := request{from, via, m}
 	switch m.Body.(type) {
 	case *protocol.Message_Lead:
 		c.lead(req)
@@ -88,8 +93,11 @@ func (c *Coordinator) Idle() bool { return c.heldBytes == 0 }
 
 func (c *Coordinator) answer(req request, epoch *protocol.Epoch, body protocol.Body) {
 	m := req.Answer(body)
-	m.Epoch = epoch
-	c.Env.Send(req.from.Node, m)
+	if m.Epoch = epoch; req.via == "" {
+		c.Env.Send(req.from.Node, m)
+	} else {
+		c.Env.Send(req.via, protocol.Relayed(m, req.from.Node, false))
+	}
 }
 
 func (c *Coordinator) refuse(req request, why protocol.Why, detail string) {

@@ -87,11 +87,12 @@ func (e *proposal) heard(from protocol.Peer, m *protocol.Message) bool {
 	default:
 		e.acked = append(e.acked, from)
 	}
-	if e.config.Quorum(e.acked) {
+	switch {
+	case e.config.Quorum(e.acked):
 		e.commit()
-	} else if from.Node != e.Self {
+	case from.Node != e.Self:
 		e.askWitness(from.Node)
-	} else {
+	default:
 		for _, p := range e.acked {
 			e.askWitness(p.Node)
 		}

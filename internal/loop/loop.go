@@ -4,6 +4,7 @@ package loop
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type Loop struct {
 
 	mu      sync.Mutex
 	stopped bool
+	// ended is closed once stopped is set.
+	ended chan struct{}
 
 	jobs    chan job
 	idle    atomic.Int32
@@ -36,7 +39,9 @@ type Loop struct {
 type job struct{ work, done func() }
 
 // New returns a running loop.
-func New(network Network) *Loop { return &Loop{Network: network, jobs: make(chan job)} }
+func New(network Network) *Loop {
+	return &Loop{Network: network, ended: make(chan struct{}), jobs: make(chan job)}
+}
 
 // Do runs fn as an event, unless the loop has stopped.
 func (l *Loop) Do(fn func()) {
@@ -51,6 +56,7 @@ func (l *Loop) Do(fn func()) {
 func (l *Loop) Stop() {
 	l.Do(func() {
 		l.stopped = true
+		close(l.ended)
 		close(l.jobs)
 	})
 	l.working.Wait()
@@ -84,21 +90,25 @@ func (l *Loop) serve(j job) {
 	}
 }
 
+// ErrStopped ends the waits on a loop that has stopped.
+var ErrStopped = errors.New("the process is stopping")
+
 // Await runs start as an event, and waits until that or a later event calls done.
-func Await[T any](ctx context.Context, l *Loop, start func(done func(T, error))) (T, error) {
+func Await[T any](ctx context.Context, l *Loop, start func(done func(T, error))) (none T, _ error) {
 	var value T
-	ended := make(chan error, 1)
+	answered := make(chan error, 1)
 	l.Do(func() {
 		start(func(v T, err error) {
 			value = v
-			ended <- err
+			answered <- err
 		})
 	})
 	select {
-	case err := <-ended:
+	case err := <-answered:
 		return value, err
 	case <-ctx.Done():
-		var none T
 		return none, ctx.Err()
+	case <-l.ended:
+		return none, ErrStopped
 	}
 }

@@ -45,3 +45,8 @@ func Refuse(why Why, detail string) Body {
 
 // Yes is the body of a plain yes.
 var Yes Body = &Message_Done{Done: &Done{}}
+
+// Relayed wraps m for a relaying node to send to peer or, if forwarded, as that node's copy from peer.
+func Relayed(m *Message, peer string, forwarded bool) *Message {
+	return &Message{Body: &Message_Relay{Relay: &Relay{Peer: peer, Forwarded: forwarded, Message: m}}}
+}

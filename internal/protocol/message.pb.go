@@ -2844,6 +2844,7 @@ type Surveyed struct {
 	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	// Peers that it could not compare itself with.
 	Unchecked     []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Disk          uint64   `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2897,6 +2898,13 @@ func (x *Surveyed) GetUnchecked() []string {
 		return x.Unchecked
 	}
 	return nil
+}
+
+func (x *Surveyed) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
 }
 
 // Recall asks for the highest mark that a node has heard from the asker's disk.
@@ -3176,11 +3184,12 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"\b\n" +
-	"\x06Survey\"T\n" +
+	"\x06Survey\"h\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
-	"\tunchecked\x18\x03 \x03(\tR\tunchecked\"\x1c\n" +
+	"\tunchecked\x18\x03 \x03(\tR\tunchecked\x12\x12\n" +
+	"\x04disk\x18\x04 \x01(\x04R\x04disk\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\"n\n" +
 	"\x05Relay\x12\x12\n" +

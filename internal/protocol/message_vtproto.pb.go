@@ -1193,6 +1193,7 @@ func (m *Surveyed) CloneVT() *Surveyed {
 	}
 	r := new(Surveyed)
 	r.Stale = m.Stale
+	r.Disk = m.Disk
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3225,6 +3226,9 @@ func (this *Surveyed) EqualVT(that *Surveyed) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Disk != that.Disk {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5994,6 +5998,11 @@ func (m *Surveyed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Unchecked) > 0 {
 		for iNdEx := len(m.Unchecked) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unchecked[iNdEx])
@@ -7292,6 +7301,9 @@ func (m *Surveyed) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Disk != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13209,6 +13221,25 @@ func (m *Surveyed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unchecked = append(m.Unchecked, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disk |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,8 @@ type Disk interface {
 	// GroupDigest returns the sum of protocol.GroupTerm over a group. It does not block.
 	GroupDigest(group uint32) uint64
 	List(group uint32) ([]*protocol.Summary, error)
+	// Mark names the disk. It does not block.
+	Mark() *protocol.Mark
 }
 
 // Replica is what a Finder needs of the replica, whose Env it shares.

@@ -31,7 +31,7 @@ func (f *Finder) survey(answer func(protocol.Body)) {
 		report := func() {
 			stale := slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(repo string) bool { return f.Replica.Reached(repo, targets[repo]) })
 			answer(&protocol.Message_Surveyed{Surveyed: &protocol.Surveyed{
-				Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
+				Disk: f.Disk.Mark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
 			}})
 		}
 		if len(targets) == 0 {

@@ -139,7 +139,7 @@ func (g *group) member() bool {
 // older map that the repositories do not exist. Holds says whether the store
 // has published anything of the group.
 func (r *Replica) Leave(id uint32, holds bool) {
-	if !holds && r.groups[id].getPromised().GetRound() == 0 {
+	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0) {
 		return
 	}
 	if g := r.group(id); !g.leaving && !g.member() {
@@ -147,13 +147,6 @@ func (r *Replica) Leave(id uint32, holds bool) {
 		g.promised = protocol.MaxEpoch(g.promised, &protocol.Epoch{Version: r.Map.Config(id).Version})
 		g.proceed()
 	}
-}
-
-func (g *group) getPromised() *protocol.Epoch {
-	if g == nil {
-		return nil
-	}
-	return g.promised
 }
 
 func (g *group) drop() {

@@ -108,7 +108,7 @@ var (
 	ErrNoPack = errors.New("pack is not here")
 	// ErrLarge says that a fetch is work for stock Git.
 	ErrLarge = git.ErrLarge
-	// ErrRecheck, from Record or Publish, says that objects were pruned since the check.
+	// ErrRecheck says that Record or Publish found objects pruned since the check.
 	ErrRecheck = errors.New("objects changed since the check")
 	// ErrDamaged is wrapped by any error which shows that one repository's data is unsound.
 	ErrDamaged = git.ErrDamaged

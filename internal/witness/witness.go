@@ -4,6 +4,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/call"
@@ -40,8 +41,14 @@ func New(env protocol.Env) *Witness {
 	return &Witness{env: env, calls: call.NewTable(env), heard: map[protocol.Peer]*protocol.Mark{}}
 }
 
-// Older reports whether the disk at own has lost something that it had at seen.
-func Older(own, seen *protocol.Mark) bool {
+// Keeps reports whether a disk may keep its id, and so its place in its groups.
+// Recorded and dead are control's record of the node, as far as it is known.
+func Keeps(own, recorded *protocol.Mark, dead []uint64, peers Finding) bool {
+	return own.GetDisk() != 0 && peers != Old && !older(own, recorded) && !slices.Contains(dead, own.Disk)
+}
+
+// older reports whether the disk at own has lost something that it had at seen.
+func older(own, seen *protocol.Mark) bool {
 	return own.GetDisk() == seen.GetDisk() && (own.GetStarts() < seen.GetStarts() || own.GetWrites() < seen.GetWrites())
 }
 
@@ -83,7 +90,7 @@ func (w *Witness) Examine(own *protocol.Mark, peers []string, done func(Finding)
 		done(finding)
 	}
 	c.Answer = func(from protocol.Peer, m *protocol.Message) {
-		if answered[from.Node], finding = true, Sound; Older(own, m.GetMark()) {
+		if answered[from.Node], finding = true, Sound; older(own, m.GetMark()) {
 			finding = Old
 		}
 		if finding == Old || len(answered) == len(peers) {

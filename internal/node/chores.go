@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/client"
+	"quorate/internal/protocol"
+	"quorate/internal/roles"
+)
+
+const (
+	reportGap = 3 * time.Second
+	expireGap = time.Hour
+	// movedPatience covers a batch of thousands of groups.
+	movedPatience = 30 * time.Second
+)
+
+// doChores does the node's background work until ctx ends.
+func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*protocol.Config]) {
+	for group := range set.Map.Groups() {
+		n.mapChanged.add(group)
+	}
+	cluster := client.Block(n.clientLoop, set.Client)
+	var chores sync.WaitGroup
+	chores.Go(func() { n.mapChanged.drain(ctx, set.MapChanged) })
+	chores.Go(func() { moved.drain(ctx, func(configs []*protocol.Config) { n.reportMoved(ctx, configs) }) })
+	chores.Go(func() { n.keepReporting(ctx) })
+	chores.Go(func() {
+		for sleep(ctx, expireGap) == nil {
+			n.expireTombstones(ctx, cluster)
+		}
+	})
+	chores.Wait()
+}
+
+func (n *node) keepReporting(ctx context.Context) {
+	for {
+		gap := reportGap
+		if err := n.report(ctx); final(err) {
+			n.stop(err)
+		} else if err != nil {
+			gap = controlPatience
+		}
+		if sleep(ctx, gap) != nil {
+			return
+		}
+	}
+}
+
+// reportMoved may fail: the coordinator says it again until the map changes.
+func (n *node) reportMoved(ctx context.Context, configs []*protocol.Config) {
+	ctx, cancel := context.WithTimeout(ctx, movedPatience)
+	defer cancel()
+	seen := map[*protocol.Config]bool{}
+	configs = slices.DeleteFunc(configs, func(c *protocol.Config) bool {
+		repeated := seen[c]
+		seen[c] = true
+		return repeated || n.control.Map().Config(c.Group).Version > c.Version
+	})
+	if err := n.control.Moved(ctx, configs); err != nil {
+		n.log.Debug("control has not heard of finished moves", "error", err)
+	}
+}
+
+// expireTombstones purges the repositories whose time to be brought back has passed.
+func (n *node) expireTombstones(ctx context.Context, cluster client.Cluster) {
+	before := time.Now().Add(-n.cfg.History.Duration)
+	names, err := n.store.Tombstones(before)
+	if err != nil {
+		n.log.Error("could not list tombstones", "error", err)
+	}
+	for _, name := range names {
+		if index, _ := n.turn(name); index == 0 && ctx.Err() == nil {
+			cluster.Push(name, &protocol.Push{Op: protocol.Op_OP_EXPIRE, Pusher: n.cfg.Name, Meta: &protocol.Meta{DeletedMs: before.UnixMilli()}}, nil)
+		}
+	}
+}
+
+// turn returns the node's place among a repository's replicas, and their number.
+func (n *node) turn(repo string) (index, replicas int) {
+	cluster := n.control.Map()
+	nodes := cluster.Config(cluster.Group(repo)).Nodes()
+	return max(slices.Index(nodes, n.cfg.Name), 0), max(len(nodes), 1)
+}
+
+// batch gathers items from callers that must not block, for one goroutine that may.
+type batch[T any] struct {
+	mu    sync.Mutex
+	items []T
+	ready chan struct{}
+}
+
+func newBatch[T any]() *batch[T] { return &batch[T]{ready: make(chan struct{}, 1)} }
+
+func (b *batch[T]) add(items ...T) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.items = append(b.items, items...); len(b.items) > 0 && len(b.ready) == 0 {
+		b.ready <- struct{}{}
+	}
+}
+
+func (b *batch[T]) drain(ctx context.Context, take func([]T)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.ready:
+		}
+		b.mu.Lock()
+		items := b.items
+		b.items = nil
+		b.mu.Unlock()
+		take(items)
+	}
+}

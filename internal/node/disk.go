@@ -1,0 +1,124 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"quorate/internal/control"
+	"quorate/internal/loop"
+	"quorate/internal/protocol"
+	"quorate/internal/witness"
+)
+
+const (
+	// controlPatience is how long a starting or stopping node waits for control.
+	controlPatience = time.Second
+	retryGap        = 100 * time.Millisecond
+)
+
+var errLost = errors.New("this node's groups were reopened without it")
+
+func newDiskID() uint64 { return rand.Uint64N(1<<53-1) + 1 } // Exact as a JSON number.
+
+// join waits for the map. A new cluster is placed only once its nodes have
+// reported, so there the node reports the id that its disk is about to get.
+func (p *process) join(ctx context.Context) error {
+	for p.control.Map() == nil && p.firstDisk == 0 {
+		attempt, cancel := context.WithTimeout(ctx, controlPatience)
+		_, err := p.control.Recorded(attempt, p.cfg.Name)
+		if disk := newDiskID(); err == nil && p.control.View().Cluster() == nil {
+			if err = p.control.Report(attempt, p.info(), &protocol.Mark{Disk: disk}, &control.Usage{}); err == nil {
+				p.firstDisk = disk
+			}
+		}
+		cancel()
+		if err == nil {
+			break
+		}
+		if final(err) {
+			return err
+		}
+		if err := sleep(ctx, retryGap); err != nil {
+			return err
+		}
+	}
+	return p.control.Ready(ctx)
+}
+
+// examine compares the disk with what control and the peers remember of it,
+// and gives it a new id unless it is provably the disk that they knew (rule 16).
+func (n *node) examine(ctx context.Context) error {
+	own, firstDisk := n.store.Mark(), n.firstDisk
+	if n.firstDisk = 0; own.Disk == 0 && firstDisk != 0 {
+		return n.store.Start(firstDisk)
+	}
+	for warned := false; ; warned = true {
+		recorded := make(chan error, 1)
+		var record control.Record
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, controlPatience)
+			defer cancel()
+			var err error
+			if record, err = n.control.Recorded(ctx, n.cfg.Name); err != nil {
+				record = n.control.View().Record(n.cfg.Name)
+			}
+			recorded <- err
+		}()
+		peers := slices.Sorted(maps.Keys(n.control.Map().Shared(n.cfg.Name)))
+		finding, err := loop.Await(ctx, n.witnessLoop, func(done func(witness.Finding, error)) {
+			n.witness.Examine(own, peers, func(f witness.Finding) { done(f, nil) })
+		})
+		switch controlErr := <-recorded; {
+		case err != nil:
+			return err
+		case record.Removed:
+			return control.ErrRemoved
+		case record.SetAside && own.Disk != 0:
+			return errLost
+		case !witness.Keeps(own, record.Mark, record.Dead, finding):
+			n.log.Warn("the disk is empty or old, so the node joins as a new member", "found", own.String(), "recorded", record.Mark.String())
+			return n.store.Start(newDiskID())
+		case controlErr == nil || finding == witness.Sound:
+			return n.store.Start(own.Disk)
+		case !warned:
+			n.log.Warn("waiting for control or a peer to vouch for the disk", "error", controlErr)
+		}
+		if err := sleep(ctx, retryGap); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *process) info() *control.Info {
+	return &control.Info{
+		Name: p.cfg.Name, Address: p.cfg.Advertise, Zone: p.cfg.Zone, Machine: p.cfg.Machine,
+		Weight: p.cfg.Weight, Rules: protocol.RulesVersion,
+	}
+}
+
+func (n *node) report(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, controlPatience)
+	defer cancel()
+	usage := n.store.Usage()
+	return n.control.Report(ctx, n.info(), n.store.Mark(), &control.Usage{
+		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
+	})
+}
+
+// final reports whether control's answer to a report ends the node's run.
+func final(err error) bool {
+	return errors.Is(err, control.ErrDiskDead) || errors.Is(err, control.ErrRemoved) || errors.Is(err, control.ErrUnfit)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
