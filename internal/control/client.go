@@ -63,8 +63,8 @@ type Client struct {
 	syncing chan struct{}
 	// synced is the last such comparison, or nil if it no longer counts.
 	synced atomic.Pointer[loaded]
-	// reported is what Report last sent, to be sent again in a new reign.
-	reported atomic.Pointer[nodeReport]
+	// reporter is the node for which Report was called.
+	reporter atomic.Pointer[string]
 }
 
 // Open reads the saved file and starts to follow control. It does not wait for control.

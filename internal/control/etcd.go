@@ -234,28 +234,6 @@ func (l *link) swap(ctx context.Context, base *View, rows []*Row, conditions ...
 	return int(written.Load()), err
 }
 
-// edit has change fill in the successor of a row, and writes that.
-func (l *link) edit(ctx context.Context, key string, change func(old, next *Row) error) (*Row, error) {
-	for {
-		found, _, err := l.get(ctx, etcd.OpGet(rowKeys+key))
-		if err != nil {
-			return nil, err
-		}
-		old, err := parseRow(found[0])
-		if err != nil {
-			return nil, err
-		}
-		next := revise(key, old)
-		if err := change(old.CloneVT(), next); err != nil {
-			return nil, err
-		}
-		reply, err := l.txn(ctx, []etcd.Cmp{holds(key, old)}, put(next), touchHead)
-		if err != nil || reply.Succeeded {
-			return next, err
-		}
-	}
-}
-
 func parseRows(found entries) ([]*Row, error) {
 	rows := make([]*Row, len(found.Kvs))
 	for i, kv := range found.Kvs {

@@ -116,8 +116,12 @@ func (j joiner) replace(ctx context.Context) error {
 		return errors.Join(errors.New("the others have no majority; if they never will, stop them and empty their data too, and the nodes will rebuild it"), err)
 	}
 	self := []string{"https://" + j.config.Peers[j.config.Name]}
+	isSelf := func(m *etcdserverpb.Member) bool { return m.Name == j.config.Name || slices.Equal(m.PeerURLs, self) }
+	if n := len(slices.DeleteFunc(slices.Clone(list.Members), isSelf)); n != len(j.config.Peers)-1 {
+		return fmt.Errorf("control has %d other members and peers lists %d; a replacement keeps the name of the member it replaces", n, len(j.config.Peers)-1)
+	}
 	for _, m := range list.Members {
-		if m.Name != j.config.Name && !slices.Equal(m.PeerURLs, self) {
+		if !isSelf(m) {
 			continue
 		}
 		if len(m.ClientURLs) == 0 && slices.Equal(m.PeerURLs, self) {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,16 +79,22 @@ func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
 	return s, s.report.UnmarshalVT(report)
 }
 
+func parseReports(found entries) (map[string]*Report, error) {
+	reports := make(map[string]*Report, len(found.Kvs))
+	for _, kv := range found.Kvs {
+		report := new(Report)
+		if err := report.UnmarshalVT(kv.Value); err != nil {
+			return nil, fmt.Errorf("reading %q: %w", kv.Key, err)
+		}
+		reports[string(kv.Key[len(reportKeys):])] = report
+	}
+	return reports, nil
+}
+
 // Recorded returns control's record of a node. It fails at once if control's processes are down.
 func (c *Client) Recorded(ctx context.Context, node string) (Record, error) {
 	s, err := c.readNode(ctx, node)
 	return recordOf(s.row.GetNode(), s.report), err
-}
-
-type nodeReport struct {
-	info  *Info
-	mark  *protocol.Mark
-	usage *Usage
 }
 
 // Report tells control that a node is alive and how far its disk has come. A
@@ -97,7 +104,7 @@ func (c *Client) Report(ctx context.Context, info *Info, mark *protocol.Mark, us
 	if err := c.admit(info, mark); err != nil {
 		return err
 	}
-	c.reported.Store(&nodeReport{info, mark, usage})
+	c.reporter.Store(&info.Name)
 	for {
 		s, err := c.readNode(ctx, info.Name)
 		if err != nil {
@@ -135,7 +142,8 @@ func (c *Client) admit(info *Info, mark *protocol.Mark) error {
 // next applies rule 16 to a report.
 func (s stored) next(info *Info, mark *protocol.Mark, usage *Usage) (*Node, *Report, error) {
 	old := s.row.GetNode()
-	node := &Node{Info: info, State: old.GetState(), Disk: mark.Disk, Dead: old.GetDead()}
+	node := cmp.Or(old.CloneVT(), &Node{})
+	node.Info, node.Disk, node.Lost = info, mark.Disk, false
 	highest := mark.CloneVT()
 	switch recorded := recordOf(old, s.report).Mark; {
 	case node.State == State_REMOVED:
@@ -144,7 +152,7 @@ func (s stored) next(info *Info, mark *protocol.Mark, usage *Usage) (*Node, *Rep
 		return nil, nil, ErrDiskDead
 	case recorded == nil:
 	case recorded.Disk != mark.Disk:
-		node.Dead = append(slices.Clone(node.Dead), recorded.Disk)
+		node.Dead = append(node.Dead, recorded.Disk)
 	case recorded.Starts > mark.Starts:
 		return nil, nil, ErrDiskDead
 	default:
@@ -156,13 +164,13 @@ func (s stored) next(info *Info, mark *protocol.Mark, usage *Usage) (*Node, *Rep
 
 // confirmReign repeats a node's last report, for which a new planner is waiting.
 func (c *Client) confirmReign(ctx context.Context) {
-	if r := c.reported.Load(); r != nil {
-		s, err := c.readNode(ctx, r.info.Name)
+	if name := c.reporter.Load(); name != nil {
+		s, err := c.readNode(ctx, *name)
 		if err != nil || s.reportRevision == 0 || s.report.Reign == s.reign {
 			return
 		}
 		s.report.Reign = s.reign
-		key := reportKeys + r.info.Name
+		key := reportKeys + *name
 		// If this fails, the next report does the same.
 		_, _ = c.link.txn(ctx, unchanged(key, s.reportRevision), etcd.OpPut(key, encode(s.report)))
 	}

@@ -130,21 +130,18 @@ func (p *planner) beat(ctx context.Context, revision int64) error {
 }
 
 func (p *planner) hear(batch entries) error {
+	reports, err := parseReports(batch)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, kv := range batch.Kvs {
-		var report Report
-		if err := report.UnmarshalVT(kv.Value); err != nil {
-			return err
-		}
-		if name := string(kv.Key[len(reportKeys):]); report.Reign == p.reign {
+	for name, report := range reports {
+		if report.Reign == p.reign {
 			if time.Since(p.heard[name].at) > quietFor {
 				p.news.fire()
 			}
 			p.heard[name] = heard{time.Now(), report.Usage}
 		}
 	}
-	return nil
+	return err
 }
 
 // condition counts silence only within the reign, so time that control spent down is held against no node.
@@ -219,10 +216,7 @@ func (p *planner) move(ctx context.Context, view *View) error {
 		p.log.Info("changing groups", "now", len(rows), "later", len(steps)-len(rows))
 	}
 	if rules := f.rules(); rules > view.Cluster().Rules {
-		row := revise(clusterRow, view.rows[clusterRow])
-		row.Cluster = view.Cluster().CloneVT()
-		row.Cluster.Rules = rules
-		rows = append(rows, row)
+		rows = append(rows, view.editCluster(func(c *Cluster) { c.Rules = rules }))
 	}
 	if _, err := p.link.swap(ctx, view, rows, p.reigning(), holds(recoveryRow, view.rows[recoveryRow])); err != nil {
 		return err
@@ -262,7 +256,7 @@ func (p *planner) keepCheckpoint(ctx context.Context) error {
 
 // checkpoint returns the write of a checkpoint, unless etcd would refuse its size.
 func checkpoint(view *View) []etcd.Op {
-	if data := view.Snapshot(); len(data) < 1<<20 {
+	if data := view.snapshot(); len(data) < 1<<20 {
 		return []etcd.Op{etcd.OpPut(checkpointKey, string(data))}
 	}
 	return nil

@@ -368,7 +368,10 @@ type Node struct {
 	Dead []uint64 `protobuf:"fixed64,4,rep,packed,name=dead,proto3" json:"dead,omitempty"`
 	// Its groups may have been reopened without it, so what it holds is of
 	// another lineage. Cleared when it brings a new disk.
-	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// When its drain began, and how many groups it held then.
+	DrainBeganMs  int64  `protobuf:"varint,6,opt,name=drain_began_ms,json=drainBeganMs,proto3" json:"drain_began_ms,omitempty"`
+	DrainGroups   uint32 `protobuf:"varint,7,opt,name=drain_groups,json=drainGroups,proto3" json:"drain_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +439,20 @@ func (x *Node) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *Node) GetDrainBeganMs() int64 {
+	if x != nil {
+		return x.DrainBeganMs
+	}
+	return 0
+}
+
+func (x *Node) GetDrainGroups() uint32 {
+	if x != nil {
+		return x.DrainGroups
+	}
+	return 0
 }
 
 // Pin keeps a group on chosen machines. One with no machines pins nothing.
@@ -766,13 +783,15 @@ const file_internal_control_rows_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\tR\amachine\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05rules\x18\x06 \x01(\rR\x05rules\"\x9b\x01\n" +
+	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xe4\x01\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x12\n" +
 	"\x04dead\x18\x04 \x03(\x06R\x04dead\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"K\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\x12$\n" +
+	"\x0edrain_began_ms\x18\x06 \x01(\x03R\fdrainBeganMs\x12!\n" +
+	"\fdrain_groups\x18\a \x01(\rR\vdrainGroups\"K\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bmachines\x18\x02 \x03(\tR\bmachines\x12\x12\n" +

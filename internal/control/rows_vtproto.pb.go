@@ -110,6 +110,8 @@ func (m *Node) CloneVT() *Node {
 	r.State = m.State
 	r.Disk = m.Disk
 	r.Lost = m.Lost
+	r.DrainBeganMs = m.DrainBeganMs
+	r.DrainGroups = m.DrainGroups
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -376,6 +378,12 @@ func (this *Node) EqualVT(that *Node) bool {
 		}
 	}
 	if this.Lost != that.Lost {
+		return false
+	}
+	if this.DrainBeganMs != that.DrainBeganMs {
+		return false
+	}
+	if this.DrainGroups != that.DrainGroups {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -818,6 +826,16 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DrainGroups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainGroups))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.DrainBeganMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainBeganMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Lost {
 		i--
@@ -1275,6 +1293,12 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Lost {
 		n += 2
+	}
+	if m.DrainBeganMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainBeganMs))
+	}
+	if m.DrainGroups != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainGroups))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2262,6 +2286,44 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainBeganMs", wireType)
+			}
+			m.DrainBeganMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainBeganMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainGroups", wireType)
+			}
+			m.DrainGroups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainGroups |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,13 +68,20 @@ func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
 	if len(key)+len(data) > maxValueBytes {
 		return fmt.Errorf("%w: a row may take at most %d bytes", ErrRefused, maxValueBytes)
 	}
-	return t.client.edit(ctx, t.prefix+key, func(_, next *Row) error {
-		next.Value = data
-		return nil
-	})
+	return t.write(ctx, key, data)
 }
 
 // Delete removes a value, if there is one.
-func (t *Table[T]) Delete(ctx context.Context, key string) error {
-	return t.client.edit(ctx, t.prefix+key, func(_, _ *Row) error { return nil })
+func (t *Table[T]) Delete(ctx context.Context, key string) error { return t.write(ctx, key, nil) }
+
+func (t *Table[T]) write(ctx context.Context, key string, data []byte) error {
+	return t.client.amend(ctx, func(v *View) ([]*Row, error) {
+		old := v.rows[t.prefix+key]
+		if old == nil && data == nil {
+			return nil, nil
+		}
+		row := revise(t.prefix+key, old)
+		row.Value = data
+		return []*Row{row}, nil
+	})
 }

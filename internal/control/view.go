@@ -61,11 +61,14 @@ func (v *View) allNodes() (nodes []*Node) {
 	for _, row := range v.under(nodeRows) {
 		nodes = append(nodes, row.Node)
 	}
-	// Shorter first, so that node2 precedes node10.
-	slices.SortFunc(nodes, func(a, b *Node) int {
-		return cmp.Or(cmp.Compare(len(a.Info.Name), len(b.Info.Name)), strings.Compare(a.Info.Name, b.Info.Name))
-	})
+	slices.SortFunc(nodes, func(a, b *Node) int { return compareNames(a.Info.Name, b.Info.Name) })
 	return nodes
+}
+
+// compareNames puts node2 before node10.
+func compareNames(a, b string) int {
+	stem := func(name string) string { return strings.TrimRight(name, "0123456789") }
+	return cmp.Or(strings.Compare(stem(a), stem(b)), cmp.Compare(len(a), len(b)), strings.Compare(a, b))
 }
 
 func (v *View) recovery() *Recovery { return v.rows[recoveryRow].GetRecovery() }
@@ -151,8 +154,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(256<<20))
 )
 
-// Snapshot returns the view as Restore reads it.
-func (v *View) Snapshot() []byte {
+func (v *View) snapshot() []byte {
 	return compressor.EncodeAll([]byte(encode(&Snapshot{Format: format, Rows: v.all()})), nil)
 }
 
@@ -181,7 +183,7 @@ func (v *View) save(path string) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(v.Snapshot())
+	_, err = f.Write(v.snapshot())
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

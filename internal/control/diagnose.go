@@ -1,0 +1,120 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Few joins the first few of names, and says how many it left out.
+func Few(names []string) string {
+	if len(names) <= shownNames {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:shownNames], ", "), len(names)-shownNames)
+}
+
+func (s *Status) problem(what, do string) { s.Problems = append(s.Problems, Problem{what, do}) }
+
+// nodesProblem adds a problem that names the nodes which have it, if any do.
+func (s *Status) nodesProblem(has func(NodeStatus) bool, what, do string) {
+	var names []string
+	for _, n := range s.Nodes {
+		if has(n) {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) > 0 {
+		s.problem(what+": "+Few(names), do)
+	}
+}
+
+// diagnose lists the problems, the worst first.
+func (s *Status) diagnose(f *fleet, known knowledge) {
+	if s.Groups.Closed > 0 {
+		s.problem(fmt.Sprintf("closed groups, which lost most of their copies for good: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
+			"Run `quorate control reopen`. It says what may be lost before it changes anything.")
+	}
+	if s.Groups.Unavailable > 0 {
+		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),
+			"Bring their nodes back. If those are gone for good, run `quorate control reopen NODE...`.")
+	}
+	s.diagnoseProcesses(known)
+	s.diagnoseNodes(f)
+	switch busy := s.Groups.Moving + s.Groups.Waiting; {
+	case busy > 0:
+		s.problem(fmt.Sprintf("groups moving: %d, and waiting to move: %d", s.Groups.Moving, s.Groups.Waiting), "Wait. Pushes and reads go on meanwhile.")
+	case s.Groups.Short > s.Groups.Closed:
+		s.problem(fmt.Sprintf("groups with fewer than %d copies: %d", s.Settings.Replicas, s.Groups.Short-s.Groups.Closed),
+			"Start a node on another machine, or free some space, so that they have somewhere to go.")
+	default:
+		s.nodesProblem(func(n NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }, "draining, with nowhere for their groups to go",
+			"Start or add a node, free some space, or run `quorate nodes undrain NAME`.")
+	}
+}
+
+func closedRepos(closed []ClosedGroup) string {
+	var names []string
+	for _, group := range closed {
+		names = append(names, group.Repos...)
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "; among their repositories are " + Few(names)
+}
+
+func (s *Status) diagnoseProcesses(known knowledge) {
+	down := map[string][]string{}
+	for _, p := range s.Processes {
+		if !p.Up {
+			down[p.Role] = append(down[p.Role], p.Name)
+		}
+	}
+	if !s.ControlUp {
+		s.problem("control has no majority, so nothing moves and gateways cannot be counted",
+			"Start its members. Pushes, reads and failover go on without it.")
+	}
+	if names := down["control"]; len(names) > 0 {
+		s.problem("controls down: "+Few(names), "Start them. One that lost its data rejoins by itself from an empty folder.")
+	}
+	if names := down["gateway"]; len(names) > 0 {
+		s.problem("gateways down: "+Few(names), "Start them, or run `quorate control forget NAME` for one that is retired.")
+	}
+	if s.ControlUp && known.view.recovery().GetWaiting() {
+		what := "control lost data and is taking it back from the nodes, so nothing moves"
+		if names := known.view.unheard(func(node string) bool { return known.reports[node].GetReign() == known.reign }); len(names) > 0 {
+			what += "; it has not heard from " + Few(names)
+		}
+		s.problem(what, "Start every node, or run `quorate nodes remove NAME` for one that is gone.")
+	}
+}
+
+func (s *Status) diagnoseNodes(f *fleet) {
+	do := fmt.Sprintf("Start them. The groups of a node that is silent for %v move elsewhere if they can; `quorate nodes drain NAME` moves them now.",
+		time.Duration(s.Settings.GraceSeconds)*time.Second)
+	if f.tooManyMissing() {
+		do = "Start them. So many are down that control replaces none unasked; `quorate nodes drain --down` tells it to."
+	}
+	s.nodesProblem(func(n NodeStatus) bool { return !n.Up && n.Groups > 0 }, "nodes down", do)
+	s.nodesProblem(func(n NodeStatus) bool { return !n.Up && n.Groups == 0 }, "nodes down that hold nothing",
+		"Start them, or run `quorate nodes remove NAME`.")
+	s.nodesProblem(func(n NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
+		"Wait. If it lasts, see in their logs why they cannot report to control.")
+	s.nodesProblem(func(n NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",
+		"Free space on their disks or mend them, or run `quorate nodes drain NAME`.")
+	var stale int
+	var names []string
+	for _, n := range s.Nodes {
+		stale += n.Stale
+		for _, repo := range n.StaleNames[:min(len(n.StaleNames), 3-len(names))] {
+			names = append(names, repo+" on "+n.Name)
+		}
+	}
+	if what := fmt.Sprint("stale replicas: ", stale); stale > 0 {
+		if len(names) > 0 {
+			what += ", such as " + Few(names)
+		}
+		s.problem(what, "Wait for repair. If the number does not fall, read those nodes' logs.")
+	}
+}
