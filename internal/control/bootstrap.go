@@ -20,17 +20,16 @@ const (
 // bootstrap makes the first placement, once the first nodes have reported.
 func (p *planner) bootstrap(ctx context.Context) error {
 	at, err := p.link.load(ctx)
-	if err != nil || at.view.Cluster() != nil {
+	// In a recovery the placement is on its way back from the nodes.
+	if err != nil || at.view.Cluster() != nil || at.view.recovery() != nil {
 		return err
 	}
 	f := newFleet(at.view, p.condition)
 	configs, obstacle := f.firstPlacement(p.config.Groups, p.config.Replicas, p.config.InitialNodes)
-	p.mu.Lock()
 	if obstacle != p.unplaced && obstacle != "" && time.Since(p.began) > 2*time.Second {
 		p.log.Warn("not ready", "reason", obstacle)
 		p.unplaced = obstacle
 	}
-	p.mu.Unlock()
 	if obstacle != "" {
 		return nil
 	}
@@ -61,9 +60,6 @@ func (p *planner) bootstrap(ctx context.Context) error {
 
 // firstPlacement returns the groups' first rows, or what stands in their way.
 func (f *fleet) firstPlacement(groups uint32, replicas, initialNodes int) (rows []*Row, obstacle string) {
-	if f.view.recovery() != nil {
-		return nil, "control lost its data, and is taking it back from the nodes"
-	}
 	places := f.places()
 	machines, up := map[string]bool{}, 0
 	for i, c := range f.conditions {

@@ -178,3 +178,32 @@ func BenchmarkNewDiskInClusterOfThree(b *testing.B) {
 	}
 	b.ReportMetric(ready.Seconds(), "s-to-first-placement")
 }
+
+// admin returns a gateway's Admin, for which a node is up while its client runs.
+func (tc *testCluster) admin() *Admin {
+	c, err := Connect(tc.process("gateway1", auth.Gateway), Process{Role: "gateway"})
+	require.NoError(tc.t, err)
+	tc.t.Cleanup(c.Close)
+	require.NoError(tc.t, c.Ready(tc.context()))
+	return &Admin{
+		Client: c,
+		Survey: func(_ context.Context, name string) (Survey, error) {
+			n := tc.nodes[slices.IndexFunc(tc.nodes, func(n *testNode) bool { return n.info.Name == name })]
+			if _, err := n.link.current(); err != nil {
+				return Survey{}, err
+			}
+			return Survey{Disk: n.mark.Disk}, nil
+		},
+		List: func(_ context.Context, _ string, group uint32) ([]string, error) {
+			return []string{fmt.Sprint("repo", group)}, nil
+		},
+	}
+}
+
+// settle finishes moves until status is healthy.
+func (tc *testCluster) settle(a *Admin, mover *testNode) (s *Status) {
+	tc.t.Helper()
+	ctx := tc.context()
+	mover.copyUntil("healthy", func(*View) bool { s = a.Status(ctx); return s.Healthy })
+	return s
+}

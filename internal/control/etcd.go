@@ -103,6 +103,10 @@ func (l *link) close() {
 	}
 }
 
+func kv(conn *grpc.ClientConn) etcd.KV {
+	return etcd.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
+}
+
 // txn runs ops if the conditions hold, trying each member once. It may run twice.
 func (l *link) txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (reply *etcd.TxnResponse, err error) {
 	for range len(l.endpoints) {
@@ -111,7 +115,7 @@ func (l *link) txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (
 			return nil, err
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		reply, err = etcd.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil).Txn(attempt).If(conditions...).Then(ops...).Commit()
+		reply, err = kv(conn).Txn(attempt).If(conditions...).Then(ops...).Commit()
 		cancel()
 		if err == nil {
 			return reply, nil

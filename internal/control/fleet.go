@@ -109,8 +109,8 @@ func (f *fleet) places() []placement.Node {
 
 // step is a change of one group's configuration.
 type step struct {
-	from, to *protocol.Config
-	urgency  urgency
+	to      *protocol.Config
+	urgency urgency
 }
 
 type urgency int
@@ -139,29 +139,32 @@ func (f *fleet) steps() (steps []step) {
 		// Any newer configuration that took effect is known to one of a majority,
 		// so even a control that lost data without noticing revives no old one.
 		movable := protocol.IsMajority(c.Members, f.up)
-		groups[g].Fixed = c.Joint() || !movable
-		if c.Joint() && movable && f.hopeless(c) {
-			steps = append(steps, step{c, f.view.successor(c, c.Members, nil), atOnce})
+		groups[g].Fixed = c.Joint() || !movable || slices.ContainsFunc(c.Members, f.renewed)
+		switch {
+		case movable && f.hopeless(c):
+			steps = append(steps, step{f.view.successor(c, c.Members, nil), atOnce})
+		case movable && !c.Joint() && groups[g].Fixed:
+			steps = append(steps, step{f.toward(c, groups[g].Members).to, atOnce})
 		}
 	}
 	for _, row := range f.view.under(pinRows) {
 		groups[row.Pin.Group].Pin = row.Pin.Machines
 	}
 	for g, target := range placement.Plan(f.places(), groups, int(f.view.Cluster().Replicas)) {
-		c := f.view.groups[g]
-		if groups[g].Fixed || slices.Equal(target, groups[g].Members) && !slices.ContainsFunc(c.Members, f.renewed) {
-			continue
-		}
-		if s := f.toward(c, target); !f.hopeless(s.to) {
-			steps = append(steps, s)
+		if !slices.Equal(target, groups[g].Members) {
+			steps = append(steps, f.toward(f.view.groups[g], target))
 		}
 	}
+	steps = slices.DeleteFunc(steps, func(s step) bool { return f.hopeless(s.to) })
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.urgency, b.urgency) })
 	return steps
 }
 
 // renewed reports whether a member's node has a new disk that can take the old one's place.
-func (f *fleet) renewed(m *protocol.Member) bool { return !f.sound(m) && f.takes(f.index[m.Node]) }
+func (f *fleet) renewed(m *protocol.Member) bool {
+	n := f.index[m.Node]
+	return f.nodes[n].Disk != m.Disk && f.nodes[n].State == State_ACTIVE && f.takes(n)
+}
 
 // hopeless reports whether a move has lost a new member, or the majority that it needs to finish.
 func (f *fleet) hopeless(c *protocol.Config) bool {
@@ -175,24 +178,19 @@ func (f *fleet) hopeless(c *protocol.Config) bool {
 
 func (f *fleet) toward(c *protocol.Config, target []int) step {
 	next := make([]*protocol.Member, len(target))
-	kept, renewed := 0, 0
+	kept := 0
 	for i, n := range target {
 		next[i] = f.member(n)
-		switch old := slices.IndexFunc(c.Members, func(m *protocol.Member) bool { return m.Node == next[i].Node }); {
-		case old < 0:
-		case f.renewed(c.Members[old]):
-			renewed++
-		default:
+		old := slices.IndexFunc(c.Members, func(m *protocol.Member) bool { return m.Node == next[i].Node })
+		if old >= 0 && !f.renewed(c.Members[old]) {
 			next[i] = c.Members[old]
 			kept++
 		}
 	}
-	s := step{c, f.view.successor(c, c.Members, next), routine}
+	s := step{f.view.successor(c, c.Members, next), routine}
 	switch {
 	case kept == len(next) && kept == len(c.Members):
-		s.to, s.urgency = f.view.successor(c, next, nil), rehome
-	case renewed > 0:
-		s.urgency = atOnce
+		s = step{f.view.successor(c, next, nil), rehome}
 	case len(next) > len(c.Members) || slices.ContainsFunc(c.Members, func(m *protocol.Member) bool { return !f.up(m) }):
 		s.urgency = weakened
 	}

@@ -109,13 +109,19 @@ func (l *link) reconcile(ctx context.Context, known *View) (loaded, error) {
 func (l *link) offer(ctx context.Context, base *View, rows []*Row, known *Recovery) (bool, error) {
 	waiting := revise(recoveryRow, base.rows[recoveryRow])
 	waiting.Recovery = &Recovery{Waiting: true, LeastVersion: max(base.recovery().GetLeastVersion(), known.GetLeastVersion())}
-	// The cluster's row says that every group has one, so it goes last.
-	var last []*Row
-	if i := slices.IndexFunc(rows, func(row *Row) bool { return row.Cluster != nil }); i >= 0 {
-		last = []*Row{rows[i]}
-		rows = slices.Delete(rows, i, i+1)
+	// A group's row names nodes, and the cluster's says that every group has one.
+	var others, groups, cluster []*Row
+	for _, row := range rows {
+		switch {
+		case row.Cluster != nil:
+			cluster = append(cluster, row)
+		case row.Config != nil:
+			groups = append(groups, row)
+		default:
+			others = append(others, row)
+		}
 	}
-	for _, step := range [][]*Row{{waiting}, rows, last} {
+	for _, step := range [][]*Row{{waiting}, others, groups, cluster} {
 		if n, err := l.swap(ctx, base, step); err != nil || n < len(step) {
 			return false, err
 		}
@@ -126,13 +132,14 @@ func (l *link) offer(ctx context.Context, base *View, rows []*Row, known *Recove
 // watch takes in changes after at, until the client must compare its rows with control's again.
 func (c *Client) watch(ctx context.Context, at *loaded) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		if c.View().Cluster() == nil {
-			// The first placement is cheaper to load than to watch.
-			return c.link.watch(ctx, rowKeys+clusterRow, at.revision, func(entries) error { return errReload })
+	if c.View().Cluster() != nil {
+		tasks.Go(func() error { return c.link.watch(ctx, sharedKeys, at.revision, c.receive) })
+	} else {
+		// The first placement is cheaper to load than to watch.
+		for _, key := range []string{rowKeys + clusterRow, reignKey} {
+			tasks.Go(func() error { return c.link.watch(ctx, key, at.revision, func(entries) error { return errReload }) })
 		}
-		return c.link.watch(ctx, sharedKeys, at.revision, c.receive)
-	})
+	}
 	tasks.Go(func() error {
 		// A watch is silent both on a member that is cut off and on one that went back in time.
 		for pause(ctx, checkEvery) {

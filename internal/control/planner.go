@@ -34,8 +34,6 @@ type heartbeat struct {
 	Planner string `json:"planner"`
 	// Silent has the seconds for which each missing node has sent no report.
 	Silent map[string]int `json:"silent,omitempty"`
-	// Unplaced says what the first placement is waiting for.
-	Unplaced string `json:"unplaced,omitempty"`
 }
 
 func (h heartbeat) put() etcd.Op {
@@ -52,10 +50,11 @@ type planner struct {
 	began  time.Time
 	// news wakes the planner when a node comes back.
 	news broadcast
-
-	mu       sync.Mutex
-	heard    map[string]heard
+	// unplaced is what the log last said that the first placement waits for.
 	unplaced string
+
+	mu    sync.Mutex
+	heard map[string]heard
 }
 
 type heard struct {
@@ -109,9 +108,7 @@ func (p *planner) reigning() etcd.Cmp { return etcd.Compare(etcd.Value(reignKey)
 // beat ends the reign if another has begun, or etcd has gone back in time.
 func (p *planner) beat(ctx context.Context, revision int64) error {
 	for pause(ctx, beatEvery) {
-		p.mu.Lock()
-		h := heartbeat{Planner: p.config.Name, Silent: map[string]int{}, Unplaced: p.unplaced}
-		p.mu.Unlock()
+		h := heartbeat{Planner: p.config.Name, Silent: map[string]int{}}
 		for _, n := range p.View().Nodes() {
 			if c := p.condition(n.Info.Name); !c.up {
 				h.Silent[n.Info.Name] = int(c.silence.Seconds())

@@ -75,13 +75,24 @@ func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
 func (t *Table[T]) Delete(ctx context.Context, key string) error { return t.write(ctx, key, nil) }
 
 func (t *Table[T]) write(ctx context.Context, key string, data []byte) error {
-	return t.client.amend(ctx, func(v *View) ([]*Row, error) {
-		old := v.rows[t.prefix+key]
-		if old == nil && data == nil {
-			return nil, nil
-		}
-		row := revise(t.prefix+key, old)
+	c := t.client
+	if _, err := c.sync(ctx); err != nil {
+		return err
+	}
+	// The cached row is nearly always control's, and the write checks that it is.
+	for view := c.View(); ; {
+		row := revise(t.prefix+key, view.rows[t.prefix+key])
 		row.Value = data
-		return []*Row{row}, nil
-	})
+		n, err := c.link.swap(ctx, view, []*Row{row})
+		if n == 1 {
+			c.publish(row)
+			return nil
+		}
+		if err == nil {
+			view, err = c.fresh(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }

@@ -1,0 +1,312 @@
+package control
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/auth"
+	"quorate/internal/protocol"
+)
+
+// More groups than fit one transaction.
+const testGroups = 256
+
+func problems(s *Status) string { return fmt.Sprint(s.Problems) }
+
+func TestTheFirstPlacementCoversEveryInitialNode(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 3, 4, testGroups)
+	s := tc.settle(tc.admin(), tc.nodes[0])
+	require.Len(t, s.Processes, 4)
+	for _, n := range s.Nodes {
+		require.Equal(t, testGroups*3/4, n.Groups)
+		require.InDelta(t, testGroups/4, n.Homes, 2)
+	}
+	for g := range uint32(testGroups) {
+		require.EqualValues(t, 1, tc.nodes[0].Map().Config(g).Version)
+	}
+}
+
+func TestAProcessStartsFromItsSavedMapWithControlDown(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	a, n := tc.admin(), tc.nodes[0]
+	require.NoError(t, NewTable[int](n.Client, "numbers").Put(t.Context(), "one", 1))
+	tc.stops[0]()
+	n.stop()
+	n.start()
+	require.NoError(t, n.Ready(t.Context()))
+	require.Equal(t, "node2:1", n.Address("node2"))
+	require.Len(t, n.Map().Config(testGroups-1).Members, 3)
+	require.Equal(t, map[string]int{"one": 1}, NewTable[int](n.Client, "numbers").All())
+	_, err := n.Recorded(t.Context(), "node1")
+	require.ErrorIs(t, err, ErrUnavailable)
+
+	s := a.Status(t.Context())
+	require.False(t, s.Healthy)
+	require.Contains(t, problems(s), "control has no majority")
+	require.Len(t, s.Nodes, 3)
+}
+
+func TestTablesReachEveryClientThroughACompaction(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, reader := tc.context(), tc.nodes[1]
+	ours, theirs := NewTable[string](tc.nodes[0].Client, "keys"), NewTable[string](reader.Client, "keys")
+	require.NoError(t, ours.Put(ctx, "a", "1"))
+	tc.eventually("put", func() bool { _, ok := theirs.Get("a"); return ok })
+
+	// Hold the reader where it has loaded the rows but not begun to watch.
+	stale := reader.synced.Load()
+	reader.syncing <- struct{}{}
+	conn, err := reader.link.current()
+	require.NoError(t, err)
+	reader.link.drop(conn)
+	tc.eventually("watch ended", func() bool { return reader.synced.Load() == nil })
+	require.NoError(t, ours.Delete(ctx, "a"))
+	require.NoError(t, ours.Put(ctx, "b", "2"))
+	_, revision, err := reader.link.get(ctx, etcd.OpGet(headKey))
+	require.NoError(t, err)
+	conn, err = reader.link.current()
+	require.NoError(t, err)
+	_, err = kv(conn).Compact(ctx, revision)
+	require.NoError(t, err)
+	reader.synced.Store(stale)
+	<-reader.syncing
+
+	tc.eventually("reloaded", func() bool { _, ok := theirs.Get("b"); return ok })
+	require.Equal(t, map[string]string{"b": "2"}, theirs.All())
+}
+
+func TestAMarkNeverFallsAndAReplacedDiskIsDeadForGood(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, n := tc.context(), tc.nodes[2]
+	n.stop()
+	report := func(disk, starts, writes uint64) error {
+		return tc.nodes[0].Report(ctx, n.info, &protocol.Mark{Disk: disk, Starts: starts, Writes: writes}, nil)
+	}
+	require.NoError(t, report(300, 2, 50))
+	require.NoError(t, report(300, 2, 40))
+	require.ErrorIs(t, report(300, 1, 60), ErrDiskDead)
+	record, err := tc.nodes[0].Recorded(ctx, "node3")
+	require.NoError(t, err)
+	require.True(t, record.Mark.EqualVT(&protocol.Mark{Disk: 300, Starts: 2, Writes: 50}))
+
+	require.NoError(t, report(301, 1, 0))
+	require.ErrorIs(t, report(300, 9, 99), ErrDiskDead)
+	record, err = tc.nodes[0].Recorded(ctx, "node3")
+	require.NoError(t, err)
+	require.Equal(t, []uint64{300}, record.Dead)
+	require.False(t, record.SetAside)
+}
+
+func TestANewDiskTakesOverEveryGroupAtOnceAndAnAbandonedMoveCannotFinish(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	mover, n := tc.nodes[0], tc.nodes[2]
+	n.newDisk()
+	tc.eventually("all joint", func() bool { return len(mover.joint()) == testGroups })
+	abandoned := mover.joint()
+	n.newDisk()
+	tc.eventually("all joint again", func() bool {
+		return !slices.ContainsFunc(mover.View().groups, func(c *protocol.Config) bool { return !c.Has(protocol.Peer{Node: "node3", Disk: 302}) })
+	})
+	require.NoError(t, mover.Moved(t.Context(), abandoned))
+	view, err := mover.fresh(t.Context())
+	require.NoError(t, err)
+	for g, c := range view.groups {
+		require.True(t, c.Joint())
+		require.True(t, slices.EqualFunc(abandoned[g].Members, c.Members, (*protocol.Member).EqualVT))
+	}
+	mover.copyUntil("moved", func(v *View) bool { return n.held(v) == testGroups })
+}
+
+func TestAddPinDrainAndRemove(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, a, mover := tc.context(), tc.admin(), tc.nodes[0]
+	require.ErrorContains(t, a.Drain(ctx, []string{"node3"}), "add a node first")
+	require.ErrorContains(t, a.Drain(ctx, []string{"node9"}), "there is no node")
+	require.ErrorContains(t, a.Remove(ctx, []string{"node3"}), "is up and holds")
+	_, err := a.Configure(ctx, Settings{Replicas: 5})
+	require.ErrorContains(t, err, "5 replicas need 5 machines")
+
+	added := tc.addNode()
+	require.NoError(t, added.Ready(ctx))
+	tc.eventually("joined", func() bool { return a.View().Node("node4") != nil })
+	require.Contains(t, problems(a.Status(ctx)), "moving")
+	require.InEpsilon(t, testGroups*3/4, tc.settle(a, mover).Nodes[3].Groups, 0.05)
+
+	require.ErrorContains(t, a.Pin(ctx, "big", []string{"node2", "node3"}), "would be pinned to 2")
+	require.NoError(t, a.Pin(ctx, "big", []string{"node2", "node3", "node4"}))
+	tc.settle(a, mover)
+	require.ElementsMatch(t, []string{"node2", "node3", "node4"}, a.Map().Config(a.Map().Group("big")).Nodes())
+	require.ErrorContains(t, a.Drain(ctx, []string{"node3"}), "big would be pinned")
+	require.NoError(t, a.Pin(ctx, "big", nil))
+
+	require.NoError(t, a.Drain(ctx, []string{"node3"}))
+	drains, err := a.Drains(ctx)
+	require.NoError(t, err)
+	require.Positive(t, drains[0].GroupsLeft)
+	require.Zero(t, tc.settle(a, mover).Nodes[2].Drain.GroupsLeft)
+	require.NoError(t, a.Remove(ctx, []string{"node3"}))
+	require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, tc.nodes[2].mark, nil), ErrRemoved)
+	require.Len(t, tc.settle(a, mover).Nodes, 3)
+}
+
+func TestStatusShowsAStoppedProcessAtOnce(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, a := tc.context(), tc.admin()
+	other, err := Connect(tc.process("gateway2", auth.Gateway), Process{Role: "gateway"})
+	require.NoError(t, err)
+	tc.eventually("known", func() bool { return len(a.Status(ctx).Processes) == 3 })
+	other.Close()
+	tc.nodes[1].stop()
+	s := a.Status(ctx)
+	require.Contains(t, problems(s), "gateways down: gateway2")
+	require.Contains(t, problems(s), "nodes down: node2")
+
+	tc.nodes[1].start()
+	require.NoError(t, a.Forget(ctx, "gateway2"))
+	tc.settle(a, tc.nodes[0])
+}
+
+func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, a, survivor := tc.context(), tc.admin(), tc.nodes[0]
+	_, err := a.Reopen(ctx, []string{"node2"}, true)
+	require.ErrorContains(t, err, "are up")
+	tc.nodes[1].stop()
+	_, err = a.Reopen(ctx, []string{"node2"}, true)
+	require.ErrorContains(t, err, "still have a majority")
+	tc.nodes[2].newDisk()
+	tc.eventually("new disk", func() bool { return a.View().Node("node3").Disk == 301 })
+	require.ErrorContains(t, a.Remove(ctx, []string{"node2"}), "would lose their majority")
+
+	r, err := a.Reopen(ctx, []string{"node2"}, false)
+	require.NoError(t, err)
+	require.Equal(t, testGroups, r.Groups)
+	require.Equal(t, ClosedGroup{0, []string{"node1"}, []string{"repo0"}}, r.Closed[0])
+	require.NotZero(t, a.View().Node("node2").Disk)
+
+	_, err = a.Reopen(ctx, []string{"node2"}, true)
+	require.NoError(t, err)
+	for _, c := range a.View().groups {
+		require.Len(t, c.Members, 1)
+		require.Equal(t, "node1", c.Members[0].Node)
+		require.EqualValues(t, 1, c.Lineage)
+	}
+	record, err := survivor.Recorded(ctx, "node2")
+	require.NoError(t, err)
+	require.Equal(t, Record{Dead: []uint64{200}, SetAside: true}, record)
+	require.ErrorIs(t, survivor.Report(ctx, tc.nodes[1].info, tc.nodes[1].mark, nil), ErrDiskDead)
+
+	tc.nodes[1].newDisk()
+	tc.eventually("back", func() bool { return a.View().Node("node2").Disk == 201 })
+	for _, n := range tc.settle(a, survivor).Nodes {
+		require.Equal(t, testGroups, n.Groups)
+	}
+}
+
+func TestEachControlInTurnRejoinsFromAnEmptyFolder(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 3, 3, testGroups)
+	a := tc.admin()
+	for i := range tc.controls {
+		tc.settle(a, tc.nodes[0])
+		tc.wipeControl(i)
+		tc.startControl(i)
+	}
+	tc.nodes[2].newDisk()
+	tc.nodes[0].copyUntil("moved", func(v *View) bool { return tc.nodes[2].held(v) == testGroups })
+	require.Nil(t, a.View().recovery(), "control as a whole never lost anything")
+}
+
+func TestControlIsRebuiltFromTheNodesAndWaitsForEachOfThem(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 3, 4, testGroups)
+	ctx, mover := tc.context(), tc.nodes[0]
+	require.NoError(t, NewTable[bool](mover.Client, "revoked").Put(ctx, "token", true))
+	tc.nodes[3].stop()
+	tc.nodes[2].newDisk()
+	tc.eventually("a move", func() bool { return len(mover.joint()) > 0 })
+	for i := range tc.controls {
+		tc.wipeControl(i)
+	}
+	before := mover.View()
+	for i := range tc.controls {
+		tc.startControl(i)
+	}
+
+	a := tc.admin()
+	require.Equal(t, before.Cluster().Id, a.View().Cluster().Id)
+	require.Equal(t, map[string]bool{"token": true}, NewTable[bool](a.Client, "revoked").All())
+	tc.eventually("waiting", func() bool {
+		return slices.ContainsFunc(a.Status(ctx).Problems, func(p Problem) bool {
+			return p.What == "control lost data and is taking it back from the nodes, so nothing moves; it has not heard from node4"
+		})
+	})
+	require.ErrorIs(t, mover.Moved(ctx, mover.joint()), ErrUnavailable)
+
+	tc.nodes[3].start()
+	tc.settle(a, mover)
+	for g, c := range a.View().groups {
+		require.True(t, c.EqualVT(before.groups[g]) || c.Version > versionGap)
+	}
+}
+
+func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {
+	t.Parallel()
+	for name, goBack := range map[string]func(t *testing.T, tc *testCluster, oldData string, snapshot []byte){
+		"restored from a snapshot": func(t *testing.T, tc *testCluster, _ string, snapshot []byte) {
+			tc.startControl(0)
+			tc.eventually("restored", func() bool { return Restore(t.Context(), &tc.controls[0].Process, snapshot) == nil })
+		},
+		"given an old copy of its folder": func(t *testing.T, tc *testCluster, oldData string, _ []byte) {
+			require.NoError(t, os.CopyFS(tc.controls[0].Data, os.DirFS(oldData)))
+			tc.startControl(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tc := newCluster(t, 1, 3, testGroups)
+			ctx, a, mover, oldData := tc.context(), tc.admin(), tc.nodes[0], t.TempDir()
+			snapshot, err := a.Snapshot(ctx)
+			require.NoError(t, err)
+			a.Close()
+			tc.stops[0]()
+			require.NoError(t, os.CopyFS(oldData, os.DirFS(tc.controls[0].Data)))
+			tc.startControl(0)
+			tc.nodes[2].newDisk()
+			mover.copyUntil("moved", func(v *View) bool { return tc.nodes[2].held(v) == testGroups })
+			for _, n := range tc.nodes {
+				n.stop()
+			}
+
+			tc.wipeControl(0)
+			goBack(t, tc, oldData, snapshot)
+			a = tc.admin()
+			require.Zero(t, tc.nodes[2].held(a.View()))
+			for _, n := range tc.nodes {
+				n.start()
+			}
+			tc.settle(a, mover)
+			require.Equal(t, testGroups, tc.nodes[2].held(a.View()))
+			require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, &protocol.Mark{Disk: 300, Starts: 9}, nil), ErrDiskDead)
+		})
+	}
+}
+
+func TestRestoreRefusesWhatIsNoSnapshot(t *testing.T) {
+	for _, data := range []string{"", "text"} {
+		require.ErrorContains(t, Restore(t.Context(), nil, []byte(data)), "not a snapshot")
+	}
+}

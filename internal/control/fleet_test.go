@@ -1,0 +1,206 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/protocol"
+)
+
+// paper is a cluster with no processes, for the planner's decisions alone.
+type paper struct {
+	view       *View
+	conditions map[string]condition
+}
+
+func newPaper(t testing.TB, nodes int, groups uint32) *paper {
+	p := &paper{view: new(View), conditions: map[string]condition{}}
+	for range nodes {
+		p.add()
+	}
+	rows, obstacle := p.fleet().firstPlacement(groups, 3, nodes)
+	require.Empty(t, obstacle)
+	cluster := &Cluster{Format: format, Groups: groups, Replicas: 3, GraceSeconds: 600, MovesPerNode: defaultMovesPerNode}
+	p.write(append(rows, &Row{Key: clusterRow, Version: 1, Cluster: cluster})...)
+	return p
+}
+
+func (p *paper) write(rows ...*Row) { p.view, _ = p.view.with(rows) }
+
+func (p *paper) fleet() *fleet {
+	return newFleet(p.view, func(node string) condition { return p.conditions[node] })
+}
+
+func (p *paper) add() {
+	n := len(p.conditions) + 1
+	name := fmt.Sprint("node", n)
+	info := &Info{Name: name, Machine: name, Rules: protocol.RulesVersion}
+	p.write(&Row{Key: nodeRows + name, Version: 1, Node: &Node{Info: info, Disk: uint64(n) * 0x9e3779b97f4a7c15}})
+	p.conditions[name] = condition{up: true}
+}
+
+func (p *paper) edit(t testing.TB, node string, change func(*Node)) {
+	rows, err := p.view.editNodes([]string{node}, change)
+	require.NoError(t, err)
+	p.write(rows...)
+}
+
+// plan writes what the planner would, and returns it.
+func (p *paper) plan() []*Row {
+	f := p.fleet()
+	rows := f.admit(f.steps())
+	p.write(rows...)
+	return rows
+}
+
+// settle plans and finishes moves until there are none, and returns how many there were.
+func (p *paper) settle() (moves int) {
+	for rows := p.plan(); len(rows) > 0; rows = p.plan() {
+		var done []*Row
+		for _, row := range rows {
+			if c := row.Config; c.Joint() {
+				done = append(done, groupRow(p.view.successor(c, c.Next, nil)))
+			}
+		}
+		p.write(done...)
+		moves += len(done)
+	}
+	return moves
+}
+
+func (p *paper) held(node string) int {
+	f := p.fleet()
+	return f.held[f.index[node]]
+}
+
+func TestASilentNodeIsReplacedOnlyAfterTheGracePeriod(t *testing.T) {
+	p := newPaper(t, 6, 600)
+	p.conditions["node1"] = condition{silence: 9 * time.Minute}
+	require.Empty(t, p.plan())
+	p.conditions["node1"] = condition{silence: 11 * time.Minute}
+	require.InEpsilon(t, 300, p.settle(), 0.05)
+	require.Zero(t, p.held("node1"))
+}
+
+func TestWhenManyVanishOnlyAnOperatorReplacesThem(t *testing.T) {
+	p := newPaper(t, 9, 600)
+	p.conditions["node1"], p.conditions["node2"] = condition{silence: time.Hour}, condition{silence: time.Hour}
+	require.Empty(t, p.plan())
+	before := p.view
+	for _, node := range []string{"node1", "node2"} {
+		p.edit(t, node, func(n *Node) { n.State = State_DRAINING })
+	}
+	p.settle()
+	for g, c := range p.view.groups {
+		onBoth := slices.Contains(before.groups[g].Nodes(), "node1") && slices.Contains(before.groups[g].Nodes(), "node2")
+		require.Equal(t, onBoth, slices.Contains(c.Nodes(), "node1"), "only a group with a majority up can move")
+	}
+}
+
+func TestADeadNodeWithNoReplacementKeepsItsPlace(t *testing.T) {
+	p := newPaper(t, 3, 60)
+	p.conditions["node1"] = condition{silence: time.Hour}
+	require.Zero(t, p.settle())
+	require.Equal(t, 60, p.held("node1"))
+}
+
+func TestAMoveIsAbandonedWhenItsNewMemberFails(t *testing.T) {
+	for name, failed := range map[string]condition{
+		"silent":    {silence: quietFor},
+		"read-only": {up: true, usage: &Usage{ReadOnly: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPaper(t, 3, 60)
+			p.add()
+			begun := p.plan()
+			require.Len(t, begun, 45)
+			p.conditions["node4"] = failed
+			require.Len(t, p.plan(), 45)
+			for _, row := range begun {
+				c := p.view.groups[row.Config.Group]
+				require.True(t, c.EqualVT(&protocol.Config{Group: c.Group, Version: 3, Members: row.Config.Members}))
+			}
+			require.Zero(t, p.settle())
+		})
+	}
+}
+
+func TestRebalancingIsBoundedForEachNodeButANewDiskIsNot(t *testing.T) {
+	p := newPaper(t, 3, 600)
+	for name := range p.conditions {
+		p.conditions[name] = condition{up: true, usage: &Usage{Repositories: 600 * 100}}
+	}
+	p.add()
+	require.Len(t, p.plan(), defaultMovesPerNode/100)
+	require.Empty(t, p.plan())
+	p.edit(t, "node1", func(n *Node) { n.Disk++ })
+	require.Len(t, p.plan(), 600-defaultMovesPerNode/100)
+}
+
+func TestANearlyFullDiskTakesNothing(t *testing.T) {
+	p := newPaper(t, 3, 60)
+	p.add()
+	p.conditions["node4"] = condition{up: true, usage: &Usage{FreeBytes: 4, TotalBytes: 100}}
+	require.Empty(t, p.plan())
+}
+
+func TestTwoNewDisksCloseAGroup(t *testing.T) {
+	p := newPaper(t, 3, 60)
+	p.edit(t, "node1", func(n *Node) { n.Disk++ })
+	p.edit(t, "node2", func(n *Node) { n.Disk++ })
+	require.Empty(t, p.plan())
+	require.Equal(t, Groups{Total: 60, Short: 60, Closed: 60}, p.fleet().count(nil))
+}
+
+func TestTheRulesWaitForTheOldestNode(t *testing.T) {
+	p := newPaper(t, 4, 60)
+	p.edit(t, "node1", func(n *Node) { n.Info.Rules-- })
+	require.EqualValues(t, protocol.RulesVersion-1, p.fleet().rules())
+	p.edit(t, "node1", func(n *Node) { n.State = State_REMOVED })
+	require.EqualValues(t, protocol.RulesVersion, p.fleet().rules())
+}
+
+func TestTheFirstPlacementSaysWhatItWaitsFor(t *testing.T) {
+	p := &paper{view: new(View), conditions: map[string]condition{}}
+	obstacle := func(initial int) string {
+		_, obstacle := p.fleet().firstPlacement(8, 3, initial)
+		return obstacle
+	}
+	p.add()
+	p.add()
+	require.Contains(t, obstacle(4), "2 of the first 4 nodes")
+	p.add()
+	p.edit(t, "node3", func(n *Node) { n.Info.Machine = "node2" })
+	require.Contains(t, obstacle(0), "3 replicas need 3 machines")
+	p.add()
+	require.Empty(t, obstacle(0))
+	p.conditions["node1"] = condition{up: true, usage: &Usage{Repositories: 1}}
+	require.Contains(t, obstacle(0), "node1 holds repositories")
+}
+
+func BenchmarkFleetOf1100(b *testing.B) {
+	p := newPaper(b, 1100, 16384)
+	snapshot := p.view.snapshot()
+	b.Run("plan", func(b *testing.B) {
+		for b.Loop() {
+			p.plan()
+		}
+	})
+	b.Run("save", func(b *testing.B) {
+		for b.Loop() {
+			p.view.snapshot()
+		}
+		b.ReportMetric(float64(len(snapshot)), "bytes")
+	})
+	b.Run("load", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			_, err := parseSnapshot(snapshot)
+			require.NoError(b, err)
+		}
+	})
+}
