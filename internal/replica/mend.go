@@ -18,6 +18,9 @@ const (
 	wantedFor = time.Second
 	// recheckGap spaces a replica's checks of itself while a vote stays split.
 	recheckGap = time.Second
+	// seekFor is how long a replica seeks a position that no peer can supply. It
+	// may be gone with a lost majority; if not, the next comparison names it again.
+	seekFor = time.Minute
 	// retryPause follows a round in which no source could help.
 	retryPause = 50 * time.Millisecond
 )
@@ -89,7 +92,7 @@ func (p *repo) mend() {
 	case p.busy || !p.stale() || !p.group.member():
 		p.repairs.Remove(p.name)
 	case len(sources) == 0:
-		p.pause(failurePause)
+		p.fruitless(1)
 		p.repairs.Remove(p.name)
 	case p.row.Wrong || p.needSnapshot:
 		p.snapshot(sources[p.attempts%len(sources)], len(sources))
@@ -99,6 +102,9 @@ func (p *repo) mend() {
 }
 
 func (p *repo) fruitless(sources int) {
+	if p.Env.Now().Sub(p.knownAt) > seekFor {
+		p.known = nil
+	}
 	if p.attempts++; p.attempts%sources == 0 {
 		p.pause(min(time.Duration(p.attempts/sources)*retryPause, 2*time.Second))
 	}

@@ -35,9 +35,10 @@ type repo struct {
 	row   *protocol.Row
 	inbox []request
 
-	// known is the highest position known to be committed, and source a node that said so.
-	known  *protocol.Publish
-	source string
+	// known is the highest position known to be committed, and source a node that said so at knownAt.
+	known   *protocol.Publish
+	source  string
+	knownAt time.Time
 	// offers holds entries past the published position, by position.
 	offers map[uint64]*offer
 	// runs holds runs by the id of each of their pushes.

@@ -116,7 +116,7 @@ func (p *repo) expireOffers(now time.Time) {
 func (p *repo) learn(position uint64, id []byte, source string) {
 	commit := &protocol.Publish{Position: position, Id: id}
 	if position > p.known.GetPosition() || position == p.known.GetPosition() && id != nil {
-		p.known = commit
+		p.known, p.knownAt = commit, p.usedAt
 		if source != "" {
 			p.source = source
 		}
