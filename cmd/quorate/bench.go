@@ -2,9 +2,9 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 
@@ -50,10 +50,8 @@ func (c *monorepoCommand) Run(ctx context.Context) error { return c.drive(ctx, &
 func (c *contendCommand) Run(ctx context.Context) error  { return c.drive(ctx, &c.Workload) }
 
 type loadFlags struct {
-	Options  bench.Options `embed:""`
-	URL      []string
-	Token    string
-	JSON     bool
+	Options bench.Options `embed:""`
+	clusterFlags
 	Timeline bool `help:"Print a row for each second."`
 
 	Stock     bool   `group:"Baseline" help:"Start one unreplicated stock Git, and drive that instead."`
@@ -84,7 +82,11 @@ func (f *loadFlags) drive(ctx context.Context, workload bench.Workload) (err err
 
 func (f *loadFlags) target() (target bench.Target, stop func() error, err error) {
 	if !f.Stock {
-		return bench.Target{URLs: f.URL, Token: f.Token}, func() error { return nil }, err
+		cluster, roots, err := f.trusted()
+		if err != nil {
+			return target, nil, err
+		}
+		return bench.Target{URLs: cluster.URLs, Token: cluster.Token, Roots: roots}, func() error { return nil }, nil
 	}
 	self, err := os.Executable()
 	if err != nil {
@@ -95,12 +97,7 @@ func (f *loadFlags) target() (target bench.Target, stop func() error, err error)
 }
 
 func printReport(result *report.Report, asJSON, timeline bool) error {
-	if !asJSON {
-		result.WriteText(os.Stdout, timeline)
-	} else if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
-		return err
-	}
-	return result.Check.Err()
+	return errors.Join(output(asJSON, result, func(w io.Writer) { result.WriteText(w, timeline) }), result.Check.Err())
 }
 
 type baselineCommand struct{ Git, Parent string }

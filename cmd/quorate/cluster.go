@@ -69,16 +69,23 @@ func (f *clusterFlags) cluster() (*provision.Cluster, error) {
 	return c, err
 }
 
-func (f *clusterFlags) client() (*apiclient.Client, error) {
+// trusted returns the cluster, and its private authority if it has one.
+func (f *clusterFlags) trusted() (*provision.Cluster, *x509.CertPool, error) {
 	c, err := f.cluster()
+	if err != nil || c.CA == "" {
+		return c, nil, err
+	}
+	roots, err := auth.ReadPool(c.CA)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", c.CA, err)
+	}
+	return c, roots, nil
+}
+
+func (f *clusterFlags) client() (*apiclient.Client, error) {
+	c, roots, err := f.trusted()
 	if err != nil {
 		return nil, err
-	}
-	var roots *x509.CertPool
-	if c.CA != "" {
-		if roots, err = auth.ReadPool(c.CA); err != nil {
-			return nil, fmt.Errorf("%s: %w", c.CA, err)
-		}
 	}
 	return apiclient.New(c.URLs, c.Token, roots), nil
 }

@@ -7,8 +7,8 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/control"
-	"quorate/internal/process"
 	"quorate/internal/node"
+	"quorate/internal/process"
 	"quorate/internal/telemetry"
 )
 

@@ -6,6 +6,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"quorate/internal/bench/history"
 	"quorate/internal/bench/report"
 	"quorate/internal/bench/smart"
+	"quorate/internal/protocol"
 )
 
 // Options are the settings that all workloads share.
@@ -56,6 +58,8 @@ func (o *Options) Validate() error {
 type Target struct {
 	URLs  []string
 	Token string
+	// Roots, unless nil, replaces the system's authorities.
+	Roots *x509.CertPool
 	// Baseline is the version of stock Git, if that is the server.
 	Baseline string
 	// Progress, unless nil, is told as each phase begins.
@@ -91,7 +95,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if err := errors.Join(options.Validate(), workload.Validate()); err != nil {
 		return nil, err
 	}
-	client, err := smart.New(target.URLs, target.Token)
+	client, err := smart.New(target.URLs, target.Token, target.Roots)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +103,9 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	progress := target.Progress
 	if progress == nil {
 		progress = func(string) {}
+	}
+	if err := protocol.ValidRepoName(options.Prefix + "r"); err != nil {
+		return nil, fmt.Errorf("--prefix: %w", err)
 	}
 	r := &run{Options: options, baseline: target.Baseline != "", client: client, id: strconv.FormatInt(time.Now().UnixMicro(), 36)}
 

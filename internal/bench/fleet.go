@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/bench/smart"
@@ -24,12 +25,14 @@ type Fleet struct {
 	Clients int     `default:"64" help:"Clients of the closed loop."`
 	Zipf    float64 `default:"1" help:"How uneven the repositories' shares are; 0 is even."`
 	Writers int     `default:"64" help:"The most pushes in flight to one repository, each to its own branch. Others wait, and are charged for it."`
+	InTurn  bool    `help:"Take the repositories one after another, so as to touch them all."`
 	Reuse   bool    `help:"Skip the set-up: an earlier run made these repositories."`
 
 	// shares[i] is the weight of repositories 0 to i.
 	shares []float64
 	// opened has a slot for each repository, filled when it is first used.
 	opened []fleetSlot
+	picks  atomic.Int64
 }
 
 type fleetSlot struct {
@@ -87,6 +90,9 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 
 func (f *Fleet) pick(r *run, rng *rand.Rand) *fleetRepo {
 	i, _ := slices.BinarySearch(f.shares, rng.Float64()*f.shares[len(f.shares)-1])
+	if f.InTurn {
+		i = int(f.picks.Add(1)) % f.Repos
+	}
 	slot := &f.opened[i]
 	slot.once.Do(func() {
 		name := fleetName(r, i)

@@ -14,7 +14,7 @@ import (
 )
 
 // edits returns a chain of changes, and pushes each into a real repository with all checks on.
-func edits(t *testing.T, repo *gittest.Repo, count int) []*Change {
+func edits(repo *gittest.Repo, count int) []*Change {
 	rng, shape := rand.New(rand.NewPCG(1, 2)), Shape{5, 1, 2}
 	changes := []*Change{Root(shape, "root").Edit(rng, 0, 1000, "first")}
 	var pack bytes.Buffer
@@ -29,7 +29,7 @@ func edits(t *testing.T, repo *gittest.Repo, count int) []*Change {
 
 func TestGitAcceptsEveryPack(t *testing.T) {
 	repo := gittest.New(t, git.SHA1)
-	changes := edits(t, repo, 30)
+	changes := edits(repo, 30)
 	require.True(t, slices.ContainsFunc(changes, func(c *Change) bool { return c.delta }))
 	repo.Git("update-ref", "refs/heads/main", changes[29].Commit.ID.String())
 	repo.Git("fsck", "--strict", "--full")
@@ -38,7 +38,7 @@ func TestGitAcceptsEveryPack(t *testing.T) {
 
 func TestReadsThePacksThatGitMakes(t *testing.T) {
 	repo := gittest.New(t, git.SHA1)
-	changes := edits(t, repo, 12)
+	changes := edits(repo, 12)
 	last := changes[11]
 
 	whole, err := ReadPack(repo.Pipe([]byte(last.Commit.ID.String()+"\n"), "pack-objects", "--revs", "--stdout", "--delta-base-offset"))

@@ -7,6 +7,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type Client struct {
 type gateway struct {
 	url     *url.URL
 	address string
+	roots   *x509.CertPool
 	// headers go with every request.
 	headers   string
 	deadUntil atomic.Int64
@@ -52,8 +54,8 @@ type connection struct {
 	gateway *gateway
 }
 
-// New returns a client of the gateways at those URLs.
-func New(urls []string, token string) (*Client, error) {
+// New returns a client of the gateways at those URLs. With nil roots it trusts the system's authorities.
+func New(urls []string, token string, roots *x509.CertPool) (*Client, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no gateway to drive")
 	}
@@ -65,7 +67,7 @@ func New(urls []string, token string) (*Client, error) {
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not an http or https URL", text)
 		}
-		g := &gateway{url: u, address: u.Host}
+		g := &gateway{url: u, address: u.Host, roots: roots}
 		if u.Port() == "" {
 			g.address = net.JoinHostPort(u.Hostname(), u.Scheme)
 		}
@@ -105,7 +107,7 @@ func (g *gateway) connect(deadline time.Time) (*connection, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline}
 	dial := dialer.Dial
 	if g.url.Scheme == "https" {
-		dial = (&tls.Dialer{NetDialer: dialer}).Dial
+		dial = (&tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: g.roots}}).Dial
 	}
 	conn, err := dial("tcp", g.address)
 	if err != nil {

@@ -52,7 +52,7 @@ func TestSinceAndValueAgreeWithMaps(t *testing.T) {
 }
 
 func session(t *testing.T, urls ...string) *Session {
-	client, err := New(urls, "token")
+	client, err := New(urls, "token", nil)
 	require.NoError(t, err)
 	s := client.Begin(time.Now().Add(time.Minute))
 	t.Cleanup(func() { s.End(); client.Close() })
