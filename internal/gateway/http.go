@@ -75,7 +75,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case route.requestType != "" && r.Header.Get("Content-Type") != route.requestType:
 		http.Error(w, "the content type must be "+route.requestType, http.StatusUnsupportedMediaType)
 	default:
-		c := &httpConn{w: w, r: r, route: route, body: r.Body, idle: g.limits.IdleTime.Duration, extended: time.Now()}
+		c := &httpConn{w: w, r: r, route: route, body: r.Body, idle: g.limits.IdleTime.Duration}
 		err := g.serveHTTP(c, &token.Grant, repoOf(path))
 		countSession("http", err)
 		c.finish(err)

@@ -35,7 +35,7 @@ type httpConn struct {
 	route *route
 	body  io.Reader
 	idle  time.Duration
-	// extended is when the deadline for reading was last set. The server sets the first.
+	// extended is when the deadline for reading was last set. Setting it for each read would cost too much.
 	extended time.Time
 	// ended is set at the end of the body. A deadline after that would cancel the request.
 	ended bool

@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha1"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth/authtest"
+	"quorate/internal/bulk"
+	"quorate/internal/client"
+	"quorate/internal/config"
+	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
+)
+
+// cluster stands for the replicas of one repository. It believes any pack.
+type cluster struct {
+	client.Cluster
+	Bulk
+
+	mu       sync.Mutex
+	position uint64
+	meta     *protocol.Meta
+	refs     map[string][]byte
+	// answer, if set, is given to every push.
+	answer *client.Answer
+	// locates counts what it says, and pushes and staged hold what arrived.
+	locates int
+	pushes  []*protocol.Push
+	staged  [][]byte
+}
+
+// change is a write through some other gateway.
+func (c *cluster) change(edit func(*protocol.Meta, map[string][]byte)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.position++
+	c.meta = c.meta.CloneVT()
+	edit(c.meta, c.refs)
+}
+
+func (c *cluster) set(ref string, id []byte) {
+	c.change(func(_ *protocol.Meta, refs map[string][]byte) { refs[ref] = id })
+}
+
+func (c *cluster) configure(settings *protocol.Settings) {
+	c.change(func(meta *protocol.Meta, _ map[string][]byte) { meta.Settings = settings })
+}
+
+func (c *cluster) Locate(_ context.Context, repo string) (client.Place, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.locates++
+	return client.Place{Repo: repo, Position: c.position}, nil
+}
+
+func (c *cluster) Read(context.Context, client.Place, *protocol.Read) (*protocol.Reading, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var digest protocol.Digest
+	reading := &protocol.Reading{}
+	for name, id := range c.refs {
+		digest.Change(name, nil, id)
+		reading.Refs = append(reading.Refs, &protocol.Ref{Name: name, Id: id})
+	}
+	reading.State = &protocol.State{Position: c.position, Meta: c.meta, Digest: digest.Bytes()}
+	return reading, nil
+}
+
+func (c *cluster) Push(_ string, push *protocol.Push, _ []byte) client.Answer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pushes = append(c.pushes, push)
+	switch {
+	case c.answer != nil:
+		return *c.answer
+	case push.Generation != c.meta.Generation:
+		return decided(&protocol.Outcome{Verdict: protocol.Verdict_WRONG_GENERATION}, c.position)
+	case !push.OldSettings.EqualVT(c.meta.Settings):
+		return decided(&protocol.Outcome{Verdict: protocol.Verdict_STALE}, c.position)
+	}
+	for _, u := range push.Updates {
+		c.refs[u.Ref] = u.New
+	}
+	c.position++
+	return decided(&protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED}, c.position)
+}
+
+func (c *cluster) Stage(_ context.Context, _ *protocol.Config, _ string, _ uint64, push *protocol.Push, pack bulk.Spool) error {
+	defer pack.Close()
+	data, err := io.ReadAll(io.NewSectionReader(pack, 0, int64(push.Pack.Size)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.staged = append(c.staged, data)
+	return err
+}
+
+// rig is a gateway in front of a cluster.
+type rig struct {
+	*cluster
+	t       testing.TB
+	gateway *Gateway
+	server  *httptest.Server
+	token   string
+	header  http.Header
+}
+
+func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
+	cfg := config.DefaultGateway()
+	cfg.State, cfg.Webhooks.Allow = t.TempDir(), []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	for _, tweak := range tweaks {
+		tweak(cfg)
+	}
+	c := &cluster{
+		position: 1, refs: map[string][]byte{},
+		meta: &protocol.Meta{Generation: 1, Shelf: 1, Head: "refs/heads/main", Settings: &protocol.Settings{}},
+	}
+	access, admin := authtest.NewAccess(t)
+	g := New(Options{
+		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access,
+		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
+	})
+	server := httptest.NewServer(g)
+	t.Cleanup(server.Close)
+	return &rig{c, t, g, server, admin.Secret, http.Header{}}
+}
+
+func (r *rig) request(method, path string, body io.Reader) *http.Request {
+	request, err := http.NewRequest(method, r.server.URL+path, body)
+	require.NoError(r.t, err)
+	request.Header = r.header.Clone()
+	request.Header.Set("Content-Type", "application/x-"+path[strings.LastIndex(path, "/")+1:]+"-request")
+	request.SetBasicAuth("anyone", r.token)
+	return request
+}
+
+func (r *rig) do(method, path string, body []byte) (status int, text string) {
+	response, err := r.server.Client().Do(r.request(method, path, bytes.NewReader(body)))
+	require.NoError(r.t, err)
+	defer response.Body.Close()
+	all, err := io.ReadAll(response.Body)
+	require.NoError(r.t, err)
+	return response.StatusCode, string(all)
+}
+
+const (
+	openingPath = "/r.git/info/refs?service=git-receive-pack"
+	pushPath    = "/r.git/git-receive-pack"
+)
+
+func (r *rig) advertisement() string {
+	status, text := r.do(http.MethodGet, openingPath, nil)
+	require.Equal(r.t, http.StatusOK, status, text)
+	return text
+}
+
+// push returns the report, with its packets' lengths.
+func (r *rig) push(pack []byte, updates ...*protocol.Update) string {
+	status, text := r.do(http.MethodPost, pushPath, pushBody(pack, updates...))
+	require.Equal(r.t, http.StatusOK, status, text)
+	return text
+}
+
+func pushBody(pack []byte, updates ...*protocol.Update) (body []byte) {
+	value := func(id []byte) []byte { return append(id, wire.ZeroID(max(20-len(id), 0))...) }
+	capabilities := "\x00report-status-v2 side-band-64k"
+	for _, u := range updates {
+		body, capabilities = wire.Append(body, fmt.Sprintf("%x %x %s", value(u.Old), value(u.New), u.Ref), capabilities), ""
+	}
+	return append(append(body, wire.FlushPacket...), pack...)
+}
+
+func id(n byte) []byte { return bytes.Repeat([]byte{n}, 20) }
+
+func create(ref string) *protocol.Update { return &protocol.Update{Ref: ref, New: id(1)} }
+
+// packOf returns what looks like a pack of that many objects and bytes between header and checksum.
+func packOf(objects uint32, size int) []byte {
+	pack := append(binary.BigEndian.AppendUint32([]byte("PACK\x00\x00\x00\x02"), objects), make([]byte, size)...)
+	sum := sha1.Sum(pack)
+	return append(pack, sum[:]...)
+}
+
+var smallPack = packOf(3, 1500)
+
+func (r *rig) requireNothingHeld() {
+	require.Eventually(r.t, func() bool { return held(r.gateway.memory)+held(r.gateway.spool) == 0 }, time.Minute, time.Millisecond)
+	left, err := os.ReadDir(r.gateway.Config.State)
+	require.NoError(r.t, err)
+	require.Empty(r.t, left)
+}
+
+func held(g *gate) int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.used
+}

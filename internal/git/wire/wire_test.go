@@ -1,0 +1,162 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
+)
+
+var (
+	zero, one, two = strings.Repeat("0", 40), strings.Repeat("1", 40), strings.Repeat("2", 40)
+	idOne, idTwo   = bytes.Repeat([]byte{0x11}, 20), bytes.Repeat([]byte{0x22}, 20)
+)
+
+// packets frames each line, except flushes and delimiters.
+func packets(lines ...string) []byte {
+	var out []byte
+	for _, line := range lines {
+		if line == FlushPacket || line == DelimPacket {
+			out = append(out, line...)
+		} else {
+			out = Append(out, line)
+		}
+	}
+	return out
+}
+
+func reader(lines ...string) *Reader { return NewReader(bytes.NewReader(packets(lines...))) }
+
+func admitAll(*Push, *protocol.Update) error { return nil }
+
+func TestAPushIsReadUpToItsPack(t *testing.T) {
+	in := NewReader(bytes.NewReader(append(packets(
+		"shallow "+one+"\n", zero+" "+one+" refs/heads/a\x00 report-status-v2 side-band-64k push-options agent=x",
+		two+" "+zero+" refs/heads/b\n", FlushPacket, "ci.skip", FlushPacket), "PACK"...)))
+	p, err := ReadPush(in, admitAll)
+	require.NoError(t, err)
+	require.Equal(t, []*protocol.Update{{Ref: "refs/heads/a", New: idOne}, {Ref: "refs/heads/b", Old: idTwo}}, p.Updates)
+	require.Equal(t, []string{"ci.skip"}, p.Options)
+	require.True(t, p.Report && p.ReportV2 && p.SideBand && p.HasPack())
+	rest, err := io.ReadAll(in)
+	require.NoError(t, err)
+	require.Equal(t, "PACK", string(rest))
+}
+
+func TestMalformedPushes(t *testing.T) {
+	for name, body := range map[string][]byte{
+		"bad length":      []byte("zzzz"),
+		"reserved length": []byte("0003"),
+		"too long":        []byte("ffff"),
+		"short id":        packets("12 34 refs/heads/a", FlushPacket),
+		"no name":         packets(zero+" "+one, FlushPacket),
+		"mixed formats":   packets(zero+" "+one+" refs/heads/a", strings.Repeat("0", 64)+" "+strings.Repeat("1", 64)+" refs/heads/b"),
+	} {
+		_, err := ReadPush(NewReader(bytes.NewReader(body)), admitAll)
+		require.ErrorAs(t, err, new(Error), name)
+	}
+	_, err := ReadPush(reader(zero+" "+one+" refs/heads/a"), admitAll)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	_, err = ReadPush(reader(FlushPacket), admitAll)
+	require.ErrorIs(t, err, ErrNoRequest)
+}
+
+func TestAReasonCannotForgeALineOrMoveTheCursor(t *testing.T) {
+	p := &Push{Updates: []*protocol.Update{{Ref: "refs/heads/a"}}, Report: true}
+	report := p.AppendReport(nil, Report{Reason: func(string) string { return "no\nok refs/heads/a\x1b[2J\x00" }})
+	require.Equal(t, string(packets("unpack ok\n", "ng refs/heads/a no ok refs/heads/a[2J\n", FlushPacket)), string(report))
+}
+
+func TestAPackEndsAtItsChecksumThoughTheStreamDoesNot(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	repo.Commit("one", "file", "content")
+	pack := repo.Pack("main")
+	for _, pace := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader} {
+		open := io.MultiReader(pace(bytes.NewReader(pack)), iotest.ErrReader(errors.New("would block")))
+		got, err := io.ReadAll(UntilPackEnd(open, sha1.New()))
+		require.NoError(t, err)
+		require.Equal(t, pack, got)
+	}
+}
+
+// Stock Git answers the same requests; the packs are its own, so the bytes must be equal.
+func TestARoundIsAnsweredAsStockGitAnswersIt(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	base, tip := repo.Commit("base", "file", "1"), repo.Commit("tip", "file", "2")
+	want, have, unknown := "want "+tip.String(), "have "+base.String()+"\n", "have "+one+"\n"
+	v0 := []string{want + " multi_ack_detailed no-done side-band-64k no-progress\n", FlushPacket}
+	v2 := []string{"command=fetch\n", DelimPacket, "no-progress\n", want + "\n"}
+	for _, round := range [][]string{{"done\n"}, {have, "done\n"}, {unknown, "done\n"}, {have}, {unknown}} {
+		for version, opening := range map[string][]string{"0": v0, "2": v2} {
+			request := packets(append(append(opening[:len(opening):len(opening)], round...), FlushPacket)...)
+			repo.Env = []string{"GIT_PROTOCOL=version=" + version}
+			stock := repo.Pipe(request, "upload-pack", "--stateless-rpc", ".")
+
+			q, err := readFetch(version == "2", request)
+			require.NoError(t, err)
+			require.False(t, q.General)
+			fetched := &protocol.Fetched{}
+			if round[0] == have {
+				fetched.Common = [][]byte{base.Bytes()}
+			}
+			var lines []byte
+			lines, fetched.Pack = splitAnswer(t, stock)
+			ours, pack := splitAnswer(t, q.AppendFetched(nil, fetched))
+			require.Equal(t, string(lines), string(ours), "protocol %s, %q", version, round)
+			require.Equal(t, fetched.Pack, pack)
+		}
+	}
+}
+
+func readFetch(v2 bool, request []byte) (*Request, error) {
+	in := NewReader(bytes.NewReader(request))
+	if v2 {
+		return ReadCommand(in)
+	}
+	q, err := ReadWants(in)
+	if err == nil {
+		err = q.ReadHaves(in)
+	}
+	return q, err
+}
+
+func splitAnswer(t *testing.T, answer []byte) (lines, pack []byte) {
+	for in := NewReader(bytes.NewReader(answer)); ; {
+		kind, payload, err := in.Next()
+		if errors.Is(err, io.EOF) {
+			return lines, pack
+		}
+		require.NoError(t, err)
+		if data, ok := bytes.CutPrefix(payload, []byte{byte(BandData)}); ok {
+			pack = append(pack, data...)
+		} else {
+			lines = append(append(lines, '0'+byte(kind)), payload...)
+		}
+	}
+}
+
+func FuzzRequests(f *testing.F) {
+	f.Add(packets(zero+" "+one+" refs/heads/a\x00report-status side-band-64k push-options", FlushPacket, "x", FlushPacket))
+	f.Add(packets("want "+one+" multi_ack_detailed side-band-64k", "deepen 1", FlushPacket, "have "+two, "done"))
+	f.Add(packets("command=ls-refs", "object-format=sha1", DelimPacket, "ref-prefix refs/", "peel", FlushPacket))
+	f.Fuzz(func(t *testing.T, request []byte) {
+		if p, err := ReadPush(NewReader(bytes.NewReader(request)), admitAll); len(p.Updates) > 0 {
+			splitAnswer(t, p.AppendReport(nil, Report{Reason: func(ref string) string { return ref }, Message: fmt.Sprint(err)}))
+		}
+		for _, v2 := range []bool{false, true} {
+			if q, err := readFetch(v2, request); err == nil {
+				splitAnswer(t, q.AppendFetched(nil, &protocol.Fetched{Common: q.Fetch.Haves, Pack: request}))
+			}
+		}
+	})
+}
