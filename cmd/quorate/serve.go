@@ -2,11 +2,11 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/control"
+	"quorate/internal/gateway"
 	"quorate/internal/node"
 	"quorate/internal/process"
 	"quorate/internal/telemetry"
@@ -23,10 +23,6 @@ type (
 	gatewayCommand struct{ configFlags }
 )
 
-func unbuilt[C config.File](context.Context, C) error {
-	return errors.New("this role is not built yet")
-}
-
 func (c *controlCommand) Run(ctx context.Context) error {
 	return serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), control.Run)
 }
@@ -36,7 +32,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	return serve(ctx, c.configFlags, auth.Gateway, config.DefaultGateway(), unbuilt)
+	return serve(ctx, c.configFlags, auth.Gateway, config.DefaultGateway(), gateway.Run)
 }
 
 func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role, cfg C, run func(context.Context, C) error) error {

@@ -108,16 +108,13 @@ func (w *write) judge(view *refs.View) *protocol.Outcome {
 }
 
 func (w *write) judgeNames(view *refs.View) *protocol.Outcome {
-	asked, visible := narrowed(view, w.prefixes), refs.Select(nil)
-	if w.push.Op != protocol.Op_OP_UPDATE {
-		visible = visible.Without(view.State.Meta.Settings.GetHidden())
-	}
+	asked := narrowed(view, w.prefixes)
 	fits := func(id []byte) bool { return len(id) == 0 || len(id) == view.IDBytes() }
 	for _, u := range w.push.Updates {
 		switch {
 		case !fits(u.Old) || !fits(u.New):
 			return reject(protocol.Verdict_INVALID, u.Ref, wire.MismatchedFormat(view.IDBytes()).Error())
-		case !visible.Has(u.Ref):
+		case w.push.Op != protocol.Op_OP_UPDATE && view.State.Meta.Settings.Hides(u.Ref):
 			return reject(protocol.Verdict_DENIED, u.Ref, "deny updating a hidden ref")
 		// Git skips its own checks for a reference that it was not told of. A landing expects no value.
 		case !asked.Has(u.Ref) && w.push.Op != protocol.Op_OP_LAND:

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"quorate/internal/client"
-	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
@@ -57,7 +57,7 @@ func (g *Gateway) write(ctx context.Context, w *write) (answer client.Answer) {
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
 func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 	if view := g.refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.push.Pack.GetStaged() && w.judge(view) == nil {
-		if answer, final := g.submit(w, view); final {
+		if answer, final := g.submit(w, view.State.Meta); final {
 			return answer
 		}
 	}
@@ -67,12 +67,10 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 			return failed(err)
 		}
 		rejection := w.judge(view)
-		if rejection != nil || preReceive(view) != nil {
-			// The gateway's own "no" must not contradict an earlier push with this key.
-			if first, err := g.firstAnswer(ctx, place, w.push.Key); err != nil {
-				return failed(err)
-			} else if first != nil {
-				return decided(first.Outcome, first.Position)
+		if w.push.Key != "" && view.State.Exists() && (rejection != nil || preReceive(view) != nil) {
+			// An earlier push with this key has the last word. Meant for no generation, w can only learn its answer.
+			if answer, final := g.submit(w, &protocol.Meta{Generation: math.MaxUint64}); final {
+				return answer
 			}
 		}
 		if rejection != nil {
@@ -84,16 +82,16 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 		if err := g.stage(ctx, w, place); err != nil {
 			return failed(err)
 		}
-		if answer, final := g.submit(w, view); final {
+		if answer, final := g.submit(w, view.State.Meta); final {
 			return answer
 		}
 	}
 	return failed(errors.New("busy: the repository's settings keep changing, try again shortly"))
 }
 
-// submit has the replicas vote on w. The answer is not final if view was too old to have let it pass.
-func (g *Gateway) submit(w *write, view *refs.View) (answer client.Answer, final bool) {
-	p, meta := w.push, view.State.Meta
+// submit has the replicas vote on w. The answer is not final if meta, by which w was let through, no longer holds.
+func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, final bool) {
+	p := w.push
 	answer = g.Cluster.Push(w.repo, &protocol.Push{
 		Op: p.Op, Pusher: p.Pusher, TimeMs: p.TimeMs, Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key,
 		Generation: meta.Generation, OldSettings: cmp.Or(meta.Settings, noSettings),
@@ -114,15 +112,6 @@ func (g *Gateway) stage(ctx context.Context, w *write, place client.Place) error
 	}
 	w.pack.spool = nil // Stage closes it.
 	return g.Bulk.Stage(ctx, g.Map.Config(g.Map.Group(w.repo)), w.repo, place.Position, w.push, spool)
-}
-
-// firstAnswer returns the result of an earlier push with that key, or nil.
-func (g *Gateway) firstAnswer(ctx context.Context, place client.Place, key string) (*protocol.Result, error) {
-	if key == "" || place.Position == 0 {
-		return nil, nil
-	}
-	reading, err := g.Cluster.Read(ctx, place, &protocol.Read{What: &protocol.Read_Find{Find: &protocol.FindPush{Key: key}}})
-	return reading.GetFound(), err
 }
 
 func decided(outcome *protocol.Outcome, position uint64) client.Answer {

@@ -1681,11 +1681,9 @@ func (x *ReadAncestors) GetTip() []byte {
 }
 
 type FindPush struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Since uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	// If set, look instead for the newest push with this idempotency key.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1732,13 +1730,6 @@ func (x *FindPush) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
-}
-
-func (x *FindPush) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
 }
 
 // Fetch is one round of a Git fetch that may be small enough to answer in process.
@@ -3113,11 +3104,10 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"!\n" +
 	"\rReadAncestors\x12\x10\n" +
-	"\x03tip\x18\x01 \x01(\fR\x03tip\"B\n" +
+	"\x03tip\x18\x01 \x01(\fR\x03tip\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xb9\x01\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xb9\x01\n" +
 	"\x05Fetch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -142,13 +142,6 @@ func page(v View, after uint64, limit int) (entries []*protocol.Entry, err error
 }
 
 func find(v View, asked *protocol.FindPush) (found *protocol.Result, err error) {
-	if asked.Key != "" {
-		first, position, err := v.Keyed(asked.Key)
-		if first == nil || position < v.Row().State.Born {
-			return nil, err
-		}
-		return &protocol.Result{Outcome: first.Outcome, Position: position}, err
-	}
 	if asked.Since >= v.Row().State.GetPosition() {
 		return nil, nil
 	}

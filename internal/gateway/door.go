@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/api"
+	"quorate/internal/protocol"
+)
+
+// door routes a gateway's requests. It opens before there is anything inside, to say that the gateway is starting.
+type door struct{ inside atomic.Pointer[inside] }
+
+type inside struct {
+	git, api http.Handler
+	groups   *protocol.Map
+	upFor    func(node string) time.Duration
+}
+
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch in := d.inside.Load(); {
+	case r.URL.Path == "/healthz":
+		_, _ = io.WriteString(w, "ok\n")
+	case in == nil:
+		http.Error(w, "starting: control has not yet said where repositories are", http.StatusServiceUnavailable)
+	case r.URL.Path == "/readyz":
+		in.serveReady(w, r.URL.Query().Has("all"))
+	case strings.HasPrefix(r.URL.Path, api.Prefix):
+		in.api.ServeHTTP(w, r)
+	default:
+		in.git.ServeHTTP(w, r)
+	}
+}
+
+// serveReady says whether a push would succeed: to any repository if all is set, or else to most.
+// A load balancer should ask the latter, or one group's outage would take every gateway out of use.
+func (in *inside) serveReady(w http.ResponseWriter, all bool) {
+	up := map[string]bool{}
+	answers := func(m *protocol.Member) bool {
+		if _, asked := up[m.Node]; !asked {
+			up[m.Node] = in.upFor(m.Node) > 0
+		}
+		return up[m.Node]
+	}
+	groups, cutOff := in.groups.Groups(), uint32(0)
+	for group := range groups {
+		if !in.groups.Config(group).Majority(answers) {
+			cutOff++
+		}
+	}
+	if 2*cutOff >= groups || (all && cutOff > 0) {
+		http.Error(w, fmt.Sprintf("no quorum: %d of %d groups have too few nodes answering", cutOff, groups), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(w, "ok\n")
+}

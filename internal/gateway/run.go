@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"quorate/internal/api"
+	"quorate/internal/auth"
+	"quorate/internal/bulk"
+	"quorate/internal/client"
+	"quorate/internal/config"
+	"quorate/internal/control"
+	"quorate/internal/telemetry"
+)
+
+const (
+	// stopTime is how long requests may go on once the gateway is told to stop.
+	stopTime = 8 * time.Second
+	// otherMemoryBytes is allowed for connections, the runtime and garbage.
+	otherMemoryBytes = 64 << 20
+)
+
+var errListener = errors.New("cannot accept connections")
+
+// Run serves clients until ctx ends, and then lets their requests finish.
+func Run(ctx context.Context, cfg *config.Gateway) error {
+	limitMemory(&cfg.Limits)
+	log, flush := telemetry.Buffered(&cfg.Process)
+	defer flush()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+
+	door := &door{}
+	server, err := serveHTTP(cfg, door, fail)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	peers, err := auth.TLS(&cfg.Process)
+	if err != nil {
+		return err
+	}
+	ctl, err := control.Connect(&cfg.Process, control.Process{Role: string(auth.Gateway), Address: cfg.Listen})
+	if err != nil {
+		return err
+	}
+	defer ctl.Close()
+	access, err := auth.NewAccess(cfg.TokenKey, auth.Tables{
+		Keys:    control.NewTable[auth.SigningKey](ctl, "keys"),
+		Revoked: control.NewTable[auth.Revocation](ctl, "revoked"),
+		SSHKeys: control.NewTable[auth.SSHKey](ctl, "ssh"),
+	})
+	if err != nil {
+		return err
+	}
+	if ctl.Ready(ctx) != nil {
+		return stopCause(ctx)
+	}
+	cluster := client.Connect(client.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Log: slog.Default()})
+	defer cluster.Close()
+	streams := bulk.NewClient(bulk.ClientOptions{TLS: peers, Address: ctl.Address, Log: slog.Default()})
+	defer streams.Close()
+
+	g := New(Options{Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log})
+	stopSSH, err := g.listenSSH()
+	if err != nil {
+		return err
+	}
+	door.inside.Store(&inside{
+		git:    g,
+		api:    api.New(api.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map()}),
+		groups: ctl.Map(), upFor: cluster.UpFor,
+	})
+	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)
+
+	<-ctx.Done()
+	grace, cancel := context.WithTimeout(context.Background(), stopTime)
+	defer cancel()
+	var stopping sync.WaitGroup
+	stopping.Go(func() { stopSSH(grace) })
+	stopping.Go(func() { _ = server.Shutdown(grace) })
+	stopping.Wait()
+	return stopCause(ctx)
+}
+
+// stopCause returns the failure that ended ctx, or nil if the gateway was told to stop.
+func stopCause(ctx context.Context) error {
+	if err := context.Cause(ctx); errors.Is(err, errListener) {
+		return err
+	}
+	return nil
+}
+
+// limitMemory has the collector work harder near what the limits allow, unless the environment sets a limit.
+func limitMemory(limits *config.Limits) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		var ballast runtime.MemStats // All that the heap holds so far, and never touched.
+		runtime.ReadMemStats(&ballast)
+		debug.SetMemoryLimit(int64(ballast.HeapAlloc) + limits.RequestMemoryBytes + limits.RefCacheBytes + otherMemoryBytes)
+	}
+}
+
+func listen(address string, limits *config.Limits) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return netutil.LimitListener(listener, limits.MaxConnections), nil
+}
+
+func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*http.Server, error) {
+	https, err := auth.HTTPS(cfg.HTTPS)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := listen(cfg.Listen, &cfg.Limits)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{
+		Handler: handler, TLSConfig: https, MaxHeaderBytes: 64 << 10,
+		ReadHeaderTimeout: greetingTime, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+	serve := server.Serve
+	if https != nil {
+		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
+	}
+	go func() { fail(fmt.Errorf("%w: %w", errListener, serve(listener))) }()
+	return server, nil
+}
+
+func (g *Gateway) listenSSH() (stop func(context.Context), err error) {
+	if g.Config.SSH.Listen == "" {
+		return func(context.Context) {}, nil
+	}
+	hostKey, err := auth.HostKey(g.Config.SSH.HostKey)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := listen(g.Config.SSH.Listen, g.limits)
+	if err != nil {
+		return nil, err
+	}
+	return g.ServeSSH(listener, hostKey).Shutdown, nil
+}
