@@ -29,6 +29,7 @@ type commands struct {
 	Repo   repoCommand   `cmd:"" group:"Operating" help:"Create, show, change and delete repositories."`
 	Token  tokenCommand  `cmd:"" group:"Operating" help:"Create and revoke tokens, and rotate their signing key."`
 	SSHKey sshKeyCommand `cmd:"" group:"Operating" name:"ssh-key" help:"Register SSH keys and certificate authorities."`
+	Export exportCommand `cmd:"" group:"Operating" help:"Write a stopped node's replica as a bare repository."`
 	Verify verifyCommand `cmd:"" group:"Operating" help:"Check that all replicas are sound and equal."`
 
 	Bench benchCommand `cmd:"" group:"Measuring" help:"Generate load, and check its history against the promises."`

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"quorate/internal/store"
+)
+
+type exportCommand struct {
+	Data string `required:"" type:"existingdir" placeholder:"NODE_DATA" help:"The stopped node's data folder."`
+	JSON bool   `help:"Print JSON."`
+	Name string `arg:"" help:"The repository."`
+	Out  string `arg:"" type:"path" help:"Where to write it: an absent or empty folder."`
+}
+
+func (c *exportCommand) Run() error {
+	exported, err := store.Export(c.Data, c.Name, c.Out)
+	if err != nil {
+		return err
+	}
+	if exported.Recorded {
+		fmt.Fprintf(os.Stderr, "quorate: entry %d is recorded here but not published, and is left out. It may have been acknowledged.\n", exported.Position+1)
+	}
+	if exported.Wrong {
+		fmt.Fprintln(os.Stderr, "quorate: this replica was outvoted or found damaged, and was waiting for repair.")
+	}
+	return output(c.JSON, exported, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s at position %d to %s. References: %d\n", c.Name, exported.Position, c.Out, exported.Refs)
+	})
+}

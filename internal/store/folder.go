@@ -1,0 +1,178 @@
+package store
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/store/wal"
+)
+
+// formatVersion rises when an older build could no longer read the folder.
+const formatVersion = 1
+
+// What a data folder holds.
+const (
+	stampFile   = "FORMAT"
+	logDir      = "log"
+	databaseDir = "db"
+	packsDir    = "packs"
+	stagedDir   = "staged"
+	tempDir     = "tmp"
+	asideDir    = "aside"
+)
+
+const (
+	versionLine = "quorate store %d\n"
+	stampLines  = versionLine + "groups %d\n"
+	// asideDisk stands for a repository in the name of a whole disk that was set aside.
+	asideDisk = "disk"
+)
+
+func (s *Store) path(parts ...string) string {
+	return filepath.Join(s.options.Dir, filepath.Join(parts...))
+}
+
+// fileName stands for a repository in paths, whatever its name holds.
+func fileName(repo string) string {
+	sum := sha256.Sum256([]byte(repo))
+	return hex.EncodeToString(sum[:16])
+}
+
+func (s *Store) folderOf(repo string) string { return s.path(packsDir, fileName(repo)) }
+
+// TempDir returns a scratch folder on the same disk, which Open empties.
+func (s *Store) TempDir() string { return s.path(tempDir) }
+
+// checkStamp refuses a folder of a newer build or another cluster's size, and stamps a new one.
+func (s *Store) checkStamp() error {
+	file, err := s.options.fs.Open(s.path(stampFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.writeStamp()
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	var version, groups uint32
+	_, err = fmt.Sscanf(string(text), stampLines, &version, &groups)
+	switch {
+	case version > formatVersion:
+		return fmt.Errorf("it has format %d, and this build reads up to %d: run a newer one", version, formatVersion)
+	case err != nil || groups == 0:
+		return fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, stampFile)
+	case s.options.Groups != 0 && s.options.Groups != groups:
+		return fmt.Errorf("it belongs to a cluster of %d groups, not %d", groups, s.options.Groups)
+	}
+	s.options.Groups = groups
+	return nil
+}
+
+func (s *Store) writeStamp() error {
+	if s.options.Groups == 0 {
+		return errors.New("it is not a node's data folder")
+	}
+	disk, draft := s.options.fs, s.path(stampFile+".new")
+	if err := errors.Join(disk.MkdirAll(s.path(logDir), 0o700), disk.MkdirAll(s.path(databaseDir), 0o700)); err != nil {
+		return err
+	}
+	file, err := disk.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, stampLines, formatVersion, s.options.Groups)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(draft, s.path(stampFile)); err != nil {
+		return err
+	}
+	return errors.Join(wal.SyncPath(disk, s.path()), wal.SyncPath(disk, filepath.Dir(s.path())))
+}
+
+func (s *Store) makeFolders() error {
+	err := os.RemoveAll(s.TempDir())
+	for _, dir := range []string{packsDir, stagedDir, tempDir, asideDir} {
+		err = errors.Join(err, os.MkdirAll(s.path(dir), 0o700))
+	}
+	return errors.Join(err, syncPath(s.path()))
+}
+
+// SetAside moves the contents of a closed store to a subfolder, which leaves an empty disk.
+func SetAside(dir string) error {
+	to := asidePath(dir, asideDisk)
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	// The log goes first: if this is cut short, what remains is empty or plainly damaged.
+	for _, name := range []string{logDir, databaseDir, packsDir, stagedDir, stampFile} {
+		err := os.Rename(filepath.Join(dir, name), filepath.Join(to, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errors.Join(syncPath(to), syncPath(filepath.Dir(to)), syncPath(dir))
+}
+
+// asidePath returns a new name under which to set something aside.
+func asidePath(dir, what string) string {
+	return filepath.Join(dir, asideDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+uniqueName()[:6])
+}
+
+func isAsideDisk(child fs.DirEntry) bool { return strings.HasPrefix(child.Name(), asideDisk+"-") }
+
+func uniqueName() string {
+	var b [16]byte
+	rand.Read(b[:])
+	return hex.EncodeToString(b[:])
+}
+
+func syncPath(path string) error { return wal.SyncPath(vfs.Default, path) }
+
+// syncTree syncs a folder, all that is in it, and its parent.
+func syncTree(dir string) error {
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, syncPath(path))
+	})
+	return errors.Join(err, syncPath(filepath.Dir(dir)))
+}
+
+// removeIn durably removes those of a folder's children for which doomed holds. The folder may be absent.
+func removeIn(dir string, doomed func(fs.DirEntry) bool) error {
+	children, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	removed := false
+	for _, child := range children {
+		if doomed(child) {
+			err, removed = errors.Join(err, os.RemoveAll(filepath.Join(dir, child.Name()))), true
+		}
+	}
+	if removed {
+		err = errors.Join(err, syncPath(dir))
+	}
+	return err
+}
+
+// writeFile makes a new file from what fill writes. It does not sync it.
+func writeFile(path string, fill func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fill(file), file.Close())
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/git/stock"
+)
+
+// GitDir is a throw-away bare repository with one view's references, HEAD and
+// objects. Its packs are hard links, so housekeeping cannot take them away.
+type GitDir struct{ Path string }
+
+// GitDir lays the view out for stock Git. It outlives the view, which should be closed early.
+func (v *View) GitDir() (*GitDir, error) {
+	if err := v.verifyRefs(); err != nil {
+		return nil, err
+	}
+	return v.uncheckedGitDir()
+}
+
+func (v *View) uncheckedGitDir() (*GitDir, error) {
+	dir := &GitDir{v.s.path(tempDir, uniqueName())}
+	if err := v.layOut(dir.Path, os.Link); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	return dir, nil
+}
+
+// Close removes it.
+func (d *GitDir) Close() error { return os.RemoveAll(d.Path) }
+
+func (d *GitDir) git() stock.Git { return stock.Git{Dir: d.Path} }
+
+// layOut makes dir a bare repository. It goes on past damage, so that what is sound can be set aside.
+func (v *View) layOut(dir string, place func(from, to string) error) error {
+	if err := stock.Init(dir, v.h.format(), cmp.Or(v.h.meta().GetHead(), "refs/heads/main")); err != nil {
+		return err
+	}
+	if err := writeFile(filepath.Join(dir, "packed-refs"), v.writeRefs); err != nil {
+		return err
+	}
+	var errs []error
+	packs := filepath.Join(dir, "objects", "pack")
+	for _, p := range v.h.packsOn(v.h.shelf()) {
+		base := filepath.Join(packs, p.Name)
+		err := linkPack(v.s.baseOf(v.r, p), base, place)
+		if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(v.r.head.Load().packs, among([]packFile{p})) {
+			return errOutdated
+		}
+		errs = append(errs, asDamage(err), p.damage)
+		if p.Bitmap {
+			_ = os.Rename(base+graphExt, filepath.Join(dir, "objects", "info", "commit-graph")) // Git does without.
+		}
+	}
+	if v.h.recents.count > 0 {
+		source, err := v.source()
+		if err == nil {
+			err = writePack(filepath.Join(packs, "pack-recent"), source, v.h.recents.ids())
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+func (v *View) writeRefs(file io.Writer) error {
+	w := bufio.NewWriterSize(file, min(64<<10, 128*(1+v.h.refs.Len())))
+	_, _ = w.WriteString("# pack-refs with: peeled fully-peeled sorted \n") // Flush returns the first error.
+	for _, ref := range v.h.allRefs() {
+		line := append(append(append(hex.AppendEncode(w.AvailableBuffer(), ref.Id), ' '), ref.Name...), '\n')
+		if len(ref.Peeled) > 0 {
+			line = append(hex.AppendEncode(append(line, '^'), ref.Peeled), '\n')
+		}
+		_, _ = w.Write(line)
+	}
+	return w.Flush()
+}
+
+// revisions returns the input of a Git command that walks from wants, short of haves.
+func revisions(wants, haves [][]byte) io.Reader {
+	var text []byte
+	for _, id := range wants {
+		text = append(hex.AppendEncode(text, id), '\n')
+	}
+	for _, id := range haves {
+		text = append(hex.AppendEncode(append(text, '^'), id), '\n')
+	}
+	return bytes.NewReader(text)
+}
+
+// Exported describes what Export wrote.
+type Exported struct {
+	Position uint64 `json:"position"`
+	Refs     int    `json:"refs"`
+	// Recorded says that the replica holds a later entry, which is not published and is left out.
+	Recorded bool `json:"recorded"`
+	// Wrong says that the replica was waiting for repair.
+	Wrong bool `json:"wrong"`
+}
+
+// Export writes one replica in a stopped node's data folder as an ordinary
+// bare repository at out, which must be absent or empty. No counter changes.
+func Export(dir, repo, out string) (Exported, error) {
+	if children, _ := os.ReadDir(out); len(children) > 0 {
+		return Exported{}, fmt.Errorf("%s is not empty", out)
+	}
+	s, err := Open(Options{Dir: dir, still: true})
+	if err != nil {
+		return Exported{}, err
+	}
+	defer s.Close()
+	v, err := s.Read(repo)
+	if err != nil {
+		return Exported{}, err
+	}
+	defer v.Close()
+	row := v.Row()
+	if !row.State.Exists() {
+		return Exported{}, fmt.Errorf("%s holds no repository %q", dir, repo)
+	}
+	if err := v.layOut(out, copyFile); err != nil {
+		return Exported{}, err
+	}
+	return Exported{row.State.Position, v.h.refs.Len(), row.Recorded != nil, row.Wrong}, syncTree(out)
+}
+
+func copyFile(from, to string) error {
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return writeFile(to, func(w io.Writer) error {
+		_, err := io.Copy(w, file)
+		return err
+	})
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/google/btree"
+
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+)
+
+// head is a repository after one write. Nothing in it changes.
+type head struct {
+	row *protocol.Row
+	// listed says that the database has a row.
+	listed bool
+	// recordedPacks is StoredRow.Packs.
+	recordedPacks []uint64
+	// recordedChecks is what Record was given; nil if that was before the head was loaded.
+	recordedChecks []*checked
+
+	refs *btree.BTreeG[*protocol.Ref]
+	// newest holds the last published entries, at least those that the database lacks.
+	newest []loggedEntry
+
+	// packs holds the published shelf's, and any brought for a later one.
+	packs   []packFile
+	recents recents
+	// era changes whenever objects are removed, which voids earlier checks.
+	era uint64
+}
+
+type loggedEntry struct {
+	*StoredEntry
+	// end is the log address after the write that published it.
+	end uint64
+}
+
+// noFreeList keeps the trees from sharing nodes, or each holding a list of its own.
+var noFreeList = btree.NewFreeListG[*protocol.Ref](0)
+
+func newRefs() *btree.BTreeG[*protocol.Ref] {
+	return btree.NewWithFreeListG(8, func(a, b *protocol.Ref) bool { return a.Name < b.Name }, noFreeList)
+}
+
+func emptyRow() *protocol.Row { return &protocol.Row{State: &protocol.State{}} }
+
+func (h *head) meta() *protocol.Meta { return h.row.State.GetMeta() }
+func (h *head) shelf() uint64        { return h.meta().GetShelf() }
+func (h *head) format() git.Format   { return git.Format(h.meta().GetFormat()) }
+
+// weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.
+func (h *head) weight() int {
+	return 3<<10 + 220*h.refs.Len() + 200*h.recents.count + 16<<10*len(h.packs)
+}
+
+func (h *head) allRefs() []*protocol.Ref {
+	refs := make([]*protocol.Ref, 0, h.refs.Len())
+	h.refs.Ascend(func(ref *protocol.Ref) bool {
+		refs = append(refs, ref)
+		return true
+	})
+	return refs
+}
+
+// tips returns the references' values.
+func (h *head) tips() (ids [][]byte) {
+	for _, ref := range h.allRefs() {
+		ids = append(ids, ref.Id)
+	}
+	return ids
+}
+
+func (s *Store) loadRow(name string) (stored *StoredRow, found bool, err error) {
+	stored = &StoredRow{Row: emptyRow()}
+	found, err = s.db.get(s.rowKey(name), stored)
+	return stored, found, err
+}
+
+// loadHead reads every reference, as the advertisement before a push does anyway.
+func (s *Store) loadHead(r *repo) (*head, error) {
+	headLoads.Inc()
+	stored, found, err := s.loadRow(r.name)
+	h := &head{
+		row: stored.Row, listed: found, recordedPacks: stored.Packs,
+		refs: newRefs(), recents: newRecents(0), era: s.eras.Load(),
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, s.db.between(r.keys, r.keys.part(entryPart, 0), func(key, value []byte) error {
+		switch rest := key[len(r.keys)+1:]; key[len(r.keys)] {
+		case packsPart:
+			return s.loadPacks(r, h, value)
+		case recentPart:
+			objects, ok := parseRecents(value)
+			if !ok {
+				return s.db.damaged(errors.New("a list of recent objects is malformed"))
+			}
+			h.recents.add(numberOfKey(key), objects)
+		default:
+			ref := &protocol.Ref{Name: string(rest), Id: slices.Clone(value)}
+			if size := h.format().Size(); len(value) > size {
+				ref.Id, ref.Peeled = ref.Id[:size:size], ref.Id[size:]
+			}
+			h.refs.ReplaceOrInsert(ref)
+		}
+		return nil
+	})
+}

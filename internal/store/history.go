@@ -1,0 +1,180 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+	"quorate/internal/store/wal"
+)
+
+// trimBatch is how many entries one write trims.
+const trimBatch = 4096
+
+// kept calls each, until it returns false, for the entries past after that are still kept.
+func (v *View) kept(after uint64, each func(*StoredEntry) bool) error {
+	inMemory := v.h.row.State.Position + 1 - uint64(len(v.h.newest))
+	if after >= v.h.row.State.Position {
+		return nil
+	}
+	more := true
+	if keys := v.r.keys; after+1 < inMemory {
+		err := v.s.db.between(keys.numbered(entryPart, after+1), keys.numbered(entryPart, inMemory), func(_, value []byte) error {
+			var stored StoredEntry
+			if err := v.s.db.decode(value, &stored); err != nil {
+				return err
+			}
+			if more = each(&stored); !more {
+				return errStop
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for i := max(after+1, inMemory) - inMemory; more && i < uint64(len(v.h.newest)); i++ {
+		more = each(v.h.newest[i].StoredEntry)
+	}
+	return nil
+}
+
+// Entries implements replica.View.
+func (v *View) Entries(after uint64, each func(*protocol.Entry) bool) error {
+	stopped := false
+	err := v.kept(after, func(stored *StoredEntry) bool {
+		if stored.Entry.Position != after+1 {
+			return false
+		}
+		after, stopped = after+1, !each(stored.Entry)
+		return !stopped
+	})
+	if err == nil && !stopped && after < v.h.row.State.Position {
+		return replica.ErrTrimmed
+	}
+	return err
+}
+
+// entry returns the published entry at a position, or nil.
+func (v *View) entry(position uint64) (found *StoredEntry, err error) {
+	err = v.kept(position-1, func(stored *StoredEntry) bool {
+		if stored.Entry.Position == position {
+			found = stored
+		}
+		return false
+	})
+	return found, err
+}
+
+// Snapshot returns the state, the references and those entries past after that are still kept.
+func (v *View) Snapshot(after uint64) (*protocol.Snapshot, error) {
+	snapshot := &protocol.Snapshot{State: v.h.row.State, Refs: v.h.allRefs()}
+	err := v.kept(after, func(stored *StoredEntry) bool {
+		if stored.Entry.Position != after+1 {
+			snapshot.Entries = nil
+		}
+		after, snapshot.Entries = stored.Entry.Position, append(snapshot.Entries, stored.Entry)
+		return true
+	})
+	return snapshot, err
+}
+
+// Keyed implements replica.View.
+func (v *View) Keyed(key string) (*protocol.Voted, uint64, error) {
+	for _, logged := range slices.Backward(v.h.newest) {
+		if voted := keyedIn(logged.Entry, key); voted != nil {
+			return voted, logged.Entry.Position, nil
+		}
+	}
+	var position uint64
+	err := v.s.db.between(v.r.keys.keyed(key, 0), v.r.keys.keyed(key, v.h.row.State.Position+1), func(found, _ []byte) error {
+		position = numberOfKey(found)
+		return nil
+	})
+	if err != nil || position == 0 {
+		return nil, 0, err
+	}
+	stored, err := v.entry(position)
+	if voted := keyedIn(stored.GetEntry(), key); voted != nil {
+		return voted, position, nil
+	}
+	return nil, 0, err
+}
+
+func keyedIn(entry *protocol.Entry, key string) *protocol.Voted {
+	for _, v := range slices.Backward(entry.GetPushes()) {
+		if key != "" && v.Push.Key == key {
+			return v
+		}
+	}
+	return nil
+}
+
+// Pack implements replica.View.
+func (v *View) Pack(position uint64, push *protocol.Push) ([]byte, error) {
+	var address uint64
+	if position == v.h.row.State.Position+1 {
+		address = v.h.recordedPack(push, 0)
+	} else if stored, err := v.entry(position); err != nil {
+		return nil, err
+	} else {
+		address = packAddress(stored.GetEntry(), stored.GetPacks(), push, 0)
+	}
+	if address == 0 {
+		return nil, replica.ErrNoPack
+	}
+	data := make([]byte, push.Pack.Size)
+	if err := v.s.log.ReadAt(data, address); err != nil && !errors.Is(err, wal.ErrGone) {
+		return nil, err
+	}
+	if !push.Pack.Describes(data) {
+		return nil, replica.ErrNoPack
+	}
+	return data, nil
+}
+
+// trim removes the entries that are older than the history that is kept.
+func (s *Store) trim(name string) error {
+	cutoff := time.Now().Add(-s.options.History).UnixMilli()
+	for {
+		v, err := s.Read(name)
+		if err != nil {
+			return err
+		}
+		var old []*protocol.Entry
+		err = v.kept(0, func(stored *StoredEntry) bool {
+			if stored.Entry.TimeMs < cutoff {
+				old = append(old, stored.Entry)
+			}
+			return stored.Entry.TimeMs < cutoff && len(old) < trimBatch
+		})
+		v.Close()
+		if err != nil || len(old) == 0 {
+			return err
+		}
+		if err := s.update(name, lazily, func(c *change) error { return c.trim(old) }); err != nil || len(old) < trimBatch {
+			return err
+		}
+		if err := s.Sync(); err != nil { // The next round reads the database.
+			return err
+		}
+	}
+}
+
+func (c *change) trim(old []*protocol.Entry) error {
+	keys, last := c.r.keys, old[len(old)-1].Position
+	c.batch.deleteRange(keys.numbered(entryPart, old[0].Position), keys.numbered(entryPart, last+1))
+	for _, entry := range old {
+		for _, v := range entry.Pushes {
+			if v.Push.Key != "" {
+				c.batch.delete(keys.keyed(v.Push.Key, entry.Position))
+			}
+		}
+	}
+	for len(c.newest) > 0 && c.newest[0].Entry.Position <= last {
+		c.newest = c.newest[1:]
+	}
+	return c.s.ctx.Err()
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+// Row implements replica.Store. Its State is never nil.
+func (s *Store) Row(repo string) (*protocol.Row, error) {
+	if h := s.repos.peek(repo); h != nil {
+		return h.row, nil
+	}
+	stored, _, err := s.loadRow(repo)
+	if err != nil {
+		return nil, err
+	}
+	return stored.Row, nil
+}
+
+// scanRows reads the rows under a prefix as the database has them.
+func (s *Store) scanRows(prefix []byte, each func(name string, row *protocol.Row)) error {
+	nameAt := len(groupKey(rowKeys, 0))
+	return s.db.between(prefix, prefixEnd(prefix), func(key, value []byte) error {
+		stored := StoredRow{Row: emptyRow()}
+		err := s.db.decode(value, &stored)
+		if err == nil {
+			each(string(key[nameAt:]), stored.Row)
+		}
+		return err
+	})
+}
+
+// List implements replica.Store.
+func (s *Store) List(group uint32) ([]*protocol.Summary, error) {
+	unapplied := s.log.Unapplied()
+	rows := map[string]*protocol.Row{}
+	if err := s.scanRows(groupKey(rowKeys, group), func(name string, row *protocol.Row) { rows[name] = row }); err != nil {
+		return nil, err
+	}
+	for _, name := range unapplied {
+		if s.group(name) != group {
+			continue
+		}
+		row, err := s.Row(name)
+		if err != nil {
+			return nil, err
+		}
+		if row.State.Position > 0 {
+			rows[name] = row
+		}
+	}
+	summaries := make([]*protocol.Summary, 0, len(rows))
+	for _, name := range slices.Sorted(maps.Keys(rows)) {
+		row := rows[name]
+		summaries = append(summaries, &protocol.Summary{
+			Repo: name, Position: row.State.Position, Id: row.State.Id, Recorded: row.Recorded != nil, Wrong: row.Wrong,
+		})
+	}
+	return summaries, nil
+}
+
+// Repos calls each, in order of name and until it returns false, for the rows
+// whose names start with prefix and come after another. It leaves out a
+// repository of which nothing is durable yet.
+func (s *Store) Repos(prefix, after string, each func(name string, row *protocol.Row) bool) error {
+	lower, upper := namedKey(nameKeys, max(prefix, after+"\x00")), prefixEnd(namedKey(nameKeys, prefix))
+	if slices.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	return s.db.between(lower, upper, func(key, _ []byte) error {
+		name := string(key[1:])
+		row, err := s.Row(name)
+		if err == nil && !each(name, row) {
+			return errStop
+		}
+		return err
+	})
+}
+
+// Tombstones lists the repositories that were deleted before a time and still have contents.
+func (s *Store) Tombstones(before time.Time) (names []string, err error) {
+	err = s.scanRows([]byte{rowKeys}, func(name string, row *protocol.Row) {
+		if meta := row.State.Meta; meta.GetShelf() != 0 && meta.DeletedMs != 0 && meta.DeletedMs < before.UnixMilli() {
+			names = append(names, name)
+		}
+	})
+	return names, err
+}

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/intake"
+	"quorate/internal/git/stock"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+)
+
+// inProcess bounds the work that is done for a peer or a check without stock Git.
+var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
+
+// Import durably adds a peer's pack, which may be thin, to a shelf, which need
+// not be the published one. It fails unless all that the pack refers to is in it or on that shelf.
+func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format protocol.ObjectFormat, data io.Reader) error {
+	raw, _, err := s.spool(data)
+	if err != nil {
+		return err
+	}
+	defer removePack(raw)
+	v, err := s.Read(repo)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	source, err := s.source(v.r, v.h, shelf, git.Format(format))
+	if err != nil {
+		return err
+	}
+	checker := s.intake(repo, source)
+	if err := checker.Stage(ctx, intake.Trusted, raw+packExt); err != nil {
+		return err
+	}
+	file, err := mapPack(raw, source.Format())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if file.Len() == 0 {
+		return nil
+	}
+	if _, err := checker.CheckStaged(&protocol.Push{Rules: intake.Trusted}, file, nil); err != nil {
+		return err
+	}
+	return s.update(repo, durably, func(c *change) error {
+		if c.era != v.h.era {
+			return replica.ErrRecheck
+		}
+		p, err := s.newPack(c.r, shelf, source.Format(), func(base string) error { return linkPack(raw, base, os.Link) })
+		if err != nil {
+			return err
+		}
+		p.BorrowedMs = time.Now().UnixMilli()
+		c.addPack(p)
+		c.r.pruning.spoil()
+		if !c.listed { // So that Drop and the scrub find it.
+			c.setRow(c.row, nil, nil)
+		}
+		return nil
+	})
+}
+
+// Lacks returns those of ids that a shelf does not hold. What it holds, it holds with all that it refers to.
+func (s *Store) Lacks(repo string, shelf uint64, format protocol.ObjectFormat, ids [][]byte) ([][]byte, error) {
+	v, err := s.Read(repo)
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	if _, err := s.source(v.r, v.h, shelf, git.Format(format)); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return v.h.holds(shelf, git.IDOf(id)) }), nil
+}
+
+// held returns those of ids that are published.
+func (h *head) held(ids [][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return !h.holds(h.shelf(), git.IDOf(id)) })
+}
+
+// WritePack writes a thin pack of what wants reach and haves do not. Haves
+// that are not here are ignored; wants that are not give a *replica.Missing.
+func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte) error {
+	source, err := v.source()
+	if err != nil {
+		return err
+	}
+	for _, id := range wants {
+		if !v.h.holds(v.h.shelf(), git.IDOf(id)) {
+			return &replica.Missing{IDs: [][]byte{id}}
+		}
+	}
+	haves = v.h.held(haves)
+	fetched, err := fetch.Answer(source, &protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, OfsDelta: true}, nil, inProcess)
+	if err == nil {
+		_, err = w.Write(fetched.Pack)
+	}
+	if !errors.Is(err, git.ErrLarge) {
+		return err
+	}
+	dir, err := v.GitDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	cmd := dir.git().Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
+	cmd.Stdin, cmd.Stdout = revisions(wants, haves), w
+	return stock.Run(cmd)
+}
+
+// SetAsideDamaged checks the published shelf's objects and, unless they are
+// sound, sets them all aside so that a fresh copy can replace them. The
+// replica is then wrong.
+func (s *Store) SetAsideDamaged(ctx context.Context, repo string) error {
+	v, err := s.Read(repo)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	err = v.verifyObjects(ctx, v.h.held(v.h.tips()))
+	for _, p := range v.h.packs {
+		err = errors.Join(err, p.damage)
+	}
+	if !errors.Is(err, git.ErrDamaged) {
+		return err
+	}
+	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
+	return s.update(repo, durably, func(c *change) error {
+		c.dropObjects(0)
+		c.markWrong()
+		return s.setAside(c.r, c.was)
+	})
+}
+
+// setAside keeps what can be read of a head for the operator, as a bare repository.
+func (s *Store) setAside(r *repo, h *head) error {
+	dir := asidePath(s.path(), fileName(r.name))
+	err := (&View{s: s, r: r, h: h}).layOut(dir, os.Link)
+	if errors.Is(err, git.ErrDamaged) {
+		err = nil
+	}
+	if err == nil {
+		err = errors.Join(os.WriteFile(dir+"/description", []byte(r.name+"\n"), 0o600), syncTree(dir))
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	s.options.Log.Warn("set a replica's contents aside", "repo", r.name, "path", dir)
+	return nil
+}

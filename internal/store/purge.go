@@ -1,0 +1,157 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/store/wal"
+)
+
+func (s *Store) loadPurges() error {
+	return s.db.scan([]byte{purgeKeys}, func(name, value []byte) error {
+		purge := &StoredPurge{}
+		s.notePurge(string(name), purge)
+		return s.db.decode(value, purge)
+	})
+}
+
+func (s *Store) notePurge(name string, purge *StoredPurge) {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	s.keeper.purges[name] = purge
+	signal(s.keeper.purgeDue)
+}
+
+func (s *Store) purgeOf(name string) *StoredPurge {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	return s.keeper.purges[name]
+}
+
+// purge finishes all the destruction that is due and possible. The database
+// holds no object's bytes, so it is the files and the log that matter.
+func (s *Store) purge() error {
+	s.keeper.mu.Lock()
+	names := slices.Collect(maps.Keys(s.keeper.purges))
+	s.keeper.mu.Unlock()
+	choresWaiting.WithLabelValues("purge").Set(float64(len(names)))
+	due, before := map[string]*StoredPurge{}, map[string]uint64{}
+	for _, name := range names {
+		if purge := s.purgeOf(name); purge.Prune {
+			s.run("prune", name, func() error { return s.repack(name, purge) })
+		}
+		if purge := s.purgeOf(name); !purge.Prune {
+			due[name], before[name] = purge, purge.Before
+		}
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	if err := errors.Join(s.purgeFiles(due), s.db.flush(s.ctx)); err != nil {
+		return err
+	}
+	if err := wal.Erase(s.options.fs, s.path(logDir), before, s.pace); err != nil {
+		return err
+	}
+	for name, purge := range due {
+		err := s.update(name, lazily, func(c *change) error {
+			s.keeper.mu.Lock()
+			defer s.keeper.mu.Unlock()
+			if s.keeper.purges[name] == purge {
+				delete(s.keeper.purges, name)
+				c.batch.delete(namedKey(purgeKeys, name))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) pace() error { return s.yield(yieldStep) }
+
+// purgeFiles deletes the repositories' unlisted packs, staged packs and set-aside copies.
+func (s *Store) purgeFiles(due map[string]*StoredPurge) error {
+	doomed, destroyed := map[string]bool{}, map[string]uint64{}
+	for name, purge := range due {
+		if !purge.Moved {
+			doomed[fileName(name)], destroyed[name] = true, math.MaxUint64
+		}
+		if err := errors.Join(s.sweep(name), s.expireStaged(fileName(name), time.Now())); err != nil {
+			return err
+		}
+	}
+	theirs := func(child fs.DirEntry) bool {
+		owner, _, _ := strings.Cut(child.Name(), "-")
+		return doomed[owner]
+	}
+	err := errors.Join(removeIn(s.path(asideDir), theirs), syncPath(s.path(stagedDir)))
+	if err != nil || len(doomed) == 0 {
+		return err
+	}
+	asides, err := os.ReadDir(s.path(asideDir))
+	for _, aside := range asides {
+		if disk := s.path(asideDir, aside.Name()); isAsideDisk(aside) {
+			err = errors.Join(err,
+				removeIn(filepath.Join(disk, packsDir), theirs), removeIn(filepath.Join(disk, stagedDir), theirs),
+				wal.Erase(vfs.Default, filepath.Join(disk, logDir), destroyed, s.pace))
+		}
+	}
+	return err
+}
+
+// sweep deletes the files in a repository's folder that it does not list, and then the folder if that is empty.
+func (s *Store) sweep(name string) error {
+	r, err := s.pin(name)
+	if err != nil {
+		return err
+	}
+	defer r.unpin()
+	folder := s.folderOf(name)
+	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	r.packing.Lock()
+	defer r.packing.Unlock()
+	r.folding.Lock()
+	defer r.folding.Unlock()
+	r.writing.Lock()
+	children, err := os.ReadDir(folder)
+	h := r.head.Load()
+	r.writing.Unlock()
+	strays := map[string]bool{}
+	for _, child := range children {
+		base := strings.TrimSuffix(child.Name(), filepath.Ext(child.Name()))
+		if !slices.ContainsFunc(h.packs, func(p packFile) bool { return p.Name == base }) {
+			strays[child.Name()] = true
+		}
+	}
+	if err == nil && len(strays) > 0 {
+		err = s.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	if err := removeIn(folder, func(child fs.DirEntry) bool { return strays[child.Name()] }); err != nil {
+		return err
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	_ = os.Remove(folder)       // It stays unless it is empty.
+	s.plan(name, r.head.Load()) // Chores that found a lock taken have left.
+	return nil
+}

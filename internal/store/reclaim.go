@@ -1,0 +1,150 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/store/wal"
+)
+
+const (
+	// logLifetime is how long the log keeps every pack, for peers that are catching up.
+	logLifetime = 3 * time.Minute
+	// Recent objects in the way of cleaning are folded if they are this many, or this large. Fewer are moved.
+	evictObjects = 256
+	evictBytes   = 512 << 10
+)
+
+// reclaimLoop purges and cleans the log. One goroutine does both, so that
+// cleaning never copies or removes what a purge is erasing.
+func (s *Store) reclaimLoop() {
+	for s.sleep(time.Second) == nil {
+		s.run("purge", "", s.purge)
+		lifetime := logLifetime
+		if s.space.admit(uint64(s.space.reserve.Load())) != nil {
+			lifetime = retiredLifetime
+		}
+		s.run("clean", "", func() error { return s.cleanLog(time.Now().Add(-lifetime)) })
+		select {
+		case <-s.keeper.purgeDue:
+		case <-time.After(5 * time.Second):
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// cleanLog removes the zones from before a time that are less than half in use.
+func (s *Store) cleanLog(before time.Time) error {
+	zones := s.log.Zones(before)
+	if len(zones) == 0 {
+		return nil
+	}
+	live := map[uint64]int64{}
+	err := s.db.scan([]byte{liveKeys}, func(zone, value []byte) error {
+		live[numberOfKey(zone)] = parseSum(value)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The counts only choose. What a zone holds is read from the zone itself.
+	zones = slices.DeleteFunc(zones, func(z wal.Zone) bool { return live[z.Number] >= int64(s.options.zoneBytes/2) })
+	for round := range slices.Chunk(zones, 16) {
+		var emptied []wal.Zone
+		for _, zone := range round {
+			if empty, err := s.emptyZone(zone); err != nil {
+				return err
+			} else if empty {
+				emptied = append(emptied, zone)
+			}
+		}
+		if err := s.removeZones(emptied); err != nil || len(s.keeper.purgeDue) > 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) emptyZone(zone wal.Zone) (empty bool, err error) {
+	if err := errors.Join(s.yield(yieldStep), s.space.admitSmall()); err != nil {
+		return false, err
+	}
+	owners, err := s.log.Owners(zone)
+	if err != nil {
+		return false, err
+	}
+	empty = true
+	for name := range owners {
+		s.run("evict", name, func() error {
+			err := s.evict(name, zone)
+			empty = empty && err == nil
+			return err
+		})
+		if s.ctx.Err() != nil {
+			return false, s.ctx.Err()
+		}
+	}
+	return empty, nil
+}
+
+func (s *Store) removeZones(zones []wal.Zone) error {
+	if len(zones) == 0 {
+		return nil
+	}
+	b := s.db.newBatch()
+	defer b.close()
+	for _, zone := range zones {
+		b.delete(liveKey(zone.Number))
+	}
+	if _, err := s.log.Commit("", b.bytes()); err != nil {
+		return err
+	}
+	err := s.db.flush(s.ctx)
+	for _, zone := range zones {
+		if err == nil {
+			err = s.log.Remove(zone)
+		}
+	}
+	return err
+}
+
+// evict gets a repository's recent objects out of a zone.
+func (s *Store) evict(name string, zone wal.Zone) error {
+	r, err := s.pin(name)
+	if err != nil {
+		return err
+	}
+	defer r.unpin()
+	r.folding.Lock()
+	defer r.folding.Unlock()
+	inZone := func(address uint64) bool { return address >= zone.From && address < zone.To && address != 0 }
+	r.writing.Lock() // A write in progress may be about to point into the zone.
+	h := r.head.Load()
+	r.writing.Unlock()
+	switch {
+	case slices.ContainsFunc(h.recordedPacks, inZone):
+		return errOvertaken
+	case !h.recents.anyAt(inZone):
+		return nil
+	case h.recents.count >= evictObjects || h.recents.bytes >= evictBytes:
+		_, err := s.fold(r, h)
+		return err
+	}
+	return s.update(name, lazily, func(c *change) error {
+		objects := c.recents.all()
+		var data []byte
+		var moved []int
+		for i := range objects {
+			if o := &objects[i]; inZone(o.address) {
+				offset := uint64(len(data))
+				if data, err = s.appendDeflated(data, o); err != nil {
+					return err
+				}
+				o.address, moved = offset, append(moved, i)
+			}
+		}
+		c.dropRecents(allLists)
+		return c.addRecentsWith(objects, data, moved)
+	})
+}

@@ -1,0 +1,263 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"quorate/internal/git"
+)
+
+const (
+	// bitmapObjects is the size from which a repository has a bitmap and a commit-graph.
+	bitmapObjects = 20_000
+	// borrowedLifetime is how long a peer's objects are safe from a prune before a reference names them.
+	borrowedLifetime = 30 * time.Minute
+	// turnLength is how long one replica may start repacks before the next does.
+	turnLength = time.Minute
+	// repackRest is how many times its length the node rests after a repack.
+	repackRest = 9
+)
+
+// wantsBitmap reports whether a quarter of a large repository's packed objects are outside its bitmap.
+func (h *head) wantsBitmap() bool {
+	var covered, loose uint64
+	for _, p := range h.packs {
+		if p.Bitmap {
+			covered += p.Objects
+		} else {
+			loose += p.Objects
+		}
+	}
+	return loose >= max(bitmapObjects, covered/3)
+}
+
+// pruning collects which of the objects that a prune began with are relied on by later pushes.
+type pruning struct {
+	began   *head
+	relied  map[git.ID]bool
+	spoiled bool
+}
+
+func (p *pruning) rely(one *checked) {
+	if p == nil || one == nil {
+		return
+	}
+	for _, id := range one.Edge() {
+		if p.began.holds(p.began.shelf(), id) {
+			p.relied[id] = true
+		}
+	}
+}
+
+// spoil stops a prune, as objects or references have come whose needs are unknown.
+func (p *pruning) spoil() {
+	if p != nil {
+		p.spoiled = true
+	}
+}
+
+func (s *Store) repackLoop() {
+	for passed := 0; ; {
+		name, behind, ok := s.keeper.repacks.next(s.ctx)
+		if !ok {
+			return
+		}
+		if !s.mayRepack(name) {
+			s.keeper.repacks.add(name)
+			if passed++; passed > behind {
+				passed, _ = 0, s.sleep(turnLength/4)
+			}
+			continue
+		}
+		if s.yield(turnLength/2) == nil {
+			_ = s.sleep(repackRest * s.run("repack", name, func() error { return s.repack(name, nil) }))
+		}
+	}
+}
+
+func (s *Store) mayRepack(name string) bool {
+	if index, replicas := s.options.Turn(name); replicas > 1 && int(time.Now().UnixNano()/int64(turnLength))%replicas != index {
+		return false
+	}
+	v, err := s.Read(name)
+	if err != nil {
+		return false
+	}
+	defer v.Close()
+	return !v.h.borrowing()
+}
+
+func (h *head) borrowing() bool {
+	since := time.Now().Add(-borrowedLifetime).UnixMilli()
+	return slices.ContainsFunc(h.packs, func(p packFile) bool { return p.BorrowedMs > since })
+}
+
+// repack has stock Git rewrite a repository as one pack, which leaves out what
+// neither a reference nor a kept entry reaches. For a purge, entries keep nothing.
+//
+// Pushes go on meanwhile. The result is used only if it has all that they rely on.
+func (s *Store) repack(name string, purge *StoredPurge) error {
+	r, err := s.pin(name)
+	if err != nil {
+		return err
+	}
+	defer r.unpin()
+	r.packing.Lock()
+	defer r.packing.Unlock()
+	defer func() {
+		r.writing.Lock()
+		defer r.writing.Unlock()
+		r.pruning = nil
+	}()
+	v, folded, err := s.beginPrune(r, purge != nil)
+	if err != nil {
+		return err
+	}
+	inputs := v.h.packsOn(v.h.shelf())
+	var result []packFile
+	if len(inputs) > 0 {
+		p, err := s.newPack(r, v.h.shelf(), v.h.format(), func(base string) error { return v.writeReachable(base, purge == nil) })
+		if err != nil {
+			return err
+		}
+		if p.Objects > 0 {
+			result = append(result, p)
+		} else {
+			removePack(s.baseOf(r, p))
+		}
+	}
+	return s.update(name, lazily, func(c *change) error {
+		c.replacePacks(among(v.h.packs), result...) // Those of other shelves were never installed.
+		c.era = s.eras.Add(1)
+		for id := range r.pruning.relied {
+			if !c.holds(c.shelf(), id) {
+				return errOvertaken
+			}
+		}
+		if r.pruning.spoiled || purge != nil && s.purgeOf(name) != purge {
+			return errOvertaken
+		}
+		if purge != nil {
+			c.setPurge(&StoredPurge{Before: folded})
+		}
+		return c.follows(v.h)
+	})
+}
+
+// beginPrune starts to watch pushes, and folds what came before. It returns a
+// view of that moment with packs alone, and the log address before which the repository needs nothing.
+func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
+	r.folding.Lock()
+	defer r.folding.Unlock()
+	r.writing.Lock()
+	h, folded := *r.head.Load(), s.log.End()
+	r.pruning = &pruning{began: r.head.Load(), relied: map[git.ID]bool{}}
+	for i, one := range h.recordedChecks {
+		r.pruning.rely(one)
+		if address := h.recordedPacks[i]; address != 0 {
+			folded = min(folded, address)
+		}
+	}
+	r.writing.Unlock()
+	if h.row.Wrong || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowing() {
+		return nil, 0, errOvertaken
+	}
+	made, err := s.fold(r, &h)
+	h.packs, h.recents = append(slices.Clip(h.packs), made...), newRecents(0)
+	return &View{s: s, r: r, h: &h}, folded, err
+}
+
+// writeReachable writes a pack of what the references reach, and if withHistory what kept entries do.
+func (v *View) writeReachable(base string, withHistory bool) error {
+	objects, size := v.h.size()
+	if err := v.s.space.above(v.s.space.reserve.Load()/2 + int64(size)); err != nil {
+		return err
+	}
+	dir, err := v.GitDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	ctx, large := v.s.ctx, objects >= bitmapObjects
+	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
+	if large {
+		args = append(args, "--write-bitmap-index")
+	}
+	name, err := v.walk(ctx, dir, withHistory, append(args, filepath.Join(dir.Path, "new"))...)
+	if err != nil {
+		return errors.Join(err, v.verifyObjects(ctx, v.h.tips())) // Which tells whether damage is the cause.
+	}
+	made := filepath.Join(dir.Path, "new-"+name)
+	if large {
+		if err := runNicely(dir.git().Command(ctx, "commit-graph", "write", "--reachable", "--no-progress")); err != nil {
+			return err
+		}
+		_ = os.Rename(filepath.Join(dir.Path, "objects", "info", "commit-graph"), made+graphExt) // There is none without commits.
+	}
+	return linkPack(made, base, os.Link)
+}
+
+// walk runs a Git command whose input is, if withHistory, the objects that kept entries name, and returns its output.
+func (v *View) walk(ctx context.Context, dir *GitDir, withHistory bool, args ...string) (string, error) {
+	path := filepath.Join(dir.Path, "roots")
+	err := writeFile(path, func(file io.Writer) error {
+		if !withHistory {
+			return nil
+		}
+		return v.writeNamed(bufio.NewWriter(file))
+	})
+	if err != nil {
+		return "", err
+	}
+	roots, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer roots.Close()
+	var output strings.Builder
+	cmd := dir.git().Command(ctx, args...)
+	cmd.Stdin, cmd.Stdout = roots, &output
+	err = runNicely(cmd)
+	return strings.TrimSpace(output.String()), err
+}
+
+// writeNamed lists the stored objects that references held in kept entries.
+// Each new value is a later old one, or a reference's still.
+func (v *View) writeNamed(w *bufio.Writer) error {
+	err := v.kept(0, func(stored *StoredEntry) bool {
+		for _, voted := range stored.Entry.Pushes {
+			for _, u := range voted.Applied() {
+				if id := git.IDOf(u.Old); !id.IsZero() && v.h.holds(v.h.shelf(), id) {
+					_, _ = w.Write(append(id.AppendHex(w.AvailableBuffer()), '\n')) // Flush returns the first error.
+				}
+			}
+		}
+		return v.s.ctx.Err() == nil
+	})
+	return errors.Join(err, w.Flush(), v.s.ctx.Err())
+}
+
+// runNicely runs a Git command at the lowest priority.
+func runNicely(cmd *exec.Cmd) error {
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, 19) // It may have ended already.
+	if err := cmd.Wait(); err != nil {
+		return fmt.Errorf("git %s: %w: %.500s", cmd.Args[1], err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return nil
+}

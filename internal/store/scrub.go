@@ -1,0 +1,111 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"strconv"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+// scrubRest is how many times the length of a visit the scrub rests, at least.
+const scrubRest = 20
+
+// scrubLoop visits every repository in turn. Its place is stored, so that restarts starve none.
+func (s *Store) scrubLoop() {
+	var place StoredScrub
+	if _, err := s.db.get([]byte{scrubKey}, &place); err != nil {
+		return
+	}
+	var took time.Duration
+	for {
+		// A pause is short enough to notice that the node has filled up.
+		began := time.Now()
+		for pause := time.Nanosecond; pause > 0; {
+			if s.sleep(min(pause, 10*time.Second)) != nil {
+				return
+			}
+			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), scrubRest*took, 10*time.Millisecond) - time.Since(began)
+		}
+		if s.yield(10*maxYield) != nil {
+			return
+		}
+		took = s.run("scrub", "", func() error { return s.scrubNext(&place) })
+	}
+}
+
+func (s *Store) scrubNext(place *StoredScrub) error {
+	next := ""
+	err := s.Repos("", place.After, func(name string, _ *protocol.Row) bool {
+		next = name
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	if place.After = next; next == "" {
+		return s.expireAside(time.Now().Add(-s.options.History))
+	}
+	s.run("visit", next, func() error { return s.scrub(next) })
+	b := s.db.newBatch()
+	defer b.close()
+	b.put([]byte{scrubKey}, place)
+	_, err = s.log.Append("", b.bytes())
+	return err
+}
+
+// scrub checks one repository, and does whatever housekeeping an idle one misses.
+func (s *Store) scrub(name string) error {
+	if err := errors.Join(s.trim(name), s.sweep(name)); err != nil {
+		return err
+	}
+	v, err := s.Read(name)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	if v.h.row.Wrong {
+		return nil
+	}
+	if err := v.Verify(s.ctx); err != nil {
+		return err
+	}
+	garbage, err := s.hasGarbage(name)
+	if garbage {
+		s.keeper.repacks.add(name)
+	}
+	return err
+}
+
+// hasGarbage reports whether a repack would leave any object out.
+func (s *Store) hasGarbage(name string) (bool, error) {
+	v, err := s.Read(name)
+	if err != nil {
+		return false, err
+	}
+	defer v.Close()
+	stored, _ := v.h.size()
+	if abandoned := len(v.h.packsOn(v.h.shelf())) < len(v.h.packs); abandoned || stored == 0 {
+		return abandoned, nil
+	}
+	dir, err := v.GitDir()
+	if err != nil {
+		return false, err
+	}
+	defer dir.Close()
+	output, err := v.walk(s.ctx, dir, true, "rev-list", "--objects", "--count", "--all", "--stdin")
+	if err != nil {
+		return false, err
+	}
+	needed, err := strconv.ParseUint(output, 10, 64)
+	return err == nil && needed < stored, err
+}
+
+// expireAside deletes the repositories that were set aside before a time. Whole disks are the operator's to delete.
+func (s *Store) expireAside(before time.Time) error {
+	return removeIn(s.path(asideDir), func(child fs.DirEntry) bool {
+		info, err := child.Info()
+		return err == nil && !isAsideDisk(child) && info.ModTime().Before(before)
+	})
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// space refuses writes before the disk is really full, as the database cannot
+// work there. Free is measured every second, and lowered by writes in between.
+type space struct{ free, total, reserve atomic.Int64 }
+
+// admit allows a write of that many bytes.
+func (p *space) admit(bytes uint64) error {
+	return p.above(p.reserve.Load() + int64(min(bytes, 1<<62)))
+}
+
+// admitSmall allows writes that bring no objects into most of the reserve, so
+// that a full node can still promise, publish, delete and tidy up.
+func (p *space) admitSmall() error { return p.above(p.reserve.Load() / 4) }
+
+func (p *space) above(need int64) error {
+	if free := p.free.Load(); free < need {
+		return fmt.Errorf("%w: %d bytes are free, and this needs %d", ErrFull, max(free, 0), need)
+	}
+	return nil
+}
+
+func (s *Store) measureSpace() error {
+	usage, err := s.options.fs.GetDiskUsage(s.path())
+	if err != nil {
+		return err
+	}
+	s.space.free.Store(int64(usage.AvailBytes))
+	s.space.total.Store(int64(usage.TotalBytes))
+	s.space.reserve.Store(int64(cmp.Or(s.options.ReserveBytes, min(1<<30, usage.TotalBytes/20))))
+	freeBytes.Set(float64(usage.AvailBytes))
+	return nil
+}
+
+// synced hears of each attempt to write the log.
+func (s *Store) synced(bytes int, took time.Duration, err error) {
+	if err != nil {
+		syncFailures.Inc()
+		s.options.Log.Error("a write to the disk failed", "error", err)
+		return
+	}
+	s.space.free.Add(-int64(bytes))
+	logBytes.Add(float64(bytes))
+	syncSeconds.Observe(took.Seconds())
+}
+
+// Usage says how full the disk is.
+type Usage struct {
+	Repositories          uint64
+	FreeBytes, TotalBytes uint64
+	// Writable is false below the reserve, and while writes fail.
+	Writable bool
+}
+
+// Usage does not wait for the disk.
+func (s *Store) Usage() Usage {
+	return Usage{
+		Repositories: uint64(s.existing.Load()),
+		FreeBytes:    uint64(max(s.space.free.Load(), 0)), TotalBytes: uint64(s.space.total.Load()),
+		Writable: s.space.admit(0) == nil && s.log.Failure() == nil,
+	}
+}

@@ -1,0 +1,292 @@
+// Package store is a node's disk: a log, a Pebble database and ordinary Git packs.
+//
+// Every write is one frame of the log (package wal), which reaches the
+// database once it is synced. A repository in use also has a head in memory,
+// which each write replaces and never changes. So a view is a pointer, and
+// reads wait for no write.
+//
+// A small push's pack stays where the log put it, and its objects are called
+// recent until housekeeping folds them into a pack file. A file belongs to a
+// repository only while the database lists it. docs/storage.md has the layout.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/git/graph"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+	"quorate/internal/store/wal"
+)
+
+var (
+	// ErrDiskDamaged is wrapped by an error which shows that the disk as a whole cannot be trusted.
+	ErrDiskDamaged = errors.New("the data folder is damaged")
+	// ErrFull is wrapped by a write that was refused for lack of space.
+	ErrFull = errors.New("the disk is full")
+)
+
+const (
+	// minHistory leaves a margin for clocks that differ.
+	minHistory       = protocol.KeyLifetime + 6*time.Hour
+	objectCacheBytes = 48 << 20
+)
+
+// Options configures a Store. Only Dir and Groups are required.
+type Options struct {
+	Dir string
+	// Groups is the number of groups in the cluster. Zero opens only a folder that is in use.
+	Groups uint32
+	Log    *slog.Logger
+	// Damaged is told, once, that the disk as a whole is unsound.
+	Damaged func(error)
+	// Unsound is told that housekeeping or the scrub found one repository damaged.
+	Unsound func(repo string)
+	// Busy reports that live latency is high, so that housekeeping yields.
+	Busy func() bool
+	// Turn returns this node's index among a repository's replicas, and their
+	// number. Replicas start heavy housekeeping in turns.
+	Turn func(repo string) (index, replicas int)
+	// History is how long entries, and the objects that they name, are kept.
+	// The default is 14 days, and the least is 30 hours.
+	History time.Duration
+	// ScrubEvery is how long the scrub takes to visit every repository. The default is 7 days.
+	ScrubEvery time.Duration
+	// ReserveBytes is the free space below which pushes are refused. The
+	// default is 1 GiB, or a twentieth of a smaller disk.
+	ReserveBytes uint64
+
+	// fs holds the log and the database. Packs are mapped and read by stock Git, so they are real files.
+	fs                    vfs.FS
+	zoneBytes, cacheBytes uint64
+	// still turns background work off.
+	still bool
+}
+
+func (o Options) withDefaults() Options {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	o.History = max(cmp.Or(o.History, 14*24*time.Hour), minHistory)
+	o.ScrubEvery = cmp.Or(o.ScrubEvery, 7*24*time.Hour)
+	o.fs = cmp.Or(o.fs, vfs.Default)
+	o.zoneBytes = cmp.Or(o.zoneBytes, 32<<20)
+	o.cacheBytes = cmp.Or(o.cacheBytes, 128<<20)
+	if o.Damaged == nil {
+		o.Damaged = func(error) {}
+	}
+	if o.Unsound == nil {
+		o.Unsound = func(string) {}
+	}
+	if o.Busy == nil {
+		o.Busy = func() bool { return false }
+	}
+	if o.Turn == nil {
+		o.Turn = func(string) (int, int) { return 0, 1 }
+	}
+	return o
+}
+
+// Store implements replica.Store.
+type Store struct {
+	options Options
+	db      *database
+	log     *wal.Log
+	space   space
+	repos   repoCache
+	staging staging
+	keeper  keeper
+	objects *pack.Cache
+	graph   *graph.Cache
+
+	// ctx ends at Close.
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	close   func() error
+
+	// boot holds the disk id and the start counter.
+	boot       atomic.Pointer[protocol.Mark]
+	digests    []atomic.Uint64
+	existing   atomic.Int64
+	unfinished []string
+	// eras counts removals of objects, in any repository.
+	eras atomic.Uint64
+
+	mu       sync.Mutex
+	promises map[uint32]*protocol.Epoch
+}
+
+var _ replica.Store = (*Store)(nil)
+
+// Open opens or creates the store in a folder.
+func Open(options Options) (*Store, error) {
+	s := &Store{
+		options: options.withDefaults(), promises: map[uint32]*protocol.Epoch{},
+		objects: pack.NewCache(objectCacheBytes), graph: graph.NewCache(),
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.close = sync.OnceValue(s.shutDown)
+	s.repos.init(int(s.options.cacheBytes))
+	s.keeper.init()
+	if err := s.open(); err != nil {
+		_ = s.Close() // The first error says more.
+		if errors.Is(err, wal.ErrDamaged) {
+			err = fmt.Errorf("%w: %w", ErrDiskDamaged, err)
+		}
+		return nil, fmt.Errorf("opening %s: %w", options.Dir, err)
+	}
+	if !s.options.still {
+		s.startHousekeeping()
+	}
+	return s, nil
+}
+
+func (s *Store) open() (err error) {
+	if err := s.checkStamp(); err != nil {
+		return err
+	}
+	// The database's lock is the folder's, so this comes before any other change.
+	if s.db, err = openDatabase(s.options); err != nil {
+		return err
+	}
+	from, err := s.db.point()
+	if err != nil {
+		return err
+	}
+	s.log, err = wal.Open(wal.Options{
+		FS: s.options.fs, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.apply, Synced: s.synced,
+	}, from)
+	if err != nil {
+		return err
+	}
+	for _, step := range []func() error{s.makeFolders, s.measureSpace, s.loadNode, s.loadRows, s.loadPurges, s.loadStaged} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	s.db.serving.Store(true)
+	return nil
+}
+
+func (s *Store) loadNode() error {
+	boot := &protocol.Mark{}
+	if _, err := s.db.get([]byte{bootKey}, boot); err != nil {
+		return err
+	}
+	s.boot.Store(boot)
+	return s.db.scan([]byte{promiseKeys}, func(group, value []byte) error {
+		epoch := &protocol.Epoch{}
+		s.promises[groupOfKey(group)] = epoch
+		return s.db.decode(value, epoch)
+	})
+}
+
+func (s *Store) loadRows() error {
+	s.digests = make([]atomic.Uint64, s.options.Groups)
+	return s.scanRows([]byte{rowKeys}, func(name string, row *protocol.Row) {
+		s.account(name, nil, row.State)
+		if row.Recorded != nil || row.Wrong {
+			s.unfinished = append(s.unfinished, name)
+		}
+	})
+}
+
+// account keeps the group's digest and the count of repositories up.
+func (s *Store) account(name string, from, to *protocol.State) {
+	s.digests[s.group(name)].Add(protocol.GroupTerm(name, to.GetPosition()) - protocol.GroupTerm(name, from.GetPosition()))
+	if to.Exists() && !from.Exists() {
+		s.existing.Add(1)
+	} else if from.Exists() && !to.Exists() {
+		s.existing.Add(-1)
+	}
+}
+
+func (s *Store) group(name string) uint32 { return protocol.GroupOf(name, s.options.Groups) }
+
+// Mark says how far the disk has durably come. Disk is zero on an empty disk.
+func (s *Store) Mark() *protocol.Mark {
+	boot := s.boot.Load()
+	return &protocol.Mark{Disk: boot.Disk, Starts: boot.Starts, Writes: s.log.Applied().Writes}
+}
+
+// Start durably sets the disk id and raises the start counter.
+func (s *Store) Start(disk uint64) error {
+	boot := &protocol.Mark{Disk: disk, Starts: s.boot.Load().Starts + 1}
+	err := s.setDurably([]byte{bootKey}, boot)
+	if err == nil {
+		s.boot.Store(boot)
+	}
+	return err
+}
+
+// Promise implements replica.Store.
+func (s *Store) Promise(group uint32, epoch *protocol.Epoch) error {
+	err := s.setDurably(groupKey(promiseKeys, group), epoch)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.promises[group] = epoch
+	}
+	return err
+}
+
+func (s *Store) setDurably(key []byte, value record) error {
+	if err := s.space.admitSmall(); err != nil {
+		return err
+	}
+	b := s.db.newBatch()
+	defer b.close()
+	b.put(key, value)
+	_, err := s.log.Commit("", b.bytes())
+	return err
+}
+
+// Sync implements replica.Store.
+func (s *Store) Sync() error {
+	_, err := s.log.Commit("", nil)
+	return err
+}
+
+// Promises returns every group's promise.
+func (s *Store) Promises() map[uint32]*protocol.Epoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.promises)
+}
+
+// GroupDigest sums protocol.GroupTerm over a group's published positions. It never blocks.
+func (s *Store) GroupDigest(group uint32) uint64 {
+	if group >= s.options.Groups {
+		return 0
+	}
+	return s.digests[group].Load()
+}
+
+// Unfinished lists the repositories that had a recorded entry or the wrong flag at Open.
+func (s *Store) Unfinished() []string { return s.unfinished }
+
+// Close stops housekeeping and makes every write durable. Later calls of other methods fail.
+func (s *Store) Close() error { return s.close() }
+
+func (s *Store) shutDown() (err error) {
+	s.stop()
+	s.workers.Wait()
+	if s.log != nil {
+		err = s.log.Close()
+		s.deleteRetired(time.Now())
+	}
+	if s.db != nil {
+		err = errors.Join(err, s.db.close())
+	}
+	return err
+}

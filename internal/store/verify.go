@@ -1,0 +1,124 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+)
+
+// Verify recomputes the digest from the references, and checks every object's
+// hash and connectivity. What it finds wraps replica.ErrDamaged.
+func (v *View) Verify(ctx context.Context) error {
+	if err := v.verifyRefs(); err != nil {
+		return err
+	}
+	return v.verifyObjects(ctx, v.h.tips())
+}
+
+func (v *View) verifyRefs() error {
+	if state := v.h.row.State; !state.Sealed() {
+		return fmt.Errorf("%w: its state does not match its entry id", git.ErrDamaged)
+	} else if !state.Holds(v.h.allRefs()) {
+		return fmt.Errorf("%w: its references do not match its digest", git.ErrDamaged)
+	}
+	return nil
+}
+
+// verifyObjects checks the hashes of the published objects, and that all that tips reach is here.
+func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
+	v = &View{s: v.s, r: v.r, h: v.h, cache: pack.NewCache(8 << 20)} // The store's cache could hide damage.
+	if objects, bytes := v.h.size(); len(v.h.packsOn(v.h.shelf())) == 0 && objects < uint64(inProcess.Objects) && bytes < uint64(inProcess.Bytes) {
+		if err := v.verifyRecents(tips); !errors.Is(err, git.ErrLarge) {
+			return err
+		}
+	}
+	dir, err := v.uncheckedGitDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	objects := filepath.Join(dir.Path, "objects")
+	err = filepath.WalkDir(objects, func(path string, file os.DirEntry, err error) error {
+		switch ext := filepath.Ext(path); {
+		case err != nil || file.IsDir() || ext == indexExt:
+			return err
+		case ext == packExt:
+			return judge(ctx, runNicely(dir.git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
+		default:
+			return verifyTrailer(path, v.h.format())
+		}
+	})
+	if err != nil {
+		return err
+	}
+	cmd := dir.git().Command(ctx, "rev-list", "--objects", "--quiet", "--stdin")
+	cmd.Stdin = revisions(tips, nil)
+	return judge(ctx, runNicely(cmd))
+}
+
+// verifyRecents is verifyObjects for a repository without packs, with no process.
+func (v *View) verifyRecents(tips [][]byte) error {
+	source, err := v.source()
+	if err != nil {
+		return err
+	}
+	for _, id := range v.h.recents.ids() {
+		object, err := source.Read(id)
+		if err != nil {
+			return err
+		}
+		if sum, err := source.Format().Hash(object.Kind, object.Data); err != nil || sum != id {
+			return fmt.Errorf("%w: object %s has other content", git.ErrDamaged, id)
+		}
+	}
+	if len(tips) == 0 {
+		return nil
+	}
+	tips = slices.CompactFunc(slices.SortedFunc(slices.Values(tips), bytes.Compare), bytes.Equal)
+	fetched, err := fetch.Answer(source, &protocol.Fetch{Wants: tips, Done: true}, nil, inProcess)
+	if len(fetched.GetUnknown()) > 0 {
+		return fmt.Errorf("%w: object %x is missing", git.ErrDamaged, fetched.Unknown)
+	}
+	return err
+}
+
+// judge takes Git's own refusal for damage, but not its being stopped.
+func judge(ctx context.Context, err error) error {
+	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.Exited() && ctx.Err() == nil {
+		return fmt.Errorf("%w: %w", git.ErrDamaged, err)
+	}
+	return err
+}
+
+// verifyTrailer checks a file that ends in its own checksum, as Git's indexes do.
+func verifyTrailer(path string, format git.Format) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	sum := format.Checksum()
+	if _, err := io.Copy(sum, io.LimitReader(file, info.Size()-int64(format.Size()))); err != nil {
+		return err
+	}
+	trailer, err := io.ReadAll(file)
+	if err == nil && !bytes.Equal(trailer, sum.Sum(nil)) {
+		return fmt.Errorf("%w: %s has a wrong checksum", git.ErrDamaged, filepath.Base(path))
+	}
+	return err
+}

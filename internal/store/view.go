@@ -1,0 +1,131 @@
+package store
+
+import (
+	"strings"
+
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/intake"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+)
+
+// View implements replica.View. One that stays open for more than some seconds
+// may find that housekeeping has moved objects, and then returns an error.
+type View struct {
+	s *Store
+	r *repo
+	h *head
+	// cache, if set, is used in place of the store's.
+	cache  *pack.Cache
+	closed bool
+}
+
+// View implements replica.Store.
+func (s *Store) View(repo string) (replica.View, error) {
+	v, err := s.Read(repo)
+	if err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Read is View, with the methods that bulk streams need.
+func (s *Store) Read(repo string) (*View, error) {
+	r, err := s.pin(repo)
+	if err != nil {
+		return nil, err
+	}
+	return &View{s: s, r: r, h: r.head.Load()}, nil
+}
+
+// Close implements replica.View. It may be called twice.
+func (v *View) Close() {
+	if !v.closed {
+		v.closed = true
+		v.r.unpin()
+	}
+}
+
+// Row implements replica.View. Its State is never nil.
+func (v *View) Row() *protocol.Row { return v.h.row }
+
+// Ref implements replica.View.
+func (v *View) Ref(name string) ([]byte, error) {
+	ref, _ := v.h.refs.Get(&protocol.Ref{Name: name})
+	return ref.GetId(), nil
+}
+
+// Refs implements replica.View.
+func (v *View) Refs(prefix string, each func(*protocol.Ref) bool) error {
+	v.h.refs.AscendGreaterOrEqual(&protocol.Ref{Name: prefix}, func(ref *protocol.Ref) bool {
+		return strings.HasPrefix(ref.Name, prefix) && each(ref)
+	})
+	return nil
+}
+
+func (v *View) source() (*pack.Source, error) {
+	source, err := v.s.source(v.r, v.h, v.h.shelf(), v.h.format())
+	if err == nil && v.cache != nil {
+		source.Cache = v.cache
+	}
+	return source, err
+}
+
+func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
+	return intake.Repo{Name: repo, Source: source, Graph: s.graph, Scratch: s.TempDir()}
+}
+
+// checked implements replica.Checked.
+type checked struct {
+	*intake.Checked
+	shelf, era uint64
+	// pack is the inline pack, if any.
+	pack []byte
+	// staged is the staged pack, if any, and file its mapping.
+	staged *stagedPack
+	file   *pack.File
+}
+
+// Check implements replica.View.
+func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
+	source, err := v.source()
+	if err != nil {
+		return nil, err
+	}
+	result, repo := &checked{shelf: v.h.shelf(), era: v.h.era}, v.s.intake(v.r.name, source)
+	var before *intake.Checked
+	if earlier != nil {
+		own := earlier.(*checked)
+		before, result.era = own.Checked, min(own.era, result.era)
+	}
+	if push.Pack.GetStaged() {
+		err = v.checkStaged(repo, push, before, result)
+	} else {
+		result.pack = data
+		result.Checked, err = repo.Check(push, data, before)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// Fetch implements replica.View.
+func (v *View) Fetch(request *protocol.Fetch) (*protocol.Fetched, error) {
+	source, err := v.source()
+	if err != nil {
+		return nil, err
+	}
+	return fetch.Answer(source, request, v.tags, fetch.Small)
+}
+
+func (v *View) tags(each func(tag, peeled git.ID)) error {
+	return v.Refs("refs/tags/", func(ref *protocol.Ref) bool {
+		if len(ref.Peeled) > 0 {
+			each(git.IDOf(ref.Id), git.IDOf(ref.Peeled))
+		}
+		return true
+	})
+}

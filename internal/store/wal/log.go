@@ -1,0 +1,358 @@
+// Package wal is a node's append-only log. It is the database's write-ahead
+// log, and also the place where small packs stay, so that one write and one
+// fsync serve both.
+//
+// Invariants:
+//   - An address counts bytes from the log's beginning, and never changes.
+//   - One committer writes, syncs, and only then applies batches to the
+//     database. So the database never shows what a crash could take away.
+//   - A segment is named after its first address, and ends where the next one
+//     starts. After a failed write or fsync the committer trusts nothing past
+//     the last sync: it writes that again, in a new segment.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// linger is how long a write that need not be durable waits for one that must.
+	linger = 200 * time.Millisecond
+	// maxQueueBytes bounds what waits for a stalled disk.
+	maxQueueBytes = 64 << 20
+	// maxSpareBytes bounds the buffer that is kept for reuse.
+	maxSpareBytes = 4 << 20
+)
+
+var (
+	// ErrDamaged says that the log has lost something that it had synced.
+	ErrDamaged = errors.New("the log is damaged")
+	// ErrGone says that no segment holds an address.
+	ErrGone = errors.New("that part of the log is gone")
+	// ErrClosed says that the log takes no more writes.
+	ErrClosed = errors.New("the store is closed")
+)
+
+// Point is a place in the log, and the number of durable writes before it.
+type Point struct{ Address, Writes uint64 }
+
+// Options configures a Log.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// ZoneBytes is the size of a zone: the segments that start in one stretch of addresses.
+	ZoneBytes uint64
+	// Apply makes batches part of the database, atomically with the point after them.
+	Apply func(batches [][]byte, to Point) error
+	// Synced is told how long each write and fsync took, and how it ended.
+	Synced func(bytes int, took time.Duration, err error)
+}
+
+// Log is safe for concurrent use.
+type Log struct {
+	Options
+	applied atomic.Pointer[Point]
+	// urgent and lazy wake the committer, at once or after linger.
+	urgent, lazy chan struct{}
+	stop, done   chan struct{}
+	// tail is the committer's open segment, if any.
+	tail      vfs.File
+	tailStart uint64
+
+	mu   sync.Mutex
+	room sync.Cond
+	// The log is segments, then flight (being written), then queue.
+	segments      []*segment
+	flight, queue span
+	// waiting is shared by the durable writes in queue.
+	waiting *outcome
+	// failure is that of the last attempt.
+	failure error
+	closed  bool
+}
+
+type outcome struct {
+	done chan struct{}
+	err  error
+}
+
+// Open applies what follows from, and starts the committer.
+func Open(options Options, from Point) (*Log, error) {
+	l := &Log{
+		Options: options,
+		urgent:  make(chan struct{}, 1), lazy: make(chan struct{}, 1),
+		stop: make(chan struct{}), done: make(chan struct{}),
+	}
+	l.room.L = &l.mu
+	l.applied.Store(&from)
+	if err := l.replay(); err != nil {
+		return nil, err
+	}
+	l.queue.start = l.Applied().Address
+	go l.commitLoop()
+	return l, nil
+}
+
+// Applied returns how far the log is both durable and in the database.
+func (l *Log) Applied() Point { return *l.applied.Load() }
+
+// End returns the address of the next write.
+func (l *Log) End() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queue.end()
+}
+
+// Failure returns the error of the last attempt to write, if it failed.
+func (l *Log) Failure() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.failure
+}
+
+// Put queues bytes for ReadAt, and returns their address.
+func (l *Log) Put(owner string, data []byte) (uint64, error) {
+	end, _, err := l.enqueue(blob, owner, data)
+	return end - uint64(len(data)), err
+}
+
+// Append queues a batch, and returns the address after it.
+func (l *Log) Append(owner string, changes []byte) (uint64, error) {
+	end, _, err := l.enqueue(batch, owner, changes)
+	return end, err
+}
+
+// Commit is Append, and waits until the batch is durable and applied.
+func (l *Log) Commit(owner string, changes []byte) (uint64, error) {
+	end, result, err := l.enqueue(durableBatch, owner, changes)
+	if err != nil {
+		return 0, err
+	}
+	<-result.done
+	return end, result.err
+}
+
+func (l *Log) enqueue(k kind, owner string, body []byte) (uint64, *outcome, error) {
+	if len(owner) > math.MaxUint16 || len(body) > math.MaxUint32 {
+		return 0, nil, errors.New("too large for the log")
+	}
+	sum := Checksum(body)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.queue.data) >= maxQueueBytes && !l.closed {
+		if l.failure != nil {
+			return 0, nil, l.failure
+		}
+		l.room.Wait()
+	}
+	if l.closed {
+		return 0, nil, ErrClosed
+	}
+	end := l.queue.add(k, owner, body, sum, l.Applied().Address).end()
+	if k == durableBatch && l.waiting == nil {
+		l.waiting = &outcome{done: make(chan struct{})}
+	}
+	if k == durableBatch || len(l.queue.data) > maxSpareBytes/2 && l.failure == nil {
+		signal(l.urgent)
+	} else {
+		signal(l.lazy)
+	}
+	return end, l.waiting, nil
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Unapplied returns the owners of the batches that are not in the database yet, with repeats.
+func (l *Log) Unapplied() (owners []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range []*span{&l.flight, &l.queue} {
+		for f := range s.frames() {
+			if f.kind() == batch && len(f.owner()) > 0 {
+				owners = append(owners, string(f.owner()))
+			}
+		}
+	}
+	return owners
+}
+
+// ReadAt fills p from bytes that Put took. The caller checks them.
+func (l *Log) ReadAt(p []byte, address uint64) error {
+	l.mu.Lock()
+	queued := l.queue.readAt(p, address) || l.flight.readAt(p, address)
+	s := l.segmentAt(address)
+	l.mu.Unlock()
+	if queued {
+		return nil
+	}
+	if s == nil {
+		return ErrGone
+	}
+	return s.readAt(l.FS, p, address)
+}
+
+// Close writes what is queued.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	l.closed = true
+	l.room.Broadcast()
+	l.mu.Unlock()
+	close(l.stop)
+	<-l.done
+	l.closeTail()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		s.close()
+	}
+	return l.failure
+}
+
+func (l *Log) commitLoop() {
+	defer close(l.done)
+	timer := time.NewTimer(linger)
+	var spare []byte
+	for lazy := l.lazy; ; {
+		select {
+		case <-lazy:
+			lazy = nil
+			timer.Reset(linger)
+			continue
+		case <-l.urgent:
+		case <-timer.C:
+		case <-l.stop:
+			l.commitQueue(nil)
+			return
+		}
+		timer.Stop()
+		lazy = l.lazy
+		spare = l.commitQueue(spare)
+	}
+}
+
+// commitQueue commits all that is queued, and returns a buffer for the next time.
+func (l *Log) commitQueue(spare []byte) []byte {
+	l.mu.Lock()
+	if len(l.queue.data) == 0 {
+		l.mu.Unlock()
+		return spare
+	}
+	flight, waiting := l.queue, l.waiting
+	l.flight, l.queue, l.waiting = flight, span{flight.end(), spare}, nil
+	l.room.Broadcast()
+	l.mu.Unlock()
+
+	began := time.Now()
+	err := l.write(flight)
+	l.Synced(len(flight.data), time.Since(began), err)
+	if err == nil {
+		err = l.apply(flight)
+	}
+
+	l.mu.Lock()
+	l.flight, l.failure = span{}, err
+	if err != nil {
+		l.requeue(flight)
+	}
+	l.mu.Unlock()
+	if waiting != nil {
+		waiting.err = err
+		close(waiting.done)
+	}
+	if err != nil || cap(flight.data) > maxSpareBytes {
+		return nil
+	}
+	return flight.data[:0]
+}
+
+// requeue puts a failed flight back. Its durable writes fail, and must never
+// happen; the others have been reported done, and keep their addresses.
+func (l *Log) requeue(flight span) {
+	for f := range flight.frames() {
+		if f.kind() == durableBatch {
+			f.erase()
+		}
+	}
+	l.queue = span{flight.start, append(flight.data, l.queue.data...)}
+	l.room.Broadcast()
+	signal(l.lazy)
+}
+
+func (l *Log) write(flight span) error {
+	if l.tail != nil && l.tailStart/l.ZoneBytes != flight.start/l.ZoneBytes {
+		l.closeTail()
+	}
+	fresh := l.tail == nil
+	if fresh {
+		file, err := l.FS.Create(segmentPath(l.FS, l.Dir, flight.start), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		l.tail, l.tailStart = file, flight.start
+	}
+	offset := int64(flight.start - l.tailStart)
+	_, err := l.tail.WriteAt(flight.data, offset)
+	if err == nil {
+		err = l.tail.SyncData()
+	}
+	if err == nil && fresh {
+		err = SyncPath(l.FS, l.Dir)
+	}
+	if err != nil {
+		// The page cache may hold what the disk does not: keep a restart from replaying it.
+		_, _ = l.tail.WriteAt(make([]byte, headerBytes), offset)
+		l.closeTail()
+		return fmt.Errorf("writing the log: %w", err)
+	}
+	if fresh {
+		l.addSegment(flight.start)
+	}
+	return nil
+}
+
+func (l *Log) closeTail() {
+	if l.tail != nil {
+		_ = l.tail.Close() // All that counts in it is synced.
+		l.tail = nil
+	}
+}
+
+// apply hands the batches in s, which is synced, to the database.
+func (l *Log) apply(s span) error {
+	to := Point{s.end(), l.Applied().Writes}
+	var batches [][]byte
+	for f := range s.frames() {
+		if f.kind() == durableBatch {
+			to.Writes++
+		}
+		if (f.kind() == batch || f.kind() == durableBatch) && len(f.body()) > 0 {
+			batches = append(batches, f.body())
+		}
+	}
+	if err := l.Apply(batches, to); err != nil {
+		return err
+	}
+	l.applied.Store(&to)
+	return nil
+}
+
+// SyncPath syncs a file or a folder.
+func SyncPath(fs vfs.FS, path string) error {
+	file, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,118 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Zone is the segments that start in one stretch of ZoneBytes addresses.
+type Zone struct {
+	Number uint64
+	// From and To bound the addresses that it may hold.
+	From, To uint64
+	segments []*segment
+}
+
+// Zones returns the zones that nothing has been written to since before.
+func (l *Log) Zones(before time.Time) (zones []Zone) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first := 0
+	for i, next := range l.segments {
+		start := l.segments[first].start
+		if next.start/l.ZoneBytes != start/l.ZoneBytes && next.began.Before(before) {
+			zones = append(zones, Zone{start / l.ZoneBytes, start, next.start, slices.Clone(l.segments[first:i])})
+			first = i
+		}
+	}
+	return zones
+}
+
+// Owners returns those who have Put bytes in a zone.
+func (l *Log) Owners(zone Zone) (map[string]bool, error) {
+	owners := map[string]bool{}
+	for _, s := range zone.segments {
+		all, err := s.load(l.FS, s.start, nil)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for f := range all.frames() {
+			if f.kind() == blob && !owners[string(f.owner())] {
+				owners[string(f.owner())] = true
+			}
+		}
+	}
+	return owners, nil
+}
+
+// Remove deletes a zone. The database must have flushed all of it.
+func (l *Log) Remove(zone Zone) (err error) {
+	l.mu.Lock()
+	l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool { return slices.Contains(zone.segments, s) })
+	l.mu.Unlock()
+	for _, s := range zone.segments {
+		s.close()
+		err = errors.Join(err, l.FS.RemoveAll(s.path))
+	}
+	return errors.Join(err, SyncPath(l.FS, l.Dir))
+}
+
+// Erase durably overwrites what each owner Put before its address, in the log
+// in dir. If that is open, the database must have flushed so far. Pace is
+// called before each segment, and ends the work with an error.
+func Erase(disk vfs.FS, dir string, before map[string]uint64, pace func() error) error {
+	segments, err := listSegments(disk, dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var all span
+	for i, s := range segments {
+		if err := pace(); err != nil {
+			return err
+		}
+		if all, err = s.load(disk, s.start, all.data); err != nil {
+			return err
+		}
+		var changes []span
+		for f := range all.frames() {
+			if f.end() <= before[string(f.owner())] && (f.kind() == blob || f.kind() == void && !f.intact()) {
+				f.erase()
+				changes = append(changes, span{f.address, f.raw})
+			}
+		}
+		// What a crash or a failed write left past the segment's end may be anyone's.
+		if i+1 < len(segments) && all.end() > segments[i+1].start {
+			end := segments[i+1].start
+			if torn := all.data[end-s.start:]; len(bytes.Trim(torn, "\x00")) > 0 {
+				clear(torn)
+				changes = append(changes, span{end, torn})
+			}
+		}
+		if err := s.overwrite(disk, changes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segment) overwrite(disk vfs.FS, changes []span) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	file, err := disk.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, change := range changes {
+		if _, err := file.WriteAt(change.data, int64(change.start-s.start)); err != nil {
+			return err
+		}
+	}
+	return file.SyncData()
+}

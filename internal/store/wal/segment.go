@@ -1,0 +1,181 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// segment is one file of the log.
+type segment struct {
+	path  string
+	start uint64
+	// began is when this process made or found it.
+	began time.Time
+
+	mu     sync.RWMutex
+	file   vfs.File
+	closed bool
+}
+
+func segmentPath(disk vfs.FS, dir string, start uint64) string {
+	return disk.PathJoin(dir, fmt.Sprintf("%016x.log", start))
+}
+
+func listSegments(disk vfs.FS, dir string) (segments []*segment, err error) {
+	names, err := disk.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if start, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 16, 64); err == nil {
+			segments = append(segments, &segment{path: disk.PathJoin(dir, name), start: start, began: time.Now()})
+		}
+	}
+	return segments, err
+}
+
+func (l *Log) addSegment(start uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n := len(l.segments); n == 0 || l.segments[n-1].start != start {
+		l.segments = append(l.segments, &segment{path: segmentPath(l.FS, l.Dir, start), start: start, began: time.Now()})
+	}
+}
+
+// segmentAt returns the last segment that starts at or before address, or nil.
+func (l *Log) segmentAt(address uint64) *segment {
+	i, _ := slices.BinarySearchFunc(l.segments, address+1, func(s *segment, a uint64) int { return cmp.Compare(s.start, a) })
+	if i == 0 {
+		return nil
+	}
+	return l.segments[i-1]
+}
+
+func (s *segment) readAt(disk vfs.FS, p []byte, address uint64) error {
+	file, err := s.open(disk)
+	if err == nil {
+		defer s.mu.RUnlock()
+		_, err = file.ReadAt(p, int64(address-s.start))
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		return ErrGone
+	}
+	return err
+}
+
+// open returns the file with s.mu held for reading, unless it fails.
+func (s *segment) open(disk vfs.FS) (_ vfs.File, err error) {
+	for err == nil {
+		s.mu.RLock()
+		if s.file != nil {
+			return s.file, nil
+		}
+		s.mu.RUnlock()
+		s.mu.Lock()
+		if s.closed {
+			err = fs.ErrNotExist
+		} else if s.file == nil {
+			var file vfs.File
+			if file, err = disk.Open(s.path); err == nil {
+				s.file = file
+			}
+		}
+		s.mu.Unlock()
+	}
+	return nil, err
+}
+
+func (s *segment) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.file != nil {
+		_ = s.file.Close() // It was only read.
+	}
+	s.file, s.closed = nil, true
+}
+
+// load reads the file from an address to its end, into buffer if that fits.
+func (s *segment) load(disk vfs.FS, from uint64, buffer []byte) (span, error) {
+	file, err := disk.Open(s.path)
+	if err != nil {
+		return span{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return span{}, err
+	}
+	offset := int64(from - s.start)
+	if offset > info.Size() {
+		return span{}, fmt.Errorf("%w: %s is too short", ErrDamaged, s.path)
+	}
+	size := int(info.Size() - offset)
+	data := slices.Grow(buffer[:0], size)[:size]
+	if size > 0 {
+		_, err = file.ReadAt(data, offset)
+	}
+	return span{from, data}, err
+}
+
+// replay applies what the database has not flushed. The last segment may end
+// in a torn write, but nothing after that may have seen it synced.
+func (l *Log) replay() (err error) {
+	if err := l.FS.MkdirAll(l.Dir, 0o700); err != nil {
+		return err
+	}
+	if l.segments, err = listSegments(l.FS, l.Dir); err != nil {
+		return err
+	}
+	first := slices.Index(l.segments, l.segmentAt(l.Applied().Address))
+	if first < 0 {
+		if len(l.segments) > 0 || l.Applied().Address > 0 {
+			return fmt.Errorf("%w: a segment is missing", ErrDamaged)
+		}
+		return nil
+	}
+	var rest span
+	for i := first; i < len(l.segments); i++ {
+		s := l.segments[i]
+		if s.start > l.Applied().Address {
+			return fmt.Errorf("%w before %s", ErrDamaged, s.path)
+		}
+		if rest, err = s.load(l.FS, l.Applied().Address, rest.data); err != nil {
+			return err
+		}
+		if i+1 < len(l.segments) {
+			rest.data = rest.data[:min(uint64(len(rest.data)), l.segments[i+1].start-rest.start)]
+		}
+		if err := l.replaySpan(s, rest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) replaySpan(s *segment, rest span) error {
+	sound := rest.start
+	for f := range rest.frames() {
+		if f.synced() > sound {
+			return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, s.path, sound-s.start)
+		}
+		if f.address == sound && f.intact() {
+			sound = f.end()
+		}
+	}
+	if sound == rest.start {
+		return nil
+	}
+	// If only the process died, some of this may not be on the disk yet.
+	if err := errors.Join(SyncPath(l.FS, s.path), SyncPath(l.FS, l.Dir)); err != nil {
+		return err
+	}
+	return l.apply(span{rest.start, rest.data[:sound-rest.start]})
+}

@@ -1,0 +1,273 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"unsafe"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+	"quorate/internal/store/wal"
+)
+
+// Record implements replica.Store.
+func (s *Store) Record(repo string, recorded *protocol.Recorded, checks []replica.Checked) error {
+	admit := s.space.admitSmall()
+	if slices.ContainsFunc(recorded.Entry.Pushes, func(v *protocol.Voted) bool { return len(v.Push.Updates) > 0 }) {
+		admit = s.space.admit(0)
+	}
+	if admit != nil {
+		return admit
+	}
+	return s.update(repo, durably, func(c *change) error {
+		own, packs, err := c.takeIn(recorded.Entry, checks)
+		if err == nil {
+			c.setRow(&protocol.Row{State: c.row.State, Recorded: recorded, Wrong: c.row.Wrong}, packs, own)
+		}
+		return err
+	})
+}
+
+// Publish implements replica.Store.
+func (s *Store) Publish(repo string, state *protocol.State, entry *protocol.Entry, checks []replica.Checked) error {
+	if err := s.space.admitSmall(); err != nil {
+		return err
+	}
+	return s.update(repo, lazily, func(c *change) error {
+		if at := c.row.State.Position; entry.Position != at+1 {
+			return fmt.Errorf("entry %d cannot follow position %d", entry.Position, at)
+		}
+		own, packs, err := c.takeIn(entry, checks)
+		if err != nil {
+			return err
+		}
+		c.adopt(state.Meta)
+		for ref := range entry.Refs() {
+			c.setRef(ref)
+		}
+		c.entry = &StoredEntry{Entry: entry, Packs: packs}
+		c.putEntry(c.entry)
+		c.setRow(&protocol.Row{State: state, Wrong: c.row.Wrong}, nil, nil)
+		return c.publishObjects(own)
+	})
+}
+
+// takeIn makes sure that an entry's checks still hold and that its inline
+// packs are in the log, once, and returns their addresses.
+func (c *change) takeIn(entry *protocol.Entry, checks []replica.Checked) ([]*checked, []uint64, error) {
+	own, packs := make([]*checked, len(entry.Pushes)), make([]uint64, len(entry.Pushes))
+	for i, v := range entry.Pushes {
+		packs[i] = c.recordedPack(v.Push, i)
+		if i >= len(checks) || checks[i] == nil {
+			if v.Push.Pack != nil && len(v.Applied()) > 0 {
+				return nil, nil, replica.ErrRecheck
+			}
+			continue
+		}
+		one := checks[i].(*checked)
+		if one.era != c.era || one.shelf != c.shelf() || one.staged != nil && !c.s.staging.touch(one.staged) {
+			return nil, nil, replica.ErrRecheck
+		}
+		own[i] = one
+		c.r.pruning.rely(one)
+		if len(one.pack) == 0 || packs[i] != 0 && c.trusts(packs[i], one) {
+			continue
+		}
+		err := c.s.space.admit(0)
+		if err == nil {
+			packs[i], err = c.s.log.Put(c.r.name, one.pack)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return own, packs, nil
+}
+
+// recordedPack returns the address of a push's inline pack if the recorded
+// entry has it, or zero. Hint is its likely place there.
+func (h *head) recordedPack(push *protocol.Push, hint int) uint64 {
+	return packAddress(h.row.Recorded.GetEntry(), h.recordedPacks, push, hint)
+}
+
+func packAddress(entry *protocol.Entry, addresses []uint64, push *protocol.Push, hint int) uint64 {
+	if push.Pack.Inline() {
+		for i := range addresses {
+			i = (i + hint) % len(addresses)
+			if addresses[i] != 0 && bytes.Equal(entry.Pushes[i].Push.Pack.GetHash(), push.Pack.Hash) {
+				return addresses[i]
+			}
+		}
+	}
+	return 0
+}
+
+// trusts reports whether the log has a recorded pack intact. One from before
+// the head was loaded may have been damaged since, and fetched again.
+func (c *change) trusts(address uint64, one *checked) bool {
+	if c.recordedChecks != nil {
+		return true
+	}
+	logged := make([]byte, len(one.pack))
+	return c.s.log.ReadAt(logged, address) == nil && bytes.Equal(logged, one.pack)
+}
+
+// publishObjects adds the objects of c.entry's accepted pushes. An object that
+// is stored already is left alone, as two forms of it could make a cycle of deltas.
+func (c *change) publishObjects(checks []*checked) error {
+	var added []recent
+	var apart []byte // The bytes of those that are not in a pack as it came: landed ones.
+	var apartAt []int
+	seen := map[git.ID]bool{}
+	for i, one := range checks {
+		if one == nil || c.entry.Entry.Pushes[i].Outcome.Verdict != protocol.Verdict_ACCEPTED {
+			continue
+		}
+		if one.staged != nil {
+			p, err := c.s.newPack(c.r, c.shelf(), c.format(), func(base string) error {
+				return linkPack(pack.Sibling(one.file.Path(), ""), base, os.Link)
+			})
+			if err != nil {
+				return err
+			}
+			c.addPack(p)
+		}
+		for id, packed := range one.Objects() {
+			if seen[id] || c.holds(c.shelf(), id) {
+				continue
+			}
+			seen[id] = true
+			o := recent{
+				id: id, base: packed.Base, kind: packed.Kind, depth: packed.Depth, size: packed.Size,
+				length: uint32(len(packed.Deflated)), sum: wal.Checksum(packed.Deflated),
+			}
+			if offset, inside := offsetIn(one.pack, packed.Deflated); inside {
+				o.address = c.entry.Packs[i] + offset
+			} else {
+				o.address = uint64(len(apart))
+				apart, apartAt = append(apart, packed.Deflated...), append(apartAt, len(added))
+			}
+			added = append(added, o)
+		}
+	}
+	return c.addRecentsWith(added, apart, apartAt)
+}
+
+// addRecentsWith is addRecents where the objects at some indexes are in data, at their addresses.
+func (c *change) addRecentsWith(objects []recent, data []byte, indexes []int) error {
+	if len(indexes) > 0 {
+		address, err := c.s.log.Put(c.r.name, data)
+		if err != nil {
+			return err
+		}
+		for _, i := range indexes {
+			objects[i].address += address
+		}
+	}
+	c.addRecents(objects)
+	return nil
+}
+
+// offsetIn returns where part starts in whole, if it is a slice of it.
+func offsetIn(whole, part []byte) (offset uint64, inside bool) {
+	offset = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(part))) - uintptr(unsafe.Pointer(unsafe.SliceData(whole))))
+	return offset, offset < uint64(len(whole)) && offset+uint64(len(part)) <= uint64(len(whole))
+}
+
+// Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
+func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
+	if err := s.space.admitSmall(); err != nil {
+		return err
+	}
+	return s.update(repo, durably, func(c *change) error {
+		old, state := c.row, snapshot.State
+		if state == nil {
+			state = &protocol.State{}
+		}
+		for _, ref := range snapshot.Refs {
+			if len(ref.Id) > 0 && !c.holds(state.Meta.GetShelf(), git.IDOf(ref.Id)) {
+				return fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
+			}
+		}
+		if objects, _ := c.size(); old.Wrong && objects > 0 {
+			if err := s.setAside(c.r, c.was); err != nil {
+				return err
+			}
+		}
+		c.r.pruning.spoil()
+		c.adopt(state.Meta)
+		c.setRefs(snapshot.Refs)
+		c.setHistory(state, snapshot.Entries)
+		if state.Position == old.State.Position {
+			c.setRow(&protocol.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
+		} else {
+			c.setRow(&protocol.Row{State: state}, nil, nil)
+		}
+		return nil
+	})
+}
+
+// setHistory adds entries that end at state. Those already here stay only if they lead up to them.
+func (c *change) setHistory(state *protocol.State, entries []*protocol.Entry) {
+	from := state.Id
+	if len(entries) > 0 {
+		from = entries[0].Parent
+	}
+	if c.row.State.Position > 0 && !bytes.Equal(from, c.row.State.Id) {
+		c.batch.deleteRange(c.r.keys.part(entryPart, 0), prefixEnd(c.r.keys))
+	}
+	c.newest = nil
+	for _, entry := range entries {
+		c.putEntry(&StoredEntry{Entry: entry})
+	}
+}
+
+// MarkWrong implements replica.Store.
+func (s *Store) MarkWrong(repo string) error {
+	return s.update(repo, durably, func(c *change) error {
+		c.markWrong()
+		return nil
+	})
+}
+
+// Drop implements replica.Store. Files, and bytes in the log, go soon after.
+func (s *Store) Drop(group uint32) error {
+	repos, err := s.List(group)
+	if err != nil {
+		return err
+	}
+	b := s.db.newBatch()
+	defer b.close()
+	var changes []*change
+	for _, summary := range repos {
+		r, err := s.pin(summary.Repo)
+		if err != nil {
+			return err
+		}
+		defer r.unpin()
+		r.writing.Lock()
+		defer r.writing.Unlock()
+		c := s.begin(r, b)
+		c.dropObjects(0)
+		pending := s.purgeOf(r.name)
+		c.setPurge(&StoredPurge{Before: s.log.End(), Moved: pending == nil || pending.Moved})
+		c.head = head{row: emptyRow(), refs: newRefs(), recents: newRecents(0), era: c.era}
+		b.delete(s.rowKey(r.name))
+		b.delete(namedKey(nameKeys, r.name))
+		changes = append(changes, c)
+	}
+	if len(changes) > 0 {
+		b.deletePrefix(groupKey(contentKeys, group))
+	}
+	end, err := s.log.Commit("", b.bytes())
+	if err == nil {
+		for _, c := range changes {
+			c.show(end)
+		}
+	}
+	return err
+}
