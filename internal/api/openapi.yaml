@@ -1,1 +1,448 @@
 openapi: 3.0.3
+info:
+  title: Quorate
+  version: "1"
+  description: >
+    Every request needs a token, as a bearer token or as the basic-auth password.
+    x-scope is the scope that it needs: over the repository in the path or, if
+    there is none, over all repositories.
+servers:
+  - url: /api/v1
+security:
+  - bearer: []
+  - basic: []
+paths:
+  /repos:
+    get:
+      operationId: listRepos
+      summary: List repositories in order of name. Needs read scope over all that start with the prefix.
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+        - {name: deleted, in: query, description: List deleted repositories instead., schema: {type: boolean}}
+      responses:
+        "200": {description: A page. It may be short or empty and still have a next., content: {application/json: {schema: {$ref: "#/components/schemas/RepoPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: showRepo
+      summary: Describe a repository and its replicas. The ETag is the generation.
+      x-scope: read
+      responses:
+        "200": {description: The repository., content: {application/json: {schema: {$ref: "#/components/schemas/Repo"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: createRepo
+      summary: Create a repository. If the name was deleted, its old contents are destroyed.
+      x-scope: admin
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}}}
+      responses:
+        "200": {description: "It exists, and is unchanged.", content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}}
+        "201": {description: Created., content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRepo
+      summary: Delete a repository. It can be brought back for 14 days.
+      x-scope: admin
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
+      responses: &done
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/undelete:
+    parameters: &write [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/ifMatch"}]
+    post:
+      operationId: undeleteRepo
+      summary: Bring a deleted repository back, in a new generation.
+      x-scope: admin
+      responses: *done
+  /repos/{name}/-/purge:
+    parameters: *write
+    post:
+      operationId: purgeRepo
+      summary: Delete a repository if it is not yet deleted, and destroy its contents.
+      x-scope: admin
+      responses: *done
+  /repos/{name}/-/prune:
+    parameters: *write
+    post:
+      operationId: pruneRepo
+      summary: Have every replica destroy the objects that no reference reaches.
+      x-scope: admin
+      responses: *done
+  /repos/{name}/-/settings:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getSettings
+      summary: Show the settings.
+      x-scope: admin
+      responses: &settings
+        "200": {description: All the settings., content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeSettings
+      summary: Change the settings that the body has, all at once. A list is replaced whole.
+      x-scope: admin
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+      responses: *settings
+  /repos/{name}/-/protections:
+    parameters: *write
+    put:
+      operationId: protect
+      summary: Add a protection rule, in place of any with its pattern.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Protection"}}}}
+      responses: *settings
+    delete:
+      operationId: unprotect
+      summary: Remove a protection rule.
+      x-scope: admin
+      parameters: [{name: pattern, in: query, required: true, schema: {type: string}}]
+      responses: *settings
+  /repos/{name}/-/refs:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listRefs
+      summary: List references in order of name, hidden ones too. Pages with one position are of one snapshot.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/RefPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: updateRefs
+      summary: Compare and swap references, all or none. Only admin scope may write hidden ones.
+      x-scope: write
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - name: Idempotency-Key
+          in: header
+          description: For 24 hours, a request by the same subject with this key gets the first answer.
+          schema: {type: string, maxLength: 255}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UpdateRequest"}}}}
+      responses:
+        "200": {description: Durable on a majority., content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/events:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listEvents
+      summary: Read the feed in order. A page never splits a position, so it may pass the limit.
+      x-scope: read
+      parameters:
+        - {name: after, in: query, description: A position. 0 is the start of the present generation., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: generation, in: query, description: The generation that the cursor belongs to., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: all, in: query, description: Include writes that change no reference., schema: {type: boolean}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: A page. One shorter than the limit is the last for now., content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/verify:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: verifyRepo
+      summary: Have every replica recompute its digest and check its objects, and compare them.
+      x-scope: admin
+      responses:
+        "200": {description: What was found., content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /tokens:
+    post:
+      operationId: createToken
+      summary: Make a token. Needs admin scope over all that its glob matches, for all of its life.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
+      responses: &issued
+        "201": {description: The new token., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /tokens/self:
+    get:
+      operationId: showToken
+      summary: Describe the caller's token.
+      responses:
+        "200": {description: The token., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /tokens/revoke:
+    post:
+      operationId: revokeToken
+      summary: End a token, and all that descend from it.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
+      responses: *done
+  /signing-keys:
+    get:
+      operationId: listSigningKeys
+      summary: List the keys whose tokens are accepted, oldest first.
+      x-scope: admin
+      responses:
+        "200": {description: The keys., content: {application/json: {schema: {$ref: "#/components/schemas/KeyList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: rotateSigningKey
+      summary: Add a signing key, and get the like of the caller's token, signed with it.
+      x-scope: admin
+      responses: *issued
+    delete:
+      operationId: retireSigningKey
+      summary: End a signing key, and all the tokens that it signed.
+      x-scope: admin
+      parameters: [{name: id, in: query, required: true, schema: {type: string}}]
+      responses: *done
+  /ssh-keys:
+    get:
+      operationId: listSSHKeys
+      summary: List SSH keys in order of fingerprint.
+      x-scope: admin
+      parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/limit"}]
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/SSHKeyPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addSSHKey
+      summary: Register a key or a certificate authority, in place of any grant that it had.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SSHKey"}}}}
+      responses:
+        "201": {description: The key., content: {application/json: {schema: {$ref: "#/components/schemas/SSHKey"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeSSHKey
+      summary: End a key's access.
+      x-scope: admin
+      parameters: [{name: fingerprint, in: query, required: true, schema: {type: string}}]
+      responses: *done
+  /openapi.yaml:
+    get:
+      operationId: getSpecification
+      summary: This file.
+      responses:
+        "200": {description: The specification., content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic}
+  parameters:
+    name: {name: name, in: path, required: true, description: "The repository. Its slashes may be escaped or not.", schema: {type: string, maxLength: 200}}
+    prefix: {name: prefix, in: query, description: List only names that start with this., schema: {type: string}}
+    after: {name: after, in: query, description: The next of the page before., schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    ifMatch: {name: If-Match, in: header, description: The generation that the write is meant for., schema: {type: string}}
+  responses:
+    Error:
+      description: >
+        400 malformed. 401 no valid token. 403 the token, a setting, a rule or the
+        pre-receive webhook forbids it. 404 not found. 409 lost a race. 410 the
+        cursor is no longer valid. 412 another generation. 413 too large. 422 the
+        repository lacks an object. 503 refused: a write to a repository did not
+        apply, and never will. 504 unknown: it applies whole or not at all.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Count: {type: integer, format: int64, minimum: 0}
+    Time: {type: string, format: date-time}
+    ID: {type: string, pattern: "^([0-9a-fA-F]{40}|[0-9a-fA-F]{64})?$", description: "An object's id. All zeros, or nothing, is no value."}
+    Format: {type: string, enum: [sha1, sha256]}
+    Scope: {type: string, enum: [read, write, admin]}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {type: string}
+        refs: {type: array, description: "With 409, the present values of those that differed.", items: {$ref: "#/components/schemas/Ref"}}
+        resume: {type: integer, format: int64, description: "With 410, the earliest cursor that still works."}
+    CreateRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        default_branch: {type: string, default: main}
+        object_format: {$ref: "#/components/schemas/Format"}
+        landing: {type: boolean}
+    Summary:
+      type: object
+      additionalProperties: false
+      required: [name, generation, head, position, object_format]
+      properties: &summary
+        name: {type: string}
+        generation: {$ref: "#/components/schemas/Count"}
+        head: {type: string, description: The default branch's full name.}
+        position: {$ref: "#/components/schemas/Count"}
+        object_format: {$ref: "#/components/schemas/Format"}
+        deleted: {$ref: "#/components/schemas/Time"}
+    Repo:
+      type: object
+      additionalProperties: false
+      required: [name, generation, head, position, object_format, quorum, coordinator, replicas]
+      properties:
+        <<: *summary
+        quorum: {type: boolean, description: "If false, the rest may be out of date."}
+        coordinator: {type: string}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Replica:
+      type: object
+      additionalProperties: false
+      required: [node, state, position, digest]
+      properties:
+        node: {type: string}
+        state: {type: string, enum: [current, stale, down, damaged], description: Only verify finds one damaged.}
+        position: {$ref: "#/components/schemas/Count"}
+        digest: {type: string}
+        fault: {type: string, description: What verify found wrong.}
+    Verification:
+      type: object
+      additionalProperties: false
+      required: [name, ok, replicas]
+      properties:
+        name: {type: string}
+        ok: {type: boolean}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    RepoPage:
+      type: object
+      additionalProperties: false
+      required: [repos]
+      properties:
+        repos: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+        next: {type: string}
+    Settings:
+      type: object
+      additionalProperties: false
+      properties:
+        default_branch: {type: string}
+        landing: {type: boolean}
+        read_only: {type: boolean}
+        blocked: {type: boolean}
+        hidden: {type: array, description: Prefixes that Git pushers neither see nor write., items: {type: string}}
+        protections: {type: array, items: {$ref: "#/components/schemas/Protection"}}
+        pre_receive: {$ref: "#/components/schemas/Webhook"}
+        post_receive: {$ref: "#/components/schemas/Webhook"}
+    Protection:
+      type: object
+      additionalProperties: false
+      required: [pattern]
+      properties:
+        pattern: {type: string, description: "A reference's full name, in which * matches any run of characters."}
+        no_force: {type: boolean}
+        no_delete: {type: boolean}
+        pushers: {type: array, description: The only subjects who may change the references., items: {type: string}}
+    Webhook:
+      type: object
+      additionalProperties: false
+      required: [url]
+      properties:
+        url: {type: string, description: Empty turns it off.}
+        secret: {type: string, writeOnly: true, description: Needed whenever the URL changes.}
+    Ref:
+      type: object
+      additionalProperties: false
+      required: [ref, id]
+      properties:
+        ref: {type: string}
+        id: {$ref: "#/components/schemas/ID"}
+        peeled: {$ref: "#/components/schemas/ID"}
+    RefPage:
+      type: object
+      additionalProperties: false
+      required: [generation, position, refs]
+      properties:
+        generation: {$ref: "#/components/schemas/Count"}
+        position: {$ref: "#/components/schemas/Count"}
+        refs: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+        next: {type: string}
+    Update:
+      type: object
+      additionalProperties: false
+      required: [ref, new]
+      properties:
+        ref: {type: string}
+        old: {$ref: "#/components/schemas/ID"}
+        new: {$ref: "#/components/schemas/ID"}
+    UpdateRequest:
+      type: object
+      additionalProperties: false
+      required: [updates]
+      properties:
+        updates: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Update"}}
+    Written:
+      type: object
+      additionalProperties: false
+      required: [position]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [position, op, pusher, time, updates]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire]}
+        pusher: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        updates: {type: array, items: {$ref: "#/components/schemas/Update"}}
+    EventPage:
+      type: object
+      additionalProperties: false
+      required: [generation, events, next]
+      properties:
+        generation: {$ref: "#/components/schemas/Count"}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {$ref: "#/components/schemas/Count"}
+    TokenRequest:
+      type: object
+      additionalProperties: false
+      required: [repo, scope]
+      properties:
+        <<: &grant
+          subject: {type: string, description: Who is recorded as the pusher.}
+          repo: {type: string, description: "A glob, in which * matches any run of characters."}
+          scope: {$ref: "#/components/schemas/Scope"}
+        ttl: {type: string, default: 24h}
+    Token:
+      type: object
+      additionalProperties: false
+      required: [subject, repo, scope, id, expires, key]
+      properties:
+        <<: *grant
+        id: {type: string}
+        expires: {$ref: "#/components/schemas/Time"}
+        key: {type: string, description: The id of the key that signed it.}
+        token: {type: string, description: "What its holder presents. Given only once, as it is made."}
+    RevokeRequest:
+      type: object
+      additionalProperties: false
+      required: [token]
+      properties:
+        token: {type: string, description: "The token, or its id."}
+    KeyList:
+      type: object
+      additionalProperties: false
+      required: [keys]
+      properties:
+        keys:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id]
+            properties:
+              id: {type: string}
+              created: {$ref: "#/components/schemas/Time"}
+    SSHKey:
+      type: object
+      additionalProperties: false
+      required: [subject, repo, scope, public_key]
+      properties:
+        <<: *grant
+        public_key: {type: string, description: As in id_ed25519.pub.}
+        authority: {type: boolean, description: "It signs user certificates, whose first principal is the pusher."}
+        fingerprint: {type: string, description: Set by the server.}
+    SSHKeyPage:
+      type: object
+      additionalProperties: false
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/SSHKey"}}
+        next: {type: string}

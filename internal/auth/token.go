@@ -22,7 +22,7 @@ const (
 	// MaxTTL is the life of the first admin token, which no other outlives by more than that.
 	MaxTTL = 10 * 365 * 24 * time.Hour
 
-	maxTokenBytes = 2048
+	maxTokenBytes = 4096
 	maxAncestors  = 8
 	cachedTokens  = 1 << 16
 )

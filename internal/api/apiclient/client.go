@@ -84,7 +84,7 @@ func (c *Client) Ready(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.send(ctx, http.MethodGet, url+"/readyz", nil, nil, nil)
+	return c.send(ctx, http.MethodGet, url+"/readyz?all", nil, nil, nil)
 }
 
 // Do sends in as JSON to a path under /api/v1/, and reads the answer into out.

@@ -4,7 +4,9 @@ package authtest
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -44,6 +46,27 @@ func (ca *CA) TLS(name string, role auth.Role) *tls.Config {
 	conf, err := auth.TLS(&config.Process{Name: name, TLS: ca.Files(name, role)})
 	require.NoError(ca.t, err)
 	return conf
+}
+
+// Handshake has client dial server as name, and returns whom the server saw, or the errors of both.
+func Handshake(t testing.TB, client *tls.Config, name string, server *tls.Config) (auth.Identity, error) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", server)
+	require.NoError(t, err)
+	defer listener.Close()
+	raw, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer raw.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+
+	client = client.Clone()
+	client.ServerName = name
+	dialled := make(chan error, 1)
+	go func() { dialled <- tls.Client(raw, client).Handshake() }()
+	served := accepted.(*tls.Conn)
+	err = errors.Join(served.Handshake(), <-dialled)
+	return auth.PeerOf(served.ConnectionState()), err
 }
 
 // NewAccess returns an Access that needs no control, and its admin token.
