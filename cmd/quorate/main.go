@@ -20,12 +20,14 @@ type commands struct {
 	Up   upCommand   `cmd:"" group:"One machine" help:"Start a cluster, or whatever part of it is not running."`
 	Down downCommand `cmd:"" group:"One machine" help:"Stop a cluster. The data stays."`
 
-	Init    initCommand    `cmd:"" group:"Real machines" help:"Make the keys and configuration of a cluster, or of more processes."`
-	Renew   renewCommand   `cmd:"" group:"Real machines" help:"Renew the certificates, or replace their authority."`
-	Control controlCommand `cmd:"" group:"Real machines" help:"Run one member of control."`
-	Node    nodeCommand    `cmd:"" group:"Real machines" help:"Run one storage node."`
-	Gateway gatewayCommand `cmd:"" group:"Real machines" help:"Run one gateway."`
+	Init    initCommand     `cmd:"" group:"Real machines" help:"Make the keys and configuration of a cluster, or of more processes."`
+	Renew   renewCommand    `cmd:"" group:"Real machines" help:"Renew the certificates, or replace their authority."`
+	Control controlCommands `cmd:"" group:"Real machines" help:"Run one member of control; or set, save and recover what control holds."`
+	Node    nodeCommand     `cmd:"" group:"Real machines" help:"Run one storage node."`
+	Gateway gatewayCommand  `cmd:"" group:"Real machines" help:"Run one gateway."`
 
+	Status statusCommand `cmd:"" group:"Operating" help:"Say whether the cluster is healthy, and what to do if not."`
+	Nodes  nodesCommand  `cmd:"" group:"Operating" help:"List, drain and remove nodes, and pin repositories."`
 	Repo   repoCommand   `cmd:"" group:"Operating" help:"Create, show, change and delete repositories."`
 	Token  tokenCommand  `cmd:"" group:"Operating" help:"Create and revoke tokens, and rotate their signing key."`
 	SSHKey sshKeyCommand `cmd:"" group:"Operating" name:"ssh-key" help:"Register SSH keys and certificate authorities."`

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/client"
+	"quorate/internal/control"
 	"quorate/internal/protocol"
 )
 
@@ -46,6 +47,9 @@ type Options struct {
 	Repos   Repos
 	Bulk    Nodes
 	Map     *protocol.Map
+	Control *control.Client
+	// Survey has a node compare itself with its peers now.
+	Survey func(ctx context.Context, node string) (client.Survey, error)
 }
 
 // Server is the API's http.Handler. It authenticates each request itself.
@@ -86,6 +90,15 @@ func New(o Options) *Server {
 		"tokens/revoke":             {"POST": {auth.Admin, s.revokeToken}},
 		"signing-keys":              {"GET": {auth.Admin, s.listKeys}, "POST": {auth.Admin, s.rotateKey}, "DELETE": {auth.Admin, s.retireKey}},
 		"ssh-keys":                  {"GET": {auth.Admin, s.listSSHKeys}, "POST": {auth.Admin, s.addSSHKey}, "DELETE": {auth.Admin, s.removeSSHKey}},
+		"status":                    {"GET": {auth.Admin, s.status}},
+		"nodes/drain":               {"GET": {auth.Admin, s.drains}, "POST": {auth.Admin, s.changeNodes((*control.Admin).Drain)}},
+		"nodes/undrain":             {"POST": {auth.Admin, s.changeNodes((*control.Admin).Undrain)}},
+		"nodes/remove":              {"POST": {auth.Admin, s.changeNodes((*control.Admin).Remove)}},
+		"nodes/pin":                 {"POST": {auth.Admin, s.pin}},
+		"control/settings":          {"PATCH": {auth.Admin, s.configureControl}},
+		"control/reopen":            {"POST": {auth.Admin, s.reopen}},
+		"control/snapshot":          {"GET": {auth.Admin, s.snapshot}},
+		"control/processes":         {"DELETE": {auth.Admin, s.forget}},
 		"openapi.yaml":              {"GET": {anyToken, serveSpecification}},
 	}
 	return s

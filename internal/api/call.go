@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quorate/internal/auth"
+	"quorate/internal/control"
 )
 
 const (
@@ -69,6 +70,8 @@ func (c *call) fail(err error) {
 		e.Status = http.StatusForbidden
 	case errors.Is(err, auth.ErrInvalid):
 		e.Status = http.StatusBadRequest
+	case errors.Is(err, control.ErrRefused):
+		e.Status = http.StatusConflict
 	case errors.Is(err, auth.ErrNotFound):
 		e.Status = http.StatusNotFound
 	}

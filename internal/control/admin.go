@@ -11,6 +11,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/client"
 	"quorate/internal/placement"
 	"quorate/internal/protocol"
 )
@@ -22,9 +23,9 @@ var ErrRefused = errors.New("refused")
 type Admin struct {
 	*Client
 	// Survey has a node compare itself with its peers now.
-	Survey func(ctx context.Context, node string) (Survey, error)
-	// List returns the repositories that a node holds in a group.
-	List func(ctx context.Context, node string, group uint32) ([]string, error)
+	Survey func(ctx context.Context, node string) (client.Survey, error)
+	// List returns the repositories that a node holds, or as many as it can.
+	List func(ctx context.Context, node string) []string
 }
 
 // fresh returns a view that has every row written before the call.

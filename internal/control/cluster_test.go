@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
+	"quorate/internal/client"
 	"quorate/internal/config"
 	"quorate/internal/protocol"
 )
@@ -187,16 +188,14 @@ func (tc *testCluster) admin() *Admin {
 	require.NoError(tc.t, c.Ready(tc.context()))
 	return &Admin{
 		Client: c,
-		Survey: func(_ context.Context, name string) (Survey, error) {
+		Survey: func(_ context.Context, name string) (client.Survey, error) {
 			n := tc.nodes[slices.IndexFunc(tc.nodes, func(n *testNode) bool { return n.info.Name == name })]
 			if _, err := n.link.current(); err != nil {
-				return Survey{}, err
+				return client.Survey{}, err
 			}
-			return Survey{Disk: n.mark.Disk}, nil
+			return client.Survey{Disk: n.mark.Disk}, nil
 		},
-		List: func(_ context.Context, _ string, group uint32) ([]string, error) {
-			return []string{fmt.Sprint("repo", group)}, nil
-		},
+		List: func(context.Context, string) []string { return []string{"repo"} },
 	}
 }
 

@@ -194,7 +194,7 @@ func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
 	r, err := a.Reopen(ctx, []string{"node2"}, false)
 	require.NoError(t, err)
 	require.Equal(t, testGroups, r.Groups)
-	require.Equal(t, ClosedGroup{0, []string{"node1"}, []string{"repo0"}}, r.Closed[0])
+	require.Equal(t, ClosedGroup{a.Map().Group("repo"), []string{"node1"}, []string{"repo"}}, r.Closed[0])
 	require.NotZero(t, a.View().Node("node2").Disk)
 
 	_, err = a.Reopen(ctx, []string{"node2"}, true)

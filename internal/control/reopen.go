@@ -5,9 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/config"
 	"quorate/internal/protocol"
@@ -36,18 +35,28 @@ func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*protoco
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
 	closed := make([]ClosedGroup, len(configs))
-	var asking errgroup.Group
-	asking.SetLimit(64)
+	// Each survivor that is asked lists all it has, once, and fills in its own groups.
+	asked := map[string]map[uint32]*ClosedGroup{}
 	for i, c := range configs {
 		closed[i] = ClosedGroup{Group: c.Group, Survivors: (&protocol.Config{Members: f.survivors(c.Members)}).Nodes()}
-		if len(closed[i].Survivors) > 0 {
-			asking.Go(func() error {
-				closed[i].Repos, _ = a.List(ctx, closed[i].Survivors[0], c.Group) // The group is listed either way.
-				return nil
-			})
+		if survivors := closed[i].Survivors; len(survivors) > 0 {
+			if asked[survivors[0]] == nil {
+				asked[survivors[0]] = map[uint32]*ClosedGroup{}
+			}
+			asked[survivors[0]][c.Group] = &closed[i]
 		}
 	}
-	_ = asking.Wait()
+	var asking sync.WaitGroup
+	for node, groups := range asked {
+		asking.Go(func() {
+			for _, repo := range a.List(ctx, node) {
+				if group := groups[a.Map().Group(repo)]; group != nil {
+					group.Repos = append(group.Repos, repo)
+				}
+			}
+		})
+	}
+	asking.Wait()
 	// In a small cluster most groups are empty, and those that are not matter more.
 	slices.SortStableFunc(closed, func(a, b ClosedGroup) int { return min(len(b.Repos), 1) - min(len(a.Repos), 1) })
 	return closed

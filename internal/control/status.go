@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/client"
 	"quorate/internal/protocol"
 )
 
@@ -73,6 +74,8 @@ type NodeStatus struct {
 	// Stale counts its stale replicas, and StaleNames has a few.
 	Stale      int      `json:"stale"`
 	StaleNames []string `json:"stale_names,omitempty"`
+	// Unchecked has a few of the peers that are up, but that it could not compare itself with.
+	Unchecked []string `json:"unchecked,omitempty"`
 }
 
 // Groups counts the groups that are not at rest.
@@ -100,13 +103,6 @@ type PinStatus struct {
 	Repo     string   `json:"repo"`
 	Group    uint32   `json:"group"`
 	Machines []string `json:"machines"`
-}
-
-// Survey is a node's own account of itself.
-type Survey struct {
-	Disk  uint64
-	Stale int
-	Names []string
 }
 
 // Status asks every process now. It takes a few seconds at most.
@@ -162,10 +158,10 @@ func (a *Admin) learn(ctx context.Context, k *knowledge) error {
 }
 
 // survey returns the answers of those nodes that give one.
-func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]Survey {
+func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]client.Survey {
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
-	surveys := map[string]Survey{}
+	surveys := map[string]client.Survey{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, n := range nodes {
@@ -214,7 +210,7 @@ func (l *link) answers(ctx context.Context, endpoint string) bool {
 	return err == nil
 }
 
-func (f *fleet) describe(surveys map[string]Survey) (nodes []NodeStatus) {
+func (f *fleet) describe(surveys map[string]client.Survey) (nodes []NodeStatus) {
 	homes := map[string]int{}
 	for _, c := range f.view.groups {
 		homes[c.Members[0].Node]++
@@ -225,13 +221,14 @@ func (f *fleet) describe(surveys map[string]Survey) (nodes []NodeStatus) {
 		}
 		c, info := f.conditions[i], n.Info
 		survey, up := surveys[info.Name]
+		unchecked := slices.DeleteFunc(slices.Clone(survey.Unchecked), func(peer string) bool { _, up := surveys[peer]; return !up })
 		nodes = append(nodes, NodeStatus{
 			Name: info.Name, Address: info.Address, Zone: info.Zone, Machine: info.Machine, Weight: cmp.Or(info.Weight, 1),
 			Up: up, SilentSeconds: int(c.silence.Seconds()), WrongDisk: up && survey.Disk != n.Disk,
 			Drain: f.drain(i), Groups: f.held[i], Homes: homes[info.Name],
 			Repositories: c.usage.GetRepositories(), FreeBytes: c.usage.GetFreeBytes(), TotalBytes: c.usage.GetTotalBytes(),
 			NearlyFull: c.full(), ReadOnly: c.usage.GetReadOnly(),
-			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), shownNames)],
+			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), shownNames)], Unchecked: unchecked[:min(len(unchecked), shownNames)],
 		})
 	}
 	return nodes

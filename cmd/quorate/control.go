@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"quorate/internal/api"
+	"quorate/internal/config"
+	"quorate/internal/control"
+)
+
+type controlCommands struct {
+	Run      controlCommand  `cmd:"" default:"withargs" help:"Run one member of control. This is the default."`
+	Set      controlSet      `cmd:"" help:"Show or change the settings of placement."`
+	Snapshot controlSnapshot `cmd:"" help:"Save all that control holds in a file."`
+	Restore  controlRestore  `cmd:"" help:"Give a running control whatever a snapshot has that is newer."`
+	Reopen   controlReopen   `cmd:"" help:"Reopen, from their survivors, the groups that lost a majority for good."`
+	Forget   controlForget   `cmd:"" help:"Stop expecting a gateway that is retired."`
+}
+
+type controlSet struct {
+	clusterFlags
+	Replicas     uint32        `placeholder:"N" help:"Copies of each repository: 3 or 5."`
+	Grace        time.Duration `placeholder:"D" help:"How long a node may be silent before its groups move elsewhere."`
+	MovesPerNode uint32        `placeholder:"N" help:"About how many repositories a node helps to move at a time."`
+}
+
+func (c *controlSet) Run(s *session) error {
+	if c.Grace < 0 || c.Grace.Seconds() > math.MaxUint32 {
+		return errors.New("--grace is out of range")
+	}
+	settings := control.Settings{Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())), MovesPerNode: c.MovesPerNode}
+	if err := s.Do(s.ctx, http.MethodPatch, "control/settings", settings, &settings); err != nil {
+		return err
+	}
+	return output(s.json, settings, func(w io.Writer) {
+		fmt.Fprintf(w, "replicas\t%d\ngrace\t%v\nmoves-per-node\t%d\n", settings.Replicas, time.Duration(settings.GraceSeconds)*time.Second, settings.MovesPerNode)
+	})
+}
+
+type controlSnapshot struct {
+	clusterFlags
+	File string `arg:"" type:"path" help:"A file that does not exist yet."`
+}
+
+func (c *controlSnapshot) Run(s *session) error {
+	var snapshot api.Snapshot
+	if err := s.Do(s.ctx, http.MethodGet, "control/snapshot", nil, &snapshot); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(snapshot.Data)
+	return s.done(errors.Join(err, f.Sync(), f.Close()), "Saved "+c.File)
+}
+
+type controlRestore struct {
+	Config string               `required:"" short:"c" type:"path" placeholder:"FILE" help:"A control's TOML file."`
+	File   kong.FileContentFlag `arg:"" help:"A snapshot, or the file named map in any process's state folder."`
+}
+
+func (c *controlRestore) Run(ctx context.Context) error {
+	cfg := config.DefaultControl()
+	if err := config.Load(c.Config, cfg); err != nil {
+		return err
+	}
+	if err := control.Restore(ctx, &cfg.Process, c.File); err != nil {
+		return err
+	}
+	fmt.Println("Control has all that the file has. If any of it was missing, nothing moves until every node has been heard.")
+	return nil
+}
+
+type controlReopen struct {
+	clusterFlags
+	Lost       []string `arg:"" optional:"" name:"node" help:"Nodes that are down, and whose disks are gone for good."`
+	AcceptLoss bool     `help:"Do it. Without this the command only says what may be lost."`
+}
+
+func (c *controlReopen) Run(s *session) error {
+	var r control.Reopening
+	if err := s.Do(s.ctx, http.MethodPost, "control/reopen", api.ReopenRequest{Lost: c.Lost, AcceptLoss: c.AcceptLoss}, &r); err != nil {
+		return err
+	}
+	if err := output(s.json, r, func(w io.Writer) { printReopening(w, &r) }); err != nil || r.Done {
+		return err
+	}
+	return errors.New("nothing has changed: to go ahead, add --accept-loss")
+}
+
+func printReopening(w io.Writer, r *control.Reopening) {
+	var repos []string
+	for _, group := range r.Closed {
+		repos = append(repos, group.Repos...)
+	}
+	fmt.Fprintf(w, "%d groups have lost a majority of their copies.\n", r.Groups)
+	fmt.Fprintln(w, "Reopening them loses every acknowledged push, and every new repository, that had not reached a survivor.")
+	if len(repos) > 0 {
+		fmt.Fprintf(w, "The survivors hold %d repositories of theirs (--json has them all): %s\n", len(repos), control.Few(repos))
+	}
+	if r.Emptied > 0 {
+		fmt.Fprintf(w, "%d of the groups have no survivor. Their repositories are lost, and need restoring from a backup.\n", r.Emptied)
+	}
+	if len(r.Lost) > 0 {
+		fmt.Fprintf(w, "The disks of these nodes can never be used again: %s\n", control.Few(r.Lost))
+	}
+	if r.Done {
+		fmt.Fprintln(w, "Reopened. Ask those who pushed lately to push again.")
+	}
+}
+
+type controlForget struct {
+	clusterFlags
+	Name string `arg:""`
+}
+
+func (c *controlForget) Run(s *session) error {
+	return s.done(s.Do(s.ctx, http.MethodDelete, "control/processes?name="+url.QueryEscape(c.Name), nil, nil), "Forgotten")
+}

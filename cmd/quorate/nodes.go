@@ -1,0 +1,166 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/api"
+	"quorate/internal/control"
+)
+
+type nodesCommand struct {
+	clusterFlags
+	List    nodesList    `cmd:"" help:"List the nodes and what they hold."`
+	Drain   nodesDrain   `cmd:"" help:"Move every group off nodes, and say when they are safe to stop."`
+	Undrain nodesUndrain `cmd:"" help:"Let nodes that were drained or removed take groups again."`
+	Remove  nodesRemove  `cmd:"" help:"Take out nodes that are empty or down."`
+	Pin     nodesPin     `cmd:"" help:"Keep a repository, and the others of its group, on chosen machines."`
+	Unpin   nodesUnpin   `cmd:"" help:"Lift a pin."`
+}
+
+type nodesList struct{}
+
+func (*nodesList) Run(s *session) error {
+	status, err := s.Status(s.ctx, 0)
+	if err != nil {
+		return err
+	}
+	list := struct {
+		Nodes []control.NodeStatus `json:"nodes"`
+		Pins  []control.PinStatus  `json:"pins,omitempty"`
+	}{status.Nodes, status.Pins}
+	return output(s.json, list, func(w io.Writer) {
+		fmt.Fprintln(w, "NODE\tSTATE\tZONE\tMACHINE\tADDRESS\tWEIGHT\tGROUPS\tHOMES\tREPOS\tSTALE\tFREE")
+		for _, n := range list.Nodes {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%g\t%d\t%d\t%d\t%d\t%.1f GB\n", n.Name, nodeState(n), cmp.Or(n.Zone, "-"), n.Machine,
+				n.Address, n.Weight, n.Groups, n.Homes, n.Repositories, n.Stale, float64(n.FreeBytes)/1e9)
+		}
+		for _, pin := range list.Pins {
+			fmt.Fprintf(w, "%s is pinned to %s\n", pin.Repo, strings.Join(pin.Machines, ", "))
+		}
+	})
+}
+
+func nodeState(n control.NodeStatus) string {
+	state := "down"
+	if n.Up {
+		state = "up"
+	}
+	switch {
+	case n.Drain != nil && n.Groups == 0:
+		return state + ",drained"
+	case n.Drain != nil:
+		return state + ",draining"
+	case n.ReadOnly:
+		return state + ",read-only"
+	case n.NearlyFull:
+		return state + ",full"
+	}
+	return state
+}
+
+type nodesDrain struct {
+	Nodes  []string `arg:"" optional:"" name:"node"`
+	Down   bool     `help:"Also drain every node that is down, which replaces them now."`
+	NoWait bool     `help:"Start the drain, and return."`
+}
+
+func (c *nodesDrain) Run(s *session) error {
+	if c.Down {
+		status, err := s.Status(s.ctx, 0)
+		if err != nil {
+			return err
+		}
+		for _, n := range status.Nodes {
+			if !n.Up {
+				c.Nodes = append(c.Nodes, n.Name)
+			}
+		}
+		if len(c.Nodes) == 0 {
+			return errors.New("no node is down")
+		}
+	}
+	if err := s.ChangeNodes(s.ctx, "drain", c.Nodes); err != nil || c.NoWait {
+		return s.done(err, "Draining. `quorate nodes list` shows \"drained\" when it is safe to stop.")
+	}
+	return c.follow(s)
+}
+
+// follow prints progress until the nodes are empty.
+func (c *nodesDrain) follow(s *session) error {
+	const stuckAfter = 30 * time.Second
+	c.Nodes = slices.Compact(slices.Sorted(slices.Values(c.Nodes)))
+	for last, changed := -1, time.Now(); ; {
+		list, err := s.Drains(s.ctx)
+		if err != nil {
+			return fmt.Errorf("the drain goes on, and this command follows it again: %w", err)
+		}
+		list.Drains = slices.DeleteFunc(list.Drains, func(d control.Drain) bool { return !slices.Contains(c.Nodes, d.Node) })
+		if len(list.Drains) < len(c.Nodes) {
+			return errors.New("one of these nodes has been undrained or removed")
+		}
+		var left, total, seconds int
+		for _, d := range list.Drains {
+			left, total, seconds = left+d.GroupsLeft, total+d.GroupsAtStart, max(seconds, d.SecondsLeft)
+		}
+		switch {
+		case left == 0:
+			return output(s.json, list, func(w io.Writer) { fmt.Fprintf(w, "Drained, and safe to stop: %s\n", control.Few(c.Nodes)) })
+		case left != last && seconds == 0:
+			fmt.Fprintf(os.Stderr, "%d groups to move\n", left)
+		case left != last:
+			fmt.Fprintf(os.Stderr, "%d of %d groups moved, about %v left\n", total-left, total, time.Duration(seconds)*time.Second)
+		case time.Since(changed) > stuckAfter:
+			fmt.Fprintf(os.Stderr, "no group has finished in %v; `quorate status` shows what is moving\n", stuckAfter)
+			changed = time.Now()
+		}
+		if left != last {
+			last, changed = left, time.Now()
+		}
+		select {
+		case <-s.ctx.Done():
+			return errors.New("interrupted; the drain goes on")
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+type nodeNames struct {
+	Nodes []string `arg:"" name:"node"`
+}
+
+type nodesUndrain struct{ nodeNames }
+
+func (c *nodesUndrain) Run(s *session) error {
+	return s.done(s.ChangeNodes(s.ctx, "undrain", c.Nodes), "Taking groups again: "+control.Few(c.Nodes))
+}
+
+type nodesRemove struct{ nodeNames }
+
+func (c *nodesRemove) Run(s *session) error {
+	return s.done(s.ChangeNodes(s.ctx, "remove", c.Nodes), "Removed: "+control.Few(c.Nodes))
+}
+
+type nodesPin struct {
+	Repo     string   `arg:""`
+	Machines []string `arg:"" name:"machine" help:"At least as many as there are replicas."`
+}
+
+func (c *nodesPin) Run(s *session) error {
+	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", api.PinRequest{Repo: c.Repo, Machines: c.Machines}, nil), "Pinned")
+}
+
+type nodesUnpin struct {
+	Repo string `arg:""`
+}
+
+func (c *nodesUnpin) Run(s *session) error {
+	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", api.PinRequest{Repo: c.Repo}, nil), "Unpinned")
+}

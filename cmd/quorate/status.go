@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/control"
+)
+
+// shownZones keeps the status on one screen.
+const shownZones = 8
+
+type statusCommand struct {
+	clusterFlags
+	Wait time.Duration `placeholder:"D" help:"Ask again until the cluster is healthy, for at most this long, such as 60s."`
+}
+
+func (c *statusCommand) Run(s *session) error {
+	status, err := s.Status(s.ctx, c.Wait)
+	if err != nil {
+		return err
+	}
+	if err := output(s.json, status, func(w io.Writer) { printStatus(w, &status) }); err != nil || status.Healthy {
+		return err
+	}
+	return errors.New("the cluster is not healthy")
+}
+
+// tally counts processes, and those that are up.
+type tally struct{ up, all int }
+
+func (t tally) with(up bool) tally {
+	if t.all++; up {
+		t.up++
+	}
+	return t
+}
+
+func (t tally) String() string { return fmt.Sprintf("%d of %d up", t.up, t.all) }
+
+func printStatus(w io.Writer, s *control.Status) {
+	roles, zones := map[string]tally{}, map[string]tally{}
+	for _, p := range s.Processes {
+		roles[p.Role] = roles[p.Role].with(p.Up)
+	}
+	var replicas uint64
+	var stale int
+	var full []string
+	for _, n := range s.Nodes {
+		roles["node"], zones[n.Zone] = roles["node"].with(n.Up), zones[n.Zone].with(n.Up)
+		replicas, stale = replicas+n.Repositories, stale+n.Stale
+		if n.NearlyFull {
+			full = append(full, n.Name)
+		}
+	}
+	if s.ControlUp {
+		fmt.Fprintf(w, "Controls\t%v; %s plans\nGateways\t%v\n", roles["control"], s.Planner, roles["gateway"])
+	} else {
+		fmt.Fprintf(w, "Controls\t%v; no majority\nGateways\tunknown\n", roles["control"])
+	}
+	fmt.Fprintf(w, "Nodes\t%v\n", roles["node"])
+	if len(zones) > 1 && len(zones) <= shownZones {
+		for _, zone := range slices.Sorted(maps.Keys(zones)) {
+			fmt.Fprintf(w, "  zone %q\t%v\n", zone, zones[zone])
+		}
+	}
+	if len(full) > 0 {
+		fmt.Fprintf(w, "  nearly full\t%s\n", control.Few(full))
+	}
+	fmt.Fprintf(w, "Groups\t%d of %d replicas each; %d moving, %d waiting\n", s.Groups.Total, s.Settings.Replicas, s.Groups.Moving, s.Groups.Waiting)
+	if s.ControlUp {
+		fmt.Fprintf(w, "Replicas\t%d at the last report; %d stale\n", replicas, stale)
+	}
+	if s.Healthy {
+		fmt.Fprintln(w, "\nHealthy.")
+	}
+	for _, p := range s.Problems {
+		fmt.Fprintf(w, "\n* %s\n  %s\n", p.What, p.Do)
+	}
+}

@@ -1,0 +1,47 @@
+package apiclient
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"quorate/internal/api"
+	"quorate/internal/control"
+)
+
+const (
+	// statusTimeout is more than a gateway needs, so one that takes longer has itself stopped.
+	statusTimeout = 15 * time.Second
+	statusGap     = 200 * time.Millisecond
+)
+
+// Status asks every process how it is. It asks again until the cluster is
+// healthy or wait has passed, and returns the last answer.
+func (c *Client) Status(ctx context.Context, wait time.Duration) (control.Status, error) {
+	for end := time.Now().Add(wait); ; {
+		began := time.Now()
+		attempt, cancel := context.WithTimeout(ctx, statusTimeout)
+		status, err := fetch[control.Status](attempt, c, http.MethodGet, "status", nil)
+		cancel()
+		ourFault := Status(err) > 0 && Status(err) < http.StatusInternalServerError
+		if err == nil && status.Healthy || ourFault || !time.Now().Before(end) {
+			return status, err
+		}
+		// Each answer makes every node compare itself with its peers, so let them rest in proportion.
+		select {
+		case <-ctx.Done():
+			return status, ctx.Err()
+		case <-time.After(min(max(statusGap, time.Since(began)/2), time.Until(end))):
+		}
+	}
+}
+
+// ChangeNodes does "drain", "undrain" or "remove" to nodes.
+func (c *Client) ChangeNodes(ctx context.Context, action string, nodes []string) error {
+	return c.Do(ctx, http.MethodPost, "nodes/"+action, api.NodesRequest{Nodes: nodes}, nil)
+}
+
+// Drains returns the progress of every draining node.
+func (c *Client) Drains(ctx context.Context) (api.DrainList, error) {
+	return fetch[api.DrainList](ctx, c, http.MethodGet, "nodes/drain", nil)
+}

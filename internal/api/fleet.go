@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"quorate/internal/bulk"
+	"quorate/internal/control"
+	"quorate/internal/protocol"
+)
+
+// NodesRequest names nodes to drain, undrain or remove.
+type NodesRequest struct {
+	Nodes []string `json:"nodes"`
+}
+
+// DrainList is the progress of every draining node.
+type DrainList struct {
+	Drains []control.Drain `json:"drains"`
+}
+
+// PinRequest keeps a repository's group on these machines. With none it lifts the pin.
+type PinRequest struct {
+	Repo     string   `json:"repo"`
+	Machines []string `json:"machines"`
+}
+
+// ReopenRequest reopens the groups that have no majority without the lost nodes.
+type ReopenRequest struct {
+	Lost []string `json:"lost"`
+	// Without AcceptLoss nothing changes.
+	AcceptLoss bool `json:"accept_loss"`
+}
+
+// Snapshot is all that control holds.
+type Snapshot struct {
+	Data []byte `json:"data"`
+}
+
+// Admin returns what answers the operator's endpoints.
+func (s *Server) Admin() *control.Admin {
+	return &control.Admin{Client: s.Control, Survey: s.Survey, List: s.heldBy}
+}
+
+// heldBy returns the names on one node, or as many as it lists before ctx ends.
+func (s *Server) heldBy(ctx context.Context, node string) (names []string) {
+	for listing := (bulk.Listing{Limit: MaxPage}); ; {
+		page, err := s.Bulk.ListRepos(ctx, node, listing)
+		for _, listed := range page {
+			names, listing.After = append(names, listed.Repo), listed.Repo
+		}
+		if err != nil || len(page) < listing.Limit {
+			return names
+		}
+	}
+}
+
+func (s *Server) status(c *call) error { return reply(c, http.StatusOK, s.Admin().Status(c.Context())) }
+
+func (s *Server) drains(c *call) error {
+	drains, err := s.Admin().Drains(c.Context())
+	if err != nil {
+		return err
+	}
+	return reply(c, http.StatusOK, DrainList{drains})
+}
+
+func (s *Server) changeNodes(change func(*control.Admin, context.Context, []string) error) func(*call) error {
+	return func(c *call) error {
+		request, err := decode[NodesRequest](c)
+		if err != nil {
+			return err
+		}
+		if len(request.Nodes) == 0 {
+			return invalid("name at least one node")
+		}
+		return c.done(change(s.Admin(), c.Context(), request.Nodes))
+	}
+}
+
+func (s *Server) pin(c *call) error {
+	request, err := decode[PinRequest](c)
+	if err != nil {
+		return err
+	}
+	if err := protocol.ValidRepoName(request.Repo); err != nil {
+		return invalid("%v", err)
+	}
+	return c.done(s.Admin().Pin(c.Context(), request.Repo, request.Machines))
+}
+
+func (s *Server) configureControl(c *call) error {
+	settings, err := decode[control.Settings](c)
+	if err == nil {
+		settings, err = s.Admin().Configure(c.Context(), settings)
+	}
+	if err != nil {
+		return err
+	}
+	return reply(c, http.StatusOK, settings)
+}
+
+func (s *Server) reopen(c *call) error {
+	request, err := decode[ReopenRequest](c)
+	if err != nil {
+		return err
+	}
+	reopening, err := s.Admin().Reopen(c.Context(), request.Lost, request.AcceptLoss)
+	if err != nil {
+		return err
+	}
+	return reply(c, http.StatusOK, reopening)
+}
+
+func (s *Server) snapshot(c *call) error {
+	data, err := s.Admin().Snapshot(c.Context())
+	if err != nil {
+		return err
+	}
+	return reply(c, http.StatusOK, Snapshot{data})
+}
+
+func (s *Server) forget(c *call) error { return c.done(s.Admin().Forget(c.Context(), c.query("name"))) }
