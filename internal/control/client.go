@@ -51,6 +51,7 @@ type Client struct {
 	changed broadcast
 	// publishing is held while a view is saved and its subscribers are told.
 	publishing  sync.Mutex
+	file        savedFile
 	subscribers []func(Change)
 
 	// incoming holds rows that are not yet saved and in view.
@@ -74,7 +75,7 @@ func Open(options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, log: cmp.Or(options.Log, slog.Default()), link: link, syncing: make(chan struct{}, 1)}
-	c.incoming.wake = make(chan struct{}, 1)
+	c.file.path, c.incoming.wake = options.File, make(chan struct{}, 1)
 	saved, err := c.readFile()
 	if err != nil {
 		return nil, err
@@ -102,7 +103,7 @@ func (c *Client) readFile() (*View, error) {
 		return nil, err
 	}
 	saved, err := parseSnapshot(data)
-	if saved == nil {
+	if errors.Is(err, errNoSnapshot) {
 		c.log.Warn("ignoring the saved map; waiting for control", "file", c.options.File, "error", err)
 		return new(View), nil
 	}
@@ -170,7 +171,7 @@ func (c *Client) publish(rows ...*Row) {
 		return
 	}
 	if c.options.File != "" && view.Cluster() != nil {
-		if err := view.save(c.options.File); err != nil {
+		if err := c.file.save(view, taken); err != nil {
 			c.log.Error("cannot save the map", "error", err)
 		}
 	}

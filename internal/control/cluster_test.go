@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
@@ -178,6 +181,49 @@ func BenchmarkNewDiskInClusterOfThree(b *testing.B) {
 		tc.nodes[0].copyUntil("moved", func(v *View) bool { return tc.nodes[2].held(v) == 16384 })
 	}
 	b.ReportMetric(ready.Seconds(), "s-to-first-placement")
+}
+
+func BenchmarkControlWith1100Nodes(b *testing.B) {
+	tc := newCluster(b, 3, 0, 16384)
+	c, err := Connect(tc.process("node1", auth.Node), Process{})
+	require.NoError(b, err)
+	defer c.Close()
+	ctx, view := tc.context(), newPaper(b, 1100, 16384).view
+	tc.eventually("restored", func() bool { return Restore(ctx, &tc.controls[0].Process, view.snapshot()) == nil })
+	require.NoError(b, c.Ready(ctx))
+	tc.eventually("checkpoint", func() bool {
+		found, _, err := c.link.get(ctx, etcd.OpGet(checkpointKey))
+		return err == nil && len(found[0].Kvs) > 0
+	})
+	for name, read := range map[string]etcd.Op{"checkpoint": etcd.OpGet(checkpointKey), "rows": etcd.OpGet(rowKeys, etcd.WithPrefix())} {
+		b.Run("fetch "+name, func(b *testing.B) {
+			size := 0
+			for b.Loop() {
+				found, _, err := c.link.get(ctx, read)
+				require.NoError(b, err)
+				size = proto.Size(found[0])
+			}
+			b.ReportMetric(float64(size), "bytes")
+		})
+	}
+	b.Run("every node reports", func(b *testing.B) {
+		for b.Loop() {
+			var reports errgroup.Group
+			reports.SetLimit(64)
+			for _, n := range view.Nodes() {
+				reports.Go(func() error { return c.Report(ctx, n.Info, &protocol.Mark{Disk: n.Disk}, nil) })
+			}
+			require.NoError(b, reports.Wait())
+		}
+	})
+	b.Run("status", func(b *testing.B) {
+		a := &Admin{Client: c, Survey: func(_ context.Context, node string) (client.Survey, error) {
+			return client.Survey{Disk: view.Node(node).Disk}, nil
+		}}
+		for b.Loop() {
+			require.Len(b, a.Status(ctx).Nodes, 1100)
+		}
+	})
 }
 
 // admin returns a gateway's Admin, for which a node is up while its client runs.

@@ -304,9 +304,3 @@ func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {
 		})
 	}
 }
-
-func TestRestoreRefusesWhatIsNoSnapshot(t *testing.T) {
-	for _, data := range []string{"", "text"} {
-		require.ErrorContains(t, Restore(t.Context(), nil, []byte(data)), "not a snapshot")
-	}
-}

@@ -15,9 +15,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/status"
 )
 
 // Keys in etcd. Every client watches those under sharedKeys, and no others.
@@ -120,13 +118,11 @@ func (l *link) txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (
 		if err == nil {
 			return reply, nil
 		}
-		// A caller in a hurry must not find the same silent member next time.
-		if !errors.Is(ctx.Err(), context.Canceled) && status.Code(err) != codes.Canceled {
-			l.drop(conn)
-		}
+		// A caller's hurry is no reason to reconnect, which would add to the load of a slow member.
 		if ctx.Err() != nil {
 			break
 		}
+		l.drop(conn)
 	}
 	return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 }

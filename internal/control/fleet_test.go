@@ -38,7 +38,7 @@ func (p *paper) fleet() *fleet {
 func (p *paper) add() {
 	n := len(p.conditions) + 1
 	name := fmt.Sprint("node", n)
-	info := &Info{Name: name, Machine: name, Rules: protocol.RulesVersion}
+	info := &Info{Name: name, Address: name + ":1", Machine: name, Rules: protocol.RulesVersion}
 	p.write(&Row{Key: nodeRows + name, Version: 1, Node: &Node{Info: info, Disk: uint64(n) * 0x9e3779b97f4a7c15}})
 	p.conditions[name] = condition{up: true}
 }
@@ -189,12 +189,6 @@ func BenchmarkFleetOf1100(b *testing.B) {
 		for b.Loop() {
 			p.plan()
 		}
-	})
-	b.Run("save", func(b *testing.B) {
-		for b.Loop() {
-			p.view.snapshot()
-		}
-		b.ReportMetric(float64(len(snapshot)), "bytes")
 	})
 	b.Run("load", func(b *testing.B) {
 		b.ReportAllocs()

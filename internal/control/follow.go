@@ -24,21 +24,18 @@ var errReload = errors.New("reload")
 
 // follow keeps the view current until ctx ends.
 func (c *Client) follow(ctx context.Context) {
-	var failingSince time.Time
-	warned := false
+	worked, warned := time.Now(), false
 	for {
 		at, err := c.sync(ctx)
 		if err == nil {
 			if warned {
 				c.log.Info("control is answering")
 			}
-			failingSince, warned = time.Time{}, false
 			c.confirmReign(ctx)
 			err = c.watch(ctx, at)
 			c.synced.Store(nil)
-		} else if failingSince.IsZero() {
-			failingSince = time.Now()
-		} else if !warned && time.Since(failingSince) > 3*time.Second {
+			worked, warned = time.Now(), false
+		} else if !warned && ctx.Err() == nil && time.Since(worked) > 5*time.Second {
 			c.log.Warn("cannot follow control; working from the saved map", "error", err)
 			warned = true
 		}

@@ -572,7 +572,7 @@ func (x *Recovery) GetLeastVersion() uint64 {
 	return 0
 }
 
-// Snapshot is every row. It is also the form of a process's saved file.
+// Snapshot is one frame of a snapshot, a checkpoint or a process's saved file.
 type Snapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`

@@ -10,18 +10,12 @@ package control
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"iter"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"quorate/internal/protocol"
 )
@@ -146,55 +140,6 @@ func groupRow(c *protocol.Config) *Row {
 // follows the clock, so that it also outranks what control may have forgotten.
 func revise(key string, old *Row) *Row {
 	return &Row{Key: key, Version: max(old.GetVersion()+1, uint64(time.Now().UnixMilli()))}
-}
-
-// These options are valid, so there is no error.
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<18))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(256<<20))
-)
-
-func (v *View) snapshot() []byte {
-	return compressor.EncodeAll([]byte(encode(&Snapshot{Format: format, Rows: v.all()})), nil)
-}
-
-func parseSnapshot(data []byte) (*View, error) {
-	var snapshot Snapshot
-	plain, err := decompressor.DecodeAll(data, nil)
-	if err == nil {
-		err = snapshot.UnmarshalVT(plain)
-	}
-	if err != nil || snapshot.Format == 0 {
-		return nil, errors.New("not a snapshot of control, or a damaged one")
-	}
-	return viewOf(snapshot.Rows), checkFormat(snapshot.Format)
-}
-
-func checkFormat(found uint32) error {
-	if found > format {
-		return fmt.Errorf("control's data has format %d and this build reads up to %d: upgrade it", found, format)
-	}
-	return nil
-}
-
-// save replaces the file durably and at once.
-func (v *View) save(path string) error {
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(v.snapshot())
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func encode(m interface{ MarshalVT() ([]byte, error) }) string {

@@ -1,0 +1,60 @@
+package control
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// saveChange gives a group a new version, and saves that.
+func (p *paper) saveChange(t testing.TB, file *savedFile) {
+	c := p.view.groups[0]
+	row := groupRow(p.view.successor(c, c.Members, nil))
+	p.write(row)
+	require.NoError(t, file.save(p.view, []*Row{row}))
+}
+
+func TestTheSavedFileSurvivesATornEndAndStaysSmall(t *testing.T) {
+	p, file := newPaper(t, 3, 100), &savedFile{path: filepath.Join(t.TempDir(), "map")}
+	for range 30 {
+		p.saveChange(t, file)
+		data, err := os.ReadFile(file.path)
+		require.NoError(t, err)
+		require.Less(t, len(data), 3*len(p.view.snapshot()))
+		next := frame([]*Row{groupRow(p.view.successor(p.view.groups[0], nil, nil))})
+		for _, tail := range [][]byte{nil, next[:len(next)-1], make([]byte, 10)} {
+			saved, err := parseSnapshot(append(data, tail...))
+			require.NoError(t, err)
+			_, differing := saved.with(p.view.all())
+			require.Empty(t, differing)
+			require.Equal(t, p.view.groups[0].Version, saved.groups[0].Version)
+		}
+	}
+}
+
+func TestRestoreRefusesWhatIsNoSnapshot(t *testing.T) {
+	whole := newPaper(t, 3, 100).view.snapshot()
+	flipped := append([]byte(nil), whole...)
+	flipped[len(flipped)/2] ^= 1
+	for _, data := range [][]byte{nil, []byte("text"), whole[:len(whole)-1], flipped} {
+		require.ErrorIs(t, Restore(t.Context(), nil, data), errNoSnapshot)
+	}
+}
+
+func BenchmarkSaveOneChange(b *testing.B) {
+	p, file := newPaper(b, 1100, 16384), &savedFile{path: filepath.Join(b.TempDir(), "map")}
+	b.Run("append", func(b *testing.B) {
+		for b.Loop() {
+			p.saveChange(b, file)
+		}
+	})
+	b.Run("rewrite", func(b *testing.B) {
+		for b.Loop() {
+			file.room = 0
+			p.saveChange(b, file)
+		}
+		b.ReportMetric(float64(file.room), "bytes")
+	})
+}
