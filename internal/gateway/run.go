@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	}
 	door.inside.Store(&inside{
 		git:    g,
-		api:    api.New(api.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map()}),
+		api:    api.New(api.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey}),
 		groups: ctl.Map(), upFor: cluster.UpFor,
 	})
 	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)
