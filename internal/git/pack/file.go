@@ -14,7 +14,8 @@ import (
 
 // File is a pack on disk with its index, both mapped. It is safe for concurrent use.
 type File struct {
-	path string
+	path   string
+	format git.Format
 	// serial tells the file's entries in a Cache from all others.
 	serial          uint64
 	data, indexData Buffer
@@ -28,14 +29,14 @@ func Sibling(path, extension string) string { return strings.TrimSuffix(path, ".
 
 // Open opens NAME.pack, at path, and NAME.idx. It keeps no file descriptor.
 func Open(path string, format git.Format) (*File, error) {
-	f := &File{path: path, serial: serials.Add(1)}
-	if err := f.open(format); err != nil {
+	f := &File{path: path, format: format, serial: serials.Add(1)}
+	if err := f.open(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
 
-func (f *File) open(format git.Format) (err error) {
+func (f *File) open() (err error) {
 	defer Guard(debug.SetPanicOnFault(true), &err)
 	if f.data, err = Map(f.path); err != nil {
 		return err
@@ -43,10 +44,10 @@ func (f *File) open(format git.Format) (err error) {
 	if f.indexData, err = Map(Sibling(f.path, ".idx")); err != nil {
 		return err
 	}
-	if f.index, err = parseIndex(f.indexData.Data, format); err != nil {
+	if f.index, err = parseIndex(f.indexData.Data, f.format); err != nil {
 		return f.damaged(err)
 	}
-	count, err := ParseHeader(f.data.Data, format)
+	count, err := ParseHeader(f.data.Data, f.format)
 	if err != nil {
 		return f.damaged(err)
 	}
@@ -68,6 +69,9 @@ func (f *File) Close() error {
 
 // Path returns the path at which the pack was opened.
 func (f *File) Path() string { return f.path }
+
+// Format returns the format of the pack's ids.
+func (f *File) Format() git.Format { return f.format }
 
 // Bytes returns the whole pack.
 func (f *File) Bytes() []byte { return f.data.Data }

@@ -13,8 +13,8 @@ import (
 const (
 	// MaxChain is the longest chain of deltas that is not taken for a cycle.
 	MaxChain = 1 << 16
-	// maxObjectBytes is the largest size that is not taken for damage.
-	maxObjectBytes = 1 << 40
+	// MaxObjectBytes is the largest size that is not taken for damage.
+	MaxObjectBytes = 1 << 40
 )
 
 // Source is a git.Source over single objects and packs. It is as safe for
@@ -197,7 +197,7 @@ func (s *Source) load(l link) (object Loaded, err error) {
 
 func (s *Source) allow(l *link, size uint64) error {
 	switch {
-	case l.Size/maxDeflateRatio > uint64(len(l.Deflated)) || size > maxObjectBytes:
+	case l.Size/maxDeflateRatio > uint64(len(l.Deflated)) || size > MaxObjectBytes:
 		return l.damaged(errStream)
 	case s.MaxBytes != 0 && size > s.MaxBytes:
 		return git.ErrLarge

@@ -5,6 +5,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"quorate/internal/git"
 )
@@ -44,6 +45,21 @@ func NewWriter(out io.Writer, format git.Format, count int) *Writer {
 	_, _ = w.out.Write(AppendHeader(w.header[:0], count))
 	return w
 }
+
+// Extend goes on with a pack, given without its checksum and with the places
+// of its objects, for count more. The caller must give the pack its new header.
+func Extend(out io.Writer, format git.Format, data []byte, places []Place, count int) *Writer {
+	w := &Writer{out: tally{out: io.Discard, sum: format.Checksum()}, format: format, count: len(places) + count, places: places}
+	_, _ = w.out.Write(AppendHeader(w.header[:0], w.count))
+	for piece := range slices.Chunk(data[HeaderBytes:], 1<<20) {
+		_, _ = w.out.Write(piece)
+	}
+	w.out.out = out
+	return w
+}
+
+// Places returns where the objects are.
+func (w *Writer) Places() []Place { return w.places }
 
 // Object adds a whole object.
 func (w *Writer) Object(id git.ID, kind git.Kind, data []byte) {

@@ -1,0 +1,88 @@
+// Package fetch makes small packs for readers without starting a process.
+package fetch
+
+import (
+	"bytes"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+)
+
+// Tags calls each for every reference under refs/tags/ that names an annotated
+// tag, with the object that it finally points to.
+type Tags func(each func(tag, peeled git.ID)) error
+
+// Budget bounds the work for one pack.
+type Budget struct {
+	// Objects bounds the objects sent, and the commits visited.
+	Objects int
+	// Bytes bounds the size of the pack.
+	Bytes int
+}
+
+// Small is the budget of a fetch whose answer travels in a message.
+var Small = Budget{Objects: 2000, Bytes: protocol.MaxInlinePackBytes}
+
+const (
+	// expansion is how many times the budget's bytes one object may take once
+	// inflated, and treeExpansion the same for all the trees that are compared.
+	expansion     = 8
+	treeExpansion = 256
+)
+
+// Answer answers one round of a fetch, or returns git.ErrLarge. With Done and
+// no haves, the pack holds all that the wants reach. Tags is called only for include-tag.
+func Answer(stored *pack.Source, request *protocol.Fetch, tags Tags, budget Budget) (*protocol.Fetched, error) {
+	if len(request.Wants) > budget.Objects || len(request.Haves) > budget.Objects {
+		return nil, git.ErrLarge
+	}
+	source := *stored
+	source.MaxBytes = expansion * uint64(budget.Bytes)
+	s := newSelector(&source, budget, request.Thin)
+	for _, want := range request.Wants {
+		if known, err := s.want(git.IDOf(want)); err != nil {
+			return nil, err
+		} else if !known {
+			return &protocol.Fetched{Unknown: want}, nil
+		}
+	}
+	answer := &protocol.Fetched{}
+	for _, have := range request.Haves {
+		if known, err := s.have(git.IDOf(have)); err != nil {
+			return nil, err
+		} else if known {
+			answer.Common = append(answer.Common, have)
+		}
+	}
+	if !request.Done && len(answer.Common) == 0 {
+		return answer, nil
+	}
+	// More haves could only shrink a pack that is within the budget already.
+	if err := s.selectAll(); err != nil {
+		return nil, err
+	}
+	if request.IncludeTag {
+		if err := s.includeTags(tags); err != nil {
+			return nil, err
+		}
+	}
+	out := bounded{room: budget.Bytes}
+	if _, err := pack.Assemble(&out, &source, s.Selection); err != nil {
+		return nil, err
+	}
+	answer.Pack = out.Bytes()
+	return answer, nil
+}
+
+type bounded struct {
+	bytes.Buffer
+	room int
+}
+
+func (b *bounded) Write(p []byte) (int, error) {
+	if b.Len()+len(p) > b.room {
+		return 0, git.ErrLarge
+	}
+	return b.Buffer.Write(p)
+}

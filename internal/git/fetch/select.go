@@ -1,0 +1,205 @@
+package fetch
+
+import (
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/pack"
+)
+
+// selector chooses the objects that a reader lacks.
+type selector struct {
+	pack.Selection
+	source *pack.Source
+	budget Budget
+	walk   *graph.Walk
+	// commits and trees are the wanted ones.
+	commits, trees []git.ID
+	chosen         map[git.ID]bool
+	treeBytes      int
+}
+
+func newSelector(source *pack.Source, budget Budget, thin bool) *selector {
+	s := &selector{source: source, budget: budget, walk: graph.NewWalk(source), chosen: map[git.ID]bool{}}
+	s.Former = map[git.ID]git.ID{}
+	if thin {
+		s.Outside = map[git.ID]bool{}
+	}
+	return s
+}
+
+func (s *selector) choose(id git.ID) error {
+	if !s.chosen[id] {
+		s.chosen[id] = true
+		s.IDs = append(s.IDs, id)
+	}
+	if len(s.IDs) > s.budget.Objects {
+		return git.ErrLarge
+	}
+	return nil
+}
+
+func (s *selector) want(id git.ID) (known bool, err error) {
+	kind, err := s.kind(id)
+	if kind == git.None {
+		return false, err
+	}
+	switch id, kind, err = git.Peel(s.source, id, kind, s.choose); kind {
+	case git.Commit:
+		s.commits = append(s.commits, id)
+		err = s.walk.Add(id, false)
+	case git.Tree:
+		s.trees = append(s.trees, id)
+	case git.Blob:
+		err = s.choose(id)
+	}
+	return true, err
+}
+
+func (s *selector) have(id git.ID) (known bool, err error) {
+	kind, err := s.kind(id)
+	if kind == git.Commit {
+		err = s.walk.Add(id, true)
+	}
+	return kind != git.None, err
+}
+
+func (s *selector) kind(id git.ID) (git.Kind, error) {
+	if len(id.Bytes()) != s.source.ObjectFormat.Size() {
+		return git.None, nil
+	}
+	return s.source.Kind(id)
+}
+
+func (s *selector) selectAll() error {
+	for limit := s.walk.Len() + s.budget.Objects; !s.walk.Done(); {
+		if s.walk.Len() > limit {
+			return git.ErrLarge
+		}
+		if err := s.walk.Step(); err != nil {
+			return err
+		}
+	}
+	for _, id := range s.commits {
+		if err := s.commit(s.walk.Node(id)); err != nil {
+			return err
+		}
+	}
+	for _, id := range s.trees {
+		if err := s.tree(id, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commit chooses a commit's ancestors, and then what it adds to its parents.
+// In this order, all that a parent reaches is chosen or the reader's already.
+func (s *selector) commit(node *graph.Node) error {
+	if node.Hidden || s.chosen[node.ID] {
+		return nil
+	}
+	if err := s.choose(node.ID); err != nil {
+		return err
+	}
+	var former []git.ID
+	for id := range node.Parents() {
+		parent := s.walk.Node(id)
+		if err := s.commit(parent); err != nil {
+			return err
+		}
+		former = append(former, parent.Tree)
+	}
+	return s.tree(node.Tree, former)
+}
+
+// tree chooses what a tree reaches and those at its path in the parents do not.
+func (s *selector) tree(id git.ID, former []git.ID) error {
+	if isNew, err := s.version(id, former); !isNew {
+		return err
+	}
+	data, err := s.read(id)
+	if err != nil {
+		return err
+	}
+	format := s.source.ObjectFormat
+	var first []byte
+	var others []git.Cursor
+	for i, id := range former {
+		old, err := s.read(id)
+		if err != nil {
+			return err
+		}
+		if i == 0 {
+			first = old
+		} else {
+			others = append(others, format.Entries(old))
+		}
+	}
+	for was, now := range format.Changes(first, data) {
+		former := appendVersion(nil, was, now)
+		switch now.Kind() {
+		case git.Tree:
+			err = s.tree(now.ID(), seekVersions(former, others, now))
+		case git.Blob:
+			_, err = s.version(now.ID(), seekVersions(former, others, now))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func seekVersions(former []git.ID, trees []git.Cursor, now git.Entry) []git.ID {
+	for i := range trees {
+		former = appendVersion(former, trees[i].Seek(now), now)
+	}
+	return former
+}
+
+func appendVersion(former []git.ID, was, now git.Entry) []git.ID {
+	if was.Exists() && was.Kind() == now.Kind() {
+		return append(former, was.ID())
+	}
+	return former
+}
+
+// version chooses an object unless it is chosen, or one of the former at its path.
+func (s *selector) version(id git.ID, former []git.ID) (isNew bool, err error) {
+	if s.chosen[id] || slices.Contains(former, id) {
+		return false, nil
+	}
+	for _, old := range former {
+		if s.Outside != nil {
+			s.Outside[old] = true
+		}
+	}
+	if len(former) > 0 {
+		s.Former[id] = former[0]
+	}
+	err = s.choose(id)
+	return err == nil, err
+}
+
+func (s *selector) read(tree git.ID) ([]byte, error) {
+	data, err := git.ReadAs(s.source, tree, git.Tree)
+	if s.treeBytes += len(data); s.treeBytes/treeExpansion > s.budget.Bytes {
+		return nil, git.ErrLarge
+	}
+	return data, err
+}
+
+func (s *selector) includeTags(tags Tags) error {
+	var follow []git.ID
+	err := tags(func(tag, peeled git.ID) {
+		if s.chosen[peeled] {
+			follow = append(follow, tag)
+		}
+	})
+	for i := 0; i < len(follow) && err == nil; i++ {
+		_, _, err = git.Peel(s.source, follow[i], git.Tag, s.choose)
+	}
+	return err
+}

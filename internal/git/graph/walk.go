@@ -1,0 +1,136 @@
+// Package graph answers questions about ancestry. Dates only choose the order
+// of a walk, so the answers are exact however wrong the dates are.
+package graph
+
+import (
+	"container/heap"
+
+	"quorate/internal/git"
+)
+
+// Node is a commit that a Walk has met.
+type Node struct {
+	ID git.ID
+	git.CommitHeader
+	// Hidden says that a hidden start is known to reach the commit.
+	Hidden bool
+
+	time   int64
+	order  int
+	queued bool
+}
+
+// Walk visits, newest first, the commits that its shown starts reach, and ends
+// once all that is left is reached by its hidden starts too.
+type Walk struct {
+	source git.Source
+	nodes  map[git.ID]*Node
+	queue  queue
+	// shown counts the queued nodes that are not hidden.
+	shown int
+}
+
+// NewWalk returns a walk with no starts.
+func NewWalk(source git.Source) *Walk { return &Walk{source: source, nodes: map[git.ID]*Node{}} }
+
+// Node returns a commit that the walk has met, or nil.
+func (w *Walk) Node(id git.ID) *Node { return w.nodes[id] }
+
+// Len counts the commits that the walk has read.
+func (w *Walk) Len() int { return len(w.nodes) }
+
+// Add adds a start, which must be a stored commit.
+func (w *Walk) Add(id git.ID, hidden bool) error {
+	node := w.nodes[id]
+	switch {
+	case node == nil:
+		header, err := git.ReadCommit(w.source, id)
+		if err != nil {
+			return err
+		}
+		node = &Node{ID: id, CommitHeader: header, Hidden: hidden, time: header.Time(), order: len(w.nodes)}
+		w.nodes[id] = node
+		if !hidden {
+			w.shown++
+		}
+	case node.Hidden || !hidden:
+		return nil
+	default:
+		node.Hidden = true
+		if node.queued {
+			w.shown--
+			return nil
+		}
+	}
+	node.queued = true
+	heap.Push(&w.queue, node)
+	return nil
+}
+
+// Done reports whether the walk has ended.
+func (w *Walk) Done() bool { return w.shown == 0 }
+
+// Step takes the newest commit off a walk that is not done, and adds its parents.
+func (w *Walk) Step() error {
+	node := heap.Pop(&w.queue).(*Node)
+	node.queued = false
+	if !node.Hidden {
+		w.shown--
+	}
+	for parent := range node.Parents() {
+		if err := w.Add(parent, node.Hidden); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reaches reports whether ancestor is tip or one of its ancestors. Tip must be
+// a stored commit. The cost follows the commits that lie between the two.
+func Reaches(source git.Source, tip, ancestor git.ID) (bool, error) {
+	header, err := git.ReadCommit(source, tip)
+	if err != nil || tip == ancestor || header.FirstParent() == ancestor {
+		return err == nil, err
+	}
+	if kind, err := source.Kind(ancestor); kind != git.Commit {
+		return false, err
+	}
+	// No path from tip to ancestor leads through what ancestor reaches.
+	w := NewWalk(source)
+	if err := w.Add(ancestor, true); err != nil {
+		return false, err
+	}
+	if err := w.Add(tip, false); err != nil {
+		return false, err
+	}
+	for !w.Done() {
+		if next := w.queue[0]; !next.Hidden {
+			for parent := range next.Parents() {
+				if parent == ancestor {
+					return true, nil
+				}
+			}
+		}
+		if err := w.Step(); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// queue is a heap of commits, the newest first and then in order of arrival.
+type queue []*Node
+
+func (q queue) Len() int       { return len(q) }
+func (q queue) Swap(i, j int)  { q[i], q[j] = q[j], q[i] }
+func (q *queue) Push(node any) { *q = append(*q, node.(*Node)) }
+
+func (q queue) Less(i, j int) bool {
+	return q[i].time > q[j].time || q[i].time == q[j].time && q[i].order < q[j].order
+}
+
+func (q *queue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}

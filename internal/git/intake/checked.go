@@ -1,0 +1,276 @@
+package intake
+
+import (
+	"iter"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/land"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+)
+
+const (
+	// maxStoredDepth is the length of a chain of deltas at which an object is
+	// stored whole, as each push tends to add a delta to the last one's.
+	maxStoredDepth = 32
+	// maxRewrittenBytes bounds the memory that one push may take for that.
+	maxRewrittenBytes = 8 << 20
+	// objectOverheadBytes is roughly what an object costs besides its bytes.
+	objectOverheadBytes = 200
+)
+
+// Checked is a push's objects, on top of what they may refer to. It implements replica.Checked.
+type Checked struct {
+	repo   Repo
+	push   *protocol.Push
+	limits limits
+	// before reads the published objects and the earlier pushes', and all reads this push's too.
+	before, all pack.Source
+	chain       *chain
+	// place is the number of pushes before this one in chain.
+	place int
+
+	staged  *pack.File
+	objects []object
+	index   map[git.ID]int
+	edge    []git.ID
+
+	bytes, rewrittenBytes int
+}
+
+type object struct {
+	id git.ID
+	git.Packed
+}
+
+func (r Repo) begin(push *protocol.Push, earlier *Checked) (*Checked, error) {
+	limits, err := limitsOf(push.GetRules(), 0)
+	if err != nil {
+		return nil, err
+	}
+	c := &Checked{repo: r, push: push, limits: limits, before: r.source()}
+	if earlier != nil {
+		c.chain, c.place = earlier.chain.through(earlier), earlier.place+1
+		c.before.Pending = func(id git.ID) (git.Packed, bool) { return c.chain.find(id, c.place) }
+		c.before.Files = slices.Concat(r.Source.Files, c.chain.stagedBefore(c.place))
+	}
+	c.all = c.before
+	c.all.Pending = c.find
+	return c, nil
+}
+
+func (r Repo) source() pack.Source {
+	source := *r.Source
+	if r.Scratch != "" {
+		source.Scratch = pack.Scratch(r.Scratch)
+	}
+	return source
+}
+
+func (c *Checked) find(id git.ID) (git.Packed, bool) {
+	if i, found := c.index[id]; found {
+		return c.objects[i].Packed, true
+	}
+	return c.chain.find(id, c.place)
+}
+
+func (c *Checked) forget() { c.objects, c.index, c.edge = nil, nil, nil }
+
+// rely notes that the push needs an object which it does not bring.
+func (c *Checked) rely(id git.ID) {
+	_, pending := c.find(id)
+	holds := func(file *pack.File) bool { return file.Has(id) }
+	if !pending && !slices.ContainsFunc(c.all.Files[len(c.repo.Source.Files):], holds) {
+		c.edge = append(c.edge, id)
+	}
+}
+
+// keepEntry keeps an object of the inline pack in the form in which it came.
+func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
+	e, stream := j.entry(i)
+	packed := git.Packed{Kind: object.kind, Depth: object.storedDepth, Size: e.Size, Deflated: stream}
+	if from != nil {
+		packed.Base = from.id
+	}
+	stored, err := sameAsStored(&c.before, object.id, func() (pack.Loaded, error) {
+		if object.Data == nil { // It was hashed as a stream.
+			alone := pack.Source{Scratch: j.scratch, Pending: func(git.ID) (git.Packed, bool) { return packed, true }}
+			return alone.Load(object.id)
+		}
+		return pack.Loaded{Kind: object.kind, Buffer: pack.Buffer{Data: object.Data}}, nil
+	})
+	if stored {
+		c.rely(object.id)
+	} else if err == nil {
+		object.storedDepth = c.keep(object.id, packed, object.Buffer)
+	}
+	return err
+}
+
+// keep adds a new object, and returns the depth at which it will be stored.
+func (c *Checked) keep(id git.ID, packed git.Packed, content pack.Buffer) uint32 {
+	if packed.Depth > maxStoredDepth && c.rewrittenBytes+len(content.Data) <= maxRewrittenBytes {
+		c.rewrittenBytes += len(content.Data)
+		packed = git.Packed{Kind: packed.Kind, Size: uint64(len(content.Data)), Deflated: pack.Deflate(content.Data)}
+		c.bytes += len(packed.Deflated)
+	}
+	if content.Data != nil && !content.Mapped {
+		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content.Data})
+	}
+	if c.index == nil {
+		c.index, c.objects = map[git.ID]int{}, make([]object, 0, 8)
+	}
+	c.index[id] = len(c.objects)
+	c.objects = append(c.objects, object{id, packed})
+	return packed.Depth
+}
+
+// checkEdge returns c if each object of the edge is stored and of that kind.
+func (c *Checked) checkEdge(edge iter.Seq2[git.ID, git.Kind]) (*Checked, error) {
+	var missing git.Missing
+	for id, want := range edge {
+		switch kind, err := c.before.Kind(id); {
+		case err != nil:
+			return nil, err
+		case kind == want:
+			c.rely(id)
+		case kind != git.None:
+			return nil, wrongKind(id)
+		default:
+			missing.IDs = append(missing.IDs, id.Append(nil))
+		}
+		if len(missing.IDs) == maxMissing {
+			break
+		}
+	}
+	if len(missing.IDs) > 0 {
+		return nil, &missing
+	}
+	return c, nil
+}
+
+// Objects yields the objects to store: those of an inline pack that were not
+// there at the check, and those that Land made. A base comes before its
+// deltas. One that has been stored meanwhile must be left as it is.
+func (c *Checked) Objects() iter.Seq2[git.ID, git.Packed] {
+	return func(yield func(git.ID, git.Packed) bool) {
+		for _, o := range c.objects {
+			if !yield(o.id, o.Packed) {
+				return
+			}
+		}
+	}
+}
+
+// Edge returns the published objects on which the push relies: all else that
+// it needs, they reach. They include delta bases and what Target was asked for.
+func (c *Checked) Edge() []git.ID { return c.edge }
+
+// Bytes estimates the memory held.
+func (c *Checked) Bytes() int {
+	return c.bytes + objectOverheadBytes*(len(c.objects)+4) + objectOverheadBytes/4*len(c.edge)
+}
+
+// need returns the kind of an object that a reference is to name.
+func (c *Checked) need(raw []byte) (git.ID, git.Kind, error) {
+	if len(raw) != c.all.ObjectFormat.Size() {
+		return git.ID{}, git.None, git.Invalid("%x is not a %s id", raw, c.all.ObjectFormat)
+	}
+	id := git.IDOf(raw)
+	kind, err := c.all.Kind(id)
+	if err != nil {
+		return git.ID{}, git.None, err
+	}
+	if kind == git.None {
+		return git.ID{}, git.None, &git.Missing{IDs: [][]byte{raw}}
+	}
+	c.rely(id)
+	return id, kind, nil
+}
+
+// Target describes an object that a reference is to name.
+func (c *Checked) Target(raw []byte) (isCommit bool, peeled []byte, err error) {
+	id, kind, err := c.need(raw)
+	if kind == git.Tag {
+		id, _, err = git.Peel(&c.all, id, kind, nil)
+		return false, id.Append(nil), err
+	}
+	return kind == git.Commit, nil, err
+}
+
+// Reaches reports whether ancestor is the commit tip or one of its ancestors.
+func (c *Checked) Reaches(tip, ancestor []byte) (bool, error) {
+	id, kind, err := c.need(tip)
+	if kind != git.Commit || len(ancestor) != len(tip) {
+		return false, err
+	}
+	return graph.Reaches(&c.all, id, git.IDOf(ancestor))
+}
+
+// Land replays on tip the commits of the push that tip does not reach, and
+// returns the new tip. An empty tip is a branch that does not exist yet.
+func (c *Checked) Land(tip []byte) ([]byte, error) {
+	if len(c.push.Updates) != 1 {
+		return nil, git.Invalid("a landing names one branch")
+	}
+	update := c.push.Updates[0]
+	head, err := c.needCommit(update.New)
+	if err != nil || len(tip) == 0 {
+		return head.Append(nil), err
+	}
+	onto, err := c.needCommit(tip)
+	if err != nil {
+		return nil, err
+	}
+	landed, err := land.Landing{
+		Objects: lander{&c.all, c}, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
+		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth),
+	}.Land(head, onto)
+	return landed.Append(nil), err
+}
+
+func (c *Checked) needCommit(raw []byte) (git.ID, error) {
+	id, kind, err := c.need(raw)
+	if err == nil && kind != git.Commit {
+		return git.ID{}, git.Invalid("only commits can land, and %s is a %s", id, kind)
+	}
+	return id, err
+}
+
+// lander implements land.Objects.
+type lander struct {
+	*pack.Source
+	checked *Checked
+}
+
+func (l lander) Fresh(id git.ID) bool {
+	_, found := l.checked.index[id]
+	return found
+}
+
+func (l lander) Add(object git.Object, base git.ID, delta []byte) (git.ID, error) {
+	id, err := l.ObjectFormat.Hash(object.Kind, object.Data)
+	if err != nil {
+		return git.ID{}, err
+	}
+	if kind, err := l.Kind(id); kind != git.None || err != nil {
+		l.checked.rely(id)
+		return id, err
+	}
+	packed, content := git.Packed{Kind: object.Kind}, object.Data
+	if !base.IsZero() && len(delta) < len(content) {
+		from, err := l.Load(base)
+		if err != nil {
+			return git.ID{}, err
+		}
+		from.Free()
+		l.checked.rely(base)
+		packed.Base, packed.Depth, content = base, from.Depth+1, delta
+	}
+	packed.Size, packed.Deflated = uint64(len(content)), pack.Deflate(content)
+	l.checked.bytes += len(packed.Deflated)
+	l.checked.keep(id, packed, pack.Buffer{Data: object.Data})
+	return id, nil
+}

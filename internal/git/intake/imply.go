@@ -1,0 +1,90 @@
+package intake
+
+import (
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+)
+
+const (
+	// maxImplyBytes bounds the objects read for one pack, of which the smallest counts for objectCostBytes.
+	maxImplyBytes   = 64 << 20
+	objectCostBytes = 4 << 10
+)
+
+// imply spares the lookups for a wide tree that came whole. It compares the
+// trees of the pack's commits with those of their stored ancestors: what a
+// stored tree refers to is stored.
+func (j *job) imply(all *pack.Source) error {
+	im := implier{job: j, all: all, compared: map[git.ID]bool{}}
+	oldest := map[git.ID]git.ID{}                         // For a commit, the tree of its first stored first-parent ancestor.
+	for _, it := range slices.Backward(j.items.all[1:]) { // Git sends the oldest commits last.
+		s := &j.slots.all[it.slot]
+		if s.kind != git.Commit || im.readBytes > maxImplyBytes {
+			continue
+		}
+		commit, err := git.ReadCommit(all, s.id)
+		if err != nil {
+			return err
+		}
+		im.readBytes += objectCostBytes
+		stored, err := im.storedTree(commit.FirstParent(), oldest)
+		if err == nil && !stored.IsZero() {
+			oldest[s.id] = stored
+			err = im.compare(commit.Tree, stored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type implier struct {
+	*job
+	all       *pack.Source
+	compared  map[git.ID]bool
+	readBytes int
+}
+
+func (im *implier) storedTree(parent git.ID, oldest map[git.ID]git.ID) (git.ID, error) {
+	if parent.IsZero() || im.slots.all[im.find(parent)].item != 0 {
+		return oldest[parent], nil
+	}
+	object, err := im.source.Read(parent)
+	if object.Kind != git.Commit {
+		return git.ID{}, err // The check of the edge will say what is wrong.
+	}
+	commit, _ := im.format.ParseCommit(object.Data)
+	return commit.Tree, nil
+}
+
+func (im *implier) compare(tree, stored git.ID) error {
+	if im.slots.all[im.find(tree)].item == 0 || im.compared[tree] || im.readBytes > maxImplyBytes {
+		return nil
+	}
+	im.compared[tree] = true
+	after, err := git.ReadAs(im.all, tree, git.Tree)
+	if err != nil {
+		return err
+	}
+	before, err := git.ReadAs(im.source, stored, git.Tree)
+	if err != nil {
+		return err
+	}
+	im.readBytes += len(before) + objectCostBytes
+	for e := im.format.Entries(before); e.Exists(); e.Next() {
+		if number := im.find(e.ID()); number != 0 && im.slots.all[number].kind == e.Kind() {
+			im.slots.all[number].implied = true
+		}
+	}
+	for was, now := range im.format.Changes(before, after) {
+		if was.Kind() == git.Tree && now.Kind() == git.Tree {
+			if err := im.compare(now.ID(), was.ID()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

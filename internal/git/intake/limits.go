@@ -1,0 +1,54 @@
+package intake
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+)
+
+// What a zero in protocol.Rules stands for. Replicas vote on these: a change
+// needs a new protocol.RulesVersion.
+const (
+	DefaultMaxObjectBytes = 2 << 30
+	DefaultMaxObjects     = 50_000_000
+	// DefaultMaxDeltaDepth is the deepest that Git can be asked to make.
+	DefaultMaxDeltaDepth = 4095
+	DefaultMaxTreeDepth  = 2048
+	// By default a pack may expand to ExpandedBaseBytes, and ExpandedRatio times its own size more.
+	ExpandedBaseBytes = 4 << 30
+	ExpandedRatio     = 1000
+	// MaxParsedBytes limits a commit, a tree or a tag, which every reader holds in memory.
+	MaxParsedBytes = 64 << 20
+)
+
+// Trusted are the rules for objects from another replica, which have passed some limits before.
+var Trusted = &protocol.Rules{
+	MaxObjectBytes: math.MaxUint64, MaxObjects: math.MaxUint64, MaxExpandedBytes: math.MaxUint64,
+	MaxDeltaDepth: pack.MaxChain, MaxTreeDepth: math.MaxUint32,
+}
+
+type limits struct {
+	objectBytes, objects, expandedBytes uint64
+	deltaDepth, treeDepth               uint32
+}
+
+func limitsOf(rules *protocol.Rules, packBytes int) (limits, error) {
+	if rules.GetVersion() > protocol.RulesVersion {
+		return limits{}, fmt.Errorf("this build cannot check by rules of version %d", rules.Version)
+	}
+	return limits{
+		objectBytes:   min(cmp.Or(rules.GetMaxObjectBytes(), DefaultMaxObjectBytes), pack.MaxObjectBytes),
+		objects:       min(cmp.Or(rules.GetMaxObjects(), DefaultMaxObjects), math.MaxInt32/2),
+		expandedBytes: cmp.Or(rules.GetMaxExpandedBytes(), ExpandedBaseBytes+ExpandedRatio*uint64(packBytes)),
+		deltaDepth:    min(cmp.Or(rules.GetMaxDeltaDepth(), DefaultMaxDeltaDepth), pack.MaxChain),
+		treeDepth:     cmp.Or(rules.GetMaxTreeDepth(), DefaultMaxTreeDepth),
+	}, nil
+}
+
+func overLimit[T uint32 | uint64](what string, limit T, setting string) error {
+	return git.Invalid("%s is over the limit of %d (%s)", what, limit, setting)
+}

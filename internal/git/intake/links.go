@@ -1,0 +1,152 @@
+package intake
+
+import (
+	"iter"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/fsck"
+	"quorate/internal/git/pack"
+)
+
+// implyAboveLinks is the size of an edge at which comparing trees costs less than looking up.
+const implyAboveLinks = 16
+
+// nesting says that one slot's tree has another's as a folder.
+type nesting struct{ outer, inner int32 }
+
+// expect notes what an object is, or is said to be.
+func (s *slot) expect(kind git.Kind) error {
+	if s.kind != git.None && s.kind != kind {
+		return wrongKind(s.id)
+	}
+	s.kind = kind
+	return nil
+}
+
+func wrongKind(id git.ID) error { return git.Invalid("object %s is referred to as what it is not", id) }
+
+func (j *job) link(from int32, links []fsck.Link) error {
+	for _, link := range links {
+		to, err := j.intern(link.ID)
+		if err != nil {
+			return err
+		}
+		j.slots.all[to].role |= link.Role
+		if err := j.slots.all[to].expect(link.Kind); err != nil {
+			return err
+		}
+		if link.Kind == git.Tree && j.slots.all[from].kind == git.Tree {
+			if err := j.nestings.add(j.scratch, nesting{from, to}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ownsBorrowed adds to own the bases that were borrowed and then turned up in
+// the pack, and reports whether there were any. The job must then run again, or
+// its verdict would depend on what this replica happens to hold.
+func (j *job) ownsBorrowed() (found bool) {
+	for i := range j.slots.all {
+		if s := &j.slots.all[i]; s.borrowed && s.item != 0 {
+			if j.own == nil {
+				j.own = map[git.ID]bool{}
+			}
+			j.own[s.id], found = true, true
+		}
+	}
+	return found
+}
+
+// finish makes the checks that need the whole pack. All reads from it and from the repository.
+func (j *job) finish(all *pack.Source) error {
+	if err := j.checkDepth(); err != nil {
+		return err
+	}
+	outside := 0
+	for i := range j.slots.all {
+		s := &j.slots.all[i]
+		if s.item == 0 {
+			outside++
+		}
+		if s.role != 0 {
+			if err := checkRole(all, s); err != nil {
+				return err
+			}
+		}
+	}
+	if outside > implyAboveLinks {
+		return j.imply(all)
+	}
+	return nil
+}
+
+func checkRole(all *pack.Source, s *slot) error {
+	blob, err := all.Load(s.id)
+	if err != nil {
+		return err
+	}
+	defer blob.Free()
+	if blob.Kind == git.None {
+		return &git.Missing{IDs: [][]byte{s.id.Append(nil)}}
+	}
+	if err := fsck.Blob(s.role, blob.Data); err != nil {
+		return git.Invalid("blob %s: %v", s.id, err)
+	}
+	return nil
+}
+
+// checkDepth measures how deeply the folders that the pack changes are nested.
+func (j *job) checkDepth() error {
+	nestings := j.nestings.all
+	if uint64(len(nestings)) <= uint64(j.limits.treeDepth) {
+		return nil
+	}
+	// A tree's nestings are side by side. Its state is the first of them, plus
+	// one, and once it has been measured its depth, negated.
+	var states array[int32]
+	if err := states.reserve(j.scratch, len(j.slots.all)); err != nil {
+		return err
+	}
+	defer states.buffer.Free()
+	state := states.all[:len(j.slots.all)]
+	for i, n := range slices.Backward(nestings) {
+		state[n.outer] = int32(i + 1)
+	}
+	var measure func(tree int32, room uint32) bool
+	measure = func(tree int32, room uint32) bool {
+		if first := int(state[tree]) - 1; first >= 0 {
+			deepest := int32(0)
+			for _, n := range nestings[first:] {
+				if n.outer != tree {
+					break
+				}
+				if room == 0 || !measure(n.inner, room-1) {
+					return false
+				}
+				deepest = min(deepest, state[n.inner])
+			}
+			state[tree] = deepest - 1
+		}
+		return uint32(-state[tree]) <= room
+	}
+	for _, n := range nestings {
+		if !measure(n.outer, j.limits.treeDepth) {
+			return overLimit("the depth of a tree", j.limits.treeDepth, "max_tree_depth")
+		}
+	}
+	return nil
+}
+
+// edge yields the objects that must be stored for the pack to be complete, and their kinds.
+func (j *job) edge() iter.Seq2[git.ID, git.Kind] {
+	return func(yield func(git.ID, git.Kind) bool) {
+		for i := 1; i < len(j.slots.all); i++ {
+			if s := &j.slots.all[i]; s.item == 0 && (s.borrowed || !s.implied) && !yield(s.id, s.kind) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,292 @@
+package intake
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/git"
+	"quorate/internal/git/fsck"
+	"quorate/internal/git/pack"
+)
+
+const (
+	parallelAboveBytes = 1 << 20
+	maxWorkers         = 8
+	// maxHeldBytes is the heap that a worker's bases may take. Further ones
+	// go to scratch files, unless they are smaller than minSpillBytes.
+	maxHeldBytes  = 24 << 20
+	minSpillBytes = 8 << 10
+	maxSpares     = 4
+	// maxMissing bounds the list of what a push lacks.
+	maxMissing = 10_000
+)
+
+// base is an object whose deltas are being resolved.
+type base struct {
+	id   git.ID
+	kind git.Kind
+	pack.Buffer
+	// depth counts the deltas below it in this pack, and storedDepth those below it once stored.
+	depth, storedDepth uint32
+	// byOffset and byID are its first deltas that are still to do.
+	byOffset, byID int32
+	// shared says that the bytes are not the worker's to reuse.
+	shared bool
+}
+
+// resolve works from each whole object, and then from each base that the
+// repository has, through all the deltas that rest on it.
+func (j *job) resolve() error {
+	err := j.inParallel(len(j.items.all), func(w *worker, i int32) error {
+		if !j.items.all[i].whole {
+			return nil
+		}
+		return w.whole(i)
+	})
+	if err != nil {
+		return err
+	}
+	// The source is for one goroutine.
+	w := &worker{job: j, ctx: j.ctx}
+	for number := 1; number < len(j.slots.all); number++ {
+		if s := j.slots.all[number]; s.deltas != 0 && !j.own[s.id] {
+			if err := w.borrow(int32(number)); err != nil {
+				return err
+			}
+		}
+	}
+	var missing git.Missing
+	for i := range j.slots.all {
+		if s := &j.slots.all[i]; s.deltas != 0 && j.own[s.id] {
+			return git.Invalid("the deltas of object %s form a cycle", s.id)
+		} else if s.deltas != 0 && len(missing.IDs) < maxMissing {
+			missing.IDs = append(missing.IDs, s.id.Append(nil))
+		}
+	}
+	if len(missing.IDs) > 0 {
+		return &missing
+	}
+	return nil
+}
+
+func (j *job) inParallel(count int, do func(*worker, int32) error) error {
+	var taken atomic.Int32
+	work := func(ctx context.Context) (err error) {
+		defer pack.Guard(debug.SetPanicOnFault(true), &err)
+		w := &worker{job: j, ctx: ctx}
+		for i := taken.Add(1); int(i) < count && err == nil; i = taken.Add(1) {
+			err = do(w, i)
+		}
+		return err
+	}
+	if j.keep != nil || len(j.data) < parallelAboveBytes {
+		return work(j.ctx)
+	}
+	workers, ctx := errgroup.WithContext(j.ctx)
+	for range min(maxWorkers, (runtime.GOMAXPROCS(0)+1)/2) {
+		workers.Go(func() error { return work(ctx) })
+	}
+	return workers.Wait()
+}
+
+type worker struct {
+	*job
+	ctx       context.Context
+	links     []fsck.Link
+	heldBytes int
+	spares    [][]byte
+}
+
+func (w *worker) whole(i int32) (err error) {
+	e, stream := w.entry(i)
+	object := base{kind: e.Kind}
+	if e.Kind == git.Blob && e.Size > pack.MaxHeapBytes {
+		// Most such blobs are no base, and need never be in memory.
+		hasher := w.format.NewHasher(e.Kind, e.Size)
+		if _, err := pack.InflateTo(hasher, e.Size, stream); err != nil {
+			return err
+		}
+		if object.id, err = hasher.Finish(); err != nil {
+			return err
+		}
+		if err := w.admit(i, &object, nil); err != nil || object.byOffset|object.byID == 0 {
+			return err
+		}
+		if err := w.inflate(i, &object); err != nil {
+			return err
+		}
+		return w.descend(object)
+	}
+	if err := w.inflate(i, &object); err != nil {
+		return err
+	}
+	if err := w.check(i, &object, nil); err != nil {
+		w.release(&object)
+		return err
+	}
+	return w.descend(object)
+}
+
+func (w *worker) borrow(number int32) error {
+	s := &w.slots.all[number]
+	stored, err := w.source.Load(s.id)
+	if stored.Kind == git.None {
+		return err
+	}
+	object := base{id: s.id, kind: stored.Kind, Buffer: stored.Buffer, storedDepth: stored.Depth, byID: s.deltas, shared: true}
+	s.deltas, s.borrowed = 0, true
+	if err := s.expect(stored.Kind); err != nil {
+		w.release(&object)
+		return err
+	}
+	return w.descend(object)
+}
+
+// descend resolves all that rests on an object, and releases it.
+func (w *worker) descend(object base) error {
+	defer w.release(&object)
+	for i := w.nextDelta(&object); i != 0; i = w.nextDelta(&object) {
+		var result base
+		if err := w.patch(i, &result, &object); err != nil {
+			w.release(&result)
+			return err
+		}
+		if object.byOffset|object.byID == 0 {
+			// After the last delta the base can go, so a plain chain holds two objects.
+			w.release(&object)
+			object = result
+		} else if err := w.descend(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) nextDelta(object *base) int32 {
+	first := &object.byOffset
+	if *first == 0 {
+		first = &object.byID
+	}
+	i := *first
+	*first = w.items.all[i].sibling
+	return i
+}
+
+func (w *worker) patch(i int32, result, from *base) error {
+	*result = base{kind: from.kind, depth: from.depth + 1, storedDepth: from.storedDepth + 1}
+	if result.depth > w.limits.deltaDepth {
+		return overLimit("the length of a chain of deltas", w.limits.deltaDepth, "max_delta_depth")
+	}
+	var delta base
+	if err := w.inflate(i, &delta); err != nil {
+		return err
+	}
+	defer w.release(&delta)
+	size, _ := pack.DeltaSize(delta.Data) // The scan has read it.
+	if err := w.alloc(result, size); err != nil {
+		return err
+	}
+	if err := pack.Patch(result.Data, from.Data, delta.Data); err != nil {
+		return corrupt(w.items.all[i].offset, err)
+	}
+	return w.check(i, result, from)
+}
+
+// check hashes and checks the object of an item, which is a delta to from unless that is nil.
+func (w *worker) check(i int32, object, from *base) (err error) {
+	if object.id, err = w.format.Hash(object.kind, object.Data); err != nil {
+		return err
+	}
+	var sound []byte
+	if from != nil {
+		sound = from.Data
+	}
+	err = fsck.Object(w.format, git.Object{Kind: object.kind, Data: object.Data}, sound, func(link fsck.Link) {
+		w.links = append(w.links, link)
+	})
+	if err != nil {
+		return git.Invalid("%s %s: %v", object.kind, object.id, err)
+	}
+	return w.admit(i, object, from)
+}
+
+// admit enters an object and the links just found in it, and takes over its deltas.
+func (w *worker) admit(i int32, object, from *base) error {
+	if err := w.ctx.Err(); err != nil {
+		return err
+	}
+	if w.keep != nil {
+		if err := w.keep(i, object, from); err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	number, err := w.intern(object.id)
+	if err != nil {
+		return err
+	}
+	s := &w.slots.all[number]
+	if s.item != 0 {
+		return git.Invalid("object %s is in the pack twice", s.id)
+	}
+	s.item, w.items.all[i].slot = i, number
+	object.byOffset, object.byID, s.deltas = w.items.all[i].deltas, s.deltas, 0
+	links := w.links
+	w.links = w.links[:0]
+	if err := s.expect(object.kind); err != nil {
+		return err
+	}
+	return w.link(number, links)
+}
+
+func (w *worker) inflate(i int32, object *base) error {
+	if int(i) < len(w.kept) {
+		object.Data, object.shared = w.kept[i], true
+		return nil
+	}
+	e, stream := w.entry(i)
+	if err := w.alloc(object, e.Size); err != nil {
+		return err
+	}
+	_, err := pack.Inflate(object.Data, stream)
+	if err != nil {
+		w.release(object)
+	}
+	return err
+}
+
+func (w *worker) alloc(object *base, size uint64) (err error) {
+	if object.kind != git.Blob && object.kind != git.None && size > MaxParsedBytes {
+		return git.Invalid("the size of a %s is over the limit of %d", object.kind, MaxParsedBytes)
+	}
+	n := int(size)
+	if n > pack.MaxHeapBytes || n >= minSpillBytes && w.heldBytes+n > maxHeldBytes {
+		object.Buffer, err = w.scratch.Spill(n)
+		return err
+	}
+	if last := len(w.spares) - 1; last >= 0 {
+		object.Data, w.spares = w.spares[last], w.spares[:last]
+	}
+	if cap(object.Data) < n || cap(object.Data) > max(4*n, minSpillBytes) {
+		object.Data = make([]byte, n, n+n/16)
+	}
+	object.Data = object.Data[:n]
+	w.heldBytes += cap(object.Data)
+	return nil
+}
+
+func (w *worker) release(object *base) {
+	if !object.Mapped && !object.shared {
+		w.heldBytes -= cap(object.Data)
+		// An inline pack's objects live on in the cache.
+		if w.keep == nil && len(w.spares) < maxSpares && cap(object.Data) <= maxHeldBytes/maxSpares {
+			w.spares = append(w.spares, object.Data)
+		}
+	}
+	object.Free()
+}

@@ -1,0 +1,214 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"hash/crc32"
+	"runtime/debug"
+	"slices"
+	"sort"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+)
+
+// maxKeptBytes is how much of a pack stays inflated between the scan and the resolving.
+const maxKeptBytes = 4 << 20
+
+// item is one entry of a pack. Item zero is never used, so zero means none.
+type item struct {
+	offset int
+	crc    uint32
+	slot   int32
+	// deltas is the first entry that names this one as its base by offset.
+	// Sibling is the next with the same base as this one.
+	deltas, sibling int32
+	whole           bool
+}
+
+// job is the checking of one pack, in three steps: scan finds the entries and
+// holds them against the limits, resolve makes, hashes and checks each object,
+// and finish looks at how they refer to each other.
+type job struct {
+	ctx    context.Context
+	source *pack.Source
+	format git.Format
+	limits limits
+	// data is the pack without its checksum.
+	data  []byte
+	items array[item]
+	// kept holds the first entries inflated.
+	kept [][]byte
+	// keep, unless nil, is given each object, after its base. Only one worker then runs.
+	keep func(i int32, object, from *base) error
+	// own holds the objects that must come from the pack, though the repository has them.
+	own map[git.ID]bool
+
+	// mu guards the rest while workers run.
+	mu sync.Mutex
+	table
+	nestings array[nesting]
+}
+
+func (j *job) free() {
+	j.items.buffer.Free()
+	j.slots.buffer.Free()
+	j.buckets.buffer.Free()
+	j.nestings.buffer.Free()
+}
+
+// entry returns the header and the zlib stream of an item that scan has accepted.
+func (j *job) entry(i int32) (pack.Entry, []byte) {
+	e, _ := pack.ParseEntry(j.data, j.items.all[i].offset, j.format)
+	end := len(j.data)
+	if int(i)+1 < len(j.items.all) {
+		end = j.items.all[i+1].offset
+	}
+	return e, j.data[e.Start:end:end]
+}
+
+func (j *job) scan(data []byte) error {
+	count, err := pack.ParseHeader(data, j.format)
+	if err != nil {
+		return git.Invalid("%v", err)
+	}
+	if uint64(count) > j.limits.objects {
+		return overLimit("the number of objects", j.limits.objects, "max_objects")
+	}
+	j.data = data[:len(data)-j.format.Size()]
+	if len(data) < parallelAboveBytes {
+		return cmp.Or(j.checksum(data), j.scanEntries(int(count)))
+	}
+	var sum errgroup.Group
+	sum.Go(func() error { return j.checksum(data) })
+	err = j.scanEntries(int(count))
+	return cmp.Or(sum.Wait(), err)
+}
+
+func (j *job) checksum(data []byte) (err error) {
+	defer pack.Guard(debug.SetPanicOnFault(true), &err)
+	sum := j.format.Checksum()
+	for piece := range slices.Chunk(j.data, 1<<20) { // One long call would hold up the garbage collector.
+		sum.Write(piece)
+	}
+	if !bytes.HasSuffix(data, sum.Sum(nil)) {
+		return git.Invalid("pack is cut short or corrupt, or has bytes after its end: its checksum does not match")
+	}
+	return nil
+}
+
+func (j *job) scanEntries(count int) error {
+	const minEntryBytes = 9
+	if count > len(j.data)/minEntryBytes {
+		return git.Invalid("pack is cut short")
+	}
+	if err := cmp.Or(j.items.reserve(j.scratch, count+1), j.slots.reserve(j.scratch, count+8), j.spread(count+8)); err != nil {
+		return err
+	}
+	j.items.all, j.slots.all = j.items.all[:1], j.slots.all[:1]
+	j.kept = make([][]byte, 1, min(count+1, 64))
+	s := scanner{job: j, offset: pack.HeaderBytes}
+	for range count {
+		if err := cmp.Or(j.ctx.Err(), s.next()); err != nil {
+			return err
+		}
+	}
+	if s.offset != len(j.data) {
+		return git.Invalid("pack has bytes after its last object")
+	}
+	return nil
+}
+
+type scanner struct {
+	*job
+	offset                   int
+	keptBytes, expandedBytes uint64
+	head                     deltaHead
+}
+
+func (s *scanner) next() error {
+	e, err := pack.ParseEntry(s.data, s.offset, s.format)
+	if err != nil {
+		return corrupt(s.offset, err)
+	}
+	if err := s.expand(e.Size); err != nil {
+		return err
+	}
+	head, length, err := s.inflate(e)
+	if err != nil {
+		return corrupt(s.offset, err)
+	}
+	end := e.Start + length
+	next := item{offset: s.offset, crc: crc32.ChecksumIEEE(s.data[s.offset:end]), whole: e.Kind != git.None}
+	if !next.whole {
+		size, err := pack.DeltaSize(head)
+		if err != nil {
+			return corrupt(s.offset, err)
+		}
+		if err := s.expand(size); err != nil {
+			return err
+		}
+		first, err := s.deltasOfBase(e)
+		if err != nil {
+			return err
+		}
+		next.sibling, *first = *first, int32(len(s.items.all))
+	}
+	s.items.all, s.offset = append(s.items.all, next), end
+	return nil
+}
+
+// expand counts bytes before they are made, so that a bomb is refused unopened.
+func (s *scanner) expand(size uint64) error {
+	if size > s.limits.objectBytes {
+		return overLimit("the size of an object", s.limits.objectBytes, "max_object_bytes")
+	}
+	if s.expandedBytes += size; s.expandedBytes > s.limits.expandedBytes {
+		return overLimit("the size of the pack once expanded", s.limits.expandedBytes, "max_expanded_bytes")
+	}
+	return nil
+}
+
+// inflate returns at least the start of an entry's content, and the length of its stream.
+func (s *scanner) inflate(e pack.Entry) (head []byte, length int, err error) {
+	const overheadBytes = 32
+	if s.keptBytes += e.Size + overheadBytes; s.keptBytes <= maxKeptBytes {
+		head = make([]byte, e.Size)
+		s.kept = append(s.kept, head)
+		length, err = pack.Inflate(head, s.data[e.Start:])
+		return head, length, err
+	}
+	s.head = s.head[:0]
+	length, err = pack.InflateTo(&s.head, e.Size, s.data[e.Start:])
+	return s.head, length, err
+}
+
+// deltasOfBase returns the start of the list of deltas to which e belongs.
+func (s *scanner) deltasOfBase(e pack.Entry) (*int32, error) {
+	if e.BaseOffset == 0 {
+		number, err := s.intern(e.BaseID)
+		return &s.slots.all[number].deltas, err
+	}
+	i, found := sort.Find(len(s.items.all), func(i int) int { return e.BaseOffset - s.items.all[i].offset })
+	if !found {
+		return nil, corrupt(s.offset, errors.New("no entry is at the offset of its base"))
+	}
+	return &s.items.all[i].deltas, nil
+}
+
+func corrupt(offset int, err error) error {
+	return git.Invalid("pack is corrupt at offset %d: %v", offset, err)
+}
+
+// deltaHead keeps as much of what is written to it as a delta's header can take.
+type deltaHead []byte
+
+func (h *deltaHead) Write(p []byte) (int, error) {
+	*h = append(*h, p[:min(len(p), pack.DeltaHeaderBytes-len(*h))]...)
+	return len(p), nil
+}

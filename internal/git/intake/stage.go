@@ -1,0 +1,220 @@
+package intake
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"runtime/debug"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+)
+
+// Stage checks the pack of any size at path, NAME.pack, all but whether its
+// edge is stored. It appends the bases that a thin pack lacks, writes NAME.idx
+// and NAME.edge beside it, and syncs the three, though not the folder. After a
+// *git.Missing the pack is as it was. The files are the caller's to remove.
+func (r Repo) Stage(ctx context.Context, rules *protocol.Rules, path string) (err error) {
+	defer pack.Guard(debug.SetPanicOnFault(true), &err)
+	received, err := pack.Map(path)
+	if err != nil {
+		return err
+	}
+	defer received.Free()
+	source := r.source()
+	j := &job{ctx: ctx, source: &source}
+	defer j.free()
+	if err := j.run(rules, received.Data, func() {}); err != nil {
+		return err
+	}
+	if err := j.rolesPresent(); err != nil {
+		return err
+	}
+	original := origin{size: len(j.data), header: slices.Clone(j.data[:pack.HeaderBytes]), checksum: slices.Clone(received.Data[len(j.data):])}
+	if err := j.complete(path, original); err != nil {
+		return err
+	}
+	file, err := pack.Open(path, j.format)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := j.finishStaged(file); err != nil {
+		return err
+	}
+	return writeSynced(pack.Sibling(path, ".edge"), func(out io.Writer) error { return writeEdge(out, original, j) })
+}
+
+// rolesPresent finds, while the pack is unchanged, the one way in which finish could lack an object.
+func (j *job) rolesPresent() error {
+	for i := range j.slots.all {
+		if s := &j.slots.all[i]; s.role != 0 && s.item == 0 {
+			if kind, err := j.source.Kind(s.id); err != nil {
+				return err
+			} else if kind == git.None {
+				return &git.Missing{IDs: [][]byte{s.id.Append(nil)}}
+			}
+		}
+	}
+	return nil
+}
+
+func (j *job) finishStaged(file *pack.File) error {
+	// Entries of a file are cached by their place, so this never reads the stored object in its stead.
+	alone := pack.Source{ObjectFormat: j.format, Files: []*pack.File{file}, Cache: j.source.Cache, Scratch: j.scratch}
+	for _, it := range j.items.all[1:] {
+		id := j.slots.all[it.slot].id
+		if _, err := sameAsStored(j.source, id, func() (pack.Loaded, error) { return alone.Load(id) }); err != nil {
+			return err
+		}
+		if err := j.ctx.Err(); err != nil {
+			return err
+		}
+	}
+	all := *j.source
+	all.Files = slices.Concat(alone.Files, all.Files)
+	return j.finish(&all)
+}
+
+// complete appends the borrowed bases to the pack, and writes its index.
+func (j *job) complete(path string, original origin) error {
+	var places array[pack.Place]
+	var borrowed []git.ID
+	for i := range j.slots.all {
+		if s := &j.slots.all[i]; s.borrowed {
+			borrowed = append(borrowed, s.id)
+		}
+	}
+	if err := places.reserve(j.scratch, len(j.items.all)+len(borrowed)); err != nil {
+		return err
+	}
+	defer places.buffer.Free()
+	for _, it := range j.items.all[1:] {
+		places.all = append(places.all, pack.Place{ID: j.slots.all[it.slot].id, Offset: uint64(it.offset), CRC: it.crc})
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	checksum := original.checksum
+	if len(borrowed) > 0 {
+		if places.all, checksum, err = j.appendBases(file, places.all, borrowed); err != nil {
+			return err
+		}
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return writeSynced(pack.Sibling(path, ".idx"), func(out io.Writer) error {
+		return pack.WriteIndex(out, j.format, places.all, checksum)
+	})
+}
+
+func (j *job) appendBases(file *os.File, places []pack.Place, bases []git.ID) (_ []pack.Place, checksum []byte, err error) {
+	out := bufio.NewWriter(io.NewOffsetWriter(file, int64(len(j.data))))
+	w := pack.Extend(out, j.format, j.data, places, len(bases))
+	for _, id := range bases {
+		object, err := j.source.Load(id)
+		if err != nil {
+			return nil, nil, err
+		}
+		w.Object(id, object.Kind, object.Data)
+		object.Free()
+	}
+	if checksum, err = w.Close(); err != nil {
+		return nil, nil, err
+	}
+	_, err = file.WriteAt(pack.AppendHeader(nil, len(w.Places())), 0)
+	return w.Places(), checksum, errors.Join(err, out.Flush())
+}
+
+func writeSynced(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// CheckStaged is Check for a pack that Stage has accepted, and that the caller
+// keeps open while it uses the result's methods.
+func (r Repo) CheckStaged(push *protocol.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
+	if c, err = r.begin(push, earlier); err != nil {
+		return nil, err
+	}
+	c.staged = file
+	c.all.Files = slices.Concat(c.before.Files, []*pack.File{file})
+	err = readEdge(file, func(_ origin, edge []byte) error {
+		c, err = c.checkEdge(func(yield func(git.ID, git.Kind) bool) {
+			for record := range slices.Chunk(edge, 1+r.Source.ObjectFormat.Size()) {
+				if !yield(git.IDOf(record[1:]), git.Kind(record[0])) {
+					return
+				}
+			}
+		})
+		return err
+	})
+	return c, err
+}
+
+// Original writes a staged pack as it was before Stage.
+func Original(out io.Writer, file *pack.File) error {
+	return readEdge(file, func(o origin, _ []byte) error {
+		entries := file.Bytes()[pack.HeaderBytes:o.size]
+		_, err := io.Copy(out, io.MultiReader(bytes.NewReader(o.header), bytes.NewReader(entries), bytes.NewReader(o.checksum)))
+		return err
+	})
+}
+
+// origin is what completing a pack overwrites.
+type origin struct {
+	// size leaves out the checksum.
+	size             int
+	header, checksum []byte
+}
+
+// writeEdge writes the origin, a kind and an id for each object of the edge, and a CRC.
+func writeEdge(file io.Writer, o origin, j *job) error {
+	sum := crc32.NewIEEE()
+	out := bufio.NewWriter(io.MultiWriter(file, sum)) // Keeps its first error for Flush.
+	_, _ = out.Write(slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(o.size)), o.header, o.checksum))
+	for id, kind := range j.edge() {
+		_, _ = out.Write(id.Append(append(out.AvailableBuffer(), byte(kind))))
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	_, err := file.Write(sum.Sum(nil))
+	return err
+}
+
+func readEdge(file *pack.File, use func(o origin, edge []byte) error) (err error) {
+	defer pack.Guard(debug.SetPanicOnFault(true), &err)
+	path := pack.Sibling(file.Path(), ".edge")
+	mapped, err := pack.Map(path)
+	if err != nil {
+		return err
+	}
+	defer mapped.Free()
+	const sizeBytes = 8
+	data, start, end := mapped.Data, sizeBytes+pack.HeaderBytes+file.Format().Size(), len(mapped.Data)-crc32.Size
+	if end < start || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return fmt.Errorf("%w: %s does not match its checksum", git.ErrDamaged, path)
+	}
+	return use(origin{
+		size:   int(binary.BigEndian.Uint64(data)),
+		header: data[sizeBytes:][:pack.HeaderBytes], checksum: data[sizeBytes+pack.HeaderBytes : start],
+	}, data[start:end])
+}
