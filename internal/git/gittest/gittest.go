@@ -86,6 +86,7 @@ func (r *Repo) Commit(message string, pathsAndContents ...string) git.ID {
 // Pack returns the thin pack that a push of revisions, such as "main" and "^main~2", would send.
 func (r *Repo) Pack(revisions ...string) []byte {
 	r.t.Helper()
-	input := strings.Join(revisions, "\n") + "\n"
-	return r.Pipe([]byte(input), "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
+	return r.Pipe(lines(revisions), "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
 }
+
+func lines(items []string) []byte { return []byte(strings.Join(items, "\n") + "\n") }
