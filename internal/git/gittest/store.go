@@ -103,7 +103,9 @@ func Blob(content string) git.Object { return git.Object{Kind: git.Blob, Data: [
 func Entry(modeAndName string, id git.ID) []byte { return id.Append([]byte(modeAndName + "\x00")) }
 
 // Tree returns a tree of those entries, in that order.
-func Tree(entries ...[]byte) git.Object { return git.Object{Kind: git.Tree, Data: slices.Concat(entries...)} }
+func Tree(entries ...[]byte) git.Object {
+	return git.Object{Kind: git.Tree, Data: slices.Concat(entries...)}
+}
 
 // Commit returns a commit with that date.
 func Commit(tree git.ID, seconds int, message string, parents ...git.ID) git.Object {

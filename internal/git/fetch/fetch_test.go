@@ -1,0 +1,156 @@
+package fetch_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+)
+
+func raw(ids ...git.ID) (list [][]byte) {
+	for _, id := range ids {
+		list = append(list, id.Bytes())
+	}
+	return list
+}
+
+func answer(t testing.TB, store *gittest.Store, request *protocol.Fetch) *protocol.Fetched {
+	fetched, err := fetch.Answer(&store.Source, request, nil, fetch.Small)
+	require.NoError(t, err)
+	return fetched
+}
+
+func count(t *testing.T, format git.Format, data []byte) int {
+	n, err := pack.ParseHeader(data, format)
+	require.NoError(t, err)
+	return int(n)
+}
+
+// tangle returns commits with merges, reverts and dates that mean nothing, the last of which reaches all.
+func tangle(repo *gittest.Repo, random *rand.Rand) (ids []git.ID) {
+	const commits = 40
+	var script strings.Builder
+	for i := 1; i <= commits; i++ {
+		fmt.Fprintf(&script, "commit refs/heads/main\nmark :%d\ncommitter A <a@b> %d +0000\ndata <<E\n%[1]d\nE\n", i, random.IntN(50))
+		if i > 1 {
+			first := max(1, i-1-random.IntN(4))
+			fmt.Fprintf(&script, "from :%d\n", first)
+			if first != i-1 {
+				fmt.Fprintf(&script, "merge :%d\n", i-1)
+			}
+		}
+		for range 2 {
+			content := strings.Repeat("a long line that versions share\n", 50) + fmt.Sprint(random.IntN(4))
+			fmt.Fprintf(&script, "M 100644 inline d%d/e%d/f%d\ndata <<E\n%s\nE\n", random.IntN(2), random.IntN(2), random.IntN(2), content)
+		}
+	}
+	repo.Pipe([]byte(script.String()), "fast-import", "--quiet")
+	for name := range strings.FieldsSeq(repo.Git("rev-list", "--topo-order", "--reverse", "main")) {
+		id, _ := repo.Format.ParseID([]byte(name))
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func TestGitCompletesItsHistoryFromTheAnswer(t *testing.T) {
+	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+		random := rand.New(rand.NewPCG(1, uint64(format)))
+		server := gittest.New(t, format)
+		ids := tangle(server, random)
+		store := server.Store("main")
+		for round := range 30 {
+			want := ids[random.IntN(len(ids))]
+			request := &protocol.Fetch{Wants: raw(want), Done: true, Thin: round%2 == 0}
+			client := gittest.New(t, format)
+			for range round % 3 {
+				have := ids[random.IntN(len(ids))]
+				client.Pipe(server.Pack(have.String()), "index-pack", "--stdin")
+				request.Haves = append(request.Haves, have.Bytes())
+			}
+			args := []string{"index-pack", "--stdin", "--strict"}
+			if request.Thin {
+				args = append(args, "--fix-thin")
+			}
+			client.Pipe(answer(t, store, request).Pack, args...)
+			client.Git("rev-list", "--objects", "--quiet", want.String())
+		}
+	})
+}
+
+// wide returns a store with two versions of a wide tree, both whole.
+func wide(t testing.TB) (store *gittest.Store, before, after git.ID) {
+	store = gittest.NewStore(t, git.SHA1)
+	entries := make([][]byte, 1000)
+	for i := range entries {
+		entries[i] = gittest.Entry(fmt.Sprintf("100644 file%04d", i), store.Add(gittest.Blob(fmt.Sprint(i))))
+	}
+	before = store.Add(gittest.Commit(store.Add(gittest.Tree(entries...)), 1, "before"))
+	entries[500] = gittest.Entry("100644 file0500", store.Add(gittest.Blob("changed")))
+	return store, before, store.Add(gittest.Commit(store.Add(gittest.Tree(entries...)), 2, "after", before))
+}
+
+func TestOneChangeToAWideTreeIsASmallAnswer(t *testing.T) {
+	store, before, after := wide(t)
+	fetched := answer(t, store, &protocol.Fetch{Wants: raw(after), Haves: raw(before), Thin: true})
+	require.Equal(t, raw(before), fetched.Common)
+	require.Equal(t, 3, count(t, git.SHA1, fetched.Pack))
+	require.Less(t, len(fetched.Pack), 500)
+	require.Less(t, store.Lookups, 20)
+}
+
+func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
+	store, _, after := wide(t)
+	stranger := gittest.Hash(git.SHA1, gittest.Blob("elsewhere"))
+	fetched := answer(t, store, &protocol.Fetch{Wants: raw(after), Haves: raw(stranger)})
+	require.Empty(t, fetched.Common)
+	require.Empty(t, fetched.Pack)
+
+	fetched = answer(t, store, &protocol.Fetch{Wants: raw(after, stranger), Done: true})
+	require.Equal(t, stranger.Bytes(), fetched.Unknown)
+	require.Empty(t, fetched.Pack)
+}
+
+func TestAFetchOverBudgetGivesUp(t *testing.T) {
+	store, _, after := wide(t)
+	for _, budget := range []fetch.Budget{{Objects: 100, Bytes: 1 << 20}, {Objects: 5000, Bytes: 10 << 10}, {Objects: 5000, Bytes: 100}} {
+		_, err := fetch.Answer(&store.Source, &protocol.Fetch{Wants: raw(after), Done: true}, nil, budget)
+		require.ErrorIs(t, err, git.ErrLarge)
+	}
+}
+
+func TestTagsFollowOnlyWhatIsSent(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	old := repo.Commit("old")
+	repo.Git("tag", "-m", "old", "old")
+	tip := repo.Commit("new")
+	repo.Git("tag", "-m", "inner", "inner")
+	repo.Git("tag", "-m", "outer", "outer", "inner")
+	tags := func(each func(tag, peeled git.ID)) error {
+		each(repo.ID("old"), old)
+		each(repo.ID("outer"), tip)
+		return nil
+	}
+	request := &protocol.Fetch{Wants: raw(tip), Haves: raw(old), IncludeTag: true}
+	fetched, err := fetch.Answer(&repo.Store("old", "outer").Source, request, tags, fetch.Small)
+	require.NoError(t, err)
+	require.Equal(t, 3, count(t, git.SHA1, fetched.Pack))
+
+	client := gittest.New(t, git.SHA1)
+	client.Pipe(fetched.Pack, "index-pack", "--stdin")
+	require.Equal(t, tip, client.ID(repo.ID("outer").String()+"^{}"))
+}
+
+func BenchmarkOneCommitOfAWideTree(b *testing.B) {
+	store, before, after := wide(b)
+	for b.Loop() {
+		answer(b, store, &protocol.Fetch{Wants: raw(after), Haves: raw(before), Thin: true})
+	}
+}

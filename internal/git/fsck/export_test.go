@@ -1,0 +1,3 @@
+package fsck
+
+var Settings = settings

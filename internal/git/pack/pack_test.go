@@ -1,0 +1,187 @@
+package pack_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
+)
+
+// history returns a repository whose pack has chains of deltas.
+func history(t testing.TB, format git.Format) *gittest.Repo {
+	repo := gittest.New(t, format)
+	var text strings.Builder
+	for i := range 12 {
+		for line := range 20 {
+			fmt.Fprintf(&text, "line %d of version %d\n", line*line, i)
+		}
+		repo.Commit("edit", "dir/file", text.String(), fmt.Sprint("dir/", i), "")
+	}
+	return repo
+}
+
+func requireSound(t *testing.T, source git.Source, ids []git.ID) {
+	t.Helper()
+	require.NotEmpty(t, ids)
+	for _, id := range ids {
+		object, err := source.Read(id)
+		require.NoError(t, err)
+		require.Equal(t, id, gittest.Hash(source.Format(), object))
+		kind, err := source.Kind(id)
+		require.NoError(t, err)
+		require.Equal(t, object.Kind, kind)
+	}
+}
+
+// save writes a pack and its index, and returns the pack's path.
+func save(t testing.TB, data, index []byte) string {
+	path := filepath.Join(t.TempDir(), "test.pack")
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	require.NoError(t, os.WriteFile(pack.Sibling(path, ".idx"), index, 0o600))
+	return path
+}
+
+func fold(t testing.TB, source *pack.Source, ids []git.ID) (data, index []byte) {
+	var packOut, indexOut bytes.Buffer
+	_, err := pack.Fold(source, ids, &packOut, &indexOut)
+	require.NoError(t, err)
+	return packOut.Bytes(), indexOut.Bytes()
+}
+
+func TestEveryObjectOfGitsPackReadsBack(t *testing.T) {
+	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+		store := history(t, format).Store("main")
+		for _, cache := range []*pack.Cache{nil, pack.NewCache(64 << 10), pack.NewCache(1 << 20)} {
+			store.Cache = cache
+			requireSound(t, store, slices.Collect(store.Files[0].IDs()))
+		}
+	})
+}
+
+func TestFoldingAnyPartGivesThePackAndIndexThatGitExpects(t *testing.T) {
+	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+		repo := history(t, format)
+		store := repo.Store("main")
+		all := slices.Collect(store.Files[0].IDs())
+		for _, ids := range [][]git.ID{all, all[:len(all)/2]} {
+			data, index := fold(t, &store.Source, ids)
+			path := save(t, data, index)
+			repo.Git("index-pack", "-o", path+".git.idx", path)
+			want, err := os.ReadFile(path + ".git.idx")
+			require.NoError(t, err)
+			require.Equal(t, want, index)
+			require.Less(t, len(data), 3*len(store.Files[0].Bytes())/2, "deltas are kept")
+
+			folded := gittest.NewStore(t, format)
+			folded.Open(path)
+			requireSound(t, folded, ids)
+		}
+	})
+}
+
+func TestFoldingBreaksACycleBetweenTwoPlacesOfTheSameObjects(t *testing.T) {
+	a, b := gittest.Blob(strings.Repeat("a", 99)), gittest.Blob(strings.Repeat("a", 99)+"b")
+	idA, idB := gittest.Hash(git.SHA1, a), gittest.Hash(git.SHA1, b)
+	asDelta := func(base git.ID, from, to git.Object) git.Packed {
+		delta := pack.Diff(from.Data, to.Data)
+		return git.Packed{Kind: git.Blob, Base: base, Size: uint64(len(delta)), Deflated: pack.Deflate(delta)}
+	}
+	first, second := gittest.NewStore(t, git.SHA1), gittest.NewStore(t, git.SHA1)
+	first.Add(a)
+	first.Publish(func(yield func(git.ID, git.Packed) bool) { yield(idB, asDelta(idA, a, b)) })
+	data, index := fold(t, &first.Source, []git.ID{idA, idB})
+	second.Open(save(t, data, index))
+	second.Publish(func(yield func(git.ID, git.Packed) bool) { yield(idA, asDelta(idB, b, a)) })
+
+	data, index = fold(t, &second.Source, []git.ID{idA, idB})
+	folded := gittest.NewStore(t, git.SHA1)
+	folded.Open(save(t, data, index))
+	requireSound(t, folded, []git.ID{idA, idB})
+}
+
+func TestTheCacheShowsNoRepositoryTheObjectsOfAnother(t *testing.T) {
+	mine, other := gittest.NewStore(t, git.SHA1), gittest.NewStore(t, git.SHA1)
+	other.Cache = mine.Cache
+	id := mine.Add(gittest.Blob("secret"))
+	requireSound(t, mine, []git.ID{id})
+	object, err := other.Read(id)
+	require.NoError(t, err)
+	require.Zero(t, object)
+}
+
+func TestAPackCutShortUnderItsReaderIsDamage(t *testing.T) {
+	store := history(t, git.SHA1).Store("main")
+	ids := slices.Collect(store.Files[0].IDs())
+	require.NoError(t, os.Chmod(store.Files[0].Path(), 0o600))
+	require.NoError(t, os.Truncate(store.Files[0].Path(), 0))
+	_, err := store.Read(ids[0])
+	require.ErrorIs(t, err, git.ErrDamaged)
+	_, err = pack.Open(store.Files[0].Path(), git.SHA1)
+	require.ErrorIs(t, err, git.ErrDamaged)
+}
+
+func TestAnIndexHoldsOffsetsPastFourGigabytes(t *testing.T) {
+	id := gittest.Hash(git.SHA1, gittest.Blob(""))
+	var index bytes.Buffer
+	require.NoError(t, pack.WriteIndex(&index, git.SHA1, []pack.Place{{ID: id, Offset: 5 << 30, CRC: 7}}, id.Bytes()))
+	require.Equal(t, fmt.Sprintf("%d %s (00000007)\n", 5<<30, id), string(gittest.New(t, git.SHA1).Pipe(index.Bytes(), "show-index")))
+
+	path := save(t, pack.AppendHeader(nil, 1), index.Bytes())
+	sparse, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = sparse.WriteAt(slices.Concat(pack.AppendEntry(nil, git.Blob, git.ID{}, 0), pack.Deflate(nil), id.Bytes()), 5<<30)
+	require.NoError(t, err)
+	require.NoError(t, sparse.Close())
+	store := gittest.NewStore(t, git.SHA1)
+	store.Open(path)
+	requireSound(t, store, []git.ID{id})
+}
+
+func FuzzDelta(f *testing.F) {
+	f.Add([]byte("the base"), []byte("the new base"))
+	f.Add(make([]byte, 70000), make([]byte, 70001))
+	f.Add([]byte("abcd"), []byte{4, 3, 0x91, 1, 2, 1, 'x'})
+	f.Fuzz(func(t *testing.T, base, other []byte) {
+		if size, err := pack.DeltaSize(other); err == nil && size < 1<<20 {
+			_ = pack.Patch(make([]byte, size), base, other) // Must not panic.
+		}
+		if len(other) > 0 {
+			out := make([]byte, len(other))
+			require.NoError(t, pack.Patch(out, base, pack.Diff(base, other)))
+			require.Equal(t, other, out)
+		}
+	})
+}
+
+// Any pack and index give objects or ErrDamaged, and neither panic nor hang.
+func FuzzFile(f *testing.F) {
+	store := history(f, git.SHA1).Store("main~9")
+	index, err := os.ReadFile(pack.Sibling(store.Files[0].Path(), ".idx"))
+	require.NoError(f, err)
+	f.Add(slices.Clone(store.Files[0].Bytes()), index)
+	f.Fuzz(func(t *testing.T, data, index []byte) {
+		file, err := pack.Open(save(t, data, index), git.SHA1)
+		if err == nil {
+			defer file.Close()
+			source := &pack.Source{Files: []*pack.File{file}, MaxBytes: 1 << 20}
+			for id := range file.IDs() {
+				_, _ = source.Read(id)
+			}
+			_, err = pack.Assemble(io.Discard, source, pack.Selection{IDs: slices.Compact(slices.SortedFunc(file.IDs(), git.ID.Compare))})
+		}
+		if err != nil && !errors.Is(err, git.ErrLarge) {
+			require.ErrorIs(t, err, git.ErrDamaged)
+		}
+	})
+}
