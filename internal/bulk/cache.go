@@ -18,10 +18,9 @@ const (
 	keepFor = 5 * time.Minute
 	// headBytes of each answer stay in memory, so that a small one needs no file.
 	headBytes = chunkBytes
+	// stallFor is how long a reader may hold up an answer that is too large to keep.
+	stallFor = time.Minute
 )
-
-// stallFor is how long a reader may hold up an answer that is too large to keep.
-var stallFor = time.Minute
 
 var errStalled = errors.New("the client stopped reading")
 
@@ -66,6 +65,7 @@ type answer struct {
 	ended    bool
 	err      error
 	listed   bool
+	expiry   *time.Timer
 	readers  map[*reader]struct{}
 }
 
@@ -140,6 +140,9 @@ func (a *answer) tidy() {
 	if a.listed || !a.ended || len(a.readers) > 0 {
 		return
 	}
+	if a.expiry != nil {
+		a.expiry.Stop()
+	}
 	if a.file != nil {
 		go a.file.Close() // Freeing a large file takes a while.
 	}
@@ -165,7 +168,7 @@ func (a *answer) end(err error, keep bool) {
 	if err != nil || !keep {
 		a.unlist()
 	} else {
-		time.AfterFunc(keepFor, func() {
+		a.expiry = time.AfterFunc(keepFor, func() {
 			a.cache.mu.Lock()
 			defer a.cache.mu.Unlock()
 			a.unlist()

@@ -1,0 +1,57 @@
+package bulk
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+)
+
+func TestVerifyVisitsEveryRepositoryAndReportsTheUnsound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	c.commit(1 << 20)
+	c.push(main, c.a)
+	for i := range verifyPage + 1 {
+		c.setMeta(fmt.Sprint("p", i), c.meta(1), c.a)
+	}
+	c.spoil(c.a)
+	var all, unsound []string
+	require.NoError(t, c.gateway.Verify(t.Context(), "a", "", func(v Verified) error {
+		if all = append(all, v.Repo); v.Fault != "" {
+			unsound = append(unsound, v.Repo)
+		}
+		return nil
+	}))
+	require.Len(t, all, verifyPage+2)
+	require.True(t, slices.IsSorted(all))
+	require.Equal(t, []string{repo}, unsound)
+	require.True(t, c.a.damaged.Load())
+}
+
+func TestListRepos(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	for _, name := range []string{"p3", "p1", "p2", "p4", "q"} {
+		c.setMeta(name, c.meta(1), c.a)
+	}
+	deleted := c.meta(1)
+	deleted.DeletedMs = 1
+	c.setMeta("p2", deleted, c.a)
+	names := func(listing Listing) (names []string) {
+		listed, err := c.gateway.ListRepos(t.Context(), "a", listing)
+		require.NoError(t, err)
+		for _, l := range listed {
+			names = append(names, fmt.Sprint(l.Repo, "@", l.State.Position))
+		}
+		return names
+	}
+	require.Equal(t, []string{"p1@1", "p3@1"}, names(Listing{Limit: 2}))
+	require.Equal(t, []string{"p4@1"}, names(Listing{Prefix: "p", After: "p3", Limit: 2}))
+	require.Equal(t, []string{"p2@2"}, names(Listing{Deleted: true, Limit: 2}))
+	_, err := c.gateway.ListRepos(t.Context(), "a", Listing{})
+	require.ErrorContains(t, err, "limit")
+}
