@@ -36,6 +36,7 @@ func newBudget(busy func() bool) *budget {
 }
 
 func (b *budget) spend(ctx context.Context, bytes int) error {
+	copiedBytes.Add(float64(bytes))
 	for bytes = max(bytes, leastChargeBytes); bytes > 0; bytes -= chunkBytes {
 		limiter := b.calm
 		if b.busy != nil && b.busy() {
@@ -54,7 +55,6 @@ func (b *budget) pace(stream grpc.ServerStreamingServer[bulkpb.Chunk]) chunkWrit
 		if err := b.spend(stream.Context(), len(data)); err != nil {
 			return err
 		}
-		copiedBytes.Add(float64(len(data)))
 		return stream.Send(&bulkpb.Chunk{Data: data})
 	}
 }

@@ -11,7 +11,7 @@ var (
 	streams     = promauto.NewCounterVec(metric("streams_total", "Streams that this node answered."), []string{"kind", "result"})
 	packings    = promauto.NewCounter(metric("upload_packs_total", "Runs of git upload-pack."))
 	cacheHits   = promauto.NewCounter(metric("cache_hits_total", "Clones and fetches that shared another's pack."))
-	copiedBytes = promauto.NewCounter(metric("copied_bytes_total", "Bytes of packs sent to repair peers."))
+	copiedBytes = promauto.NewCounter(metric("copied_bytes_total", "Bytes sent to repair peers."))
 )
 
 func metric(name, help string) prometheus.CounterOpts {

@@ -39,11 +39,7 @@ func (p *peers) CopyPack(node, repo string, push *protocol.Push) error {
 		if err := pack.fill(); err != nil {
 			return err
 		}
-		err = stage(ctx, p.store, repo, push, pack)
-		if _, rejected := errors.AsType[*replica.Rejection](err); rejected {
-			return fmt.Errorf("the pack that it staged is rejected here: %w", err)
-		}
-		return err
+		return stage(ctx, p.store, repo, push, pack)
 	})
 }
 
@@ -158,6 +154,9 @@ func (c *copying) bring(ctx context.Context, wants [][]byte) error {
 	plan, err := c.stub.Plan(ctx, request)
 	if err != nil {
 		return err
+	}
+	if len(plan.Pack) > 0 {
+		return c.store.Import(ctx, c.repo, c.shelf, c.format, bytes.NewReader(plan.Pack))
 	}
 	rest := request.Wants
 	for _, slice := range cut(plan.Items, c.sliceBytes) {

@@ -25,8 +25,11 @@ const milestoneBytes = 1 << 20
 func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bulkpb.Milestones, error) {
 	plan := &bulkpb.Milestones{}
 	err := s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
-		small := &protocol.Fetch{Generation: view.Row().State.Meta.Generation, Wants: wants, Haves: haves, Done: true, Thin: true}
-		if _, err := view.Fetch(small); !errors.Is(err, replica.ErrLarge) {
+		small, err := view.Fetch(&protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, OfsDelta: true})
+		if err == nil {
+			plan.Pack = small.Pack
+			return s.budget.spend(ctx, len(plan.Pack))
+		} else if !errors.Is(err, replica.ErrLarge) {
 			return err
 		}
 		dir, err := view.GitDir()

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -171,16 +170,18 @@ func TestReadMovesToAnotherNode(t *testing.T) {
 	}
 }
 
-// This one is not parallel, as it counts the process's runs of Git.
 func TestIdenticalFetchesShareOnePackWhileItIsRight(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, git.SHA1)
 	request := fetchOf(c.commit(1<<20), "include-tag")
 	c.push(main, c.a)
-	before := testutil.ToFloat64(packings)
-	requireRuns := func(runs int, objects uint32) {
+	cache := c.a.server.service.cache
+	requirePacks := func(packs int, objects uint32) {
 		t.Helper()
 		require.Equal(t, objects, c.objectsIn(request, "a"))
-		require.EqualValues(t, runs, testutil.ToFloat64(packings)-before)
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		require.Equal(t, packs, cache.answers.Len())
 	}
 	var clones errgroup.Group
 	for range 20 {
@@ -188,20 +189,20 @@ func TestIdenticalFetchesShareOnePackWhileItIsRight(t *testing.T) {
 		clones.Go(func() error { return c.gateway.UploadPack(t.Context(), source, request, io.Discard) })
 	}
 	require.NoError(t, clones.Wait())
-	requireRuns(1, 3)
+	requirePacks(1, 3)
 
 	c.commit(100)
 	c.push(main, c.a)
-	requireRuns(1, 3)
+	requirePacks(1, 3)
 
 	c.work.Git("tag", "-am", "release", "v1", "main~")
 	c.push("refs/tags/v1", c.a)
-	requireRuns(2, 4)
+	requirePacks(2, 4)
 
 	purged := c.meta(1)
 	purged.PurgedMs = 1
 	c.setMeta(repo, purged, c.a)
-	requireRuns(3, 4)
+	requirePacks(3, 4)
 
 	c.setMeta(repo, c.meta(2), c.a)
 	_, err := c.upload(request, "a")

@@ -18,7 +18,7 @@ const (
 	// activeFor is how long after its last use a pair's heartbeat stays fast.
 	activeFor = 400 * time.Millisecond
 	// idleBeat is the time between pings, or dials, for a pair that is not in use.
-	idleBeat = 5 * time.Second
+	idleBeat = 8 * time.Second
 )
 
 var errSilent = errors.New("no answer to heartbeats")
@@ -55,7 +55,7 @@ func (t *Transport) heartbeat() {
 		if busy {
 			continue
 		}
-		timer.Reset(idleBeat / 4)
+		timer.Reset(idleBeat / 2)
 		select {
 		case <-timer.C:
 		case <-t.rouse:

@@ -520,8 +520,10 @@ func (x *Milestone) GetBytes() uint64 {
 }
 
 type Milestones struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*Milestone           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*Milestone           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// The whole copy, if it is small.
+	Pack          []byte `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (*Milestones) Descriptor() ([]byte, []int) {
 func (x *Milestones) GetItems() []*Milestone {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *Milestones) GetPack() []byte {
+	if x != nil {
+		return x.Pack
 	}
 	return nil
 }
@@ -816,10 +825,11 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x05haves\x18\x04 \x03(\fR\x05haves\"1\n" +
 	"\tMilestone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\";\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"O\n" +
 	"\n" +
 	"Milestones\x12-\n" +
-	"\x05items\x18\x01 \x03(\v2\x17.quorate.bulk.MilestoneR\x05items\"#\n" +
+	"\x05items\x18\x01 \x03(\v2\x17.quorate.bulk.MilestoneR\x05items\x12\x12\n" +
+	"\x04pack\x18\x02 \x01(\fR\x04pack\"#\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\"k\n" +
 	"\vListRequest\x12\x16\n" +
