@@ -20,11 +20,9 @@ import (
 )
 
 const (
-	// A call that takes longer than pingEvery pings its node, and ends after so
-	// many pings in a row time out. One could be this process's own pause.
-	pingEvery   = 500 * time.Millisecond
-	pingTimeout = 2 * time.Second
+	// A call ends once its node has missed so many pings in a row. One could be this process's own pause.
 	missedPings = 2
+	pingTimeout = 2 * time.Second
 	// idleFor is how long an unused connection stays open.
 	idleFor = time.Minute
 )
@@ -92,34 +90,38 @@ func (c *Client) call(ctx context.Context, to route, fn func(context.Context, bu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stub := bulkpb.NewBulkClient(conn)
-	defer time.AfterFunc(pingEvery, func() {
-		if wentSilent(ctx, stub) {
-			cancel(errSilent)
-			c.disconnect(to, conn)
-		}
-	}).Stop()
+	defer watch(ctx, stub, pingTimeout, func() {
+		cancel(errSilent)
+		c.disconnect(to, conn)
+	})()
 	if err := fn(ctx, stub); err != nil {
 		return fmt.Errorf("%s: %w", to.node, cmp.Or(context.Cause(ctx), fromStatus(err)))
 	}
 	return nil
 }
 
-// wentSilent pings until the node misses too many, or ctx ends.
-func wentSilent(ctx context.Context, stub bulkpb.BulkClient) bool {
-	for missed := 0; missed < missedPings; {
-		ping, cancel := context.WithTimeout(ctx, pingTimeout)
-		_, err := stub.Ping(ping, &bulkpb.Empty{})
-		cancel()
-		if missed++; err == nil {
-			missed = 0
+// watch pings a node until stop, and calls silent if it misses too many. A short call sends no ping.
+func watch(ctx context.Context, stub bulkpb.BulkClient, timeout time.Duration, silent func()) (stop context.CancelFunc) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for missed := 0; missed < missedPings; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(timeout / 4):
+			}
+			ping, cancel := context.WithTimeout(ctx, timeout)
+			_, err := stub.Ping(ping, &bulkpb.Empty{})
+			cancel()
+			if missed++; err == nil {
+				missed = 0
+			}
 		}
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(pingEvery):
+		if ctx.Err() == nil {
+			silent()
 		}
-	}
-	return true
+	}()
+	return stop
 }
 
 func (c *Client) connect(to route) (*grpc.ClientConn, error) {

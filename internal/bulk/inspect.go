@@ -29,7 +29,7 @@ func (c *Client) Verify(ctx context.Context, node, repo string, fn func(Verified
 		if err != nil {
 			return err
 		}
-		return each(stream, func(page *bulkpb.Repos) error {
+		return each(stream.Recv, func(page *bulkpb.Repos) error {
 			for _, r := range page.Items {
 				if err := fn(Verified{r.Name, r.State, r.Fault}); err != nil {
 					return err

@@ -18,6 +18,7 @@ func TestVerifyVisitsEveryRepositoryAndReportsTheUnsound(t *testing.T) {
 	for i := range verifyPage + 1 {
 		c.setMeta(fmt.Sprint("p", i), c.meta(1), c.a)
 	}
+	require.NoError(t, c.a.store.Sync())
 	c.spoil(c.a)
 	var all, unsound []string
 	require.NoError(t, c.gateway.Verify(t.Context(), "a", "", func(v Verified) error {
@@ -41,6 +42,7 @@ func TestListRepos(t *testing.T) {
 	deleted := c.meta(1)
 	deleted.DeletedMs = 1
 	c.setMeta("p2", deleted, c.a)
+	require.NoError(t, c.a.store.Sync())
 	names := func(listing Listing) (names []string) {
 		listed, err := c.gateway.ListRepos(t.Context(), "a", listing)
 		require.NoError(t, err)

@@ -64,7 +64,7 @@ func (p *peers) Snapshot(node, repo string, mine *protocol.Row) (*protocol.Snaps
 		if err != nil {
 			return err
 		}
-		if snapshot, err = receiveSnapshot(stream); err != nil {
+		if snapshot, err = receiveSnapshot(stream.Recv); err != nil {
 			return err
 		}
 		if !whole(snapshot) {

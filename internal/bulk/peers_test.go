@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -142,7 +143,7 @@ func TestNothingIsCopiedFromTheBadSide(t *testing.T) {
 			scenario.harm(c)
 			_, err := c.b.peers.Snapshot("a", repo, c.row(c.b))
 			require.Error(t, err)
-			require.Eventually(t, func() bool { return c.a.damaged.Load() == scenario.reports }, patience, pingEvery/10)
+			require.Eventually(t, func() bool { return c.a.damaged.Load() == scenario.reports }, patience, time.Millisecond)
 		})
 	}
 }

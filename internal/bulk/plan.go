@@ -24,27 +24,32 @@ const milestoneBytes = 1 << 20
 
 func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bulkpb.Milestones, error) {
 	plan := &bulkpb.Milestones{}
+	// A small copy takes no turn, as a push may be waiting for it.
 	err := s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
 		small, err := view.Fetch(&protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, OfsDelta: true})
-		if err == nil {
-			plan.Pack = small.Pack
-			return s.budget.spend(ctx, len(plan.Pack))
-		} else if !errors.Is(err, replica.ErrLarge) {
-			return err
-		}
-		dir, err := view.GitDir()
-		if err != nil {
-			return err
-		}
-		defer dir.Close()
-		plan.Items, err = milestones(ctx, stock.Git{Dir: dir.Path}, wants, haves)
+		plan.Pack = small.GetPack()
 		return err
 	})
+	if err == nil {
+		err = s.budget.spend(ctx, len(plan.Pack))
+	} else if errors.Is(err, replica.ErrLarge) {
+		err = s.budget.do(ctx, request.Repo, func() error {
+			return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) (err error) {
+				plan.Items, err = milestones(ctx, view, wants, haves)
+				return err
+			})
+		})
+	}
 	return plan, toStatus(err)
 }
 
 // milestones walks what wants reach and haves do not, oldest first.
-func milestones(ctx context.Context, git stock.Git, wants, haves [][]byte) (items []*bulkpb.Milestone, err error) {
+func milestones(ctx context.Context, view *store.View, wants, haves [][]byte) (items []*bulkpb.Milestone, err error) {
+	dir, err := view.GitDir()
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
 	var revisions []byte
 	for _, id := range wants {
 		revisions = fmt.Appendf(revisions, "%x\n", id)
@@ -56,7 +61,7 @@ func milestones(ctx context.Context, git stock.Git, wants, haves [][]byte) (item
 	run := func(stdin io.Reader, args ...string) io.Reader {
 		r, w := io.Pipe()
 		context.AfterFunc(ctx, func() { r.Close() })
-		cmd := git.Command(ctx, args...)
+		cmd := stock.Git{Dir: dir.Path}.Command(ctx, args...)
 		cmd.Stdin, cmd.Stdout = stdin, w
 		group.Go(func() error {
 			defer w.Close()

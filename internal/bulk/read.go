@@ -28,11 +28,15 @@ const (
 
 var errSlow = errors.New("slow to take up the read")
 
-// readFromAny opens a stream on one node after another until consume succeeds or fails for good.
-func readFromAny[T any](ctx context.Context, c *Client, nodes []string,
-	open func(context.Context, bulkpb.BulkClient) (grpc.ServerStreamingClient[T], error),
-	consume func(grpc.ServerStreamingClient[T]) (retry bool, err error),
-) error {
+// read is a stream that any of a repository's replicas could give.
+type read[T any] struct {
+	open func(context.Context, bulkpb.BulkClient) (grpc.ServerStreamingClient[T], error)
+	// consume reports whether another node could start over if it fails.
+	consume func(next func() (*T, error)) (retry bool, err error)
+}
+
+// fromAny asks one node after another until one succeeds, or it is too late to start over.
+func (r read[T]) fromAny(ctx context.Context, c *Client, nodes []string) error {
 	var failures []error
 	queue := slices.Clone(nodes)
 	for i := 0; i < len(queue); i++ {
@@ -40,24 +44,7 @@ func readFromAny[T any](ctx context.Context, c *Client, nodes []string,
 		if i >= len(nodes) || i == len(queue)-1 {
 			patience = secondPatience
 		}
-		attempt, cancel := context.WithCancelCause(ctx)
-		slow := time.AfterFunc(patience, func() { cancel(errSlow) })
-		retry := true
-		err := c.call(attempt, route{queue[i], narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
-			stream, err := open(ctx, stub)
-			if err != nil {
-				return err
-			}
-			_, _ = stream.Header() // If this fails, so does the first Recv, with the reason.
-			if !slow.Stop() {
-				return errSlow
-			}
-			retry, err = consume(stream)
-			return err
-		})
-		slow.Stop()
-		cancel(nil)
-		switch {
+		switch retry, err := r.from(ctx, c, queue[i], patience); {
 		case err == nil || !retry || ctx.Err() != nil:
 			return err
 		case errors.Is(err, ErrGeneration):
@@ -69,6 +56,31 @@ func readFromAny[T any](ctx context.Context, c *Client, nodes []string,
 		}
 	}
 	return unavailable(failures)
+}
+
+func (r read[T]) from(ctx context.Context, c *Client, node string, patience time.Duration) (retry bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	giveUp := func() { cancel(errSlow) }
+	untaken := time.AfterFunc(patience, giveUp)
+	defer untaken.Stop()
+	retry = true
+	err = c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+		stream, err := r.open(ctx, stub)
+		if err != nil {
+			return err
+		}
+		_, _ = stream.Header() // If this fails, so does the first Recv, with the reason.
+		untaken.Stop()
+		// Git may take long to begin. Until it does, leaving a node that has gone silent costs nothing.
+		begun := watch(ctx, stub, patience, giveUp)
+		retry, err = r.consume(func() (*T, error) {
+			defer begun()
+			return stream.Recv()
+		})
+		return err
+	})
+	return retry, err
 }
 
 // takeUp is with for a gateway's read, which needs a current replica and is told once it has one.
@@ -89,14 +101,15 @@ func (s Source) request() *bulkpb.ReadRequest { return &bulkpb.ReadRequest{Repo:
 // Refs returns a repository's state with all its references, in order.
 func (c *Client) Refs(ctx context.Context, from Source) (*protocol.State, []*protocol.Ref, error) {
 	var snapshot *protocol.Snapshot
-	err := readFromAny(ctx, c, from.Nodes,
-		func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
+	err := read[protocol.Snapshot]{
+		open: func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
 			return stub.Refs(ctx, from.request())
 		},
-		func(stream grpc.ServerStreamingClient[protocol.Snapshot]) (retry bool, err error) {
-			snapshot, err = receiveSnapshot(stream)
+		consume: func(next func() (*protocol.Snapshot, error)) (retry bool, err error) {
+			snapshot, err = receiveSnapshot(next)
 			return true, err
-		})
+		},
+	}.fromAny(ctx, c, from.Nodes)
 	return snapshot.GetState(), snapshot.GetRefs(), err
 }
 
@@ -134,9 +147,9 @@ func sendSnapshot(snapshot *protocol.Snapshot, send func(*protocol.Snapshot) err
 	}
 }
 
-func receiveSnapshot(stream grpc.ServerStreamingClient[protocol.Snapshot]) (*protocol.Snapshot, error) {
+func receiveSnapshot(next func() (*protocol.Snapshot, error)) (*protocol.Snapshot, error) {
 	whole := &protocol.Snapshot{}
-	if err := each(stream, func(part *protocol.Snapshot) error {
+	if err := each(next, func(part *protocol.Snapshot) error {
 		whole.State = part.State
 		whole.Refs = append(whole.Refs, part.Refs...)
 		whole.Entries = append(whole.Entries, part.Entries...)

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/bulk/bulkpb"
 	"quorate/internal/protocol"
+	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -46,36 +47,36 @@ func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingSe
 
 func (s *service) Objects(request *bulkpb.ObjectsRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
 	ctx := stream.Context()
-	return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
-		w := bufio.NewWriterSize(s.budget.pace(stream), chunkBytes)
-		if err := view.WritePack(ctx, w, wants, haves); err != nil {
-			return err
-		}
-		return w.Flush()
+	return s.budget.do(ctx, request.Repo, func() error {
+		return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
+			w := bufio.NewWriterSize(s.budget.pace(stream), chunkBytes)
+			if err := view.WritePack(ctx, w, wants, haves); err != nil {
+				return err
+			}
+			return w.Flush()
+		})
 	})
 }
 
-// lend calls use, in its turn, with those of the request's ids that are here, if any want is.
+// lend calls use with those of the request's ids that are here, if any want is.
 func (s *service) lend(ctx context.Context, request *bulkpb.ObjectsRequest, use func(view *store.View, wants, haves [][]byte) error) error {
-	return s.budget.do(ctx, request.Repo, func() error {
-		return s.with(&bulkpb.ReadRequest{Repo: request.Repo}, func(view *store.View) error {
-			meta := view.Row().GetState().GetMeta()
-			if meta.GetShelf() != request.Shelf || request.Shelf == 0 {
-				return fmt.Errorf("the replica does not have shelf %d", request.Shelf)
-			}
-			wants, err1 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Wants)
-			haves, err2 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Haves)
-			err := errors.Join(err1, err2)
-			if err == nil && len(wants) < len(request.Wants) {
-				err = s.holdsTips(request.Repo, view, request.Wants)
-			}
-			if err != nil || len(wants) == 0 {
-				return err
-			}
-			if err = use(view, wants, haves); err != nil && ctx.Err() == nil {
-				s.suspect(request.Repo, err)
-			}
+	return s.with(&bulkpb.ReadRequest{Repo: request.Repo}, func(view *store.View) error {
+		meta := view.Row().GetState().GetMeta()
+		if meta.GetShelf() != request.Shelf || request.Shelf == 0 {
+			return fmt.Errorf("the replica does not have shelf %d", request.Shelf)
+		}
+		wants, err1 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Wants)
+		haves, err2 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Haves)
+		err := errors.Join(err1, err2)
+		if err == nil && len(wants) < len(request.Wants) {
+			err = s.holdsTips(request.Repo, view, request.Wants)
+		}
+		if err != nil || len(wants) == 0 {
 			return err
-		})
+		}
+		if err = use(view, wants, haves); err != nil && ctx.Err() == nil && !errors.Is(err, replica.ErrLarge) {
+			s.suspect(request.Repo, err)
+		}
+		return err
 	})
 }

@@ -56,10 +56,10 @@ func unavailable(failures []error) error {
 	return fmt.Errorf("%w: %v", ErrUnavailable, failures)
 }
 
-// each calls fn for every item of a stream that has just been opened.
-func each[T any](stream grpc.ServerStreamingClient[T], fn func(*T) error) error {
+// each calls fn for every item of a stream.
+func each[T any](next func() (*T, error), fn func(*T) error) error {
 	for {
-		item, err := stream.Recv()
+		item, err := next()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -36,27 +37,28 @@ var uploadConfig = []string{
 }
 
 // clientsFault matches how upload-pack words its refusal of a request. Any other failure may be this replica's.
-var clientsFault = regexp.MustCompile(`fatal: (git upload-pack: (not our ref|protocol error|expected|ambiguous|deepen|filtering)|` +
+var clientsFault = regexp.MustCompile(`fatal: ((?:git upload-pack: (not our ref|protocol error|expected|ambiguous|deepen|filtering)|` +
 	`protocol error|unexpected line|expected |[Ii]nvalid (filter|deepen|shallow|command)|filter '|unknown (capability|ref)|` +
-	`no commits selected|mismatched object format|multiple filter|the remote end hung up)`)
+	`no commits selected|mismatched object format|multiple filter|the remote end hung up).*)`)
 
 // UploadPack writes stock Git's answer to w, which may be Git's refusal. If it
 // fails before the first byte, every node was tried.
 func (c *Client) UploadPack(ctx context.Context, from Source, upload Upload, w io.Writer) error {
 	request := &bulkpb.UploadRequest{At: from.request(), Generation: upload.Generation, Version: uint32(upload.Version), Body: upload.Request}
-	return readFromAny(ctx, c, from.Nodes,
-		func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[bulkpb.Chunk], error) {
+	return read[bulkpb.Chunk]{
+		open: func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[bulkpb.Chunk], error) {
 			return stub.UploadPack(ctx, request)
 		},
-		func(stream grpc.ServerStreamingClient[bulkpb.Chunk]) (retry bool, err error) {
+		consume: func(next func() (*bulkpb.Chunk, error)) (retry bool, err error) {
 			retry = true
-			err = each(stream, func(chunk *bulkpb.Chunk) error {
+			err = each(next, func(chunk *bulkpb.Chunk) error {
 				retry = false
 				_, err := w.Write(chunk.Data)
 				return err
 			})
 			return retry, err
-		})
+		},
+	}.fromAny(ctx, c, from.Nodes)
 }
 
 // upload is one request to upload-pack.
@@ -138,44 +140,52 @@ func (s *service) keyOf(u upload, view *store.View) (cacheKey, error) {
 	return cacheKey(h.Sum(nil)), err
 }
 
-// answer runs Git for whoever reads a.
+// answer writes and ends a, in its turn.
 func (s *service) answer(u upload, a *answer) {
-	repo := u.At.Repo
-	var refused bool
-	err := s.uploads.do(a.ctx, repo, func() error {
-		// A view of its own, since one held while waiting would keep old data alive.
-		var dir *store.GitDir
-		if err := s.with(u.At, func(view *store.View) (err error) {
-			if err = u.suits(view.Row().GetState()); err == nil {
-				dir, err = view.GitDir()
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-		defer dir.Close()
-
-		packings.Inc()
-		defer time.AfterFunc(holdFor, a.release).Stop()
-		git := stock.Git{Dir: dir.Path, Config: uploadConfig, Env: []string{fmt.Sprintf("GIT_PROTOCOL=version=%d", u.Version)}}
-		cmd := git.Command(a.ctx, "upload-pack", "--stateless-rpc", dir.Path)
-		cmd.Stdin, cmd.Stdout = bytes.NewReader(u.Body), a
-		err := stock.RunNice(cmd)
-		if err == nil || a.ctx.Err() != nil {
-			return err
-		}
-		reason := clientsFault.FindStringIndex(err.Error())
-		if reason == nil {
-			s.suspect(repo, err)
-			return err
-		}
-		if err := s.with(u.At, func(view *store.View) error { return s.holdsTips(repo, view, u.wants) }); err != nil {
-			return err
-		}
+	err := s.uploads.do(a.ctx, u.At.Repo, func() error { return s.runGit(u, a) })
+	refused, ok := errors.AsType[refusal](err)
+	if ok {
 		// Git does not always tell the client. If it did, the client reads no further.
-		refused = true
-		_, err = a.Write(wire.AppendError(nil, err.Error()[reason[0]+len("fatal: "):]))
+		_, err = a.Write(wire.AppendError(nil, string(refused)))
+	}
+	a.end(err, !ok)
+}
+
+// refusal is what Git found wrong with a request.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (s *service) runGit(u upload, a *answer) error {
+	// A view of its own, since the one for the key may be old by now.
+	var dir *store.GitDir
+	if err := s.with(u.At, func(view *store.View) (err error) {
+		if err = u.suits(view.Row().GetState()); err == nil {
+			dir, err = view.GitDir()
+		}
 		return err
-	})
-	a.end(err, !refused)
+	}); err != nil {
+		return err
+	}
+	defer dir.Close()
+
+	packings.Inc()
+	defer time.AfterFunc(holdFor, a.release).Stop()
+	git := stock.Git{Dir: dir.Path, Config: uploadConfig, Env: []string{fmt.Sprintf("GIT_PROTOCOL=version=%d", u.Version)}}
+	cmd := git.Command(a.ctx, "upload-pack", "--stateless-rpc", dir.Path)
+	cmd.Stdin, cmd.Stdout = bytes.NewReader(u.Body), a
+	cmd.WaitDelay = 4 * stallFor // Git may end while its last bytes wait for a slow reader.
+	err := stock.RunNice(cmd)
+	if err == nil || a.ctx.Err() != nil {
+		return err
+	}
+	reason := clientsFault.FindStringSubmatch(err.Error())
+	if reason == nil {
+		s.suspect(u.At.Repo, err)
+		return err
+	}
+	if err := s.with(u.At, func(view *store.View) error { return s.holdsTips(u.At.Repo, view, u.wants) }); err != nil {
+		return err
+	}
+	return refusal(reason[1])
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -250,4 +251,22 @@ func TestLongListingWithNamesThatAreNotUTF8(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, refs, len(push.Updates)+1)
 	require.True(t, state.Holds(refs))
+}
+
+func TestReadLeavesANodeThatGoesSilentBeforeItsFirstByte(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	tip := c.commit(100)
+	c.push(main, c.a, c.b)
+	uploads := c.b.server.service.uploads
+	uploads.taken = uploads.slots
+	go func() {
+		assert.Eventually(t, func() bool {
+			uploads.mu.Lock()
+			defer uploads.mu.Unlock()
+			return len(uploads.waiters) > 0
+		}, patience, time.Millisecond)
+		c.b.allowance.Store(0)
+	}()
+	require.EqualValues(t, 3, c.objectsIn(fetchOf(tip), "b", "a"))
 }
