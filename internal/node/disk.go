@@ -11,6 +11,7 @@ import (
 	"quorate/internal/control"
 	"quorate/internal/loop"
 	"quorate/internal/protocol"
+	"quorate/internal/store"
 	"quorate/internal/witness"
 )
 
@@ -27,10 +28,15 @@ func newDiskID() uint64 { return rand.Uint64N(1<<53-1) + 1 } // Exact as a JSON 
 // join waits for the map. A new cluster is placed only once its nodes have
 // reported, so there the node reports the id that its disk is about to get.
 func (p *process) join(ctx context.Context) error {
-	for p.control.Map() == nil && p.firstDisk == 0 {
+	if p.control.Map() == nil && store.InUse(p.cfg.Data) {
+		// Reporting a new disk could found a new cluster on top of this one's data.
+		p.log.Warn("this node has data but no saved map, and waits for control; if control's data is lost, run `quorate control restore`")
+		return p.control.Ready(ctx)
+	}
+	for disk := newDiskID(); p.control.Map() == nil; {
 		attempt, cancel := context.WithTimeout(ctx, controlPatience)
 		_, err := p.control.Recorded(attempt, p.cfg.Name)
-		if disk := newDiskID(); err == nil && p.control.View().Cluster() == nil {
+		if err == nil && p.control.View().Cluster() == nil {
 			if err = p.control.Report(attempt, p.info(), &protocol.Mark{Disk: disk}, &control.Usage{}); err == nil {
 				p.firstDisk = disk
 			}

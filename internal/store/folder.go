@@ -55,6 +55,12 @@ func (s *Store) folderOf(repo string) string { return s.path(packsDir, fileName(
 func (s *Store) TempDir() string { return s.path(tempDir) }
 
 // checkStamp refuses a folder of a newer build or another cluster's size, and stamps a new one.
+// InUse reports whether a store has ever been opened in dir.
+func InUse(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, stampFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (s *Store) checkStamp() error {
 	file, err := s.options.fs.Open(s.path(stampFile))
 	if errors.Is(err, fs.ErrNotExist) {
