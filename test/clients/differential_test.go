@@ -1,0 +1,132 @@
+package clients
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git/gittest"
+)
+
+// Each scenario must go the same way against a cluster as against stock Git,
+// and leave the same on the server and in the clones that it looks at.
+var scenarios = map[string]func(*stage){
+	"create, update, force and delete": func(s *stage) {
+		s.publish(3)
+		s.publish(1)
+		s.work.Git("push", "origin", "main") // Nothing to push.
+		s.work.Git("tag", "--annotate", "--message=one", "v1", "main~1")
+		s.work.Git("tag", "--annotate", "--message=nested", "v2", "v1")
+		s.work.Git("push", "origin", "v1", "v2", "main~2:refs/heads/old", "main^{tree}:refs/tags/tree")
+		s.work.Git("push", "origin", "main:refs/heads/gone") // An empty pack.
+		s.work.Git("push", "origin", ":gone")                // No pack.
+		s.work.Git("push", "origin", ":refs/heads/never")
+		s.fails(s.work, "push", "origin", "main~1:main")
+		s.fails(s.work, "push", "--force-with-lease=main:main~2", "origin", "main~1:main")
+		s.work.Git("push", "--push-option=ci.skip", "--force-with-lease", "origin", "main~1:main")
+		s.see(s.clone())
+	},
+	"pushes that the server rejects": func(s *stage) {
+		s.publish(2)
+		s.fails(s.work, "push", "origin", ":main")
+		s.fails(s.work, "push", "origin", "main^{tree}:refs/heads/tree")
+		s.fails(s.work, "push", "origin", "main:refs/heads/main/below")
+		s.fails(s.work, "push", "origin", "main:refs/shallow")
+		s.fails(s.work, "push", "--atomic", "origin", "main:refs/heads/a", "main:refs/heads/a/b")
+		blob := s.work.Git("rev-parse", "main:dir/1")
+		tree := strings.TrimSpace(string(s.work.Pipe([]byte("100644 blob "+blob+"\t.git\n"), "mktree")))
+		s.fails(s.work, "push", "origin", s.work.Git("commit-tree", "-m", "dangerous", tree)+":refs/heads/dangerous")
+	},
+	"a name replaces its folder": func(s *stage) {
+		s.publish(1)
+		s.work.Git("push", "origin", "main:refs/heads/a/b")
+		s.work.Git("push", "origin", ":a/b", "main:refs/heads/a")
+	},
+	"an empty repository": func(s *stage) {
+		s.see(s.clone())
+		if s.version == 2 {
+			require.Equal(s, "refs/heads/main", s.clone("--config=init.defaultBranch=other").Git("symbolic-ref", "HEAD"))
+		}
+	},
+	"fetches follow tags and forced pushes": func(s *stage) {
+		s.publish(2)
+		reader := s.clone()
+		s.commit(s.work, 2)
+		s.work.Git("tag", "--annotate", "--message=new", "new", "main~1")
+		s.work.Git("tag", "--annotate", "--message=old", "old", "main~3")
+		s.work.Git("push", "--tags", "origin", "main")
+		reader.Git("fetch")
+		s.see(reader)
+		s.work.Git("reset", "--hard", "main~1")
+		s.commit(s.work, 1)
+		s.work.Git("push", "--force", "origin", "main")
+		reader.Git("fetch")
+		s.see(reader)
+	},
+	"a negotiation of several rounds": func(s *stage) {
+		s.publish(2)
+		reader, shallow := s.clone(), s.clone("--depth=1")
+		s.publish(1)
+		for _, repo := range []*gittest.Repo{reader, shallow} {
+			var stream strings.Builder
+			for i := range 150 {
+				fmt.Fprintf(&stream, "commit refs/heads/local\ncommitter Cy <cy@example.com> %d +0000\ndata 0\n", day(100+i))
+			}
+			repo.Pipe([]byte(stream.String()), "fast-import", "--quiet")
+		}
+		reader.Git("fetch")
+		s.see(reader)
+		shallow.Git("fetch", "--depth=3")
+		s.see(shallow)
+	},
+	"shallow fetches": func(s *stage) {
+		s.publish(8)
+		s.work.Git("push", "origin", "main~6:refs/heads/base")
+		reader := s.clone("--depth=1")
+		s.see(reader)
+		s.publish(1)
+		for _, flag := range []string{"--verbose", "--deepen=2", fmt.Sprint("--shallow-since=", day(4)), "--shallow-exclude=base", "--unshallow"} {
+			reader.Git("fetch", flag)
+			s.see(reader)
+		}
+	},
+	"a partial clone fetches lazily": func(s *stage) {
+		s.publish(4)
+		reader := s.clone("--filter=blob:none")
+		s.see(reader)
+		reader.Git("checkout", "--quiet", "main~3")
+		s.see(reader)
+	},
+	"a shallow client pushes where its history is": func(s *stage) {
+		s.publish(3)
+		pusher := s.clone("--depth=1")
+		s.commit(pusher, 1)
+		pusher.Git("push", "origin", "main")
+	},
+	"a shallow client pushes where its history is not": func(s *stage) {
+		s.commit(s.work, 3)
+		pusher := s.clone()
+		pusher.Git("fetch", "--depth=1", "--update-head-ok", "file://"+s.work.Dir, "main:main")
+		s.fails(pusher, "push", "origin", "main")
+	},
+}
+
+func TestAClusterBehavesAsStockGitDoes(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	for name, scenario := range scenarios {
+		for _, w := range ways {
+			t.Run(name+"/"+w.String(), func(t *testing.T) {
+				t.Parallel()
+				stock, ours := stockStage(t, w), f.stage(t, w)
+				for _, s := range []*stage{stock, ours} {
+					scenario(s)
+					s.seen = append(s.seen, s.work.Git("ls-remote", "--symref", "origin"))
+				}
+				require.Equal(t, stock.seen, ours.seen)
+			})
+		}
+	}
+}

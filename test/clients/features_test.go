@@ -1,0 +1,192 @@
+package clients
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/api"
+	"quorate/internal/api/apiclient"
+	"quorate/internal/auth"
+	"quorate/internal/git/wire"
+)
+
+// These have no like in stock Git, or cannot be done with the git command alone.
+var features = map[string]func(*forge, *stage){
+	"a first push to another branch gives a clone something to check out": func(_ *forge, s *stage) {
+		tip := s.commit(s.work, 1)
+		s.work.Git("push", "origin", "main:dev")
+		require.Equal(s, tip, s.clone().ID("HEAD"))
+		s.work.Git("push", "origin", "main")
+		require.Equal(s, "refs/heads/main", s.clone().Git("symbolic-ref", "HEAD"))
+	},
+	"a loser is told the value that won": func(_ *forge, s *stage) {
+		s.publish(1)
+		loser := s.clone()
+		s.commit(loser, 1)
+		winner := s.commit(s.work, 1)
+		// The hook runs between the advertisement and the push.
+		hooks := s.TempDir()
+		script := fmt.Sprintf("#!/bin/sh\nexec git -C '%s' -c core.hooksPath=/dev/null push origin main\n", s.work.Dir)
+		require.NoError(s, os.WriteFile(filepath.Join(hooks, "pre-push"), []byte(script), 0o700))
+		said := s.fails(loser, "-c", "core.hooksPath="+hooks, "push", "origin", "main", "main:other")
+		require.Contains(s, said, "main (stale info: now at "+winner.String()+")")
+		require.Contains(s, said, "other (atomic push failed)")
+	},
+	"a landing prints the new id and no error": func(f *forge, s *stage) {
+		s.publish(1)
+		bot := s.clone()
+		bot.Commit("by the bot", "elsewhere", "content")
+		s.publish(1)
+		require.Contains(s, s.fails(bot, "push", "origin", "HEAD:refs/land/main"), "not turned on")
+		f.configure(s, api.Settings{Landing: new(true)})
+		said := s.says(bot, "push", "origin", "HEAD:refs/land/main")
+		bot.Git("fetch")
+		require.Contains(s, said, "landed on refs/heads/main as "+bot.ID("origin/main").String())
+		require.NotRegexp(s, "error|warning|fatal", said)
+		require.Equal(s, s.work.ID("main"), bot.ID("origin/main~1"))
+		require.NotContains(s, bot.Git("ls-remote"), "refs/land")
+	},
+	"a narrow advertisement bounds the push": func(_ *forge, s *stage) {
+		s.publish(1)
+		s.work.Git("push", "origin", "main:theirs")
+		s.work.Git("config", "http.extraHeader", "Quorate-Prefixes: refs/heads/bot/")
+		if s.ssh {
+			s.work.Git("config", "remote.origin.receivepack", "git-receive-pack --prefixes=refs/heads/bot/")
+		}
+		s.work.Git("push", "origin", "main:bot/1")
+		s.publish(1)
+		require.Contains(s, s.fails(s.work, "push", "origin", "main:refs/heads/theirs"), "outside the prefixes")
+		require.Contains(s, s.fails(s.work, "push", "origin", ":refs/heads/theirs"), "outside the prefixes")
+		require.Contains(s, s.work.Git("ls-remote"), "refs/heads/theirs")
+	},
+	"a blocked or deleted repository serves nothing": func(f *forge, s *stage) {
+		tip := s.publish(1)
+		f.configure(s, api.Settings{Blocked: new(true)})
+		require.Contains(s, s.fails(s.work, "ls-remote"), "blocked")
+		require.Contains(s, s.fails(s.work, "push", "origin", "main:other"), "blocked")
+		require.NoError(s, f.API.Delete(s.Context(), s.name, 0))
+		require.Contains(s, s.fails(s.work, "ls-remote"), "not found")
+		_, err := f.API.Create(s.Context(), s.name, api.CreateRequest{})
+		require.NoError(s, err)
+		s.fails(s.clone(), "fetch", "origin", tip.String())
+	},
+	"a rejected push's objects are not served": func(_ *forge, s *stage) {
+		s.publish(1)
+		reader, secret := s.clone(), s.commit(s.work, 1)
+		s.fails(s.work, "push", "origin", "main", "main^{tree}:refs/heads/tree")
+		require.Contains(s, s.fails(reader, "fetch", "origin", secret.String()), "not our ref")
+	},
+}
+
+func (f *forge) configure(s *stage, settings api.Settings) {
+	_, err := f.API.Configure(s.Context(), s.name, settings)
+	require.NoError(s, err)
+}
+
+func TestFeatures(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	for name, feature := range features {
+		for _, w := range []way{{version: 2}, {ssh: true}} {
+			t.Run(name+"/"+w.String(), func(t *testing.T) {
+				t.Parallel()
+				feature(f, f.stage(t, w))
+			})
+		}
+	}
+	for name, test := range map[string]func(*forge, *stage){
+		"a pusher who is behind sends little":   pushFromBehind,
+		"a mirror of 100,000 references":        mirrorMany,
+		"an empty pack does not supply a value": pushMissingValue,
+		"SSH keys and certificates have scopes": sshScopes,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(f, f.stage(t, way{version: 2}))
+		})
+	}
+}
+
+func pushFromBehind(f *forge, s *stage) {
+	var stream strings.Builder
+	for i := range 2000 {
+		fmt.Fprintf(&stream, "commit refs/heads/main\ncommitter Cy <cy@example.com> %d +0000\ndata 0\n", day(i))
+	}
+	s.work.Pipe([]byte(stream.String()), "fast-import", "--quiet")
+	s.work.Git("push", "origin", "main~20:refs/heads/main")
+	behind := s.clone()
+	for _, tip := range []string{"main~10", "main"} {
+		s.work.Git("push", "origin", tip+":refs/heads/main")
+	}
+	for gateway := range f.URLs { // The first saw main move. The second has to ask.
+		behind.Git("checkout", "--quiet", "--detach", "origin/main")
+		behind.Commit(fmt.Sprint("topic ", gateway))
+		said := s.says(behind, "push", "--progress", f.Remote(gateway, s.name), "HEAD:refs/heads/topic")
+		require.Regexp(s, `Total \d\d? `, said)
+		s.work.Git("push", "origin", ":topic")
+	}
+}
+
+func mirrorMany(_ *forge, s *stage) {
+	tip := s.commit(s.work, 1)
+	var packed strings.Builder
+	for i := range 100_000 {
+		fmt.Fprintf(&packed, "%s refs/tags/build/%06d\n", tip, i)
+	}
+	require.NoError(s, os.WriteFile(filepath.Join(s.work.Dir, ".git", "packed-refs"), []byte(packed.String()), 0o600))
+	s.work.Git("push", "--quiet", "--mirror", s.url)
+	require.Equal(s, strings.ReplaceAll(packed.String(), " ", "\t"), string(s.work.Pipe(nil, "ls-remote", "--tags")))
+}
+
+func pushMissingValue(_ *forge, s *stage) {
+	command := wire.Append(nil, strings.Repeat("0", 40), " ", strings.Repeat("1", 40), " refs/heads/main\x00report-status")
+	body := string(command) + wire.FlushPacket + string(s.work.Pipe(nil, "pack-objects", "--stdout"))
+	response, err := http.Post(s.url+"/git-receive-pack", "application/x-git-receive-pack-request", strings.NewReader(body))
+	require.NoError(s, err)
+	defer response.Body.Close()
+	report, err := io.ReadAll(response.Body)
+	require.NoError(s, err)
+	require.Contains(s, string(report), "ng refs/heads/main missing necessary object")
+}
+
+func sshScopes(f *forge, s *stage) {
+	address := strings.TrimPrefix(f.SSH[0], "ssh://git@")
+	authority, _ := newKey(s.T)
+	user, _ := newKey(s.T)
+	_, err := dialSSH(address, user)
+	require.ErrorContains(s, err, "unable to authenticate")
+
+	grant := auth.Grant{Subject: "ca", Repo: s.name, Scope: auth.Read}
+	fingerprint := register(s.T, f.Cluster, authority, auth.SSHKey{Grant: grant, Authority: true})
+	certificate := &ssh.Certificate{Key: user.PublicKey(), CertType: ssh.UserCert, ValidPrincipals: []string{"bea"}, ValidBefore: ssh.CertTimeInfinity}
+	require.NoError(s, certificate.SignCert(rand.Reader, authority))
+	certified, err := ssh.NewCertSigner(certificate, user)
+	require.NoError(s, err)
+	client, err := dialSSH(address, certified)
+	require.NoError(s, err)
+	defer client.Close()
+	run := func(command string) string {
+		session, err := client.NewSession()
+		require.NoError(s, err)
+		out, _ := session.CombinedOutput(command)
+		return string(out)
+	}
+	require.Contains(s, run("git-upload-pack '/"+s.name+".git'"), "capabilities^{}")
+	require.Contains(s, run("git-receive-pack '/"+s.name+".git'"), "may not write")
+	require.Contains(s, run("git-upload-pack 'another'"), "may not read")
+	require.Contains(s, run("echo hello"), "no shell")
+	_, err = client.Dial("tcp", address)
+	require.ErrorContains(s, err, "forwards nothing")
+
+	require.NoError(s, apiclient.New(f.URLs[:1], f.Token, nil).RemoveSSHKey(s.Context(), fingerprint))
+	require.Contains(s, run("git-upload-pack '"+s.name+"'"), "not registered")
+}
