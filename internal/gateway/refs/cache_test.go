@@ -331,3 +331,27 @@ func BenchmarkGzipListing(b *testing.B) {
 		b.ReportMetric(float64(listing.Gzip().Size())/float64(listing.Size()), "ratio")
 	})
 }
+
+// BenchmarkFromScratch is what a listing would cost if it were not kept ready.
+func BenchmarkFromScratch(b *testing.B) {
+	all := newReplica().fill(30_000).sorted()
+	var plain []byte
+	render := func(b *testing.B) {
+		plain = plain[:0]
+		for _, ref := range all {
+			plain = wire.AppendID(plain, "", ref.Id, " ", ref.Name, "\n")
+		}
+		b.SetBytes(int64(len(plain)))
+	}
+	b.Run("plain", func(b *testing.B) {
+		for b.Loop() {
+			render(b)
+		}
+	})
+	b.Run("gzip", func(b *testing.B) {
+		for b.Loop() {
+			render(b)
+			b.ReportMetric(float64(len(segment(plain)))/float64(len(plain)), "ratio")
+		}
+	})
+}
