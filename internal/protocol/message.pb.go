@@ -1635,10 +1635,10 @@ func (x *ReadEntries) GetLimit() uint32 {
 	return 0
 }
 
-// ReadAncestors asks for commits at growing distances behind a published one.
+// ReadAncestors asks for commits at growing distances behind a branch's tip.
 type ReadAncestors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tip           []byte                 `protobuf:"bytes,1,opt,name=tip,proto3" json:"tip,omitempty"`
+	Branch        string                 `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,11 +1673,11 @@ func (*ReadAncestors) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_message_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *ReadAncestors) GetTip() []byte {
+func (x *ReadAncestors) GetBranch() string {
 	if x != nil {
-		return x.Tip
+		return x.Branch
 	}
-	return nil
+	return ""
 }
 
 type FindPush struct {
@@ -3102,9 +3102,9 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\"9\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"!\n" +
-	"\rReadAncestors\x12\x10\n" +
-	"\x03tip\x18\x01 \x01(\fR\x03tip\"0\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"'\n" +
+	"\rReadAncestors\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\tR\x06branch\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"\xb9\x01\n" +

@@ -692,11 +692,7 @@ func (m *ReadAncestors) CloneVT() *ReadAncestors {
 		return (*ReadAncestors)(nil)
 	}
 	r := new(ReadAncestors)
-	if rhs := m.Tip; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Tip = tmpBytes
-	}
+	r.Branch = m.Branch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2611,7 +2607,7 @@ func (this *ReadAncestors) EqualVT(that *ReadAncestors) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Tip) != string(that.Tip) {
+	if this.Branch != that.Branch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4843,10 +4839,10 @@ func (m *ReadAncestors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Tip) > 0 {
-		i -= len(m.Tip)
-		copy(dAtA[i:], m.Tip)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tip)))
+	if len(m.Branch) > 0 {
+		i -= len(m.Branch)
+		copy(dAtA[i:], m.Branch)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Branch)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -6864,7 +6860,7 @@ func (m *ReadAncestors) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Tip)
+	l = len(m.Branch)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -10597,9 +10593,9 @@ func (m *ReadAncestors) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tip", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Branch", wireType)
 			}
-			var byteLen int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10609,25 +10605,23 @@ func (m *ReadAncestors) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + intStringLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tip = append(m.Tip[:0], dAtA[iNdEx:postIndex]...)
-			if m.Tip == nil {
-				m.Tip = []byte{}
-			}
+			m.Branch = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -82,6 +82,8 @@ func serve(v View, read *protocol.Read) (*protocol.Reading, error) {
 		r.Entries, err = page(v, what.Entries.After, int(what.Entries.Limit))
 	case *protocol.Read_Find:
 		r.Found, err = find(v, what.Find)
+	case *protocol.Read_Ancestors:
+		r.Ancestors, err = v.Ancestors(what.Ancestors.Branch)
 	case *protocol.Read_Fetch:
 		if generation := what.Fetch.Generation; r.State.Exists() && (generation == 0 || generation == r.State.Meta.Generation) {
 			if r.Fetched, err = v.Fetch(what.Fetch); errors.Is(err, ErrLarge) {

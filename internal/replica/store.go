@@ -70,6 +70,8 @@ type View interface {
 	Check(push *protocol.Push, pack []byte, earlier Checked) (Checked, error)
 	// Fetch answers a small fetch from published objects, or returns ErrLarge.
 	Fetch(*protocol.Fetch) (*protocol.Fetched, error)
+	// Ancestors returns commits at growing distances behind a branch's tip, if it has one.
+	Ancestors(branch string) ([][]byte, error)
 	Close()
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
+	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
@@ -119,6 +120,23 @@ func (v *View) Fetch(request *protocol.Fetch) (*protocol.Fetched, error) {
 		return nil, err
 	}
 	return fetch.Answer(source, request, v.tags, fetch.Small)
+}
+
+// Ancestors implements replica.View.
+func (v *View) Ancestors(branch string) (ids [][]byte, err error) {
+	tip, err := v.Ref(branch)
+	if tip == nil || !strings.HasPrefix(branch, "refs/heads/") {
+		return nil, err
+	}
+	source, err := v.source()
+	if err != nil {
+		return nil, err
+	}
+	milestones, err := v.s.graph.Milestones(source, graph.Branch(v.r.name, branch), git.IDOf(tip))
+	for _, id := range milestones {
+		ids = append(ids, id.Bytes())
+	}
+	return ids, err
 }
 
 func (v *View) tags(each func(tag, peeled git.ID)) error {

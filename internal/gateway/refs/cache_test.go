@@ -84,7 +84,7 @@ func (r *replica) sorted() (all []*protocol.Ref) {
 func (r *replica) Read(_ context.Context, _ client.Place, read *protocol.Read) (*protocol.Reading, error) {
 	if read.GetAncestors() != nil {
 		r.ancestors.Add(1)
-		return &protocol.Reading{Ancestors: [][]byte{id(-1)}}, nil
+		return &protocol.Reading{State: r.state(), Ancestors: [][]byte{id(-1)}}, nil
 	}
 	if r.reads.Add(1); r.hold != nil {
 		<-r.hold

@@ -121,7 +121,7 @@ func (c *Cache) readAncestors(place client.Place, h *haves, reading chan struct{
 	ctx, cancel := context.WithTimeout(context.Background(), ancestorsTimeout)
 	defer cancel()
 	place.Position = v.State.Position
-	what := &protocol.Read_Ancestors{Ancestors: &protocol.ReadAncestors{Tip: rawID(v.head.ID)}}
+	what := &protocol.Read_Ancestors{Ancestors: &protocol.ReadAncestors{Branch: v.head.Name}}
 	answer, err := c.cluster.Read(ctx, place, &protocol.Read{What: what})
 
 	c.mu.Lock()
@@ -130,7 +130,7 @@ func (c *Cache) readAncestors(place client.Place, h *haves, reading chan struct{
 		return // Restarted meanwhile.
 	}
 	h.reading, h.complete, h.readAt, h.readMoves = nil, true, time.Now(), h.moves
-	if err != nil {
+	if err != nil || answer.State.GetMeta().GetShelf() != v.State.Meta.Shelf {
 		h.since = h.readAt.Add(rereadAfter - havesLifetime) // Try again later, but do not make every push wait.
 		return
 	}
