@@ -94,7 +94,7 @@ func (m *mirror) follow(s *smart.Session) error {
 }
 
 func (m *mirror) replay(pack []byte, tip *content.Commit, want content.ID) error {
-	objects, err := content.ReadPack(pack)
+	objects, err := content.ReadPack(pack, nil)
 	if err != nil {
 		return err
 	}

@@ -139,13 +139,17 @@ func (r *run) closeAll(ctx context.Context) error {
 func (repo *repository) fetch(s *smart.Session, change *content.Change) error {
 	var breach error
 	// A client with all history could resolve any thin pack. This one asks again for a whole one.
-	for _, arguments := range [][]string{{"thin-pack"}, nil} {
+	for _, known := range []*content.Change{change, nil} {
+		var arguments []string
+		if known != nil {
+			arguments = []string{"thin-pack"}
+		}
 		pack, err := s.Fetch(repo.name, change.Commit.ID, change.Parent.ID, arguments...)
 		if err != nil {
 			return err
 		}
 		var objects content.Objects
-		if objects, breach = content.ReadPack(pack, change); breach == nil {
+		if objects, breach = content.ReadPack(pack, known); breach == nil {
 			breach = objects.Hold(change)
 		}
 		if !errors.Is(breach, content.ErrThin) {

@@ -77,6 +77,8 @@ type Change struct {
 	File           int
 	// delta says that the file begins as it did before, and travels as a delta.
 	delta bool
+	// sent describes the entries of its pack, once that is made.
+	sent []sentEntry
 }
 
 const (

@@ -2,6 +2,8 @@ package content
 
 import (
 	"bytes"
+	"crypto/sha1"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -41,7 +43,7 @@ func TestReadsThePacksThatGitMakes(t *testing.T) {
 	changes := edits(repo, 12)
 	last := changes[11]
 
-	whole, err := ReadPack(repo.Pipe([]byte(last.Commit.ID.String()+"\n"), "pack-objects", "--revs", "--stdout", "--delta-base-offset"))
+	whole, err := ReadPack(repo.Pipe([]byte(last.Commit.ID.String()+"\n"), "pack-objects", "--revs", "--stdout", "--delta-base-offset"), nil)
 	require.NoError(t, err)
 	for _, change := range changes {
 		require.NoError(t, whole.Hold(change))
@@ -54,13 +56,28 @@ func TestReadsThePacksThatGitMakes(t *testing.T) {
 	require.ErrorContains(t, thin.Hold(last), "lacks object")
 }
 
+func TestAnEntryIsRecognizedOnlyIfUnchanged(t *testing.T) {
+	var pack bytes.Buffer
+	change := Root(Shape{9}, "root").Edit(rand.New(rand.NewPCG(1, 2)), 0, 1000, "first")
+	change.Pack(&pack)
+	objects, err := ReadPack(pack.Bytes(), change)
+	require.NoError(t, err)
+	require.NoError(t, objects.Hold(change))
+
+	body := pack.Bytes()[:pack.Len()-sha1.Size]
+	body[len(body)-100] ^= 1
+	sum := sha1.Sum(body)
+	objects, err = ReadPack(append(body, sum[:]...), change)
+	require.Error(t, errors.Join(err, objects.Hold(change)))
+}
+
 func TestUnreadablePacks(t *testing.T) {
 	var pack bytes.Buffer
 	Root(Shape{9}, "root").Edit(rand.New(rand.NewPCG(1, 2)), 0, 1000, "first").Pack(&pack)
-	_, err := ReadPack(pack.Bytes())
+	_, err := ReadPack(pack.Bytes(), nil)
 	require.ErrorIs(t, err, ErrThin)
 	pack.Bytes()[40] ^= 1
-	_, err = ReadPack(pack.Bytes())
+	_, err = ReadPack(pack.Bytes(), nil)
 	require.ErrorContains(t, err, "checksum")
 }
 

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/go-git/go-git/v5/plumbing/format/packfile"
 	gitbinary "github.com/go-git/go-git/v5/utils/binary"
 	"github.com/klauspost/compress/flate"
@@ -39,14 +39,17 @@ type packEntry struct {
 
 var inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 
-// ReadPack unpacks a fetched pack. It shares nothing with the server's reader,
-// and the bases of a thin pack may be among what the given changes replaced.
-func ReadPack(data []byte, known ...*Change) (Objects, error) {
-	entries, err := readEntries(data)
+// ReadPack unpacks a fetched pack. It shares nothing with the server's reader.
+//
+// If the pack should hold a known change, its bases may be among what that
+// replaced. And an entry that is byte for byte what was pushed is not inflated
+// again: its object has no Data.
+func ReadPack(data []byte, known *Change) (Objects, error) {
+	objects, byOffset := Objects{}, map[int]git.Object{}
+	entries, err := readEntries(data, known, objects)
 	if err != nil {
 		return nil, err
 	}
-	objects, byOffset := make(Objects, len(entries)), make(map[int]git.Object, len(entries))
 	for len(entries) > 0 {
 		waiting := entries[:0]
 		for _, e := range entries {
@@ -74,24 +77,23 @@ func ReadPack(data []byte, known ...*Change) (Objects, error) {
 	return objects, nil
 }
 
-func (o Objects) base(id ID, known []*Change) (git.Object, bool) {
-	if object, found := o[id]; found {
-		return object, true
+func (o Objects) base(id ID, known *Change) (git.Object, bool) {
+	if object := o[id]; object.Data != nil || known == nil {
+		return object, object.Data != nil
 	}
-	for _, change := range known {
-		if id == change.Parent.ID {
-			return git.Object{Kind: git.Commit, Data: change.Parent.data}, true
-		}
-		for _, n := range change.Parent.root.path(change.File) {
-			if n.id == id {
-				return n.object(), true
-			}
+	if id == known.Parent.ID {
+		return git.Object{Kind: git.Commit, Data: known.Parent.data}, true
+	}
+	for _, n := range known.Parent.root.path(known.File) {
+		if n.id == id {
+			return n.object(), true
 		}
 	}
 	return git.Object{}, false
 }
 
-func readEntries(data []byte) ([]packEntry, error) {
+// readEntries puts those that it recognizes into objects, and returns the rest.
+func readEntries(data []byte, known *Change, objects Objects) ([]packEntry, error) {
 	end := len(data) - sha1.Size
 	if end < packHeaderBytes || !bytes.HasPrefix(data, []byte("PACK\x00\x00\x00\x02")) || sha1.Sum(data[:end]) != [sha1.Size]byte(data[end:]) {
 		return nil, errors.New("the pack's header or checksum is wrong")
@@ -99,9 +101,14 @@ func readEntries(data []byte) ([]packEntry, error) {
 	inflater := inflaters.Get().(io.ReadCloser)
 	defer inflaters.Put(inflater)
 	r := bytes.NewReader(data[packHeaderBytes:end])
-	entries := make([]packEntry, 0, 4)
+	var entries []packEntry
 	for range binary.BigEndian.Uint32(data[8:]) {
 		e := packEntry{offset: end - r.Len()}
+		if sent := known.recognize(data[e.offset:end]); sent != nil {
+			objects[sent.id] = git.Object{}
+			_, _ = r.Seek(int64(sent.bytes), io.SeekCurrent)
+			continue
+		}
 		if err := e.read(r, inflater); err != nil {
 			return nil, fmt.Errorf("object at %d: %w", e.offset, err)
 		}
@@ -153,9 +160,20 @@ func (o Objects) Hold(change *Change) error {
 	if _, found := o[change.Commit.ID]; !found {
 		return fmt.Errorf("the pack lacks commit %s", change.Commit.ID)
 	}
-	path := change.Commit.root.path(change.File)
-	if i := slices.IndexFunc(path, func(n *node) bool { return o[n.id].Kind == git.None }); i >= 0 {
-		return fmt.Errorf("the pack lacks object %s of commit %s", path[i].id, change.Commit.ID)
+	for _, n := range change.Commit.root.path(change.File) {
+		if _, found := o[n.id]; !found {
+			return fmt.Errorf("the pack lacks object %s of commit %s", n.id, change.Commit.ID)
+		}
+	}
+	return nil
+}
+
+// recognize returns the entry of c's own pack with which data begins, if any.
+func (c *Change) recognize(data []byte) *sentEntry {
+	for i := 0; c != nil && i < len(c.sent); i++ {
+		if e := &c.sent[i]; e.bytes <= len(data) && e.sum == xxhash.Sum64(data[:e.bytes]) {
+			return e
+		}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zlib"
 
 	"quorate/internal/git"
@@ -16,54 +17,78 @@ import (
 const minDeltaTreeBytes = 100
 
 // packWriter writes to memory, so it cannot fail.
-type packWriter struct{ *pack.Writer }
+type packWriter struct {
+	*pack.Writer
+	*deflater
+	out  *bytes.Buffer
+	sent []sentEntry
+}
+
+// sentEntry identifies the bytes that stood for one object in a pack.
+type sentEntry struct {
+	id    ID
+	bytes int
+	sum   uint64
+}
 
 type deflater struct {
-	*zlib.Writer
-	out bytes.Buffer
+	zlib *zlib.Writer
+	out  bytes.Buffer
+	// scratch is room for a delta.
+	scratch delta
 }
 
 func newDeflater() *deflater {
 	w, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // The level is valid.
-	return &deflater{Writer: w}
+	return &deflater{zlib: w}
 }
 
 var deflaters = sync.Pool{New: func() any { return newDeflater() }}
 
 // deflate returns bytes that are valid until its next call.
-func (d *deflater) deflate(data []byte) []byte {
+func (d *deflater) deflate(parts ...[]byte) []byte {
 	d.out.Reset()
-	d.Reset(&d.out)
-	_, _ = d.Write(data)
-	_ = d.Close()
+	d.zlib.Reset(&d.out)
+	for _, part := range parts {
+		_, _ = d.zlib.Write(part)
+	}
+	_ = d.zlib.Close()
 	return d.out.Bytes()
 }
 
 // add deflates even the smallest object, as Git does, so that the server has as much to inflate.
-func (w packWriter) add(id ID, object git.Packed, data []byte) {
-	d := deflaters.Get().(*deflater)
-	defer deflaters.Put(d)
-	object.Size, object.Deflated = uint64(len(data)), d.deflate(data)
+func (w *packWriter) add(id ID, object git.Packed, parts ...[]byte) {
+	object.Size, object.Deflated = uint64(length(parts)), w.deflate(parts...)
+	start := w.out.Len()
 	w.Packed(git.IDOf(id[:]), object)
+	entry := w.out.Bytes()[start:]
+	w.sent = append(w.sent, sentEntry{id, len(entry), xxhash.Sum64(entry)})
 }
 
-func newPackWriter(out *bytes.Buffer, objects int) packWriter {
+func newPackWriter(out *bytes.Buffer, objects int) *packWriter {
 	out.Reset()
-	return packWriter{pack.NewWriter(out, git.SHA1, objects)}
+	return &packWriter{pack.NewWriter(out, git.SHA1, objects), deflaters.Get().(*deflater), out, make([]sentEntry, 0, objects)}
 }
 
-func (w packWriter) commit(c *Commit) { w.add(c.ID, git.Packed{Kind: git.Commit}, c.data) }
+func (w *packWriter) commit(c *Commit) { w.add(c.ID, git.Packed{Kind: git.Commit}, c.data) }
 
-func (w packWriter) whole(n *node) {
-	object := n.object()
-	w.add(n.id, git.Packed{Kind: object.Kind}, object.Data)
+func (w *packWriter) whole(n *node) {
+	if n.children != nil {
+		w.add(n.id, git.Packed{Kind: git.Tree}, n.entries)
+	} else {
+		w.add(n.id, git.Packed{Kind: git.Blob}, n.parts[:]...)
+	}
 }
 
-func (w packWriter) delta(n, base *node, d delta) {
+func (w *packWriter) delta(n, base *node, d delta) {
 	w.add(n.id, git.Packed{Base: git.IDOf(base.id[:])}, d)
+	w.scratch = d
 }
 
-func (w packWriter) finish() { _, _ = w.Close() }
+func (w *packWriter) finish() {
+	_, _ = w.Close()
+	deflaters.Put(w.deflater)
+}
 
 // PackAll fills out with a pack that needs no other, given that c's parent is a first commit.
 func (c *Change) PackAll(out *bytes.Buffer) {
@@ -105,25 +130,26 @@ func (c *Change) Pack(out *bytes.Buffer) {
 			if size := len(n.entries); size >= minDeltaTreeBytes {
 				start := n.idOffset(child)
 				end := start + len(ID{})
-				w.delta(n, base, newDelta(size, size).keep(0, start).insert(n.entries[start:end]).keep(end, size-end))
+				w.delta(n, base, w.scratch.begin(size, size).keep(0, start).insert(n.entries[start:end]).keep(end, size-end))
 			} else {
 				w.whole(n)
 			}
 		case c.delta:
-			d := newDelta(length(base.parts[:]), length(n.parts[:]))
+			d := w.scratch.begin(length(base.parts[:]), length(n.parts[:]))
 			w.delta(n, base, d.keep(0, len(n.parts[0])).insert(n.parts[1]).insert(n.parts[2]))
 		default:
 			w.whole(n)
 		}
 	}
 	w.finish()
+	c.sent = w.sent
 }
 
 // delta is written directly, since the generator knows what it changed.
 type delta []byte
 
-func newDelta(baseBytes, resultBytes int) delta {
-	return binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 64), uint64(baseBytes)), uint64(resultBytes))
+func (d delta) begin(baseBytes, resultBytes int) delta {
+	return binary.AppendUvarint(binary.AppendUvarint(d[:0], uint64(baseBytes)), uint64(resultBytes))
 }
 
 // keep copies from the base. Offset and size are both under 16 MiB.

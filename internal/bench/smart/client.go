@@ -26,6 +26,8 @@ const (
 	// deadFor is how long a gateway that failed is passed over.
 	deadFor     = time.Second
 	dialTimeout = 2 * time.Second
+	// maxGrowBytes bounds the memory that is taken on the word of a Content-Length.
+	maxGrowBytes = 64 << 20
 )
 
 // Client spreads sessions over gateways. It is safe for concurrent use.
@@ -247,6 +249,7 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 	}
 	defer response.Body.Close()
 	into.Reset()
+	into.Grow(int(min(response.ContentLength, maxGrowBytes)) + bytes.MinRead)
 	_, err = into.ReadFrom(response.Body)
 	return status{response.StatusCode, response.Close || writeErr != nil}, err
 }
