@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,15 +59,20 @@ func (r *run) open(name string, first *content.Change) *repository {
 
 // persist repeats work that is not measured until it succeeds, is plainly wrong, or has taken too long.
 func (r *run) persist(ctx context.Context, work func(s *smart.Session) error) error {
+	var earlier error
 	for deadline := time.Now().Add(patience * r.Timeout); ; time.Sleep(retryPause) {
 		s := r.client.Begin(deadline)
 		err := work(s)
 		s.End()
+		if err != nil && time.Until(deadline) < 2*retryPause {
+			return cmp.Or(earlier, err) // The last try says only that time ran out.
+		}
 		var status *smart.StatusError
 		hopeless := errors.As(err, &status) && status.Code < http.StatusInternalServerError && status.Code != http.StatusTooManyRequests
-		if err == nil || hopeless || time.Until(deadline) < 2*retryPause || ctx.Err() != nil {
+		if err == nil || hopeless || ctx.Err() != nil {
 			return err
 		}
+		earlier = err
 	}
 }
 
@@ -92,10 +98,10 @@ func establish(s *smart.Session, repo string, creates []smart.Update) error {
 		return nil
 	}
 	listing, err := s.List(repo, []string{creates[0].Ref})
-	if err == nil && listing.Value(creates[0].Ref) != creates[0].New {
-		err = fmt.Errorf("a push was %s: %s", answer.Outcome, answer.Reason)
+	if err != nil || listing.Value(creates[0].Ref) != creates[0].New {
+		return fmt.Errorf("a push was %s: %s", answer.Outcome, answer.Reason)
 	}
-	return err
+	return nil
 }
 
 // createOwn makes and opens a repository for this run alone.

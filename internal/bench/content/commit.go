@@ -24,7 +24,7 @@ func (s Shape) Files() int {
 
 func (s Shape) build(label string) *node {
 	if len(s) == 0 {
-		return newFile(nil, nil, label)
+		return newFile(text{}, text{}, label)
 	}
 	children := make([]*node, s[0])
 	for i := range children {
@@ -54,7 +54,7 @@ func newCommit(root *node, parent ID, unixTime int64, message string) *Commit {
 		data = append(strconv.AppendInt(data, unixTime, 10), " +0000"...)
 	}
 	data = append(append(append(data, "\n\n"...), message...), '\n')
-	return &Commit{ID: hash(git.Commit, data), root: root, data: data, unixTime: unixTime}
+	return &Commit{ID: hash(git.Commit, text{plain: data}), root: root, data: data, unixTime: unixTime}
 }
 
 // Root returns a first commit. Equal arguments give the same one.
@@ -84,8 +84,6 @@ type Change struct {
 const (
 	// overheadBytes is about what a pack takes besides the file's text.
 	overheadBytes = 450
-	// maxKeptBytes bounds what a file's next version keeps of it.
-	maxKeptBytes = 8 << 10
 )
 
 // Edit returns a change on c whose pack has about packBytes. The label goes
@@ -93,12 +91,14 @@ const (
 func (c *Commit) Edit(rng *rand.Rand, file, packBytes int, label string) *Change {
 	change := &Change{Parent: c, File: file}
 	path := c.root.path(file)
-	kept, added := path[len(path)-1].parts[0], sharedCorpus().cut(rng, max(packBytes-overheadBytes, 32))
-	if change.delta = len(kept) > 0 && rng.IntN(4) > 0; !change.delta {
-		split := min(len(added), maxKeptBytes)
-		kept, added = added[:split], added[split:]
+	kept := path[len(path)-1].parts[0]
+	short, blocks := sharedCorpus().cut(rng, max(packBytes-overheadBytes, 32))
+	// Most small edits add to the file. Others, and all large ones, replace it.
+	head, tail := short, blocks
+	if change.delta = len(kept.plain) > 0 && len(blocks.plain) == 0 && rng.IntN(4) > 0; change.delta {
+		head, tail = kept, short
 	}
-	change.Commit = newCommit(c.root.with(file, newFile(kept, added, label)), c.ID, c.unixTime+1, label)
+	change.Commit = newCommit(c.root.with(file, newFile(head, tail, label)), c.ID, c.unixTime+1, label)
 	return change
 }
 

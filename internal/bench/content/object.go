@@ -31,20 +31,20 @@ func ParseID(text []byte) (id ID, ok bool) {
 }
 
 // hash does not use the server's routine, so that a fault in that one shows.
-func hash(kind git.Kind, parts ...[]byte) (id ID) {
+func hash(kind git.Kind, parts ...text) (id ID) {
 	var header [32]byte
 	h := sha1.New()
 	h.Write(append(strconv.AppendInt(append(append(header[:0], kind.String()...), ' '), int64(length(parts)), 10), 0))
 	for _, part := range parts {
-		h.Write(part)
+		h.Write(part.plain)
 	}
 	h.Sum(id[:0])
 	return id
 }
 
-func length(parts [][]byte) (n int) {
+func length(parts []text) (n int) {
 	for _, part := range parts {
-		n += len(part)
+		n += len(part.plain)
 	}
 	return n
 }
@@ -56,11 +56,11 @@ type node struct {
 	children []*node
 	entries  []byte
 	// A file's content is its parts in order. A later version may keep the first.
-	parts [3][]byte
+	parts [3]text
 }
 
-func newFile(kept, added []byte, label string) *node {
-	file := &node{parts: [3][]byte{kept, added, []byte("\n" + label + "\n")}}
+func newFile(kept, added text, label string) *node {
+	file := &node{parts: [3]text{kept, added, {plain: []byte("\n" + label + "\n")}}}
 	file.id = hash(git.Blob, file.parts[:]...)
 	return file
 }
@@ -74,7 +74,7 @@ func newFolder(children []*node) *node {
 	for i, child := range children {
 		folder.entries = fmt.Appendf(folder.entries, layout, i, child.id[:])
 	}
-	folder.id = hash(git.Tree, folder.entries)
+	folder.id = hash(git.Tree, text{plain: folder.entries})
 	return folder
 }
 
@@ -82,7 +82,7 @@ func (n *node) object() git.Object {
 	if n.children != nil {
 		return git.Object{Kind: git.Tree, Data: n.entries}
 	}
-	return git.Object{Kind: git.Blob, Data: slices.Concat(n.parts[:]...)}
+	return git.Object{Kind: git.Blob, Data: slices.Concat(n.parts[0].plain, n.parts[1].plain, n.parts[2].plain)}
 }
 
 // idOffset returns where a folder's entries hold the id of child i.
@@ -114,6 +114,6 @@ func (n *node) with(file int, replacement *node) *node {
 	folder := &node{children: slices.Clone(n.children), entries: slices.Clone(n.entries)}
 	folder.children[i] = n.children[i].with(rest, replacement)
 	copy(folder.entries[n.idOffset(i):], folder.children[i].id[:])
-	folder.id = hash(git.Tree, folder.entries)
+	folder.id = hash(git.Tree, text{plain: folder.entries})
 	return folder
 }

@@ -67,7 +67,7 @@ func ReadPack(data []byte, known *Change) (Objects, error) {
 				}
 				e.Kind = base.Kind
 			}
-			objects[hash(e.Kind, e.Data)], byOffset[e.offset] = e.Object, e.Object
+			objects[hash(e.Kind, text{plain: e.Data})], byOffset[e.offset] = e.Object, e.Object
 		}
 		if len(waiting) == len(entries) {
 			return nil, ErrThin

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/klauspost/compress/zlib"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -31,33 +29,8 @@ type sentEntry struct {
 	sum   uint64
 }
 
-type deflater struct {
-	zlib *zlib.Writer
-	out  bytes.Buffer
-	// scratch is room for a delta.
-	scratch delta
-}
-
-func newDeflater() *deflater {
-	w, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // The level is valid.
-	return &deflater{zlib: w}
-}
-
-var deflaters = sync.Pool{New: func() any { return newDeflater() }}
-
-// deflate returns bytes that are valid until its next call.
-func (d *deflater) deflate(parts ...[]byte) []byte {
-	d.out.Reset()
-	d.zlib.Reset(&d.out)
-	for _, part := range parts {
-		_, _ = d.zlib.Write(part)
-	}
-	_ = d.zlib.Close()
-	return d.out.Bytes()
-}
-
 // add deflates even the smallest object, as Git does, so that the server has as much to inflate.
-func (w *packWriter) add(id ID, object git.Packed, parts ...[]byte) {
+func (w *packWriter) add(id ID, object git.Packed, parts ...text) {
 	object.Size, object.Deflated = uint64(length(parts)), w.deflate(parts...)
 	start := w.out.Len()
 	w.Packed(git.IDOf(id[:]), object)
@@ -70,18 +43,20 @@ func newPackWriter(out *bytes.Buffer, objects int) *packWriter {
 	return &packWriter{pack.NewWriter(out, git.SHA1, objects), deflaters.Get().(*deflater), out, make([]sentEntry, 0, objects)}
 }
 
-func (w *packWriter) commit(c *Commit) { w.add(c.ID, git.Packed{Kind: git.Commit}, c.data) }
+func (w *packWriter) commit(c *Commit) {
+	w.add(c.ID, git.Packed{Kind: git.Commit}, text{plain: c.data})
+}
 
 func (w *packWriter) whole(n *node) {
 	if n.children != nil {
-		w.add(n.id, git.Packed{Kind: git.Tree}, n.entries)
+		w.add(n.id, git.Packed{Kind: git.Tree}, text{plain: n.entries})
 	} else {
 		w.add(n.id, git.Packed{Kind: git.Blob}, n.parts[:]...)
 	}
 }
 
 func (w *packWriter) delta(n, base *node, d delta) {
-	w.add(n.id, git.Packed{Base: git.IDOf(base.id[:])}, d)
+	w.add(n.id, git.Packed{Base: git.IDOf(base.id[:])}, text{plain: d})
 	w.scratch = d
 }
 
@@ -136,7 +111,7 @@ func (c *Change) Pack(out *bytes.Buffer) {
 			}
 		case c.delta:
 			d := w.scratch.begin(length(base.parts[:]), length(n.parts[:]))
-			w.delta(n, base, d.keep(0, len(n.parts[0])).insert(n.parts[1]).insert(n.parts[2]))
+			w.delta(n, base, d.keep(0, len(n.parts[0].plain)).insert(n.parts[1].plain).insert(n.parts[2].plain))
 		default:
 			w.whole(n)
 		}
