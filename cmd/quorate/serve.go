@@ -2,6 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"syscall"
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
@@ -24,7 +28,16 @@ type (
 )
 
 func (c *controlCommand) Run(ctx context.Context) error {
-	return serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), control.Run)
+	err := serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), control.Run)
+	if !errors.Is(err, control.ErrStartAgain) {
+		return err
+	}
+	slog.Warn("starting again", "reason", err)
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(self, os.Args, os.Environ())
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {

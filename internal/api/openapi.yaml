@@ -215,6 +215,82 @@ paths:
       x-scope: admin
       parameters: [{name: fingerprint, in: query, required: true, schema: {type: string}}]
       responses: *done
+  /status:
+    get:
+      operationId: getStatus
+      summary: Ask every process how it is now.
+      x-scope: admin
+      responses:
+        "200": {description: Whether or not it is healthy., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /nodes/drain:
+    get:
+      operationId: listDrains
+      summary: Show the progress of each draining node.
+      x-scope: admin
+      responses:
+        "200": {description: The drains., content: {application/json: {schema: {$ref: "#/components/schemas/DrainList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: drainNodes
+      summary: Start to move every group off nodes. 409 if there is nowhere for them to go.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NodesRequest"}}}}
+      responses: *done
+  /nodes/undrain:
+    post:
+      operationId: undrainNodes
+      summary: Let nodes that were drained or removed take groups again.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NodesRequest"}}}}
+      responses: *done
+  /nodes/remove:
+    post:
+      operationId: removeNodes
+      summary: Take out nodes that are empty or down. 409 if that is not safe.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NodesRequest"}}}}
+      responses: *done
+  /nodes/pin:
+    post:
+      operationId: pinRepo
+      summary: Keep a repository's group on these machines. With none, lift the pin.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PinRequest"}}}}
+      responses: *done
+  /control/settings:
+    patch:
+      operationId: configureControl
+      summary: Change those settings of placement that are not zero.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ControlSettings"}}}}
+      responses:
+        "200": {description: All the settings., content: {application/json: {schema: {$ref: "#/components/schemas/ControlSettings"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /control/reopen:
+    post:
+      operationId: reopenGroups
+      summary: Reopen the groups that have no majority without the lost nodes. Nothing changes without accept_loss.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReopenRequest"}}}}
+      responses:
+        "200": {description: What may be lost., content: {application/json: {schema: {$ref: "#/components/schemas/Reopening"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /control/snapshot:
+    get:
+      operationId: snapshotControl
+      summary: Get all that control holds.
+      x-scope: admin
+      responses:
+        "200": {description: The snapshot., content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /control/processes:
+    delete:
+      operationId: forgetProcess
+      summary: Stop expecting a gateway that is retired.
+      x-scope: admin
+      parameters: [{name: name, in: query, required: true, schema: {type: string}}]
+      responses: *done
   /openapi.yaml:
     get:
       operationId: getSpecification
@@ -446,3 +522,130 @@ components:
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/SSHKey"}}
         next: {type: string}
+    Names: {type: array, nullable: true, items: {type: string}}
+    Status:
+      type: object
+      additionalProperties: false
+      properties:
+        healthy: {type: boolean}
+        problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
+        control_up: {type: boolean}
+        planner: {type: string}
+        processes: {type: array, items: {$ref: "#/components/schemas/Process"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        groups: {$ref: "#/components/schemas/Groups"}
+        closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}}
+        pins: {type: array, items: {$ref: "#/components/schemas/Pin"}}
+        settings: {$ref: "#/components/schemas/ControlSettings"}
+    Problem:
+      type: object
+      additionalProperties: false
+      properties:
+        what: {type: string}
+        do: {type: string}
+    Process:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        role: {type: string}
+        address: {type: string}
+        up: {type: boolean}
+    Node:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        address: {type: string}
+        zone: {type: string}
+        machine: {type: string}
+        weight: {type: number}
+        up: {type: boolean}
+        silent_seconds: {$ref: "#/components/schemas/Count"}
+        wrong_disk: {type: boolean}
+        drain: {$ref: "#/components/schemas/Drain"}
+        groups: {$ref: "#/components/schemas/Count"}
+        homes: {$ref: "#/components/schemas/Count"}
+        repositories: {$ref: "#/components/schemas/Count"}
+        free_bytes: {$ref: "#/components/schemas/Count"}
+        total_bytes: {$ref: "#/components/schemas/Count"}
+        nearly_full: {type: boolean}
+        read_only: {type: boolean}
+        stale: {$ref: "#/components/schemas/Count"}
+        stale_names: {$ref: "#/components/schemas/Names"}
+        unchecked: {$ref: "#/components/schemas/Names"}
+    Groups:
+      type: object
+      additionalProperties: false
+      properties:
+        total: {$ref: "#/components/schemas/Count"}
+        moving: {$ref: "#/components/schemas/Count"}
+        waiting: {$ref: "#/components/schemas/Count"}
+        short: {$ref: "#/components/schemas/Count"}
+        unavailable: {$ref: "#/components/schemas/Count"}
+        closed: {$ref: "#/components/schemas/Count"}
+    ClosedGroup:
+      type: object
+      additionalProperties: false
+      properties:
+        group: {$ref: "#/components/schemas/Count"}
+        survivors: {$ref: "#/components/schemas/Names"}
+        repos: {$ref: "#/components/schemas/Names"}
+    Pin:
+      type: object
+      additionalProperties: false
+      properties:
+        repo: {type: string}
+        group: {$ref: "#/components/schemas/Count"}
+        machines: {$ref: "#/components/schemas/Names"}
+    ControlSettings:
+      type: object
+      additionalProperties: false
+      properties:
+        replicas: {$ref: "#/components/schemas/Count"}
+        grace_seconds: {$ref: "#/components/schemas/Count"}
+        moves_per_node: {$ref: "#/components/schemas/Count"}
+    Drain:
+      type: object
+      additionalProperties: false
+      properties:
+        node: {type: string}
+        groups_left: {$ref: "#/components/schemas/Count"}
+        groups_at_start: {$ref: "#/components/schemas/Count"}
+        seconds_left: {$ref: "#/components/schemas/Count"}
+    DrainList:
+      type: object
+      additionalProperties: false
+      properties:
+        drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
+    NodesRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        nodes: {$ref: "#/components/schemas/Names"}
+    PinRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        repo: {type: string}
+        machines: {$ref: "#/components/schemas/Names"}
+    ReopenRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        lost: {$ref: "#/components/schemas/Names"}
+        accept_loss: {type: boolean}
+    Reopening:
+      type: object
+      additionalProperties: false
+      properties:
+        lost: {$ref: "#/components/schemas/Names"}
+        groups: {$ref: "#/components/schemas/Count"}
+        emptied: {$ref: "#/components/schemas/Count"}
+        closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}}
+        done: {type: boolean}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      properties:
+        data: {type: string, format: byte}

@@ -4,16 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/url"
+	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
@@ -43,40 +45,66 @@ func dialTLS(cfg *config.Process) (*tls.Config, error) {
 	return dialling, err
 }
 
+// ErrStartAgain says that the process must be run afresh: etcd cannot be stopped within it.
+var ErrStartAgain = errors.New("this control's data was older than the others knew, and is set aside")
+
 // Run runs one member of control until ctx ends: a member of etcd, unless the
 // operator has their own, and a candidate for planner.
 func Run(ctx context.Context, cfg *config.Control) error {
-	var stopped <-chan struct{}
-	if cfg.Etcd == nil {
-		server, err := startEtcd(ctx, cfg)
-		if err != nil {
-			if errors.Is(err, context.Canceled) {
-				return nil
-			}
-			return err
-		}
-		defer server.Close()
-		stopped = server.Server.StopNotify()
+	if cfg.Etcd != nil {
+		return runPlanner(ctx, cfg)
 	}
+	live, disown := context.WithCancelCause(ctx)
+	defer disown(nil)
+	dir := filepath.Join(cfg.Data, "etcd")
+	server, err := startEtcd(ctx, cfg, dir, func() { disown(ErrStartAgain) })
+	if err != nil {
+		if errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return err
+	}
+	go func() {
+		// etcd stops by itself only on learning that this member was replaced.
+		<-server.Server.StopNotify()
+		disown(ErrStartAgain)
+	}()
+	err = runPlanner(live, cfg)
+	if !errors.Is(context.Cause(live), ErrStartAgain) {
+		server.Close()
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(dir+".old"), os.Rename(dir, dir+".old")); err != nil {
+		return err
+	}
+	return ErrStartAgain
+}
+
+func runPlanner(ctx context.Context, cfg *config.Control) error {
 	c, err := Connect(&cfg.Process, Process{Role: string(auth.Control), Address: cfg.Advertise})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	planning, stop := context.WithCancel(ctx)
-	defer stop()
-	c.tasks.Go(func() { c.campaign(planning, cfg) })
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-stopped:
-		return fmt.Errorf("etcd stopped; if this member was replaced, empty %s and start it again", cfg.Data)
-	}
+	c.campaign(ctx, cfg)
+	return nil
 }
 
-func startEtcd(ctx context.Context, cfg *config.Control) (*embed.Etcd, error) {
+// onPanic catches the panic with which Raft says that the leader knows of
+// entries that this member has lost.
+type onPanic struct{ lostEntries func() }
+
+func (h onPanic) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
+	if !strings.HasPrefix(entry.Message, "tocommit(") {
+		panic(entry.Message)
+	}
+	h.lostEntries()
+	runtime.Goexit()
+}
+
+func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries func()) (*embed.Etcd, error) {
 	e := embed.NewConfig()
-	e.Name, e.Dir = cfg.Name, filepath.Join(cfg.Data, "etcd")
+	e.Name, e.Dir = cfg.Name, dir
 	e.ListenClientUrls, e.AdvertiseClientUrls = https(cfg.Listen), https(cfg.Advertise)
 	e.ListenPeerUrls, e.AdvertisePeerUrls = https(cfg.PeerListen), https(cfg.Peers[cfg.Name])
 	var members []string
@@ -98,7 +126,7 @@ func startEtcd(ctx context.Context, cfg *config.Control) (*embed.Etcd, error) {
 	e.AutoCompactionMode, e.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
 	// The check would refuse to replace a member while that member is down, which it always is.
 	e.StrictReconfigCheck = false
-	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(etcdLog{slog.With("in", "etcd")}))
+	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(etcdLog{slog.With("in", "etcd")}, zap.WithPanicHook(onPanic{lostEntries})))
 
 	for {
 		var err error
