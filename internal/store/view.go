@@ -75,7 +75,7 @@ func (v *View) source() (*pack.Source, error) {
 }
 
 func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
-	return intake.Repo{Name: repo, Source: source, Graph: s.graph, Scratch: s.TempDir()}
+	return intake.Repo{Name: repo, Source: source, Graph: s.graph}
 }
 
 // checked implements replica.Checked.

@@ -50,7 +50,7 @@ func (r Repo) begin(push *protocol.Push, earlier *Checked) (*Checked, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Checked{repo: r, push: push, limits: limits, before: r.source()}
+	c := &Checked{repo: r, push: push, limits: limits, before: *r.Source}
 	if earlier != nil {
 		c.chain, c.place = earlier.chain.through(earlier), earlier.place+1
 		c.before.Pending = func(id git.ID) (git.Packed, bool) { return c.chain.find(id, c.place) }
@@ -59,14 +59,6 @@ func (r Repo) begin(push *protocol.Push, earlier *Checked) (*Checked, error) {
 	c.all = c.before
 	c.all.Pending = c.find
 	return c, nil
-}
-
-func (r Repo) source() pack.Source {
-	source := *r.Source
-	if r.Scratch != "" {
-		source.Scratch = pack.Scratch(r.Scratch)
-	}
-	return source
 }
 
 func (c *Checked) find(id git.ID) (git.Packed, bool) {

@@ -7,7 +7,6 @@
 package intake
 
 import (
-	"bytes"
 	"context"
 	"runtime/debug"
 
@@ -23,8 +22,6 @@ type Repo struct {
 	// Source holds the published objects.
 	Source *pack.Source
 	Graph  *graph.Cache
-	// Scratch is a folder for nameless files, which hold what is too large for memory.
-	Scratch string
 }
 
 // Check takes in a push with its inline pack, which may be empty and is kept.
@@ -78,7 +75,7 @@ func sameAsStored(source *pack.Source, id git.ID, load func() (pack.Loaded, erro
 		return false, err
 	}
 	defer ours.Free()
-	if ours.Kind != theirs.Kind || !bytes.Equal(ours.Data, theirs.Data) {
+	if same, _ := git.Common(ours.Data, theirs.Data); ours.Kind != theirs.Kind || same != max(len(ours.Data), len(theirs.Data)) {
 		return false, git.Invalid("object %s differs from the stored object of that id", id)
 	}
 	return true, nil

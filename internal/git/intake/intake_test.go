@@ -200,7 +200,7 @@ func TestASmallPackThatExpandsHugelyTakesLittleMemory(t *testing.T) {
 	require.ErrorContains(t, s.judge(nil, refused), "max_expanded_bytes")
 	runtime.ReadMemStats(&after)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16<<20))
-	left, err := os.ReadDir(string(s.Store.Scratch))
+	left, err := os.ReadDir(string(s.Scratch))
 	require.NoError(t, err)
 	require.Empty(t, left)
 }

@@ -20,7 +20,9 @@ const (
 	// go to scratch files, unless they are smaller than minSpillBytes.
 	maxHeldBytes  = 24 << 20
 	minSpillBytes = 8 << 10
+	// A worker reuses up to maxSpares buffers of up to maxSpareBytes.
 	maxSpares     = 4
+	maxSpareBytes = 2 << 20
 	// maxMissing bounds the list of what a push lacks.
 	maxMissing = 10_000
 )
@@ -272,7 +274,7 @@ func (w *worker) alloc(object *base, size uint64) (err error) {
 	if last := len(w.spares) - 1; last >= 0 {
 		object.Data, w.spares = w.spares[last], w.spares[:last]
 	}
-	if cap(object.Data) < n || cap(object.Data) > max(4*n, minSpillBytes) {
+	if object.Data == nil || cap(object.Data) < n || cap(object.Data) > max(4*n, minSpillBytes) {
 		object.Data = make([]byte, n, n+n/16)
 	}
 	object.Data = object.Data[:n]
@@ -284,7 +286,7 @@ func (w *worker) release(object *base) {
 	if !object.Mapped && !object.shared {
 		w.heldBytes -= cap(object.Data)
 		// An inline pack's objects live on in the cache.
-		if w.keep == nil && len(w.spares) < maxSpares && cap(object.Data) <= maxHeldBytes/maxSpares {
+		if w.keep == nil && len(w.spares) < maxSpares && cap(object.Data) <= maxSpareBytes {
 			w.spares = append(w.spares, object.Data)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"runtime/debug"
-	"slices"
 	"sort"
 	"sync"
 
@@ -93,7 +92,7 @@ func (j *job) scan(data []byte) error {
 func (j *job) checksum(data []byte) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	sum := j.format.Checksum()
-	for piece := range slices.Chunk(j.data, 1<<20) { // One long call would hold up the garbage collector.
+	for piece := range pack.Pieces(j.data) {
 		sum.Write(piece)
 	}
 	if !bytes.HasSuffix(data, sum.Sum(nil)) {
@@ -144,7 +143,10 @@ func (s *scanner) next() error {
 		return corrupt(s.offset, err)
 	}
 	end := e.Start + length
-	next := item{offset: s.offset, crc: crc32.ChecksumIEEE(s.data[s.offset:end]), whole: e.Kind != git.None}
+	next := item{offset: s.offset, whole: e.Kind != git.None}
+	for piece := range pack.Pieces(s.data[s.offset:end]) {
+		next.crc = crc32.Update(next.crc, crc32.IEEETable, piece)
+	}
 	if !next.whole {
 		size, err := pack.DeltaSize(head)
 		if err != nil {

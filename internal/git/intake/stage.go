@@ -29,8 +29,8 @@ func (r Repo) Stage(ctx context.Context, rules *protocol.Rules, path string) (er
 		return err
 	}
 	defer received.Free()
-	source := r.source()
-	j := &job{ctx: ctx, source: &source}
+	defer received.Shed()()
+	j := &job{ctx: ctx, source: r.Source}
 	defer j.free()
 	if err := j.run(rules, received.Data, func() {}); err != nil {
 		return err
@@ -38,7 +38,10 @@ func (r Repo) Stage(ctx context.Context, rules *protocol.Rules, path string) (er
 	if err := j.rolesPresent(); err != nil {
 		return err
 	}
-	original := origin{size: len(j.data), header: slices.Clone(j.data[:pack.HeaderBytes]), checksum: slices.Clone(received.Data[len(j.data):])}
+	original := origin{
+		size:   len(j.data),
+		header: slices.Clone(j.data[:pack.HeaderBytes]), checksum: slices.Clone(received.Data[len(j.data):]),
+	}
 	if err := j.complete(path, original); err != nil {
 		return err
 	}

@@ -17,8 +17,10 @@ import (
 const (
 	// MaxCommits is the most that one landing replays. A fast-forward has no limit.
 	MaxCommits = 1000
-	// deepenCommits is how much more of a branch's past is read for a commit that was not found in it.
-	deepenCommits = 16
+	// A walk that has not met the branch after trustDatesCommits doubts their
+	// dates, and reads deepenCommits more of the branch's past at each step.
+	trustDatesCommits = 8
+	deepenCommits     = 64
 )
 
 // Objects is where a landing reads objects and puts those that it makes.
@@ -93,7 +95,7 @@ func (l Landing) unreached(line *graph.Line, head, tip git.ID) ([]commit, error)
 		}
 		header, err := git.ReadCommit(l.Objects, id)
 		if err == nil && !l.Objects.Fresh(id) {
-			err = line.Deepen(deepenCommits, header.Time())
+			err = line.Deepen(deepenCommits*min(1, len(commits)/trustDatesCommits), header.Time())
 		}
 		if err != nil {
 			return nil, err

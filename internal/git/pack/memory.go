@@ -2,7 +2,10 @@ package pack
 
 import (
 	"fmt"
+	"iter"
 	"os"
+	"slices"
+	"time"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +29,28 @@ func (b *Buffer) Free() {
 	}
 	*b = Buffer{}
 }
+
+// Shed keeps the pages of a mapped file that have been read from counting as
+// the process's memory, until stop is called, which must be before Free.
+func (b *Buffer) Shed() (stop func()) {
+	const period = 50 * time.Millisecond
+	done := make(chan struct{})
+	go func() {
+		for tick := time.Tick(period); ; {
+			select {
+			case <-done:
+				return
+			case <-tick:
+				_ = unix.Madvise(b.Data, unix.MADV_DONTNEED) // Only advice.
+			}
+		}
+	}()
+	return func() { done <- struct{}{} }
+}
+
+// Pieces cuts data up for routines in assembly. One call on gigabytes would
+// hold up the garbage collector, and with it every goroutine.
+func Pieces(data []byte) iter.Seq[[]byte] { return slices.Chunk(data, 1<<20) }
 
 // Map maps a file for reading.
 func Map(path string) (Buffer, error) {

@@ -5,7 +5,6 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"quorate/internal/git"
 )
@@ -31,8 +30,10 @@ type tally struct {
 
 func (t *tally) Write(p []byte) (int, error) {
 	if t.err == nil {
-		t.sum.Write(p)
-		t.crc = crc32.Update(t.crc, crc32.IEEETable, p)
+		for piece := range Pieces(p) {
+			t.sum.Write(piece)
+			t.crc = crc32.Update(t.crc, crc32.IEEETable, piece)
+		}
 		t.offset += uint64(len(p))
 		_, t.err = t.out.Write(p)
 	}
@@ -51,9 +52,7 @@ func NewWriter(out io.Writer, format git.Format, count int) *Writer {
 func Extend(out io.Writer, format git.Format, data []byte, places []Place, count int) *Writer {
 	w := &Writer{out: tally{out: io.Discard, sum: format.Checksum()}, format: format, count: len(places) + count, places: places}
 	_, _ = w.out.Write(AppendHeader(w.header[:0], w.count))
-	for piece := range slices.Chunk(data[HeaderBytes:], 1<<20) {
-		_, _ = w.out.Write(piece)
-	}
+	_, _ = w.out.Write(data[HeaderBytes:])
 	w.out.out = out
 	return w
 }
