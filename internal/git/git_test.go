@@ -106,7 +106,6 @@ func FuzzObjectParsers(f *testing.F) {
 	f.Add(gittest.Commit(id, 1, "message", id, id).Data)
 	f.Add(gittest.Tree(gittest.Entry("100644 a", id), gittest.Entry("40000 b", id)).Data)
 	f.Add([]byte("object " + id.String() + "\ntype tree\ntag v1\n"))
-	f.Add(git.Packed{Kind: git.Blob, Base: id, Depth: 300, Size: 5, Deflated: []byte("xx")}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if commit, ok := git.SHA1.ParseCommit(data); ok {
 			require.Equal(t, len(slices.Collect(commit.Parents())) > 1, commit.IsMerge())
@@ -122,11 +121,6 @@ func FuzzObjectParsers(f *testing.F) {
 			read = append(read, e.Raw...)
 		}
 		require.True(t, bytes.Equal(data, append(read, e.Rest...)))
-		if packed, err := git.ParsePacked(data); err == nil {
-			again, err := git.ParsePacked(packed.Append(nil))
-			require.NoError(t, err)
-			require.Equal(t, packed, again)
-		}
 	})
 }
 

@@ -1,10 +1,5 @@
 package git
 
-import (
-	"encoding/binary"
-	"fmt"
-)
-
 // Kind is an object's type, numbered as in a pack.
 type Kind uint8
 
@@ -48,26 +43,6 @@ type Packed struct {
 	Size uint64
 	// Deflated is a zlib stream.
 	Deflated []byte
-}
-
-// Append appends the stored form of p, which ParsePacked reads.
-func (p Packed) Append(b []byte) []byte {
-	b = p.Base.Append(append(b, byte(p.Kind), p.Base.size))
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Depth)), p.Size)
-	return append(b, p.Deflated...)
-}
-
-// ParsePacked reads what Packed.Append wrote. The result points into b.
-func ParsePacked(b []byte) (Packed, error) {
-	if len(b) > 2 && Kind(b[0]) >= Commit && Kind(b[0]) <= Tag && len(b) > 2+int(b[1]) {
-		base, rest := b[2:2+int(b[1])], b[2+int(b[1]):]
-		depth, n := binary.Uvarint(rest)
-		size, m := binary.Uvarint(rest[max(n, 0):])
-		if id := IDOf(base); n > 0 && m > 0 && int(id.size) == len(base) {
-			return Packed{Kind: Kind(b[0]), Base: id, Depth: uint32(depth), Size: size, Deflated: rest[n+m:]}, nil
-		}
-	}
-	return Packed{}, fmt.Errorf("%w: malformed object record", ErrDamaged)
 }
 
 // ReadAs returns the content of an object that a stored one refers to as

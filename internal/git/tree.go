@@ -115,8 +115,9 @@ func (c *Cursor) Seek(key Entry) Entry {
 	return Entry{}
 }
 
-// Changes yields, in order, the entries in which two sound trees differ, as
-// pairs of old and new. A file and a folder of one name are not a pair.
+// Changes yields, in order, the entries in which two trees differ, as pairs
+// of old and new. A file and a folder of one name are not a pair. A malformed
+// tree ends at its first fault.
 func (f Format) Changes(before, after []byte) iter.Seq2[Entry, Entry] {
 	return func(yield func(Entry, Entry) bool) {
 		same, tail := Common(before, after)

@@ -113,16 +113,17 @@ func (s *Store) source(r *repo, h *head, shelf uint64, format git.Format) (*pack
 	if shelf != h.shelf() || h.recents.count == 0 {
 		return source, nil
 	}
-	source.Recent = func(id git.ID) ([]byte, error) {
+	source.Recent = func(id git.ID) (git.Packed, bool) {
 		o, ok := h.recents.find(id)
-		if !ok {
-			return nil, nil
-		}
-		stored, err := s.appendDeflated(o.header().Append(make([]byte, 0, 48+o.length)), &o)
+		return o.header(), ok
+	}
+	source.Stream = func(id git.ID) ([]byte, error) {
+		o, _ := h.recents.find(id)
+		deflated, err := s.appendDeflated(nil, &o)
 		if err != nil && r.head.Load().recents.index != h.recents.index {
 			return nil, errOutdated
 		}
-		return stored, err
+		return deflated, err
 	}
 	return source, nil
 }

@@ -85,10 +85,11 @@ func commit(format git.Format, data []byte, each func(Link)) error {
 }
 
 func tree(format git.Format, data, base []byte, each func(Link)) error {
-	if clash, err := Order(format, data); err != nil {
-		return fmt.Errorf("%w %.100q", err, clash)
-	}
-	for _, e := range format.Changes(base, data) {
+	// Size is that of base with the changes made, which data has if all of it parses.
+	size, sameNames := len(base), true
+	for was, e := range format.Changes(base, data) {
+		size += len(e.Raw) - len(was.Raw)
+		sameNames = sameNames && was.Exists() && e.Exists()
 		if !e.Exists() {
 			continue
 		}
@@ -99,6 +100,12 @@ func tree(format git.Format, data, base []byte, each func(Link)) error {
 		if e.Kind() != git.None {
 			each(Link{ID: e.ID(), Kind: e.Kind(), Role: role})
 		}
+	}
+	if sameNames && size == len(data) {
+		return nil
+	}
+	if name, err := Order(format, data); err != nil {
+		return fmt.Errorf("%w %.100q", err, name)
 	}
 	return nil
 }

@@ -84,6 +84,25 @@ func TestSettingsAreReadAsGitReadsThem(t *testing.T) {
 	require.Greater(t, parsed, 100)
 }
 
+func TestATreeIsJudgedAlikeWithAndWithoutABase(t *testing.T) {
+	entries := rapid.SliceOfN(rapid.StringMatching(`(40000|100644) a[.0]?`), 0, 3)
+	rapid.Check(t, func(t *rapid.T) {
+		var base, tree []byte
+		for _, entry := range []string{"100644 a", "100644 a.", "40000 a0"} {
+			base = append(base, gittest.Entry(entry, someID)...)
+			for _, other := range rapid.OneOf(rapid.Just([]string{entry}), entries).Draw(t, "in its place") {
+				tree = append(tree, gittest.Entry(other, someID)...)
+			}
+		}
+		tree = append(tree, rapid.SampledFrom([]string{"", "", "garbage"}).Draw(t, "end")...)
+		require.Equal(t, passes(git.Tree, tree, nil), passes(git.Tree, tree, base))
+	})
+}
+
+func passes(kind git.Kind, data, base []byte) bool {
+	return fsck.Object(git.SHA1, git.Object{Kind: kind, Data: data}, base, func(fsck.Link) {}) == nil
+}
+
 // Leaving out what a sound base shares must not change the verdict.
 func FuzzObject(f *testing.F) {
 	tree := gittest.Tree(gittest.Entry("100644 .gitmodules", someID), gittest.Entry("40000 gi7eb~1x", someID)).Data
@@ -93,11 +112,8 @@ func FuzzObject(f *testing.F) {
 	f.Add(byte(git.Blob), []byte("[submodule \"a\"]\n\turl = \"https://a:1/%2e\" # c\n"), []byte{})
 	f.Fuzz(func(t *testing.T, kind byte, data, base []byte) {
 		_ = fsck.Blob(fsck.Modules|fsck.Attributes, data) // Must not panic.
-		check := func(kind git.Kind, data, base []byte) bool {
-			return fsck.Object(git.SHA1, git.Object{Kind: kind, Data: data}, base, func(fsck.Link) {}) == nil
-		}
-		if alone := check(git.Kind(kind%5), data, nil); check(git.Tree, base, nil) {
-			require.Equal(t, alone, check(git.Kind(kind%5), data, base))
+		if alone := passes(git.Kind(kind%5), data, nil); passes(git.Tree, base, nil) {
+			require.Equal(t, alone, passes(git.Kind(kind%5), data, base))
 		}
 	})
 }

@@ -19,17 +19,20 @@ type Store struct {
 	pack.Source
 	// Lookups counts the questions asked of the store.
 	Lookups int
-	records map[git.ID][]byte
+	records map[git.ID]git.Packed
 	t       testing.TB
 }
 
 // NewStore returns an empty store with a cache.
 func NewStore(t testing.TB, format git.Format) *Store {
-	s := &Store{records: map[git.ID][]byte{}, t: t}
+	s := &Store{records: map[git.ID]git.Packed{}, t: t}
 	s.Source = pack.Source{ObjectFormat: format, Cache: pack.NewCache(128 << 20), Scratch: pack.Scratch(t.TempDir())}
-	s.Recent = func(id git.ID) ([]byte, error) {
+	s.Stream = func(id git.ID) ([]byte, error) { return s.records[id].Deflated, nil }
+	s.Recent = func(id git.ID) (git.Packed, bool) {
 		s.Lookups++
-		return s.records[id], nil
+		packed, found := s.records[id]
+		packed.Deflated = nil
+		return packed, found
 	}
 	return s
 }
@@ -54,8 +57,8 @@ func (s *Store) Open(path string) *pack.File {
 // Publish adds the objects that the store lacks.
 func (s *Store) Publish(objects iter.Seq2[git.ID, git.Packed]) {
 	for id, packed := range objects {
-		if s.records[id] == nil {
-			s.records[id] = packed.Append(nil)
+		if _, found := s.records[id]; !found {
+			s.records[id] = packed
 		}
 	}
 }
@@ -63,7 +66,7 @@ func (s *Store) Publish(objects iter.Seq2[git.ID, git.Packed]) {
 // Add stores an object without checking it.
 func (s *Store) Add(object git.Object) git.ID {
 	id := Hash(s.ObjectFormat, object)
-	s.records[id] = git.Packed{Kind: object.Kind, Size: uint64(len(object.Data)), Deflated: pack.Deflate(object.Data)}.Append(nil)
+	s.records[id] = git.Packed{Kind: object.Kind, Size: uint64(len(object.Data)), Deflated: pack.Deflate(object.Data)}
 	return id
 }
 

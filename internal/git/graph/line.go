@@ -16,7 +16,7 @@ const (
 	// maxGapCommits is how far a tip may have moved before its line starts afresh.
 	maxGapCommits = 1 << 13
 	// milestoneReadCommits is how much of a line's past one call of Milestones reads.
-	milestoneReadCommits = 1 << 12
+	milestoneReadCommits = 1 << 14
 )
 
 // Cache remembers the first-parent history of busy branches, for all

@@ -53,28 +53,28 @@ func (r Repo) begin(push *protocol.Push, earlier *Checked) (*Checked, error) {
 	c := &Checked{repo: r, push: push, limits: limits, before: *r.Source}
 	if earlier != nil {
 		c.chain, c.place = earlier.chain.through(earlier), earlier.place+1
-		c.before.Pending = func(id git.ID) (git.Packed, bool) { return c.chain.find(id, c.place) }
+		c.before = r.Source.With(func(id git.ID) (git.Packed, bool) { return c.chain.find(id, c.place) })
 		c.before.Files = slices.Concat(r.Source.Files, c.chain.stagedBefore(c.place))
 	}
-	c.all = c.before
-	c.all.Pending = c.find
+	c.all = c.before.With(c.own)
 	return c, nil
 }
 
-func (c *Checked) find(id git.ID) (git.Packed, bool) {
+func (c *Checked) own(id git.ID) (git.Packed, bool) {
 	if i, found := c.index[id]; found {
 		return c.objects[i].Packed, true
 	}
-	return c.chain.find(id, c.place)
+	return git.Packed{}, false
 }
 
 func (c *Checked) forget() { c.objects, c.index, c.edge = nil, nil, nil }
 
-// rely notes that the push needs an object which it does not bring.
+// rely puts an object that the push needs on its edge, unless it or an earlier push brings it.
 func (c *Checked) rely(id git.ID) {
-	_, pending := c.find(id)
+	_, own := c.index[id]
+	_, earlier := c.chain.find(id, c.place)
 	holds := func(file *pack.File) bool { return file.Has(id) }
-	if !pending && !slices.ContainsFunc(c.all.Files[len(c.repo.Source.Files):], holds) {
+	if !own && !earlier && !slices.ContainsFunc(c.all.Files[len(c.repo.Source.Files):], holds) {
 		c.edge = append(c.edge, id)
 	}
 }
@@ -88,7 +88,7 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 	}
 	stored, err := sameAsStored(&c.before, object.id, func() (pack.Loaded, error) {
 		if object.Data == nil { // It was hashed as a stream.
-			alone := pack.Source{Scratch: j.scratch, Pending: func(git.ID) (git.Packed, bool) { return packed, true }}
+			alone := pack.Source{Scratch: j.scratch, Recent: func(git.ID) (git.Packed, bool) { return packed, true }}
 			return alone.Load(object.id)
 		}
 		return pack.Loaded{Kind: object.kind, Buffer: pack.Buffer{Data: object.Data}}, nil

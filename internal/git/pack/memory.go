@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"runtime/debug"
 	"slices"
 	"time"
-	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 

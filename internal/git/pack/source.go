@@ -21,12 +21,11 @@ const (
 // concurrent use as its functions are.
 type Source struct {
 	ObjectFormat git.Format
-	// Recent returns what git.Packed.Append wrote for an object, or nil. The
-	// caller keeps the bytes. A delta's base may be here or in Files. Recent may be nil.
-	Recent func(id git.ID) ([]byte, error)
+	// Recent, unless nil, finds a single object, whose base may be here or in
+	// Files. If it leaves Deflated nil, Stream reads that when it is needed.
+	Recent func(id git.ID) (git.Packed, bool)
+	Stream func(id git.ID) ([]byte, error)
 	Files  []*File
-	// Pending, unless nil, adds objects that are not stored yet.
-	Pending func(id git.ID) (git.Packed, bool)
 	// Cache may be nil: then every read comes from the disk.
 	Cache   *Cache
 	Scratch Scratch
@@ -43,7 +42,7 @@ type link struct {
 	key        cacheKey
 }
 
-func (l *link) found() bool { return l.Deflated != nil }
+func (l *link) found() bool { return l.file != nil || l.Kind != git.None }
 func (l *link) whole() bool { return l.Base.IsZero() && l.baseOffset == 0 }
 
 func (l *link) damaged(err error) error {
@@ -53,23 +52,25 @@ func (l *link) damaged(err error) error {
 	return fmt.Errorf("%w: object %s: %w", git.ErrDamaged, l.key.id, err)
 }
 
+// With returns s with more single objects, which come with their streams.
+func (s *Source) With(more func(id git.ID) (git.Packed, bool)) Source {
+	wider, recent := *s, s.Recent
+	wider.Recent = func(id git.ID) (git.Packed, bool) {
+		if packed, found := more(id); found || recent == nil {
+			return packed, found
+		}
+		return recent(id)
+	}
+	return wider
+}
+
 // Format implements git.Source.
 func (s *Source) Format() git.Format { return s.ObjectFormat }
 
 func (s *Source) find(id git.ID) (link, error) {
-	l := link{key: cacheKey{id: id}}
-	if s.Pending != nil {
-		if l.Packed, _ = s.Pending(id); l.found() {
-			return l, nil
-		}
-	}
 	if s.Recent != nil {
-		record, err := s.Recent(id)
-		if record != nil && err == nil {
-			l.Packed, err = git.ParsePacked(record)
-		}
-		if record != nil || err != nil {
-			return l, err
+		if packed, found := s.Recent(id); found {
+			return link{Packed: packed, key: cacheKey{id: id}}, nil
 		}
 	}
 	for _, file := range s.Files {
@@ -206,8 +207,18 @@ func (s *Source) allow(l *link, size uint64) error {
 	}
 }
 
+// open makes the stream of an entry ready to inflate.
+func (s *Source) open(l *link) (err error) {
+	if l.Deflated == nil {
+		if l.Deflated, err = s.Stream(l.key.id); err != nil {
+			return err
+		}
+	}
+	return s.allow(l, l.Size)
+}
+
 func (s *Source) inflate(l *link) (Buffer, error) {
-	if err := s.allow(l, l.Size); err != nil {
+	if err := s.open(l); err != nil {
 		return Buffer{}, err
 	}
 	out, err := s.Scratch.Alloc(int(l.Size))
@@ -247,11 +258,11 @@ func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err erro
 func (s *Source) Packed(id git.ID) (packed git.Packed, err error) {
 	defer Guard(debug.SetPanicOnFault(true), &err)
 	l, err := s.find(id)
-	if err != nil || l.file == nil {
-		return l.Packed, err
-	}
-	if err := s.allow(&l, l.Size); err != nil {
+	if err != nil || !l.found() {
 		return git.Packed{}, err
+	}
+	if err := s.open(&l); err != nil || l.file == nil {
+		return l.Packed, err
 	}
 	// Inflating finds the entry's end without a reverse index, and keeps damage from spreading.
 	length, err := InflateTo(io.Discard, l.Size, l.Deflated)
