@@ -62,7 +62,7 @@ func TestRealGitFetches(t *testing.T) {
 		for _, version := range []string{"0", "2"} {
 			clone := func(args ...string) *gittest.Repo {
 				clone := *c.work
-				clone.Dir = t.TempDir()
+				clone.Dir, clone.Env = t.TempDir(), []string{"GIT_NO_LAZY_FETCH=0"}
 				clone.Git(append([]string{"clone", "-c", "protocol.version=" + version, url, "."}, args...)...)
 				clone.Git("fsck")
 				require.Equal(t, c.work.ID("main"), clone.ID("HEAD"))

@@ -17,11 +17,13 @@ type selector struct {
 	// commits and trees are the wanted ones.
 	commits, trees []git.ID
 	chosen         map[git.ID]bool
-	treeBytes      int
+	// held is the blobs among the haves, which a copy that resumes names.
+	held      map[git.ID]bool
+	treeBytes int
 }
 
 func newSelector(source *pack.Source, budget Budget, thin bool) *selector {
-	s := &selector{source: source, budget: budget, walk: graph.NewWalk(source), chosen: map[git.ID]bool{}}
+	s := &selector{source: source, budget: budget, walk: graph.NewWalk(source), chosen: map[git.ID]bool{}, held: map[git.ID]bool{}}
 	s.Former = map[git.ID]git.ID{}
 	if thin {
 		s.Outside = map[git.ID]bool{}
@@ -59,8 +61,11 @@ func (s *selector) want(id git.ID) (known bool, err error) {
 
 func (s *selector) have(id git.ID) (known bool, err error) {
 	kind, err := s.kind(id)
-	if kind == git.Commit {
+	switch kind {
+	case git.Commit:
 		err = s.walk.Add(id, true)
+	case git.Blob:
+		s.held[id] = true
 	}
 	return kind != git.None, err
 }
@@ -168,7 +173,7 @@ func appendVersion(former []git.ID, was, now git.Entry) []git.ID {
 
 // version chooses an object unless it is chosen, or one of the former at its path.
 func (s *selector) version(id git.ID, former []git.ID) (isNew bool, err error) {
-	if s.chosen[id] || slices.Contains(former, id) {
+	if s.chosen[id] || s.held[id] || slices.Contains(former, id) {
 		return false, nil
 	}
 	for _, old := range former {
