@@ -98,7 +98,7 @@ func (tc *testCluster) wipeControl(i int) {
 }
 
 func (tc *testCluster) process(name string, role auth.Role) *config.Process {
-	return &config.Process{Name: name, State: tc.t.TempDir(), Controls: tc.controls[0].Controls, TLS: tc.ca.Files(name, role)}
+	return &config.Process{Name: name, State: tc.t.TempDir(), Controls: tc.controls[0].Controls, Etcd: tc.controls[0].Etcd, TLS: tc.ca.Files(name, role)}
 }
 
 func (tc *testCluster) eventually(what string, condition func() bool) {

@@ -1,15 +1,21 @@
 package control
 
 import (
+	"crypto/x509"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	etcd "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
 
 	"quorate/internal/auth"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/config"
 	"quorate/internal/protocol"
 )
 
@@ -303,4 +309,30 @@ func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {
 			require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, &protocol.Mark{Disk: 300, Starts: 9}, nil), ErrDiskDead)
 		})
 	}
+}
+
+func TestControlCanUseTheOperatorsOwnEtcd(t *testing.T) {
+	t.Parallel()
+	address := freeAddress(t)
+	certs, err := transport.SelfCert(zap.NewNop(), t.TempDir(), []string{address}, 1, x509.ExtKeyUsageClientAuth)
+	require.NoError(t, err)
+	certs.TrustedCAFile = certs.CertFile
+	e := embed.NewConfig()
+	e.Dir, e.ZapLoggerBuilder, e.ClientTLSInfo, e.EnableGRPCGateway = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop()), certs, false
+	e.ListenClientUrls, e.AdvertiseClientUrls, e.ListenPeerUrls = https(address), https(address), nil
+	server, err := embed.StartEtcd(e)
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+
+	cfg := config.DefaultControl()
+	cfg.Name, cfg.State, cfg.Controls, cfg.Groups = "control1", t.TempDir(), []string{address}, testGroups
+	cfg.Etcd = &config.TLS{CA: certs.CertFile, Cert: certs.CertFile, Key: certs.KeyFile}
+	tc := &testCluster{t: t, ca: authtest.NewCA(t), controls: []*config.Control{cfg}, stops: make([]func(), 1)}
+	tc.startControl(0)
+	for range 3 {
+		tc.addNode()
+	}
+	require.NoError(t, tc.nodes[0].Ready(tc.context()))
+	tc.nodes[2].newDisk()
+	tc.nodes[0].copyUntil("moved", func(v *View) bool { return tc.nodes[2].held(v) == testGroups })
 }

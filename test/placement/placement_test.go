@@ -1,0 +1,120 @@
+// Package placement_test operates whole clusters: nodes come and go, and control is lost.
+package placement_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git/gittest"
+	"quorate/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// forge is a cluster with a few repositories, whose main branches it keeps equal to a work tree's.
+type forge struct {
+	*harness.Cluster
+	t     *testing.T
+	work  *gittest.Repo
+	names []string
+}
+
+func newForge(t *testing.T, flags ...string) *forge {
+	t.Parallel()
+	f := &forge{Cluster: harness.Start(t, flags...), t: t}
+	for i := range 6 {
+		f.names = append(f.names, fmt.Sprint("repo", i))
+		f.work = f.NewRepo(f.names[i])
+	}
+	f.push()
+	return f
+}
+
+func (f *forge) push() {
+	f.work.Commit("more")
+	for _, name := range f.names {
+		f.work.Git("push", f.Remote(0, name), "main")
+	}
+}
+
+// requireWhole waits for health, and checks that no push is missing.
+func (f *forge) requireWhole() {
+	f.t.Helper()
+	f.Quorate("status", "--wait=60s")
+	f.Quorate("verify")
+	for _, name := range f.names {
+		require.Contains(f.t, f.work.Git("ls-remote", f.Remote(1, name), "main"), f.work.Git("rev-parse", "main"))
+	}
+}
+
+func (f *forge) empty(names ...string) {
+	for _, name := range names {
+		require.NoError(f.t, os.RemoveAll(f.Process(name).Data))
+	}
+}
+
+func TestANodeIsAddedAndAnotherDrainedWhilePushesGoOn(t *testing.T) {
+	f := newForge(t)
+	f.Try("nodes", "drain", "node1").Fails(t, "add a node first")
+	f.Up("--nodes=4")
+	f.push()
+	f.Quorate("nodes", "drain", "node1", "--no-wait")
+	f.push()
+	require.Contains(t, f.Quorate("nodes", "drain", "node1"), "safe to stop")
+	f.Stop("node1")
+	f.Try("status").Fails(t, "not healthy")
+	f.Quorate("nodes", "remove", "node1")
+	f.push()
+	f.requireWhole()
+}
+
+func TestReplicasGoToFiveAndSurviveTwoFailures(t *testing.T) {
+	f := newForge(t, "--nodes=5")
+	f.Quorate("control", "set", "--replicas=5")
+	f.requireWhole()
+	f.Kill("node1", "node2")
+	f.push()
+	f.Up()
+	f.requireWhole()
+}
+
+func TestTwoLostDisksCloseGroupsUntilTheOperatorReopensThem(t *testing.T) {
+	f := newForge(t)
+	f.requireWhole()
+	f.Kill("node2", "node3")
+	f.Try("control", "reopen", "node2", "node3").Fails(t, "--accept-loss")
+	_, err := f.work.Try(nil, "ls-remote", f.Remote(0, "repo0"))
+	require.ErrorContains(t, err, "no quorum")
+	require.Contains(t, f.Quorate("control", "reopen", "node2", "node3", "--accept-loss"), "repo0")
+	f.push()
+	f.Up()
+	f.requireWhole()
+}
+
+func TestControlRecoversFromAnOldFolderAndFromLosingAll(t *testing.T) {
+	f := newForge(t, "--controls=3")
+	data, old := f.Process("control1").Data, filepath.Join(t.TempDir(), "old")
+	f.Stop("control1")
+	require.NoError(t, os.CopyFS(old, os.DirFS(data)))
+	f.Up("--nodes=4")
+	f.requireWhole()
+	f.Kill("control1")
+	f.empty("control1")
+	require.NoError(t, os.Rename(old, data))
+	f.Up()
+	f.requireWhole()
+
+	controls := []string{"control1", "control2", "control3"}
+	f.Kill(controls...)
+	f.empty(controls...)
+	f.push()
+	require.Contains(t, f.Try("status").Stdout, "control has no majority")
+	f.Up()
+	f.Quorate("status", "--wait=60s")
+	f.Quorate("nodes", "drain", "node1")
+	f.requireWhole()
+}
