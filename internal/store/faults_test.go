@@ -1,0 +1,326 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+	"quorate/internal/store/wal"
+)
+
+// faultyDisk is a disk in memory that can lose power, and whose operations a test can fail or hold.
+type faultyDisk struct {
+	*vfs.MemFS
+	fault atomic.Pointer[errorfs.InjectorFunc]
+}
+
+var roomy = vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}
+
+func newFaultyDisk(mem *vfs.MemFS) *faultyDisk {
+	mem.TestingSetDiskUsage(roomy)
+	return &faultyDisk{MemFS: mem}
+}
+
+func (d *faultyDisk) fs() vfs.FS {
+	return errorfs.Wrap(d.MemFS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if fault := d.fault.Load(); fault != nil {
+			return (*fault)(op)
+		}
+		return nil
+	}))
+}
+
+// onLog has fault decide each operation of one kind on the log.
+func (d *faultyDisk) onLog(kind errorfs.OpKind, fault func() error) {
+	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == kind && strings.HasSuffix(op.Path, ".log") {
+			return fault()
+		}
+		return nil
+	})
+	d.fault.Store(&injector)
+}
+
+func (d *faultyDisk) failSyncs() {
+	d.onLog(errorfs.OpFileSyncData, func() error { return syscall.EIO })
+}
+
+func onFaultyDisk(t *testing.T, options Options) (*node, *gittest.Repo, *faultyDisk) {
+	disk := newFaultyDisk(vfs.NewCrashableMem())
+	options.Dir = t.TempDir()
+	require.NoError(t, disk.MkdirAll(options.Dir, 0o700))
+	for dir := options.Dir; dir != "/"; {
+		dir = filepath.Dir(dir)
+		require.NoError(t, wal.SyncPath(disk, dir))
+	}
+	options.fs = disk.fs()
+	n, client := started(t, options)
+	return n, client, disk
+}
+
+// afterPowerLoss opens what the disk would hold if the power went now, and some share of what was not synced stayed.
+func (n *node) afterPowerLoss(disk *faultyDisk, percent int, seed uint64) *node {
+	options := n.options
+	options.fs = newFaultyDisk(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(seed, 0))})).fs()
+	return newNode(n.t, options)
+}
+
+func TestPowerLossKeepsEveryRecordAndNeverLowersTheMark(t *testing.T) {
+	n, client, disk := onFaultyDisk(t, Options{zoneBytes: 16 << 10})
+	var tips []git.ID
+	var packs [][]byte
+	for i := range 20 {
+		tips = append(tips, client.Commit("next", "file", strings.Repeat(fmt.Sprintln(i), 400)))
+		packs = append(packs, client.Pack("HEAD", "^HEAD~"))
+	}
+	first, repos := client.Pack(n.ref(demo, main).String()), []string{"a", "b", "c", "d"}
+	recorded := make([]atomic.Uint64, len(repos))
+	var pushers sync.WaitGroup
+	crash := make(chan struct{})
+	for i, repo := range repos {
+		n.create(repo, git.SHA1)
+		n.run(repo, main, n.ref(demo, main), first).commit()
+		pushers.Go(func() {
+			for j, tip := range tips {
+				crash <- struct{}{}
+				recorded[i].Store(n.run(repo, main, tip, packs[j]).commit().entry.Position)
+			}
+		})
+	}
+	for seed := range uint64(len(repos) * len(tips)) {
+		if <-crash; seed%16 == 0 {
+			require.NoError(t, n.db.flush(t.Context()))
+		}
+		mark, least := n.Mark(), make([]uint64, len(repos))
+		for i := range repos {
+			least[i] = recorded[i].Load()
+		}
+		after := n.afterPowerLoss(disk, int(seed%3)*50, seed)
+		require.GreaterOrEqual(t, after.Mark().Writes, mark.Writes)
+		for i, repo := range repos {
+			v := after.view(repo)
+			require.NoError(t, v.Verify(t.Context()))
+			if row := v.Row(); row.State.Position < least[i] {
+				require.Equal(t, least[i], row.Recorded.GetEntry().GetPosition())
+				_, err := v.Pack(least[i], row.Recorded.Entry.Pushes[0].Push)
+				require.NoError(t, err)
+			}
+		}
+		require.NoError(t, after.Close())
+	}
+	pushers.Wait()
+}
+
+func TestAFailedWriteNeverHappensAndTheNodeRecovers(t *testing.T) {
+	for name, kind := range map[string]errorfs.OpKind{"fsync": errorfs.OpFileSyncData, "write": errorfs.OpFileWriteAt} {
+		t.Run(name, func(t *testing.T) {
+			n, client, disk := onFaultyDisk(t, Options{})
+			published := client.Commit("published", "new", "published")
+			unsynced := n.runHead(demo, client)
+			disk.onLog(kind, func() error { return syscall.ENOSPC })
+			require.NoError(t, unsynced.publish())
+			mark := n.Mark()
+			client.Commit("failed", "new", "failed")
+			require.ErrorIs(t, n.runHead(demo, client).record(), syscall.ENOSPC)
+			require.Error(t, n.Promise(1, epoch))
+			require.Nil(t, n.row(demo).Recorded)
+			require.Equal(t, mark, n.Mark())
+			require.False(t, n.Usage().Writable)
+			n.requireSound(demo)
+
+			disk.fault.Store(nil)
+			require.NoError(t, n.Sync())
+			require.True(t, n.Usage().Writable)
+			after := n.afterPowerLoss(disk, 100, 0)
+			require.Nil(t, after.row(demo).Recorded)
+			require.Empty(t, after.Promises())
+			require.Equal(t, published, after.ref(demo, main))
+			after.grow(demo, client, 1)
+			after.requireSound(demo)
+		})
+	}
+}
+
+func TestANearlyFullDiskRefusesPushesButStillPromises(t *testing.T) {
+	n, client, disk := onFaultyDisk(t, Options{ReserveBytes: 1 << 20})
+	client.Commit("too much", "new", "too much")
+	p := n.runHead(demo, client)
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 19, TotalBytes: 1 << 40})
+	require.NoError(t, n.measureSpace())
+	require.ErrorIs(t, p.record(), ErrFull)
+	require.ErrorIs(t, n.Stage(t.Context(), demo, p.push(), nil), ErrFull)
+	require.False(t, n.Usage().Writable)
+	require.NoError(t, n.Promise(1, epoch))
+
+	disk.TestingSetDiskUsage(roomy)
+	require.NoError(t, n.measureSpace())
+	p.commit()
+}
+
+func TestReadsAndPublishesGoOnWhileTheDiskStalls(t *testing.T) {
+	n, client, disk := onFaultyDisk(t, Options{})
+	n.create("other", git.SHA1)
+	tip := client.Commit("stalled", "new", "stalled")
+	stalled, other := n.runHead(demo, client), n.runHead("other", client)
+	require.NoError(t, n.Sync())
+	entered, resume, result := make(chan struct{}, 8), make(chan struct{}), make(chan error)
+	disk.onLog(errorfs.OpFileSyncData, func() error {
+		entered <- struct{}{}
+		<-resume
+		return nil
+	})
+	go func() { result <- stalled.record() }()
+	<-entered
+
+	require.Nil(t, n.row(demo).Recorded, "it is not durable yet")
+	require.NoError(t, n.view(demo).Verify(t.Context()))
+	require.NoError(t, other.publish())
+	require.Equal(t, tip, n.ref("other", main))
+	require.Equal(t, []uint64{1, 2}, positions(t, n.view("other"), 0))
+	require.NoError(t, n.view("other").Verify(t.Context()))
+	close(resume)
+	require.NoError(t, <-result)
+}
+
+func TestDamageThatCouldHideAWriteIsFoundAtOpen(t *testing.T) {
+	for name, damage := range map[string]func(*node, string){
+		"a flipped bit in the log": func(n *node, dir string) { flip(n.t, dir+"/log/0000000000000000.log", middle) },
+		"a missing segment": func(n *node, dir string) {
+			require.NoError(n.t, os.Rename(dir+"/log/0000000000000000.log", dir+"/log/0000000000010000.log"))
+		},
+		"an unreadable stamp": func(n *node, dir string) { flip(n.t, dir+"/FORMAT", at("groups")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, client := started(t, Options{})
+			require.NoError(t, n.Start(7))
+			n.grow(demo, client, 3)
+			crashed := t.TempDir()
+			require.NoError(t, os.CopyFS(crashed, os.DirFS(n.path())))
+			damage(n, crashed)
+			_, err := Open(Options{Dir: crashed})
+			require.ErrorIs(t, err, ErrDiskDamaged)
+
+			require.NoError(t, SetAside(crashed))
+			fresh := newNode(t, Options{Dir: crashed})
+			require.Zero(t, fresh.Mark().Disk)
+			require.Len(t, fresh.glob("aside/disk-*/log"), 1)
+		})
+	}
+}
+
+func TestADamagedDatabaseIsReported(t *testing.T) {
+	reported := make(chan error, 1)
+	n, client := started(t, Options{Damaged: func(err error) { reported <- err }})
+	n.grow(demo, client, 2)
+	n.restart()
+	tables := n.glob("db/*.sst")
+	require.NoError(t, n.Close())
+	for _, table := range tables {
+		flip(t, table, func([]byte) int { return 20 })
+	}
+	s, err := Open(n.options)
+	if err == nil { // Open does not read every block.
+		defer s.Close()
+		_, err = s.Read(demo)
+		require.ErrorIs(t, <-reported, ErrDiskDamaged)
+	}
+	require.ErrorIs(t, err, ErrDiskDamaged)
+}
+
+// copyFrom brings a snapshot and its objects from another node, as repair does.
+func (n *node) copyFrom(source *node, repo string) {
+	v := source.view(repo)
+	snapshot, err := v.Snapshot(n.row(repo).State.Position)
+	require.NoError(n.t, err)
+	var data strings.Builder
+	mine := n.view(repo).h
+	require.NoError(n.t, v.WritePack(n.t.Context(), &data, v.h.tips(), mine.held(mine.tips())))
+	require.NoError(n.t, n.Import(n.t.Context(), repo, v.h.shelf(), v.h.meta().Format, strings.NewReader(data.String())))
+	require.NoError(n.t, n.Install(repo, snapshot))
+}
+
+func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
+	for name, damage := range map[string]func(*node){
+		"a flipped bit in a pack": func(n *node) { flip(n.t, n.glob("packs/*/*.pack")[0], middle) },
+		"a missing pack":          func(n *node) { require.NoError(n.t, os.Remove(n.glob("packs/*/*.pack")[0])) },
+		"a truncated index":       func(n *node) { require.NoError(n.t, os.Truncate(n.glob("packs/*/*.idx")[0], 0)) },
+		"a flipped bit in the log": func(n *node) {
+			flip(n.t, n.filesWith("a recent object")[0], at("a recent object"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peer, client := started(t, Options{})
+			n := newNode(t, Options{})
+			n.copyFrom(peer, demo)
+			n.create("other", git.SHA1)
+			plain(client)
+			client.Commit("recent", "new", "a recent object")
+			p := peer.runHead(demo, client).commit()
+			p, err := n.check(demo, p.push(), n.packFor(demo, client))
+			require.NoError(t, err)
+			p.commit()
+			n.restart()
+			require.NoError(t, n.view(demo).Verify(t.Context()))
+
+			damage(n)
+			require.ErrorIs(t, n.view(demo).Verify(t.Context()), replica.ErrDamaged)
+			n.restart()
+			require.ErrorIs(t, n.scrub(demo), replica.ErrDamaged)
+			n.requireSound("other")
+
+			require.NoError(t, n.SetAsideDamaged(t.Context(), demo))
+			require.True(t, n.row(demo).Wrong)
+			n.copyFrom(peer, demo)
+			require.False(t, n.row(demo).Wrong)
+			require.NotEmpty(t, n.glob("aside/*/packed-refs"))
+			n.requireSound(demo)
+		})
+	}
+}
+
+func TestASnapshotReplacesAnEarlierShelfAndKeepsNoStaleRecord(t *testing.T) {
+	peer, client := started(t, Options{})
+	n := newNode(t, Options{})
+	n.copyFrom(peer, demo)
+	old := client.Commit("recorded", "new", "recorded")
+	require.NoError(t, n.runHead(demo, client).record())
+	n.copyFrom(peer, demo)
+	require.NotNil(t, n.row(demo).Recorded, "the position is the same")
+
+	peer.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
+	tip := peer.grow(demo, gittest.New(t, git.SHA1), 2)
+	snapshot, err := peer.view(demo).Snapshot(0)
+	require.NoError(t, err)
+	require.ErrorIs(t, n.Install(demo, snapshot), replica.ErrRecheck, "its objects are not here")
+	n.copyFrom(peer, demo)
+	n.restart()
+	require.Nil(t, n.row(demo).Recorded)
+	require.Equal(t, tip, n.ref(demo, main))
+	require.False(t, n.has(demo, old))
+	require.Equal(t, []uint64{1, 2, 3, 4, 5}, positions(t, n.view(demo), 0))
+	require.Equal(t, peer.GroupDigest(n.group(demo)), n.GroupDigest(n.group(demo)))
+	n.requireSound(demo)
+}
+
+func TestImportRefusesAPackThatIsNotConnected(t *testing.T) {
+	n, client := started(t, Options{})
+	client.Commit("skipped", "a", "skipped")
+	tip := client.Commit("sent", "b", "sent")
+	err := n.Import(t.Context(), demo, 1, protocol.ObjectFormat_SHA1, strings.NewReader(string(client.Pack("HEAD", "^HEAD~"))))
+	require.ErrorAs(t, err, new(*replica.Missing))
+	require.False(t, n.has(demo, tip))
+}

@@ -1,0 +1,244 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+)
+
+const patience = 25 * time.Second
+
+func TestFoldedPacksAreMergedAndTheOldFilesGo(t *testing.T) {
+	n, client := started(t, Options{})
+	for range maxLoosePacks + 1 {
+		n.grow(demo, client, 1)
+		n.foldNow(demo)
+	}
+	n.grow(demo, client, 1)
+	require.NoError(t, n.merge(demo))
+	require.Len(t, n.view(demo).h.packs, 1)
+
+	n.restart()
+	require.Len(t, n.glob("packs/*/*.pack"), 1)
+	n.requireSound(demo)
+}
+
+func TestAGitDirOutlivesARepack(t *testing.T) {
+	n, client := started(t, Options{})
+	n.foldNow(demo)
+	n.grow(demo, client, 1)
+	v := n.view(demo)
+	dir, err := v.GitDir()
+	require.NoError(t, err)
+	require.NoError(t, n.repack(demo, nil))
+	require.NoError(t, n.sweep(demo))
+	requireFsck(t, dir.Path)
+	_, err = v.GitDir()
+	require.ErrorIs(t, err, errOutdated, "an old view must not be taken for damage")
+}
+
+func TestReplacedFilesStayUntilThatIsDurable(t *testing.T) {
+	n, client, disk := onFaultyDisk(t, Options{})
+	n.foldNow(demo)
+	n.grow(demo, client, 1)
+	require.NoError(t, n.Sync())
+	disk.failSyncs()
+	require.NoError(t, n.repack(demo, nil))
+	n.deleteRetired(time.Now())
+	require.Error(t, n.sweep(demo))
+	n.afterPowerLoss(disk, 0, 0).requireSound(demo)
+}
+
+func TestCleaningTheLogKeepsWhatIsInUse(t *testing.T) {
+	n, client := started(t, Options{zoneBytes: 4 << 10})
+	n.create("busy", git.SHA1)
+	n.create("pending", git.SHA1)
+	pending := n.runHead("pending", client)
+	n.grow("busy", client, 5)
+	require.NoError(t, pending.record())
+	n.grow("busy", client, 15)
+	n.foldNow("busy")
+	require.NoError(t, n.Sync())
+	before := n.glob("log/*")
+
+	require.NoError(t, n.cleanLog(time.Now()))
+	require.NoFileExists(t, before[0])
+	require.Less(t, len(n.glob("log/*")), len(before)/2)
+	n.restart()
+	require.Len(t, n.glob("packs/*"), 1, "the idle repository was moved, not given a folder")
+	n.requireSound(demo)
+	n.requireSound("busy")
+	_, err := n.view("pending").Pack(2, pending.push())
+	require.NoError(t, err)
+}
+
+// forceAway pushes a commit with that text and then forces main back.
+func (n *node) forceAway(client *gittest.Repo, text string, run func(string, *gittest.Repo) proposal) git.ID {
+	plain(client)
+	id := client.Commit("mistake", "mistake", text)
+	run(demo, client).commit()
+	client.Git("reset", "--hard", "HEAD~")
+	n.run(demo, main, client.ID("HEAD"), nil).commit()
+	return id
+}
+
+func TestAPruneKeepsWhatHistoryNames(t *testing.T) {
+	t.Parallel()
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	n.now = time.Now().Add(-15 * 24 * time.Hour)
+	n.create(demo, git.SHA1)
+	n.grow(demo, client, 1)
+	old := n.forceAway(client, "old", n.runHead)
+	n.now = time.Now()
+	young := n.forceAway(client, "young", n.runHead)
+	require.NoError(t, n.trim(demo))
+	require.NoError(t, n.Sync())
+
+	require.NoError(t, n.scrub(demo))
+	require.Equal(t, []string{demo}, n.keeper.repacks.order)
+	require.NoError(t, n.repack(demo, nil))
+	require.False(t, n.has(demo, old))
+	require.True(t, n.has(demo, young))
+	garbage, err := n.hasGarbage(demo)
+	require.NoError(t, err)
+	require.False(t, garbage)
+	n.requireSound(demo)
+}
+
+func (n *node) askForPurge() { n.alter(demo, func(m *protocol.Meta) { m.PurgedMs++ }) }
+
+func TestAPruneVoidsEarlierChecksAndSparesWhatIsRecorded(t *testing.T) {
+	n, client := started(t, Options{})
+	gone := n.forceAway(client, "unreachable", n.runHead)
+	n.askForPurge()
+	p := n.run(demo, "refs/heads/back", gone, nil)
+	require.NoError(t, p.record())
+	require.NoError(t, n.purge())
+	require.True(t, n.has(demo, gone))
+	n.restart()
+	require.NoError(t, n.purge())
+	require.True(t, n.has(demo, gone))
+
+	n.grow(demo, client, 1) // Another entry takes its place.
+	p = n.run(demo, "refs/heads/back", gone, nil)
+	require.NoError(t, n.purge())
+	require.False(t, n.has(demo, gone))
+	require.ErrorIs(t, p.record(), replica.ErrRecheck)
+	n.requireSound(demo)
+}
+
+func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
+	const secret = "the password is swordfish"
+	for name, purge := range map[string]func(*node){
+		"unreachable objects": (*node).askForPurge,
+		"a whole repository":  func(n *node) { n.alter(demo, func(m *protocol.Meta) { m.Shelf, m.DeletedMs = 0, 1 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, client := started(t, Options{})
+			n.forceAway(client, secret+" on an old disk", n.runHead)
+			require.NoError(t, n.Close())
+			require.NoError(t, SetAside(n.path()))
+			n.open()
+			n.create(demo, git.SHA1)
+			n.create("other", git.SHA1)
+			n.runHead("other", client).commit()
+			n.runHead(demo, client).commit()
+			n.forceAway(client, secret+" in a pack", n.runHead)
+			n.foldNow(demo)
+			n.forceAway(client, secret+" staged", n.stageHead)
+			n.forceAway(client, secret+" in the log", n.runHead)
+			require.NoError(t, n.setAside(n.view(demo).r, n.view(demo).h))
+			require.NoError(t, n.Sync())
+			require.GreaterOrEqual(t, len(n.filesWith(secret)), 6)
+
+			purge(n)
+			n.restart()
+			require.NoError(t, n.purge())
+			require.Empty(t, n.filesWith(secret))
+			n.restart()
+			require.Empty(t, n.keeper.purges)
+			n.requireSound(demo)
+			n.requireSound("other")
+		})
+	}
+}
+
+func TestDropDestroysAGroupAndKeepsItsPromise(t *testing.T) {
+	n, client := started(t, Options{})
+	group := n.group(demo)
+	require.NoError(t, n.Promise(group, epoch))
+	n.foldNow(demo)
+	n.forceAway(client, "words of a dropped group", n.runHead)
+	require.NoError(t, n.Drop(group))
+	require.NoError(t, n.purge())
+	for range 2 {
+		list, err := n.List(group)
+		require.NoError(t, err)
+		require.Empty(t, list)
+		require.Zero(t, n.ref(demo, main))
+		require.Zero(t, n.GroupDigest(group))
+		require.Contains(t, n.Promises(), group)
+		require.Empty(t, append(n.glob("packs/*"), n.filesWith("dropped group")...))
+		n.restart()
+	}
+	n.create(demo, git.SHA1)
+	n.grow(demo, client, 1)
+	n.requireSound(demo)
+}
+
+// commitMany commits that many new files without a work tree, and moves HEAD.
+func commitMany(client *gittest.Repo, name string, files int) {
+	var script strings.Builder
+	fmt.Fprintf(&script, "commit %s\ncommitter A <a@example.com> 1700000000 +0000\ndata 0\nfrom %s\n", main, client.ID("HEAD"))
+	for i := range files {
+		fmt.Fprintf(&script, "M 100644 inline %s/%d/%d\ndata <<END\n%s %d\nEND\n", name, i/100, i, name, i)
+	}
+	client.Pipe([]byte(script.String()), "fast-import", "--quiet")
+}
+
+func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
+	n, client := started(t, Options{ScrubEvery: time.Hour})
+	commitMany(client, "large", bitmapObjects)
+	n.stageHead(demo, client).commit()
+	require.Eventually(t, func() bool { return n.view(demo).h.packs[0].Bitmap }, patience, 20*time.Millisecond)
+
+	v := n.view(demo)
+	dir, err := v.GitDir()
+	require.NoError(t, err)
+	_, err = dir.git().Output(t.Context(), nil, "rev-list", "--test-bitmap", "HEAD")
+	require.NoError(t, err)
+	require.FileExists(t, dir.Path+"/objects/info/commit-graph")
+	peer := newNode(t, Options{})
+	peer.copyFrom(n, demo)
+	require.NoError(t, peer.view(demo).Verify(t.Context()))
+
+	flip(t, n.glob("packs/*/*.bitmap")[0], middle)
+	require.ErrorIs(t, v.Verify(t.Context()), replica.ErrDamaged)
+}
+
+func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
+	unsound := make(chan struct{}, 1)
+	n, client := started(t, Options{ScrubEvery: time.Millisecond, Unsound: func(string) { signal(unsound) }})
+	for i := range 2 * maxLoosePacks {
+		commitMany(client, fmt.Sprint("round", i), foldObjects/2)
+		n.runHead(demo, client).commit()
+	}
+	require.Eventually(t, func() bool {
+		h := n.view(demo).h
+		return !h.wantsFold() && len(h.packs) <= maxLoosePacks
+	}, patience, 20*time.Millisecond)
+	n.requireSound(demo)
+	require.Empty(t, unsound)
+
+	require.NoError(t, os.RemoveAll(n.folderOf(demo)))
+	require.Eventually(t, func() bool { return len(unsound) > 0 }, patience, 20*time.Millisecond)
+}

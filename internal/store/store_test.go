@@ -1,0 +1,368 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/stock"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+)
+
+func TestPushesAndTagsSurviveARestart(t *testing.T) {
+	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+		n, client := newNode(t, Options{}), gittest.New(t, format)
+		require.NoError(t, n.Start(7))
+		require.NoError(t, n.Promise(2, epoch))
+		n.create(demo, format)
+		tip := n.grow(demo, client, 3)
+		client.Git("tag", "--annotate", "--message=one", "v1")
+		n.run(demo, "refs/tags/v1", client.ID("v1"), client.Pack("v1", "^main")).commit()
+		before, mark := n.view(demo).h.allRefs(), n.Mark()
+
+		n.restart()
+		require.Equal(t, before, n.view(demo).h.allRefs())
+		require.Equal(t, tip.Bytes(), before[1].Peeled)
+		require.Equal(t, mark, n.Mark())
+		require.True(t, epoch.EqualVT(n.Promises()[2]))
+		require.Equal(t, protocol.GroupTerm(demo, 5), n.GroupDigest(n.group(demo)))
+		require.EqualValues(t, 1, n.Usage().Repositories)
+		require.Empty(t, n.glob("packs/*"), "a small repository needs no folder")
+		n.requireSound(demo)
+	})
+}
+
+func TestAPackIsWrittenOnce(t *testing.T) {
+	n, client := started(t, Options{})
+	plain(client)
+	client.Commit("once", "new", "these words are stored one time")
+	n.runHead(demo, client).commit()
+	require.NoError(t, n.Close())
+	files := n.filesWith("stored one time")
+	require.Len(t, files, 1)
+	data, err := os.ReadFile(files[0])
+	require.NoError(t, err)
+	require.Equal(t, 1, bytes.Count(data, []byte("stored one time")))
+}
+
+func TestAViewDoesNotChange(t *testing.T) {
+	n, client := started(t, Options{})
+	v, old := n.view(demo), n.ref(demo, main)
+	tip := n.grow(demo, client, 1)
+	n.foldNow(demo)
+
+	id, err := v.Ref(main)
+	require.NoError(t, err)
+	require.Equal(t, old.Bytes(), id)
+	require.Equal(t, []uint64{1, 2}, positions(t, v, 0))
+	fetched, err := v.Fetch(&protocol.Fetch{Wants: [][]byte{tip.Bytes()}, Done: true})
+	require.NoError(t, err)
+	require.Equal(t, tip.Bytes(), fetched.Unknown)
+	require.NoError(t, v.Verify(t.Context()))
+}
+
+func TestRecordedObjectsAreInvisibleUntilPublished(t *testing.T) {
+	for _, how := range []string{"inline", "staged"} {
+		t.Run(how, func(t *testing.T) {
+			n, client := started(t, Options{})
+			tip := client.Commit("hidden", "new", "hidden")
+			p := map[string]func(string, *gittest.Repo) proposal{"inline": n.runHead, "staged": n.stageHead}[how](demo, client)
+			require.NoError(t, p.record())
+
+			_, err := n.check(demo, n.pushOf(demo, "refs/heads/other", tip, nil), nil)
+			require.ErrorAs(t, err, new(*replica.Missing))
+			dir, err := n.view(demo).GitDir()
+			require.NoError(t, err)
+			_, err = dir.git().Output(t.Context(), nil, "cat-file", "-e", tip.String())
+			require.Error(t, err)
+
+			require.NoError(t, p.publish())
+			n.run(demo, "refs/heads/other", tip, nil).commit()
+			n.requireSound(demo)
+		})
+	}
+}
+
+func TestARecordedEntryIsFinishedAfterARestart(t *testing.T) {
+	n, client := started(t, Options{})
+	tip := client.Commit("pending", "new", "pending")
+	p := n.runHead(demo, client)
+	require.NoError(t, p.record())
+
+	n.restart()
+	require.Equal(t, []string{demo}, n.Unfinished())
+	data, err := n.view(demo).Pack(p.entry.Position, p.push())
+	require.NoError(t, err)
+	again, err := n.check(demo, p.push(), data)
+	require.NoError(t, err)
+	require.NoError(t, again.publish())
+	require.Equal(t, tip, n.ref(demo, main))
+	require.Nil(t, n.row(demo).Recorded)
+	n.requireSound(demo)
+}
+
+func TestPublishingAnotherEntryDropsTheRecordedOne(t *testing.T) {
+	n, client := started(t, Options{})
+	lost := client.Commit("lost", "new", "lost")
+	require.NoError(t, n.runHead(demo, client).record())
+	client.Git("reset", "--hard", "HEAD~")
+	client.Commit("won", "new", "won")
+	winner := n.runHead(demo, client)
+	require.NoError(t, winner.publish())
+
+	require.False(t, n.has(demo, lost))
+	data, err := n.view(demo).Pack(winner.entry.Position, winner.push())
+	require.NoError(t, err)
+	require.True(t, winner.push().Pack.Describes(data))
+	n.requireSound(demo)
+}
+
+func TestALandingStoresTheObjectsThatItMade(t *testing.T) {
+	n, client := started(t, Options{})
+	tip := n.grow(demo, client, 1)
+	client.Git("reset", "--hard", "HEAD~")
+	head := client.Commit("aside", "new", "aside")
+	data := client.Pack("HEAD", "^HEAD~")
+	push := n.pushOf(demo, main, head, data)
+	push.Op = protocol.Op_OP_LAND
+	check, err := n.view(demo).Check(push, data, nil)
+	require.NoError(t, err)
+	landed, err := check.Land(tip.Bytes())
+	require.NoError(t, err)
+	n.propose(demo, push, &protocol.Outcome{Landed: &protocol.Update{Ref: main, Old: tip.Bytes(), New: landed}}, check).commit()
+
+	n.restart()
+	require.Equal(t, git.IDOf(landed), n.ref(demo, main))
+	n.requireSound(demo)
+}
+
+func TestNothingShowsAcrossRepositoriesOrShelves(t *testing.T) {
+	n, _ := started(t, Options{})
+	tip := n.ref(demo, main)
+	n.create(demo+"~fork", git.SHA1)
+	n.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
+	for range 2 {
+		for _, repo := range []string{demo, demo + "~fork"} {
+			require.Zero(t, n.ref(repo, main))
+			_, err := n.check(repo, n.pushOf(repo, main, tip, nil), nil)
+			require.ErrorAs(t, err, new(*replica.Missing))
+		}
+		n.restart()
+	}
+}
+
+func positions(t *testing.T, v *View, after uint64) (all []uint64) {
+	require.NoError(t, v.Entries(after, func(e *protocol.Entry) bool {
+		all = append(all, e.Position)
+		return true
+	}))
+	return all
+}
+
+func (n *node) keyedPush(key, ref string) {
+	push := n.pushOf(demo, ref, n.ref(demo, main), nil)
+	push.Key = key
+	p, err := n.check(demo, push, nil)
+	require.NoError(n.t, err)
+	p.commit()
+}
+
+func TestHistoryAndKeysAreKeptByTime(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, Options{History: time.Hour})
+	n.now = time.Now().Add(-2 * minHistory)
+	n.create(demo, git.SHA1)
+	n.grow(demo, gittest.New(t, git.SHA1), 1)
+	n.keyedPush("old", "refs/heads/a")
+	n.keyedPush("twice", "refs/heads/b")
+	n.now = time.Now().Add(-protocol.KeyLifetime)
+	n.keyedPush("twice", "refs/heads/c")
+	requireKey := func(key string, want uint64) {
+		_, position, err := n.view(demo).Keyed(key)
+		require.NoError(t, err)
+		require.Equal(t, want, position)
+	}
+	requireKey("old", 3)
+	requireKey("twice", 5)
+
+	require.NoError(t, n.trim(demo))
+	n.restart()
+	requireKey("old", 0)
+	requireKey("twice", 5)
+	require.Equal(t, []uint64{5}, positions(t, n.view(demo), 4))
+	require.ErrorIs(t, n.view(demo).Entries(3, nil), replica.ErrTrimmed)
+}
+
+func TestListsShowWritesThatAreNotDurableYet(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, Options{})
+	n.create("p~b", git.SHA1)
+	n.alter("p~c", func(m *protocol.Meta) { m.DeletedMs = 1000 })
+	require.NoError(t, n.propose("p~a", &protocol.Push{}, &protocol.Outcome{Meta: &protocol.Meta{Generation: 1}}, nil).publish())
+
+	list, err := n.List(n.group("p"))
+	require.NoError(t, err)
+	require.Len(t, list, 3)
+	for i, name := range []string{"p~a", "p~b", "p~c"} {
+		require.True(t, list[i].EqualVT(&protocol.Summary{Repo: name, Position: 1, Id: n.row(name).State.Id}))
+	}
+
+	require.NoError(t, n.Sync())
+	var names []string
+	require.NoError(t, n.Repos("p~", "p~a", func(name string, _ *protocol.Row) bool {
+		names = append(names, name)
+		return true
+	}))
+	require.Equal(t, []string{"p~b", "p~c"}, names)
+	names, err = n.Tombstones(time.UnixMilli(1001))
+	require.NoError(t, err)
+	require.Equal(t, []string{"p~c"}, names)
+}
+
+func TestASmallCacheLosesNothing(t *testing.T) {
+	t.Parallel()
+	n, client := newNode(t, Options{cacheBytes: 16 << 10}), gittest.New(t, git.SHA1)
+	tip := client.Commit("one", "file", "one")
+	data := client.Pack("HEAD")
+	for i := range 50 {
+		n.create(fmt.Sprint(i), git.SHA1)
+		require.NoError(t, n.run(fmt.Sprint(i), main, tip, data).publish())
+	}
+	for i := range 50 {
+		require.Equal(t, tip, n.ref(fmt.Sprint(i), main))
+	}
+	require.Less(t, len(n.repos.byName), 20)
+}
+
+func TestAStagedPackComesBackAsItWasSentUntilItExpires(t *testing.T) {
+	n, client := started(t, Options{})
+	client.Commit("thin", "file", string(bytes.Repeat([]byte("a line that stays\n"), 51)))
+	sent := n.packFor(demo, client)
+	p := n.stageHead(demo, client)
+	require.NoError(t, p.record())
+
+	n.restart()
+	require.NoError(t, n.expireStaged("", time.Now()), "it is recorded, so it stays")
+	reader, err := n.Staged(t.Context(), demo, p.push().Pack)
+	require.NoError(t, err)
+	got, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, sent, got)
+
+	p, err = n.check(demo, p.push(), nil)
+	require.NoError(t, err)
+	require.NoError(t, p.publish())
+	require.NoError(t, n.expireStaged("", time.Now()))
+	_, err = n.Staged(t.Context(), demo, p.push().Pack)
+	require.ErrorIs(t, err, replica.ErrNoPack)
+	require.Empty(t, n.glob("staged/*"))
+	n.requireSound(demo)
+}
+
+func TestAPackStagedTooEarlyIsFinishedByItsCheck(t *testing.T) {
+	t.Parallel()
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	text := string(bytes.Repeat([]byte("a line that stays\n"), 50))
+	first := client.Commit("first", "file", text)
+	second := client.Commit("second", "file", text+"more")
+	data := client.Pack("HEAD", "^HEAD~")
+	push := n.pushOf(demo, "refs/heads/other", second, data)
+	push.Pack.Staged = true
+	require.ErrorAs(t, n.Stage(t.Context(), demo, push, bytes.NewReader(data)), new(*replica.Missing))
+	n.create(demo, git.SHA1)
+	_, err := n.check(demo, push, nil)
+	require.ErrorAs(t, err, new(*replica.Missing))
+
+	n.run(demo, main, first, client.Pack("HEAD~")).commit()
+	p, err := n.check(demo, push, nil)
+	require.NoError(t, err)
+	p.commit()
+	n.requireSound(demo)
+}
+
+func TestACheckWaitsForAStageInProgress(t *testing.T) {
+	n, client := started(t, Options{})
+	tip := client.Commit("slow", "new", "slow")
+	data := n.packFor(demo, client)
+	push := n.pushOf(demo, main, tip, data)
+	push.Pack.Staged = true
+	_, err := n.check(demo, push, nil)
+	require.ErrorIs(t, err, replica.ErrNoPack)
+
+	reader, writer := io.Pipe()
+	results := make(chan error, 2)
+	go func() { results <- n.Stage(t.Context(), demo, push, reader) }()
+	_, _ = writer.Write(data[:10])
+	v := n.view(demo)
+	go func() {
+		_, err := v.Check(push, nil, nil)
+		results <- err
+	}()
+	_, _ = writer.Write(data[10:])
+	require.NoError(t, writer.Close())
+	require.NoError(t, <-results)
+	require.NoError(t, <-results)
+}
+
+func TestStageKeepsNothingOfABadPack(t *testing.T) {
+	n, _ := started(t, Options{})
+	junk := []byte("PACK and then nothing like one, for as long as a pack must be")
+	push := &protocol.Push{Pack: protocol.InlinePack(junk), Rules: &protocol.Rules{Version: 1}}
+	require.ErrorContains(t, n.Stage(t.Context(), demo, push, bytes.NewReader(junk[1:])), "not the one")
+	require.ErrorAs(t, n.Stage(t.Context(), demo, push, bytes.NewReader(junk)), new(*replica.Rejection))
+	require.Empty(t, append(n.glob("tmp/*"), n.glob("staged/*")...))
+}
+
+func TestExportWritesABareRepositoryAndChangesNoCounter(t *testing.T) {
+	n, client := started(t, Options{})
+	n.foldNow(demo)
+	tip := n.grow(demo, client, 1)
+	client.Commit("unpublished", "new", "unpublished")
+	require.NoError(t, n.runHead(demo, client).record())
+	mark, out := n.Mark(), filepath.Join(t.TempDir(), "out.git")
+	_, err := Export(n.path(), demo, out)
+	require.ErrorContains(t, err, "a running node has it open")
+	require.NoError(t, n.Close())
+
+	exported, err := Export(n.path(), demo, out)
+	require.NoError(t, err)
+	require.Equal(t, Exported{Position: 3, Refs: 1, Recorded: true}, exported)
+	requireFsck(t, out)
+	head, err := stock.Git{Dir: out}.Output(t.Context(), nil, "rev-parse", "HEAD")
+	require.NoError(t, err)
+	require.Equal(t, tip.String()+"\n", string(head))
+	n.open()
+	require.Equal(t, mark, n.Mark())
+}
+
+func TestExportRefusesWhatItCannotDo(t *testing.T) {
+	n, _ := started(t, Options{})
+	require.NoError(t, n.Close())
+	_, err := Export(n.path(), "absent", t.TempDir())
+	require.ErrorContains(t, err, `no repository "absent"`)
+	_, err = Export(n.path(), demo, n.path())
+	require.ErrorContains(t, err, "not empty")
+	_, err = Export(t.TempDir(), demo, t.TempDir())
+	require.ErrorContains(t, err, "not a node's data folder")
+}
+
+func TestOpenRefusesANewerFormatAndAnotherCluster(t *testing.T) {
+	n, _ := started(t, Options{})
+	require.NoError(t, n.Close())
+	_, err := Open(Options{Dir: n.path(), Groups: testGroups + 1})
+	require.ErrorContains(t, err, "cluster of 4 groups")
+
+	require.NoError(t, os.WriteFile(n.path(stampFile), []byte("quorate store 2\nanything"), 0o600))
+	_, err = Open(n.options)
+	require.ErrorContains(t, err, "run a newer one")
+	require.NotErrorIs(t, err, ErrDiskDamaged)
+}
