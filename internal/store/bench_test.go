@@ -1,0 +1,154 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+)
+
+// madePush is a commit of one file, whose size has a median of 1.3 KB and a mean of 8 KB.
+type madePush struct {
+	push *protocol.Push
+	pack []byte
+}
+
+func makePush(random *rand.ChaCha8, ref string, parent git.ID) madePush {
+	var out bytes.Buffer
+	w := pack.NewWriter(&out, git.SHA1, 3)
+	add := func(kind git.Kind, data []byte) git.ID {
+		id, _ := git.SHA1.Hash(kind, data)
+		w.Object(id, kind, data)
+		return id
+	}
+	blob := make([]byte, 16+int(min(1300*math.Exp(1.95*rand.New(random).NormFloat64()), 500_000)))
+	_, _ = random.Read(blob)
+	text := fmt.Sprintf("tree %s\n", add(git.Tree, add(git.Blob, blob).Append([]byte("100644 file\x00"))))
+	if !parent.IsZero() {
+		text += fmt.Sprintf("parent %s\n", parent)
+	}
+	commit := add(git.Commit, []byte(text+"author A <a@example.com> 1 +0000\ncommitter A <a@example.com> 1 +0000\n\nwork\n"))
+	_, _ = w.Close()
+	return madePush{&protocol.Push{
+		Id: blob[:16:16], Pusher: "someone", Rules: &protocol.Rules{Version: 1}, Pack: protocol.InlinePack(out.Bytes()),
+		Updates: []*protocol.Update{{Ref: ref, Old: parent.Bytes(), New: commit.Bytes()}},
+	}, out.Bytes()}
+}
+
+// commitEntry does what a replica does for the pushes of one entry.
+func commitEntry(s *Store, repo string, pushes []madePush) error {
+	var votes []*protocol.Voted
+	var checks []replica.Checked
+	var state *protocol.State
+	for _, made := range pushes {
+		v, err := s.View(repo)
+		if err != nil {
+			return err
+		}
+		ref := made.push.Updates[0].Ref
+		if old, _ := v.Ref(ref); old == nil {
+			_ = v.Refs(ref+"/", func(*protocol.Ref) bool { return false })
+		}
+		check, err := v.Check(made.push, made.pack, nil)
+		state = v.Row().State
+		v.Close()
+		if err != nil {
+			return err
+		}
+		checks = append(checks, check)
+		votes = append(votes, &protocol.Voted{Push: made.push, Vote: made.push.Pack.Hash, Outcome: &protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED}})
+	}
+	entry, state := state.Next(votes, time.Now().UnixMilli())
+	if err := s.Record(repo, &protocol.Recorded{Epoch: epoch, Entry: entry}, checks); err != nil {
+		return err
+	}
+	return s.Publish(repo, state, entry, checks)
+}
+
+func cpuTime() (total time.Duration) {
+	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(who, &usage)
+		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	return total
+}
+
+// BenchmarkPush reports the CPU for one small push on one replica, with its
+// object checks and whatever housekeeping runs meanwhile. Try -benchtime 100000x.
+func BenchmarkPush(b *testing.B) {
+	for _, shape := range []struct {
+		name                     string
+		repos, writers, perEntry int
+	}{{"one repository", 1, 1, 32}, {"128 repositories", 128, 128, 1}, {"50,000 repositories", 50_000, 128, 1}} {
+		b.Run(shape.name, func(b *testing.B) {
+			n, random := newNode(b, Options{ScrubEvery: 1000 * time.Hour}), rand.NewChaCha8([32]byte{})
+			entries, tips := make([][]madePush, (b.N+shape.perEntry-1)/shape.perEntry), map[int]git.ID{}
+			for i := range b.N {
+				line, entry := i%(shape.repos*shape.perEntry), i/shape.perEntry
+				made := makePush(random, fmt.Sprint("refs/heads/", i%shape.perEntry), tips[line])
+				entries[entry], tips[line] = append(entries[entry], made), git.IDOf(made.push.Updates[0].New)
+			}
+			for repo := range min(shape.repos, b.N) {
+				meta := &protocol.Meta{Generation: 1, Shelf: 1, Head: main}
+				require.NoError(b, n.propose(fmt.Sprint(repo), &protocol.Push{}, &protocol.Outcome{Meta: meta}, nil).publish())
+			}
+			n.restart()
+			b.ReportAllocs()
+			b.ResetTimer()
+			began := cpuTime()
+			var writers sync.WaitGroup
+			for writer := range shape.writers {
+				writers.Go(func() {
+					for i, pushes := range entries {
+						if repo := i % shape.repos; repo%shape.writers == writer {
+							if err := commitEntry(n.Store, fmt.Sprint(repo), pushes); err != nil {
+								b.Error(err)
+								return
+							}
+						}
+					}
+				})
+			}
+			writers.Wait()
+			b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
+
+// BenchmarkRead is what every read pays before it does its own work.
+func BenchmarkRead(b *testing.B) {
+	n := newNode(b, Options{})
+	n.create(demo, git.SHA1)
+	require.NoError(b, n.update(demo, durably, func(c *change) error {
+		for i := range 30_000 {
+			c.setRef(&protocol.Ref{Name: fmt.Sprint("refs/heads/", i), Id: make([]byte, git.SHA1.Size())})
+		}
+		return nil
+	}))
+	b.Run("a view and one of 30,000 references", func(b *testing.B) {
+		for b.Loop() {
+			v, _ := n.View(demo)
+			_, _ = v.Ref("refs/heads/777")
+			v.Close()
+		}
+	})
+	b.Run("a GitDir of 30,000 references", func(b *testing.B) {
+		for v := n.view(demo); b.Loop(); {
+			dir, err := v.uncheckedGitDir()
+			require.NoError(b, errors.Join(err, dir.Close()))
+		}
+	})
+}
