@@ -107,9 +107,7 @@ var scenarios = map[string]func(*stage){
 	},
 	"a shallow client pushes where its history is not": func(s *stage) {
 		s.commit(s.work, 3)
-		pusher := s.clone()
-		pusher.Git("fetch", "--depth=1", "--update-head-ok", "file://"+s.work.Dir, "main:main")
-		s.fails(pusher, "push", "origin", "main")
+		s.fails(s.cloneOf("file://"+s.work.Dir, "--depth=1"), "push", s.url, "main")
 	},
 }
 

@@ -105,7 +105,6 @@ func TestFeatures(t *testing.T) {
 	}
 	for name, test := range map[string]func(*forge, *stage){
 		"a pusher who is behind sends little":   pushFromBehind,
-		"a mirror of 100,000 references":        mirrorMany,
 		"an empty pack does not supply a value": pushMissingValue,
 		"SSH keys and certificates have scopes": sshScopes,
 	} {
@@ -114,6 +113,11 @@ func TestFeatures(t *testing.T) {
 			test(f, f.stage(t, way{version: 2}))
 		})
 	}
+	t.Run("a mirror of 100,000 references", func(t *testing.T) {
+		t.Parallel()
+		// Over HTTP, Git itself takes minutes to match so many names before it sends anything.
+		mirrorMany(f.stage(t, way{ssh: true, version: 2}))
+	})
 }
 
 func pushFromBehind(f *forge, s *stage) {
@@ -136,7 +140,7 @@ func pushFromBehind(f *forge, s *stage) {
 	}
 }
 
-func mirrorMany(_ *forge, s *stage) {
+func mirrorMany(s *stage) {
 	tip := s.commit(s.work, 1)
 	var packed strings.Builder
 	for i := range 100_000 {

@@ -209,11 +209,13 @@ func (s *stage) publish(count int) git.ID {
 	return id
 }
 
-func (s *stage) clone(flags ...string) *gittest.Repo {
+func (s *stage) clone(flags ...string) *gittest.Repo { return s.cloneOf(s.url, flags...) }
+
+func (s *stage) cloneOf(url string, flags ...string) *gittest.Repo {
 	repo := gittest.New(s, s.format)
 	require.NoError(s, os.RemoveAll(filepath.Join(repo.Dir, ".git")))
 	repo.Env = s.env
-	repo.Git(append(append([]string{"clone", "--template="}, flags...), s.url, ".")...)
+	repo.Git(append(append([]string{"clone", "--template="}, flags...), url, ".")...)
 	return repo
 }
 
