@@ -279,10 +279,10 @@ func TestHavesLieAtGrowingDistances(t *testing.T) {
 		r.apply(&protocol.Ref{Name: "refs/heads/main", Id: id(i)})
 	}
 	haves := []byte(c.Haves(r.place("r"), r.view(t, c)))
-	require.LessOrEqual(t, bytes.Count(haves, []byte(".have")), 8)
-	for behind := 1; behind < moves/4; behind++ {
+	require.LessOrEqual(t, bytes.Count(haves, []byte(".have")), 9)
+	for behind := 1; behind < moves; behind++ {
 		found := false
-		for distance := behind; distance <= 4*behind; distance++ {
+		for distance := behind; distance <= min(4*behind, moves-1); distance++ {
 			found = found || bytes.Contains(haves, hex.AppendEncode(nil, id(moves-1-distance)))
 		}
 		require.True(t, found, "nothing for a client %d behind", behind)

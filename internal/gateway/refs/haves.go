@@ -68,11 +68,11 @@ func (h *haves) restart(v *View) {
 	}
 }
 
-// add keeps one tip between each power of two and the next, counting moves back from this one.
+// add keeps the first tip, and one between each power of two and the next, counting moves back from this one.
 func (h *haves) add(id []byte) {
-	h.moves++
 	h.trail = slices.DeleteFunc(h.trail, func(t tip) bool { return bits.TrailingZeros64(t.move) < bits.Len64(h.moves-t.move)-1 })
 	h.trail, h.packets = append(h.trail, tip{h.moves, slices.Clone(id)}), ""
+	h.moves++
 }
 
 func (h *haves) render() string {

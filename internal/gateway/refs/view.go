@@ -29,6 +29,10 @@ var unused = &View{State: &protocol.State{}, root: &node{}}
 
 // next returns the view at state, given what changed since v, in order of change.
 func (v *View) next(state *protocol.State, lineage uint64, changes []*protocol.Ref) (*View, error) {
+	if !state.Exists() {
+		// A tombstone keeps its digest, for an undelete, but shows nothing.
+		return &View{State: state, lineage: lineage, root: unused.root}, nil
+	}
 	next := &View{State: state, lineage: lineage, root: v.root}
 	digest := protocol.ParseDigest(v.State.Digest)
 	if len(changes) > 0 {
