@@ -9,7 +9,10 @@ import (
 	"os"
 	"slices"
 
+	"quorate/internal/bulk"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
+	"quorate/internal/git/intake"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 )
@@ -25,8 +28,25 @@ var errSpool = errors.New("busy: this gateway cannot store a large pack now, try
 type pack struct {
 	about  *protocol.Pack
 	inline []byte
-	spool  *spool
+	spool  bulk.Spool
+	// weighed says that an inline pack's cost is known.
+	weighed bool
 }
+
+// staged reports whether the replicas must check the pack before the push takes
+// its turn: it is large, or it is small and expands so much that it would hold up others.
+func (p *pack) staged(view *refs.View) bool {
+	if p.about.Inline() && !p.weighed && intake.Costly(git.Format(view.State.Meta.Format), p.inline) {
+		p.discard()
+		p.about.Staged, p.inline, p.spool = true, nil, memorySpool{bytes.NewReader(p.inline)}
+	}
+	p.weighed = true
+	return p.about.GetStaged()
+}
+
+type memorySpool struct{ *bytes.Reader }
+
+func (memorySpool) Close() error { return nil }
 
 func (p *pack) discard() {
 	if p.spool != nil {
@@ -110,7 +130,8 @@ func (g *Gateway) spoolPack(s *session, in io.Reader, p *pack) error {
 	if err != nil {
 		return g.spoolFailed(err)
 	}
-	p.spool = &spool{file, ticket{gate: g.spool, repo: s.repo}}
+	spool := &spool{file, ticket{gate: g.spool, repo: s.repo}}
+	p.spool = spool
 	if err := os.Remove(file.Name()); err != nil {
 		return g.spoolFailed(err)
 	}
@@ -127,7 +148,7 @@ func (g *Gateway) spoolPack(s *session, in io.Reader, p *pack) error {
 		if size += int64(n); size > g.limits.MaxPackBytes {
 			return g.packTooLarge()
 		}
-		if err := p.spool.room.take(int64(n)); err != nil {
+		if err := spool.room.take(int64(n)); err != nil {
 			return err
 		}
 		if _, err := file.Write(buf[:n]); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/client"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
@@ -56,7 +57,7 @@ func (g *Gateway) write(ctx context.Context, w *write) (answer client.Answer) {
 // as the replicas check that its generation and settings still hold. Only a
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
 func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
-	if view := g.refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.push.Pack.GetStaged() && w.judge(view) == nil {
+	if view := g.refs.Peek(w.repo); view != nil && preReceive(view) == nil && w.judge(view) == nil && !w.pack.staged(view) {
 		if answer, final := g.submit(w, view.State.Meta); final {
 			return answer
 		}
@@ -79,7 +80,7 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 		if err := g.approve(ctx, w, view); err != nil {
 			return failed(err)
 		}
-		if err := g.stage(ctx, w, place); err != nil {
+		if err := g.stage(ctx, w, place, view); err != nil {
 			return failed(err)
 		}
 		if answer, final := g.submit(w, view.State.Meta); final {
@@ -105,11 +106,11 @@ func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, f
 var noSettings = &protocol.Settings{}
 
 // stage hands a spooled pack to the replicas, once.
-func (g *Gateway) stage(ctx context.Context, w *write, place client.Place) error {
-	spool := w.pack.spool
-	if spool == nil || !w.push.Pack.Staged {
+func (g *Gateway) stage(ctx context.Context, w *write, place client.Place, view *refs.View) error {
+	if !w.pack.staged(view) || w.pack.spool == nil {
 		return nil
 	}
+	spool := w.pack.spool
 	w.pack.spool = nil // Stage closes it.
 	return g.Bulk.Stage(ctx, g.Map.Config(g.Map.Group(w.repo)), w.repo, place.Position, w.push, spool)
 }

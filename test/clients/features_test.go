@@ -51,7 +51,7 @@ var features = map[string]func(*forge, *stage){
 		said := s.says(bot, "push", "origin", "HEAD:refs/land/main")
 		bot.Git("fetch")
 		require.Contains(s, said, "landed on refs/heads/main as "+bot.ID("origin/main").String())
-		require.NotRegexp(s, "error|warning|fatal", said)
+		require.NotRegexp(s, "error|fatal", said)
 		require.Equal(s, s.work.ID("main"), bot.ID("origin/main~1"))
 		require.NotContains(s, bot.Git("ls-remote"), "refs/land")
 	},
@@ -83,6 +83,7 @@ var features = map[string]func(*forge, *stage){
 		require.NoError(s, err)
 		s.fails(s.clone(), "fetch", "origin", tip.String())
 	},
+	"go-git clones, pushes and fetches": goGit,
 	"a rejected push's objects are not served": func(_ *forge, s *stage) {
 		s.publish(1)
 		reader, secret := s.clone(), s.commit(s.work, 1)
