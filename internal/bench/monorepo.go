@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"time"
 
 	"quorate/internal/bench/baseline"
 	"quorate/internal/bench/content"
@@ -16,11 +17,12 @@ import (
 
 // Monorepo is bots that all commit to main in one large repository.
 type Monorepo struct {
-	Bots   int           `default:"700" help:"Bots that push to main."`
-	Refs   int           `default:"30000" help:"Other references, each at a commit of its own."`
-	Shape  content.Shape `default:"100,4,3,2,2,12" help:"Entries in a folder at each depth."`
-	Narrow bool          `help:"Ask for narrow advertisements."`
-	Land   bool          `help:"Push to refs/land/main, with narrow advertisements, instead of racing."`
+	Bots    int           `default:"700" help:"Bots that push to main."`
+	Refs    int           `default:"30000" help:"Other references, each at a commit of its own."`
+	Shape   content.Shape `default:"100,4,3,2,2,12" help:"Entries in a folder at each depth."`
+	Backoff time.Duration `help:"A bot that loses waits a random time up to this before it tries again."`
+	Narrow  bool          `help:"Ask for narrow advertisements."`
+	Land    bool          `help:"Push to refs/land/main, with narrow advertisements, instead of racing."`
 
 	repo *repository
 	// commits maps the ids that main may hold to their *content.Commit. It stands in for the bots' fetches.
@@ -112,6 +114,9 @@ func (m *Monorepo) try(r *run, rng *rand.Rand, view *history.View) smart.Outcome
 	})
 	if outcome == smart.Lost || outcome == smart.Refused {
 		m.commits.Delete(made)
+	}
+	if outcome == smart.Lost {
+		time.Sleep(time.Duration(rng.Float64() * float64(m.Backoff)))
 	}
 	return outcome
 }

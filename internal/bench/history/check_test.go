@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -183,6 +184,19 @@ func TestLandings(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALargeListingIsRecordedByItsChanges(t *testing.T) {
+	var others []byte
+	for i := range 1000 {
+		others = wire.AppendID(others, "", bytes.Repeat([]byte{7}, 20), " refs/heads/", strconv.Itoa(1000+i), "\n")
+	}
+	view := (&Repo{}).View()
+	for _, seen := range []state{{1, 1}, {2, 1}, {2, 1}, {1, 0}, {1, 1}} {
+		view.Listed(Span{}, slices.Concat(others, seen.listing()))
+	}
+	require.Equal(t, []Value{{0, content.ID{1}}, {1, content.ID{2}}, {3, content.ID{1}}}, view.Values[refs[0]])
+	require.Equal(t, []Value{{0, content.ID{1}}, {3, content.ID{}}, {4, content.ID{1}}}, view.Values[refs[1]])
 }
 
 func TestASavedRecordGetsTheSameVerdict(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -69,11 +70,13 @@ type View struct {
 	Listings []Span
 	// Values has, for each reference, the listings in which it differed from the one before.
 	Values map[string][]Value
-	// Final is the number of listings that preceded the closing one, plus one; or zero if there is none.
+	// Final counts the listings up to and with the closing one. It is zero if there is none.
 	Final int
 
-	mu   sync.Mutex
-	last smart.Listing
+	mu sync.Mutex
+	// base is some earlier listing, and changes lead from it to the last one.
+	base    atomic.Pointer[smart.Listing]
+	changes []smart.Update
 }
 
 // Value is a reference's value from a listing on.
@@ -85,6 +88,7 @@ type Value struct {
 // View starts a series of listings under those prefixes, or of all references.
 func (r *Repo) View(prefixes ...string) *View {
 	view := &View{Prefixes: prefixes, Values: map[string][]Value{}}
+	view.base.Store(new(smart.Listing))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Views = append(r.Views, view)
@@ -111,25 +115,45 @@ func (r *Repo) breach(kind Kind, format string, args ...any) Breach {
 	return Breach{Kind: kind, Repo: r.Name, Detail: fmt.Sprintf(format, args...)}
 }
 
-// Listed records a listing.
+// bytesPerChange says when a listing is far enough from the base to be worth copying as the next one.
+const bytesPerChange = 16 << 10
+
+// Listed records a listing. It compares outside the lock: otherwise hundreds of
+// clients with a large advertisement would queue here, and ease the server's load.
 func (v *View) Listed(span Span, listing smart.Listing) {
+	base := v.base.Load()
+	changes := listing.Since(*base)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if string(listing) != string(v.last) {
-		listing.Since(v.last, func(name []byte, id content.ID) {
-			if ref := string(name); v.covers(ref) {
-				v.Values[ref] = append(v.Values[ref], Value{len(v.Listings), id})
-			}
-		})
-		v.last = append(v.last[:0], listing...)
+	if now := v.base.Load(); now != base {
+		changes = listing.Since(*now)
+	}
+	for _, earlier := range v.changes {
+		if !slices.ContainsFunc(changes, func(u smart.Update) bool { return u.Ref == earlier.Ref }) {
+			v.set(earlier.Ref, earlier.Old)
+		}
+	}
+	for _, u := range changes {
+		v.set(u.Ref, u.New)
+	}
+	if v.changes = changes; len(changes)*bytesPerChange > len(listing) {
+		listing := slices.Clone(listing)
+		v.base.Store(&listing)
+		v.changes = nil
 	}
 	v.Listings = append(v.Listings, span)
+}
+
+func (v *View) set(ref string, id content.ID) {
+	if values := v.Values[ref]; v.covers(ref) && (len(values) == 0 || values[len(values)-1].ID != id) {
+		v.Values[ref] = append(values, Value{len(v.Listings), id})
+	}
 }
 
 // Closed records the listing that was asked for after everything else had ended.
 func (v *View) Closed(span Span, listing smart.Listing) {
 	v.Listed(span, listing)
-	v.Final, v.last = len(v.Listings), nil
+	v.Final = len(v.Listings)
 }
 
 func (v *View) covers(ref string) bool {

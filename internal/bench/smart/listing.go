@@ -101,10 +101,9 @@ func (l Listing) Value(ref string) content.ID {
 	return content.ID{}
 }
 
-// Since calls changed for each reference whose value differs from that in
-// before; one that is gone gets zero. It leaps over equal stretches, so among
-// 30,000 references it costs about as much as comparing the bytes.
-func (l Listing) Since(before Listing, changed func(ref []byte, id content.ID)) {
+// Since returns the updates that lead from before to l. It leaps over equal
+// stretches, so among 30,000 references it costs about as much as comparing the bytes.
+func (l Listing) Since(before Listing) (updates []Update) {
 	type listed struct {
 		name []byte
 		id   content.ID
@@ -138,14 +137,15 @@ func (l Listing) Since(before Listing, changed func(ref []byte, id content.ID)) 
 		}
 	}
 	for _, ref := range added {
-		if removed[string(ref.name)] != ref.id {
-			changed(ref.name, ref.id)
+		if old := removed[string(ref.name)]; old != ref.id {
+			updates = append(updates, Update{Ref: string(ref.name), Old: old, New: ref.id})
 		}
 		delete(removed, string(ref.name))
 	}
-	for name := range removed {
-		changed([]byte(name), content.ID{})
+	for name, old := range removed {
+		updates = append(updates, Update{Ref: name, Old: old})
 	}
+	return updates
 }
 
 func commonPrefix(a, b []byte) (n int) {

@@ -39,12 +39,13 @@ func TestSinceAndValueAgreeWithMaps(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		refs, before := draw(t)
 		want, after := draw(t)
-		after.Since(before, func(ref []byte, id content.ID) {
-			require.NotEqual(t, refs[string(ref)], id)
-			if refs[string(ref)] = id; id.IsZero() {
-				delete(refs, string(ref))
+		for _, u := range after.Since(before) {
+			require.Equal(t, refs[u.Ref], u.Old)
+			require.NotEqual(t, u.Old, u.New)
+			if refs[u.Ref] = u.New; u.New.IsZero() {
+				delete(refs, u.Ref)
 			}
-		})
+		}
 		require.Equal(t, want, refs)
 		name := names.Draw(t, "name")
 		require.Equal(t, want[name], after.Value(name))
