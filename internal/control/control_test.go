@@ -123,7 +123,7 @@ func TestANewDiskTakesOverEveryGroupAtOnceAndAnAbandonedMoveCannotFinish(t *test
 	tc.eventually("all joint again", func() bool {
 		return !slices.ContainsFunc(mover.View().groups, func(c *protocol.Config) bool { return !c.Has(protocol.Peer{Node: "node3", Disk: 302}) })
 	})
-	require.NoError(t, mover.Moved(t.Context(), abandoned))
+	tc.eventually("tried", func() bool { return mover.Moved(t.Context(), abandoned) == nil })
 	view, err := mover.fresh(t.Context())
 	require.NoError(t, err)
 	for g, c := range view.groups {
@@ -131,6 +131,21 @@ func TestANewDiskTakesOverEveryGroupAtOnceAndAnAbandonedMoveCannotFinish(t *test
 		require.True(t, slices.EqualFunc(abandoned[g].Members, c.Members, (*protocol.Member).EqualVT))
 	}
 	mover.copyUntil("moved", func(v *View) bool { return n.held(v) == testGroups })
+}
+
+func TestAMoveDoesNotFinishOnTheWordOfANodeThatWasAway(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	mover := tc.nodes[0]
+	tc.nodes[2].newDisk()
+	tc.eventually("all joint", func() bool { return len(mover.joint()) == testGroups })
+	for _, n := range tc.nodes {
+		n.stop()
+	}
+	mover.start()
+	require.ErrorContains(t, mover.Moved(t.Context(), mover.joint()), "not heard lately")
+	tc.nodes[1].start()
+	mover.copyUntil("moved", func(v *View) bool { return tc.nodes[2].held(v) == testGroups })
 }
 
 func TestAddPinDrainAndRemove(t *testing.T) {

@@ -178,27 +178,47 @@ func (c *Client) confirmReign(ctx context.Context) {
 
 // Moved says that these joint configurations have finished copying, and
 // replaces each with its new members. One that has been replaced meanwhile is
-// left alone, and is no error. Batch them: a call costs a write to etcd.
+// left alone, and is no error. After an error, call it again. Batch them: a call
+// costs a write to etcd.
 func (c *Client) Moved(ctx context.Context, joint []*protocol.Config) error {
-	if _, err := c.sync(ctx); err != nil {
+	heard, err := c.reportedSinceSync(ctx)
+	if err != nil {
 		return err
 	}
 	view := c.View()
+	if view.recovery().GetWaiting() {
+		return fmt.Errorf("%w: it lost data, and is waiting to hear from every node", ErrUnavailable)
+	}
 	var before, after []*Row
 	for _, config := range joint {
-		if config.Joint() {
+		// Had control abandoned the move and then forgotten so, one of these would have told it.
+		if !protocol.IsMajority(config.Members, func(m *protocol.Member) bool { return heard[m.Node] != nil }) {
+			err = fmt.Errorf("%w: it has not heard lately from most members of group %d", ErrUnavailable, config.Group)
+		} else if config.Joint() {
 			before = append(before, groupRow(config))
 			after = append(after, groupRow(view.successor(config, config.Next, nil)))
 		}
 	}
-	notWaiting := holds(recoveryRow, view.rows[recoveryRow])
-	if !view.recovery().GetWaiting() {
-		if n, err := c.link.swap(ctx, viewOf(before), after, notWaiting); err != nil || n == len(after) {
-			return err
-		}
-		if reply, err := c.link.txn(ctx, []etcd.Cmp{notWaiting}); err != nil || reply.Succeeded {
-			return err
-		}
+	same := holds(recoveryRow, view.rows[recoveryRow])
+	if n, failed := c.link.swap(ctx, viewOf(before), after, same); failed != nil || n == len(after) {
+		return cmp.Or(failed, err)
 	}
-	return fmt.Errorf("%w: it lost data, and is waiting to hear from every node", ErrUnavailable)
+	// Some were not written: either they had been replaced, or a recovery has begun.
+	if reply, failed := c.link.txn(ctx, []etcd.Cmp{same}, etcd.OpGet(headKey)); failed != nil || reply.Succeeded {
+		return cmp.Or(failed, err)
+	}
+	return fmt.Errorf("%w: a recovery has begun or ended", ErrUnavailable)
+}
+
+// reportedSinceSync returns the reports made since this client last connected or reloaded.
+func (c *Client) reportedSinceSync(ctx context.Context) (map[string]*Report, error) {
+	at, err := c.sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, _, err := c.link.get(ctx, etcd.OpGet(reportKeys, etcd.WithPrefix(), etcd.WithKeysOnly(), etcd.WithMinModRev(at.revision+1)))
+	if err != nil {
+		return nil, err
+	}
+	return parseReports(found[0])
 }
