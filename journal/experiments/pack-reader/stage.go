@@ -1,6 +1,8 @@
 //go:build ignore
 
-// Stage times the intake of a large pack: go run stage.go COPY.pack
+// Stage times the intake of a large pack into a repository that holds the other packs given.
+//
+//	go run stage.go COPY.pack [STORED.pack ...]
 package main
 
 import (
@@ -9,25 +11,27 @@ import (
 	"log"
 	"os"
 	"runtime"
-	"runtime/pprof"
 	"time"
 
+	"quorate/internal/git"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
 )
 
 func main() {
-	if path := os.Getenv("CPUPROFILE"); path != "" {
-		out, err := os.Create(path)
+	source := &pack.Source{Cache: pack.NewCache(128 << 20)}
+	for _, path := range os.Args[2:] {
+		file, err := pack.Open(path, git.SHA1)
 		if err != nil {
 			log.Fatal(err)
 		}
-		pprof.StartCPUProfile(out)
-		defer pprof.StopCPUProfile()
+		source.Files = append(source.Files, file)
 	}
 	start := time.Now()
-	err := intake.Repo{Source: &pack.Source{}}.Stage(context.Background(), nil, os.Args[1])
+	if err := (intake.Repo{Source: source}).Stage(context.Background(), nil, os.Args[1]); err != nil {
+		log.Fatal(err)
+	}
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	fmt.Printf("error %v, %v, heap at most %d MB\n", err, time.Since(start), memory.HeapSys>>20)
+	fmt.Printf("%v, heap at most %d MB\n", time.Since(start), memory.HeapSys>>20)
 }
