@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -69,6 +71,18 @@ func TestObjectsReadAsGitWroteThem(t *testing.T) {
 		require.Equal(t, second, peeled)
 		require.Equal(t, git.Commit, kind)
 	})
+}
+
+func TestThePublishedSHA1CollisionIsRefused(t *testing.T) {
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/pjbgf/sha1cd").Output()
+	require.NoError(t, err)
+	attack, err := os.ReadFile(strings.TrimSpace(string(dir)) + "/test/testdata/files/shattered-1.pdf")
+	require.NoError(t, err)
+	hasher := git.SHA1.NewHasher(git.Blob, 0)
+	hasher.Reset() // The attack works only with no header before it.
+	hasher.Write(attack)
+	_, err = hasher.Finish()
+	require.ErrorContains(t, err, "collision")
 }
 
 func TestChangesAreThoseThatComparingEveryEntryFinds(t *testing.T) {

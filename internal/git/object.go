@@ -97,7 +97,8 @@ func (f Format) ParseTag(data []byte) (TagHeader, bool) {
 	line, rest, _ := bytes.Cut(rest, []byte("\n"))
 	name, hasType := bytes.CutPrefix(line, []byte("type "))
 	kind := slices.Index(kindNames[:], string(name))
-	if !hasTarget || !hasType || kind <= 0 || !bytes.HasPrefix(rest, []byte("tag ")) {
+	tooShortForGit := len(data) < 2*f.Size()+24
+	if !hasTarget || !hasType || kind <= 0 || tooShortForGit || !bytes.HasPrefix(rest, []byte("tag ")) {
 		return TagHeader{}, false
 	}
 	return TagHeader{Target: target, Kind: Kind(kind)}, true

@@ -15,14 +15,15 @@ type Tags func(each func(tag, peeled git.ID)) error
 
 // Budget bounds the work for one pack.
 type Budget struct {
-	// Objects bounds the objects sent, and the commits visited.
+	// Objects bounds the objects sent. The walk visits a third as many commits,
+	// as a commit seldom comes without a tree and a blob.
 	Objects int
 	// Bytes bounds the size of the pack.
 	Bytes int
 }
 
 // Small is the budget of a fetch whose answer travels in a message.
-var Small = Budget{Objects: 2000, Bytes: protocol.MaxInlinePackBytes}
+var Small = Budget{Objects: 6000, Bytes: protocol.MaxInlinePackBytes}
 
 const (
 	// expansion is how many times the budget's bytes one object may take once

@@ -78,7 +78,7 @@ func (s *selector) kind(id git.ID) (git.Kind, error) {
 }
 
 func (s *selector) selectAll() error {
-	for limit := s.walk.Len() + s.budget.Objects; !s.walk.Done(); {
+	for limit := s.walk.Len() + s.budget.Objects/3; !s.walk.Done(); {
 		if s.walk.Len() > limit {
 			return git.ErrLarge
 		}

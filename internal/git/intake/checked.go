@@ -243,6 +243,9 @@ func (l lander) Fresh(id git.ID) bool {
 }
 
 func (l lander) Add(object git.Object, base git.ID, delta []byte) (git.ID, error) {
+	if err := fitsReaders(object.Kind, uint64(len(object.Data))); err != nil {
+		return git.ID{}, err
+	}
 	id, err := l.ObjectFormat.Hash(object.Kind, object.Data)
 	if err != nil {
 		return git.ID{}, err

@@ -127,6 +127,25 @@ func TestLinksMustLeadToTheRightKind(t *testing.T) {
 	}
 }
 
+// What Git cannot read must never be stored, or every clone would fail.
+func TestWhatIsAtTheEdgeOfGitsParsersIsJudgedAsGitJudgesIt(t *testing.T) {
+	r, blob := newRivals(t, git.SHA1), gittest.Blob("x")
+	for _, name := range []string{"", "a", "ab"} {
+		r.agreeOn(blob, git.Object{Kind: git.Tag, Data: fmt.Appendf(nil, "object %s\ntype blob\ntag %s\n", id(blob), name)})
+	}
+	r.requireBothVerdicts(1)
+
+	// Index-pack takes a padded size of any length, but other commands do not.
+	for padding := 6; padding < 11; padding++ {
+		entry := slices.Concat([]byte{0xb1}, bytes.Repeat([]byte{0x80}, padding), []byte{0}, pack.Deflate(blob.Data))
+		data := reseal(git.SHA1, slices.Concat(pack.AppendHeader(nil, 1), entry, make([]byte, 20)))
+		reader := gittest.New(t, git.SHA1)
+		_, _ = reader.Try(data, "index-pack", "--stdin")
+		_, err := reader.Try(nil, "cat-file", "blob", id(blob).String())
+		require.Equal(t, err == nil, r.judge(nil, data) == nil, padding)
+	}
+}
+
 // mutate makes one small change.
 func mutate(random *rand.Rand, data []byte) []byte {
 	data, at := slices.Clone(data), random.IntN(len(data))

@@ -52,12 +52,11 @@ func (im *implier) storedTree(parent git.ID, oldest map[git.ID]git.ID) (git.ID, 
 	if parent.IsZero() || im.slots.all[im.find(parent)].item != 0 {
 		return oldest[parent], nil
 	}
-	object, err := im.source.Read(parent)
-	if object.Kind != git.Commit {
+	if kind, err := im.source.Kind(parent); kind != git.Commit {
 		return git.ID{}, err // The check of the edge will say what is wrong.
 	}
-	commit, _ := im.format.ParseCommit(object.Data)
-	return commit.Tree, nil
+	commit, err := git.ReadCommit(im.source, parent)
+	return commit.Tree, err
 }
 
 func (im *implier) compare(tree, stored git.ID) error {

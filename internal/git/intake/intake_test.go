@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -306,18 +307,19 @@ func FuzzCheck(f *testing.F) {
 	}))
 	f.Add(slices.Concat(pack.AppendHeader(nil, 2), []byte{0x34}, pack.Deflate([]byte("base")),
 		[]byte{0x64, 16}, pack.Deflate([]byte{4, 2, 0x90, 2}), make([]byte, 20)))
+	s := emptyServer(f)
+	s.Add(version(0))
+	s.Cache = nil
 	f.Fuzz(func(t *testing.T, data []byte) {
-		s := emptyServer(t)
-		s.Add(version(0))
 		checked, err := s.Check(&protocol.Push{Rules: &protocol.Rules{MaxExpandedBytes: 1 << 20}}, reseal(git.SHA1, data), nil)
 		if err != nil {
 			require.NotEqual(t, "fault", verdict(err), err)
 			return
 		}
-		s.Cache = nil
-		s.Publish(checked.Objects())
-		for want := range checked.Objects() {
-			object, err := s.Read(want)
+		objects := maps.Collect(checked.Objects())
+		published := s.With(func(id git.ID) (git.Packed, bool) { return objects[id], objects[id].Kind != git.None })
+		for want := range objects {
+			object, err := published.Read(want)
 			require.NoError(t, err)
 			require.Equal(t, want, id(object))
 		}

@@ -49,6 +49,13 @@ func limitsOf(rules *protocol.Rules, packBytes int) (limits, error) {
 	}, nil
 }
 
+func fitsReaders(kind git.Kind, size uint64) error {
+	if kind != git.Blob && kind != git.None && size > MaxParsedBytes {
+		return git.Invalid("the size of a %s is over the fixed limit of %d", kind, MaxParsedBytes)
+	}
+	return nil
+}
+
 func overLimit[T uint32 | uint64](what string, limit T, setting string) error {
 	return git.Invalid("%s is over the limit of %d (%s)", what, limit, setting)
 }

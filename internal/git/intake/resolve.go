@@ -263,8 +263,8 @@ func (w *worker) inflate(i int32, object *base) error {
 }
 
 func (w *worker) alloc(object *base, size uint64) (err error) {
-	if object.kind != git.Blob && object.kind != git.None && size > MaxParsedBytes {
-		return git.Invalid("the size of a %s is over the limit of %d", object.kind, MaxParsedBytes)
+	if err := fitsReaders(object.kind, size); err != nil {
+		return err
 	}
 	n := int(size)
 	if n > pack.MaxHeapBytes || n >= minSpillBytes && w.heldBytes+n > maxHeldBytes {

@@ -4,7 +4,6 @@ package pack
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"quorate/internal/git"
 )
@@ -16,6 +15,8 @@ const (
 	signature    = "PACK"
 	typeOfsDelta = 6
 	typeRefDelta = 7
+	// maxSizeBytes is the longest size that Git reads, after an entry's first byte.
+	maxSizeBytes = 8
 )
 
 var errEntry = errors.New("malformed entry")
@@ -50,7 +51,7 @@ func ParseEntry(data []byte, offset int, format git.Format) (Entry, error) {
 	e := Entry{Size: uint64(first & 15), Start: offset + 1}
 	if first&0x80 != 0 {
 		high, n := binary.Uvarint(data[e.Start:])
-		if n <= 0 || high > math.MaxInt64>>4 {
+		if n <= 0 || n > maxSizeBytes {
 			return Entry{}, errEntry
 		}
 		e.Size, e.Start = e.Size|high<<4, e.Start+n

@@ -148,9 +148,21 @@ func TestAnIndexHoldsOffsetsPastFourGigabytes(t *testing.T) {
 	requireSound(t, store, []git.ID{id})
 }
 
+func TestGitAppliesDeltasWithLongCopiesAndInserts(t *testing.T) {
+	base := gittest.Blob(strings.Repeat("0123456789abcdef", 1<<13))
+	target := gittest.Blob(string(base.Data[:1<<16]) + strings.Repeat("new", 200) + string(base.Data))
+	id := gittest.Hash(git.SHA1, target)
+	repo := gittest.New(t, git.SHA1)
+	repo.Pipe(gittest.WritePack(git.SHA1, 2, func(w *pack.Writer) {
+		w.Object(gittest.Hash(git.SHA1, base), base.Kind, base.Data)
+		w.Delta(id, gittest.Hash(git.SHA1, base), pack.Diff(base.Data, target.Data))
+	}), "index-pack", "--stdin")
+	require.Equal(t, string(target.Data), repo.Git("cat-file", "blob", id.String()))
+}
+
 func FuzzDelta(f *testing.F) {
 	f.Add([]byte("the base"), []byte("the new base"))
-	f.Add(make([]byte, 70000), make([]byte, 70001))
+	f.Add([]byte{}, []byte("from nothing"))
 	f.Add([]byte("abcd"), []byte{4, 3, 0x91, 1, 2, 1, 'x'})
 	f.Fuzz(func(t *testing.T, base, other []byte) {
 		if size, err := pack.DeltaSize(other); err == nil && size < 1<<20 {
