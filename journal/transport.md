@@ -52,7 +52,11 @@ A plain deadline would blame the peer in three cases where it is not at fault:
 |---|---|
 | This process was paused | Silence is counted in 20 ms ticks lived through, not by the clock |
 | This process is short of CPU | A tick does not count while the ping is unwritten, the reader is busy or the kernel holds unread bytes |
-| The ping is behind a long message | The side that is reading sends pings of its own, whose count rises |
+| The ping is behind a long message | The side that is reading sends pings of its own, whose count rises. A sender that is still encoding one writes filler |
+
+The first version had no filler, and only paused its count while bytes were arriving. Short of CPU, a
+test lost a 64 MB message: encoding it took over a second, and the receiver hung up. A message that came
+in bursts was lost too, as the gaps added up. Now each arrival starts the count again.
 
 A peer that gets no CPU at all for 200 ms cannot be told from a silent one, and is counted as down.
 

@@ -37,7 +37,7 @@ type conn struct {
 	encoding atomic.Bool
 	// batches counts the headers read.
 	batches atomic.Uint64
-	// The counts when receiving last looked, under peer.mu.
+	// The counts when arriving last looked, under peer.mu.
 	seenBatches, seenReads uint64
 }
 
@@ -167,11 +167,13 @@ func fromClient(m *protocol.Message) bool {
 	return true
 }
 
-// receiving reports whether the reader has work to do, or a long batch is
-// still arriving. It needs peer.mu.
-func (c *conn) receiving() bool {
+// arriving reports whether more of one long batch has come since the last call. It needs peer.mu.
+func (c *conn) arriving() bool {
 	batches, reads := c.batches.Load(), c.socket.reads.Load()
 	arriving := batches == c.seenBatches && reads != c.seenReads
 	c.seenBatches, c.seenReads = batches, reads
-	return arriving || !c.socket.reading.Load() || c.socket.readable()
+	return arriving
 }
+
+// unread reports whether the reader has work to do.
+func (c *conn) unread() bool { return !c.socket.reading.Load() || c.socket.readable() }

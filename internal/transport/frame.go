@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"quorate/internal/protocol"
 )
@@ -26,6 +27,10 @@ const (
 	lengthBytes = 4
 	// chunkBytes is how much of a batch is gathered for one write.
 	chunkBytes = 256 << 10
+	// A message of slowBytes can take long to encode. Meanwhile its sender writes
+	// filler, in place of a length, so as not to seem silent.
+	slowBytes = 4 << 20
+	filler    = 1<<32 - 1
 )
 
 type header struct {
@@ -76,20 +81,55 @@ func writeBatch(w io.Writer, h *header, batch []queued) error {
 	defer recycle(buffer)
 	b := h.append((*buffer)[:0])
 	for _, q := range batch {
-		if len(b) >= chunkBytes {
+		slow := q.size >= slowBytes
+		if slow || len(b) >= chunkBytes {
 			if err := write(w, b); err != nil {
 				return err
 			}
 			b = b[:0]
 		}
-		b = order.AppendUint32(b, uint32(q.size))
-		b = slices.Grow(b, q.size)[:len(b)+q.size]
-		if _, err := q.message.MarshalToSizedBufferVT(b); err != nil {
+		var err error
+		if slow {
+			b, err = withFiller(w, q.encode)
+		} else {
+			b, err = q.append(b)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	*buffer = b
 	return write(w, b)
+}
+
+func (q queued) append(b []byte) ([]byte, error) {
+	b = order.AppendUint32(b, uint32(q.size))
+	b = slices.Grow(b, q.size)[:len(b)+q.size]
+	_, err := q.message.MarshalToSizedBufferVT(b)
+	return b, err
+}
+
+func (q queued) encode() ([]byte, error) { return q.append(nil) }
+
+// withFiller writes filler to w until encode returns.
+func withFiller(w io.Writer, encode func() ([]byte, error)) ([]byte, error) {
+	var b []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		b, err = encode()
+		done <- err
+	}()
+	for {
+		select {
+		case err := <-done:
+			return b, err
+		case <-time.After(tick):
+			if err := write(w, order.AppendUint32(nil, filler)); err != nil {
+				return nil, err
+			}
+		}
+	}
 }
 
 func write(w io.Writer, b []byte) error {
@@ -101,6 +141,10 @@ func write(w io.Writer, b []byte) error {
 // readMessage returns a message that shares no memory with r.
 func readMessage(r *bufio.Reader) (*protocol.Message, error) {
 	b, err := r.Peek(lengthBytes)
+	for err == nil && order.Uint32(b) == filler {
+		_, _ = r.Discard(lengthBytes) // It is in the buffer.
+		b, err = r.Peek(lengthBytes)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -82,8 +83,12 @@ func (p *peer) tick(now time.Duration) bool {
 	if p.unanswered == 0 && !p.active(now, activeFor) && now-p.answeredAt < idleBeat {
 		return false
 	}
-	if p.behind() {
-		// The answer may be waiting here. Show the peer, too, that it is being heard.
+	arriving := slices.ContainsFunc(p.conns, (*conn).arriving)
+	if arriving {
+		p.unanswered = 0
+	}
+	if arriving || p.behind() {
+		// The answer may be behind that batch, or waiting here. Show the peer, too, that it is being heard.
 		p.heard.Add(1)
 		p.wantedAt = now
 		p.flush(true)
@@ -105,11 +110,8 @@ func (p *peer) tick(now time.Duration) bool {
 
 // behind reports whether this process has yet to write its ping or to read what has come.
 func (p *peer) behind() bool {
-	behind := (p.due || p.conns[0].encoding.Load()) && !p.conns[0].socket.writing.Load()
-	for _, c := range p.conns {
-		behind = c.receiving() || behind
-	}
-	return behind
+	unwritten := (p.due || p.conns[0].encoding.Load()) && !p.conns[0].socket.writing.Load()
+	return unwritten || slices.ContainsFunc(p.conns, (*conn).unread)
 }
 
 // hear takes in the header of a batch. It needs mu.

@@ -114,8 +114,8 @@ func TestLongMessageIsNotSilence(t *testing.T) {
 	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
 	k := n.linkToB()
 	a.awaitUp("b")
-	k.toNode.pause.Store(int64(tick / 4))
-	a.Send("b", carrying(1, make([]byte, 2*closeTicks*4*4<<10)))
+	k.toNode.pause.Store(int64(4 * tick)) // It comes in bursts, as on a long path.
+	a.Send("b", carrying(1, make([]byte, closeTicks*3<<10)))
 	require.Equal(t, uint64(1), b.next().message.Id)
 }
 

@@ -64,7 +64,7 @@ func (n *network) start(name string, role auth.Role, adjust ...func(*Options)) *
 	p := &process{t: n.t, inbox: make(chan delivery, 1<<16), changes: map[string][]bool{}}
 	var heard atomic.Uint64
 	opts := Options{
-		Name: name, TLS: n.ca.TLS(name, role), Address: n.address, Log: slog.New(slog.DiscardHandler),
+		Name: name, TLS: n.ca.TLS(name, role), Address: n.address, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)),
 		Receive: func(from protocol.Peer, m *protocol.Message) { p.inbox <- delivery{from, m, heard.Load()} },
 		Heard:   func(_ string, mark *protocol.Mark) { heard.Store(mark.Writes) },
 		Changed: func(node string, up bool) {

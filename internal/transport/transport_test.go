@@ -156,7 +156,7 @@ func TestBadInputEndsTheConnection(t *testing.T) {
 		batch   []byte
 	}{
 		"another wire version": {protocol.WireVersion + 1, nil},
-		"a huge length":        {protocol.WireVersion, batch(0xff, 0xff, 0xff, 0xff)},
+		"a huge length":        {protocol.WireVersion, batch(0xff, 0xff, 0xff, 0x7f)},
 		"a malformed message":  {protocol.WireVersion, batch(1, 0, 0, 0, 0xff)},
 	} {
 		t.Run(name, func(t *testing.T) {
