@@ -167,7 +167,7 @@ func (c *change) replacePacks(doomed func(packFile) bool, made ...packFile) {
 	if len(kept) == len(c.packs) && len(made) == 0 {
 		return
 	}
-	c.packs, c.made = append(kept, made...), append(c.made, made...)
+	c.packs, c.made = slices.Concat(kept, made), append(c.made, made...)
 	var stored StoredPacks
 	for _, p := range c.packs {
 		stored.Packs = append(stored.Packs, p.StoredPack)

@@ -242,15 +242,15 @@ func TestADamagedDatabaseIsReported(t *testing.T) {
 }
 
 // copyFrom brings a snapshot and its objects from another node, as repair does.
-func (n *node) copyFrom(source *node, repo string) {
-	v := source.view(repo)
-	snapshot, err := v.Snapshot(n.row(repo).State.Position)
+func (n *node) copyFrom(source *node) {
+	v := source.view(demo)
+	snapshot, err := v.Snapshot(n.row(demo).State.Position)
 	require.NoError(n.t, err)
 	var data strings.Builder
-	mine := n.view(repo).h
+	mine := n.view(demo).h
 	require.NoError(n.t, v.WritePack(n.t.Context(), &data, v.h.tips(), mine.held(mine.tips())))
-	require.NoError(n.t, n.Import(n.t.Context(), repo, v.h.shelf(), v.h.meta().Format, strings.NewReader(data.String())))
-	require.NoError(n.t, n.Install(repo, snapshot))
+	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.shelf(), v.h.meta().Format, strings.NewReader(data.String())))
+	require.NoError(n.t, n.Install(demo, snapshot))
 }
 
 func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
@@ -265,7 +265,7 @@ func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			peer, client := started(t, Options{})
 			n := newNode(t, Options{})
-			n.copyFrom(peer, demo)
+			n.copyFrom(peer)
 			n.create("other", git.SHA1)
 			plain(client)
 			client.Commit("recent", "new", "a recent object")
@@ -284,7 +284,7 @@ func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
 
 			require.NoError(t, n.SetAsideDamaged(t.Context(), demo))
 			require.True(t, n.row(demo).Wrong)
-			n.copyFrom(peer, demo)
+			n.copyFrom(peer)
 			require.False(t, n.row(demo).Wrong)
 			require.NotEmpty(t, n.glob("aside/*/packed-refs"))
 			n.requireSound(demo)
@@ -295,10 +295,10 @@ func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
 func TestASnapshotReplacesAnEarlierShelfAndKeepsNoStaleRecord(t *testing.T) {
 	peer, client := started(t, Options{})
 	n := newNode(t, Options{})
-	n.copyFrom(peer, demo)
+	n.copyFrom(peer)
 	old := client.Commit("recorded", "new", "recorded")
 	require.NoError(t, n.runHead(demo, client).record())
-	n.copyFrom(peer, demo)
+	n.copyFrom(peer)
 	require.NotNil(t, n.row(demo).Recorded, "the position is the same")
 
 	peer.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
@@ -306,11 +306,11 @@ func TestASnapshotReplacesAnEarlierShelfAndKeepsNoStaleRecord(t *testing.T) {
 	snapshot, err := peer.view(demo).Snapshot(0)
 	require.NoError(t, err)
 	require.ErrorIs(t, n.Install(demo, snapshot), replica.ErrRecheck, "its objects are not here")
-	n.copyFrom(peer, demo)
+	n.copyFrom(peer)
 	n.restart()
 	require.Nil(t, n.row(demo).Recorded)
 	require.Equal(t, tip, n.ref(demo, main))
-	require.False(t, n.has(demo, old))
+	require.False(t, n.has(old))
 	require.Equal(t, []uint64{1, 2, 3, 4, 5}, positions(t, n.view(demo), 0))
 	require.Equal(t, peer.GroupDigest(n.group(demo)), n.GroupDigest(n.group(demo)))
 	n.requireSound(demo)
@@ -322,5 +322,5 @@ func TestImportRefusesAPackThatIsNotConnected(t *testing.T) {
 	tip := client.Commit("sent", "b", "sent")
 	err := n.Import(t.Context(), demo, 1, protocol.ObjectFormat_SHA1, strings.NewReader(string(client.Pack("HEAD", "^HEAD~"))))
 	require.ErrorAs(t, err, new(*replica.Missing))
-	require.False(t, n.has(demo, tip))
+	require.False(t, n.has(tip))
 }

@@ -54,13 +54,13 @@ func (s *Store) folderOf(repo string) string { return s.path(packsDir, fileName(
 // TempDir returns a scratch folder on the same disk, which Open empties.
 func (s *Store) TempDir() string { return s.path(tempDir) }
 
-// checkStamp refuses a folder of a newer build or another cluster's size, and stamps a new one.
 // InUse reports whether a store has ever been opened in dir.
 func InUse(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, stampFile))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// checkStamp refuses a folder of a newer build or another cluster's size, and stamps a new one.
 func (s *Store) checkStamp() error {
 	file, err := s.options.fs.Open(s.path(stampFile))
 	if errors.Is(err, fs.ErrNotExist) {

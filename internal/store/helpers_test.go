@@ -78,8 +78,8 @@ func (n *node) ref(repo, name string) git.ID {
 	return git.IDOf(id)
 }
 
-func (n *node) has(repo string, id git.ID) bool {
-	v := n.view(repo)
+func (n *node) has(id git.ID) bool {
+	v := n.view(demo)
 	defer v.Close()
 	return v.h.holds(v.h.shelf(), id)
 }

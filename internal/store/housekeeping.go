@@ -25,6 +25,8 @@ var errOvertaken = errors.New("the repository changed meanwhile")
 // keeper is the state of housekeeping.
 type keeper struct {
 	folds, merges, repacks queue
+	// garbage has the names among repacks in which the scrub found something to prune.
+	garbage sync.Map
 	// purgeDue wakes the purger.
 	purgeDue chan struct{}
 

@@ -106,8 +106,8 @@ func TestAPruneKeepsWhatHistoryNames(t *testing.T) {
 	require.NoError(t, n.scrub(demo))
 	require.Equal(t, []string{demo}, n.keeper.repacks.order)
 	require.NoError(t, n.repack(demo, nil))
-	require.False(t, n.has(demo, old))
-	require.True(t, n.has(demo, young))
+	require.False(t, n.has(old))
+	require.True(t, n.has(young))
 	garbage, err := n.hasGarbage(demo)
 	require.NoError(t, err)
 	require.False(t, garbage)
@@ -123,15 +123,15 @@ func TestAPruneVoidsEarlierChecksAndSparesWhatIsRecorded(t *testing.T) {
 	p := n.run(demo, "refs/heads/back", gone, nil)
 	require.NoError(t, p.record())
 	require.NoError(t, n.purge())
-	require.True(t, n.has(demo, gone))
+	require.True(t, n.has(gone))
 	n.restart()
 	require.NoError(t, n.purge())
-	require.True(t, n.has(demo, gone))
+	require.True(t, n.has(gone))
 
 	n.grow(demo, client, 1) // Another entry takes its place.
 	p = n.run(demo, "refs/heads/back", gone, nil)
 	require.NoError(t, n.purge())
-	require.False(t, n.has(demo, gone))
+	require.False(t, n.has(gone))
 	require.ErrorIs(t, p.record(), replica.ErrRecheck)
 	n.requireSound(demo)
 }
@@ -218,7 +218,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 	require.NoError(t, err)
 	require.FileExists(t, dir.Path+"/objects/info/commit-graph")
 	peer := newNode(t, Options{})
-	peer.copyFrom(n, demo)
+	peer.copyFrom(n)
 	require.NoError(t, peer.view(demo).Verify(t.Context()))
 
 	flip(t, n.glob("packs/*/*.bitmap")[0], middle)

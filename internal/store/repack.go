@@ -73,29 +73,30 @@ func (s *Store) repackLoop() {
 		if !ok {
 			return
 		}
-		if !s.mayRepack(name) {
+		wanted, allowed := s.considerRepack(name)
+		switch {
+		case wanted && !allowed:
 			s.keeper.repacks.add(name)
 			if passed++; passed > behind {
 				passed, _ = 0, s.sleep(turnLength/4)
 			}
-			continue
-		}
-		if s.yield(turnLength/2) == nil {
+		case wanted && s.yield(turnLength/2) == nil:
+			s.keeper.garbage.Delete(name)
 			_ = s.sleep(repackRest * s.run("repack", name, func() error { return s.repack(name, nil) }))
 		}
 	}
 }
 
-func (s *Store) mayRepack(name string) bool {
-	if index, replicas := s.options.Turn(name); replicas > 1 && int(time.Now().UnixNano()/int64(turnLength))%replicas != index {
-		return false
-	}
+func (s *Store) considerRepack(name string) (wanted, allowed bool) {
 	v, err := s.Read(name)
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer v.Close()
-	return !v.h.borrowing()
+	_, garbage := s.keeper.garbage.Load(name)
+	index, replicas := s.options.Turn(name)
+	turn := replicas <= 1 || int(time.Now().UnixNano()/int64(turnLength))%replicas == index
+	return garbage || v.h.wantsBitmap(), turn && !v.h.borrowing()
 }
 
 func (h *head) borrowing() bool {

@@ -73,6 +73,7 @@ func (s *Store) scrub(name string) error {
 	}
 	garbage, err := s.hasGarbage(name)
 	if garbage {
+		s.keeper.garbage.Store(name, true)
 		s.keeper.repacks.add(name)
 	}
 	return err

@@ -119,7 +119,7 @@ func TestPublishingAnotherEntryDropsTheRecordedOne(t *testing.T) {
 	winner := n.runHead(demo, client)
 	require.NoError(t, winner.publish())
 
-	require.False(t, n.has(demo, lost))
+	require.False(t, n.has(lost))
 	data, err := n.view(demo).Pack(winner.entry.Position, winner.push())
 	require.NoError(t, err)
 	require.True(t, winner.push().Pack.Describes(data))

@@ -82,6 +82,8 @@ func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 type checked struct {
 	*intake.Checked
 	shelf, era uint64
+	// stacked says that it was made on top of an earlier one.
+	stacked bool
 	// pack is the inline pack, if any.
 	pack []byte
 	// staged is the staged pack, if any, and file its mapping.
@@ -99,7 +101,7 @@ func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) 
 	var before *intake.Checked
 	if earlier != nil {
 		own := earlier.(*checked)
-		before, result.era = own.Checked, min(own.era, result.era)
+		before, result.era, result.stacked = own.Checked, min(own.era, result.era), true
 	}
 	if push.Pack.GetStaged() {
 		err = v.checkStaged(repo, push, before, result)

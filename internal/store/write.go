@@ -69,7 +69,7 @@ func (c *change) takeIn(entry *protocol.Entry, checks []replica.Checked) ([]*che
 			continue
 		}
 		one := checks[i].(*checked)
-		if one.era != c.era || one.shelf != c.shelf() || one.staged != nil && !c.s.staging.touch(one.staged) {
+		if !c.upholds(one) || one.staged != nil && !c.s.staging.touch(one.staged) {
 			return nil, nil, replica.ErrRecheck
 		}
 		own[i] = one
@@ -86,6 +86,13 @@ func (c *change) takeIn(entry *protocol.Entry, checks []replica.Checked) ([]*che
 		}
 	}
 	return own, packs, nil
+}
+
+// upholds reports whether all that a check relied on is still here. The edge
+// of a check made on top of another is not the whole of that.
+func (h *head) upholds(one *checked) bool {
+	lost := func(id git.ID) bool { return !h.holds(one.shelf, id) }
+	return one.shelf == h.shelf() && (one.era == h.era || !one.stacked && !slices.ContainsFunc(one.Edge(), lost))
 }
 
 // recordedPack returns the address of a push's inline pack if the recorded

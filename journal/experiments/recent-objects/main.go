@@ -156,6 +156,10 @@ func main() {
 	all.Wait()
 	took := time.Since(began)
 	must(db.Flush())
+	if l, ok := d.(inLog); ok {
+		must(l.Close())
+	}
+	must(db.Close())
 
 	var usage syscall.Rusage
 	must(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
