@@ -152,3 +152,22 @@ func BenchmarkRead(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkOpen starts a node whose repositories each have one commit.
+func BenchmarkOpen(b *testing.B) {
+	for _, repos := range []int{5000, 200_000} {
+		b.Run(fmt.Sprint(repos, " repositories"), func(b *testing.B) {
+			n, made := newNode(b, Options{}), makePush(rand.NewChaCha8([32]byte{}), main, git.ID{})
+			for i := range repos {
+				meta, name := &protocol.Meta{Generation: 1, Shelf: 1, Head: main}, fmt.Sprint(i)
+				require.NoError(b, n.propose(name, &protocol.Push{}, &protocol.Outcome{Meta: meta}, nil).publish())
+				p, err := n.check(name, made.push, made.pack)
+				require.NoError(b, errors.Join(err, p.publish()))
+			}
+			n.restart()
+			for b.Loop() {
+				n.restart()
+			}
+		})
+	}
+}

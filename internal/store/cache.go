@@ -15,10 +15,11 @@ type repo struct {
 	head    atomic.Pointer[head]
 	loading sync.Mutex
 
-	// The locks, in the order in which they are taken. Whoever removes pack
-	// files holds packing, and whoever removes recent objects holds folding,
-	// unless it also starts a new era.
-	packing, folding, writing sync.Mutex
+	// The locks, in the order in which they are taken. Whoever removes packs or
+	// recent objects holds one of the first three, unless it starts a new era.
+	repacking, merging, folding, writing sync.Mutex
+	// claimed is the packs that a repack is rewriting. Merging guards it.
+	claimed []packFile
 	// pruning is set while a prune is under way. Writing guards it.
 	pruning *pruning
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"quorate/internal/protocol"
 )
@@ -96,8 +97,10 @@ func (c *change) show(end uint64) {
 	if c.purge != nil {
 		s.notePurge(r.name, c.purge)
 	}
-	if len(c.added) > 0 || len(c.made) > 0 {
+	if len(c.made) > 0 {
 		s.plan(r.name, &next)
+	} else if next.wantsFold() {
+		s.keeper.folds.add(r.name)
 	}
 }
 
@@ -185,9 +188,18 @@ func among(packs []packFile) func(packFile) bool {
 
 // addRecents adds a list of objects, which are in the log already. A change adds at most one.
 func (c *change) addRecents(objects []recent) {
-	if c.added = objects; len(objects) > 0 {
-		c.batch.set(c.r.keys.numbered(recentPart, c.recents.next), appendRecents(make([]byte, 0, 64*len(objects)), objects))
-		c.countLive(objects, +1)
+	if c.added = objects; len(objects) == 0 {
+		return
+	}
+	c.batch.set(c.r.keys.numbered(recentPart, c.recents.next), appendRecents(make([]byte, 0, 64*len(objects)), objects))
+	var live int64
+	for i := range objects {
+		zone := objects[i].address / c.s.options.zoneBytes
+		live += objects[i].liveBytes()
+		if i+1 == len(objects) || objects[i+1].address/c.s.options.zoneBytes != zone {
+			c.batch.add(liveKey(zone), live)
+			live = 0
+		}
 	}
 }
 
@@ -205,28 +217,20 @@ func (c *change) dropRecents(before uint64) {
 			c.batch.delete(c.r.keys.numbered(recentPart, list))
 		}
 	}
-	objects, dropped := c.recents.all(), 0
+	old, freed := c.recents, map[uint64]int64{}
 	c.recents = newRecents(before)
-	for i, o := range objects {
+	var kept []recent
+	for o := range old.each {
 		if o.list < before {
-			dropped++
+			freed[o.address/c.s.options.zoneBytes] += o.liveBytes()
 		} else {
-			c.recents.add(o.list, objects[i:i+1])
+			kept = append(kept, o)
 		}
 	}
-	c.countLive(objects[:dropped], -1)
-}
-
-// countLive keeps up how much of each zone of the log is in use.
-func (c *change) countLive(objects []recent, sign int64) {
-	var live int64
-	for i := range objects {
-		zone := objects[i].address / c.s.options.zoneBytes
-		live += objects[i].liveBytes()
-		if i+1 == len(objects) || objects[i+1].address/c.s.options.zoneBytes != zone {
-			c.batch.add(liveKey(zone), sign*live)
-			live = 0
-		}
+	c.recents.insert(kept)
+	c.recents.next = old.next
+	for zone, bytes := range freed {
+		c.batch.add(liveKey(zone), -bytes)
 	}
 }
 
@@ -237,7 +241,12 @@ func (c *change) dropObjects(keptShelf uint64) {
 	c.era = c.s.eras.Add(1)
 }
 
-// setPurge notes that destruction is due.
+// purgeNow notes that destruction is due, of what came before this change.
+func (c *change) purgeNow(purge *StoredPurge) {
+	purge.Before, purge.TimeMs = c.s.log.End(), time.Now().UnixMilli()
+	c.setPurge(purge)
+}
+
 func (c *change) setPurge(purge *StoredPurge) {
 	c.purge = purge
 	c.batch.put(namedKey(purgeKeys, c.r.name), purge)
@@ -248,9 +257,9 @@ func (c *change) adopt(meta *protocol.Meta) {
 	if meta.GetShelf() != c.shelf() && c.shelf() != 0 {
 		c.setRefs(nil)
 		c.dropObjects(meta.GetShelf())
-		c.setPurge(&StoredPurge{Before: c.s.log.End()})
+		c.purgeNow(&StoredPurge{})
 	}
 	if meta.GetPurgedMs() > c.meta().GetPurgedMs() {
-		c.setPurge(&StoredPurge{Before: c.s.log.End(), Prune: true})
+		c.purgeNow(&StoredPurge{Prune: true})
 	}
 }

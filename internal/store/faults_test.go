@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -153,6 +154,29 @@ func TestAFailedWriteNeverHappensAndTheNodeRecovers(t *testing.T) {
 			after.requireSound(demo)
 		})
 	}
+}
+
+func TestTheDatabaseWaitsOutAFullDisk(t *testing.T) {
+	n, client, disk := onFaultyDisk(t, Options{})
+	var refused atomic.Bool
+	full := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt {
+			refused.Store(refused.Load() || strings.HasSuffix(op.Path, ".sst"))
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	disk.fault.Store(&full)
+	flushed := make(chan error)
+	go func() { flushed <- n.db.flush(t.Context()) }()
+	require.Eventually(t, refused.Load, patience, time.Millisecond)
+	require.ErrorIs(t, n.Sync(), syscall.ENOSPC)
+	require.Equal(t, []uint64{1, 2}, positions(t, n.view(demo), 0))
+
+	disk.fault.Store(nil)
+	require.NoError(t, <-flushed)
+	n.grow(demo, client, 1)
+	n.afterPowerLoss(disk, 0, 0).requireSound(demo)
 }
 
 func TestANearlyFullDiskRefusesPushesButStillPromises(t *testing.T) {

@@ -39,6 +39,7 @@ func (s *Store) foldIfDue(name string) error {
 	if err != nil || !h.wantsFold() {
 		return err
 	}
+	s.plan(name, r.head.Load())
 	return s.trim(name)
 }
 
@@ -75,9 +76,12 @@ func (c *change) follows(h *head) error {
 }
 
 // mergeable returns the smallest packs, so many that each of the others is at
-// least twice as large as they are together, or none.
-func (h *head) mergeable() []packFile {
-	packs := slices.DeleteFunc(h.packsOn(h.shelf()), func(p packFile) bool { return p.Bitmap })
+// least twice as large as they are together, or none. It leaves out the claimed.
+func (h *head) mergeable(claimed []packFile) []packFile {
+	packs := slices.DeleteFunc(h.packsOn(h.shelf()), func(p packFile) bool { return p.Bitmap || among(claimed)(p) })
+	if len(packs) <= maxLoosePacks {
+		return nil
+	}
 	slices.SortFunc(packs, func(a, b packFile) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	var bytes uint64
 	count := 0
@@ -97,15 +101,22 @@ func (s *Store) merge(name string) error {
 		return err
 	}
 	defer r.unpin()
-	if !r.packing.TryLock() { // Whoever has it plans again when done.
+	if !r.merging.TryLock() { // Whoever has it plans again when done.
 		return nil
 	}
-	defer r.packing.Unlock()
 	h := r.head.Load()
-	inputs := h.mergeable()
-	if len(h.packs) <= maxLoosePacks || len(inputs) == 0 {
-		return nil
+	inputs := h.mergeable(r.claimed)
+	if len(inputs) > 0 {
+		err = s.mergePacks(r, h, inputs)
 	}
+	r.merging.Unlock()
+	if err == nil && len(inputs) > 0 {
+		s.plan(name, r.head.Load())
+	}
+	return err
+}
+
+func (s *Store) mergePacks(r *repo, h *head, inputs []packFile) error {
 	merged, err := s.newPack(r, h.shelf(), h.format(), func(base string) error { return s.writeMerged(base, r, h, inputs) })
 	if err != nil {
 		return err
@@ -113,7 +124,7 @@ func (s *Store) merge(name string) error {
 	for _, p := range inputs {
 		merged.BorrowedMs = max(merged.BorrowedMs, p.BorrowedMs)
 	}
-	return s.update(name, lazily, func(c *change) error {
+	return s.update(r.name, lazily, func(c *change) error {
 		c.replacePacks(among(inputs), merged)
 		return c.follows(h)
 	})

@@ -139,7 +139,8 @@ func (n *node) pushOf(repo, ref string, id git.ID, data []byte) *protocol.Push {
 }
 
 func (n *node) check(repo string, push *protocol.Push, data []byte) (proposal, error) {
-	v := n.view(repo)
+	v, err := n.Read(repo)
+	require.NoError(n.t, err)
 	defer v.Close()
 	check, err := v.Check(push, data, nil)
 	if err != nil {

@@ -25,6 +25,8 @@ var errOvertaken = errors.New("the repository changed meanwhile")
 // keeper is the state of housekeeping.
 type keeper struct {
 	folds, merges, repacks queue
+	// stuck says when cleaning last failed to empty a zone.
+	stuck map[uint64]time.Time
 	// garbage has the names among repacks in which the scrub found something to prune.
 	garbage sync.Map
 	// purgeDue wakes the purger.
@@ -46,6 +48,7 @@ func (k *keeper) init() {
 	k.folds.init("fold")
 	k.merges.init("merge")
 	k.repacks.init("repack")
+	k.stuck = map[uint64]time.Time{}
 	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*StoredPurge{}
 }
 
@@ -107,7 +110,7 @@ func (s *Store) plan(name string, h *head) {
 	if h.wantsFold() {
 		s.keeper.folds.add(name)
 	}
-	if len(h.packs) > maxLoosePacks && len(h.mergeable()) > 0 {
+	if len(h.mergeable(nil)) > 0 {
 		s.keeper.merges.add(name)
 	}
 	if h.wantsBitmap() {
@@ -127,7 +130,7 @@ func (s *Store) startHousekeeping() {
 	s.every(idleLifetime, "forget", s.forgetIdle)
 	s.every(5*time.Second, "expire", func() error {
 		s.deleteRetired(time.Now().Add(-retiredLifetime))
-		return s.expireStaged("", time.Now().Add(-stagedLifetime))
+		return s.expireStaged(time.Now().Add(-stagedLifetime))
 	})
 }
 

@@ -172,6 +172,30 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 	}
 }
 
+func TestAPackStagedForANewShelfSurvivesThePurgeOfTheOld(t *testing.T) {
+	n, client := started(t, Options{})
+	n.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
+	require.Eventually(t, func() bool { return time.Now().UnixMilli() > n.purgeOf(demo).TimeMs }, patience, time.Millisecond)
+	p := n.stageHead(demo, client)
+	require.NoError(t, n.purge())
+	p.commit()
+	n.requireSound(demo)
+}
+
+func TestMergesGoOnDuringARepack(t *testing.T) {
+	n, client := started(t, Options{})
+	r := n.view(demo).r
+	began, _, err := n.beginPrune(r, false)
+	require.NoError(t, err)
+	for range maxLoosePacks + 1 {
+		n.grow(demo, client, 1)
+		n.foldNow(demo)
+	}
+	require.NoError(t, n.merge(demo))
+	require.Len(t, r.head.Load().packs, 2)
+	require.Equal(t, began.h.packs[0].Name, r.head.Load().packs[0].Name)
+}
+
 func TestDropDestroysAGroupAndKeepsItsPromise(t *testing.T) {
 	n, client := started(t, Options{})
 	group := n.group(demo)

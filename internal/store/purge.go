@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -91,7 +91,10 @@ func (s *Store) purgeFiles(due map[string]*StoredPurge) error {
 		if !purge.Moved {
 			doomed[fileName(name)], destroyed[name] = true, math.MaxUint64
 		}
-		if err := errors.Join(s.sweep(name), s.expireStaged(fileName(name), time.Now())); err != nil {
+		earlier := func(p *stagedPack) bool {
+			return strings.HasPrefix(p.key, fileName(name)) && p.arrived.UnixMilli() <= purge.TimeMs
+		}
+		if err := errors.Join(s.sweep(name), s.dropStaged(earlier)); err != nil {
 			return err
 		}
 	}
@@ -125,10 +128,11 @@ func (s *Store) sweep(name string) error {
 	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	r.packing.Lock()
-	defer r.packing.Unlock()
-	r.folding.Lock()
-	defer r.folding.Unlock()
+	defer func() { s.plan(name, r.head.Load()) }() // Chores that found a lock taken have left.
+	for _, lock := range []*sync.Mutex{&r.repacking, &r.merging, &r.folding} {
+		lock.Lock()
+		defer lock.Unlock()
+	}
 	r.writing.Lock()
 	children, err := os.ReadDir(folder)
 	h := r.head.Load()
@@ -151,7 +155,6 @@ func (s *Store) sweep(name string) error {
 	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
-	_ = os.Remove(folder)       // It stays unless it is empty.
-	s.plan(name, r.head.Load()) // Chores that found a lock taken have left.
+	_ = os.Remove(folder) // It stays unless it is empty.
 	return nil
 }

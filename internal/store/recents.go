@@ -96,10 +96,16 @@ func (r *recents) add(list uint64, objects []recent) {
 		r.first = list
 	}
 	r.next = list + 1
+	for i := range objects {
+		objects[i].list = list
+	}
+	r.insert(objects)
+}
+
+func (r *recents) insert(objects []recent) {
 	r.index.Lock()
 	defer r.index.Unlock()
 	for _, o := range objects {
-		o.list = list
 		r.index.byID[o.id] = o
 		r.count, r.bytes = r.count+1, r.bytes+int(o.length)
 	}
@@ -112,29 +118,31 @@ func (r *recents) find(id git.ID) (recent, bool) {
 	return o, ok && o.list < r.next
 }
 
-// anyAt reports whether an object has an address for which match holds.
-func (r *recents) anyAt(match func(address uint64) bool) bool {
+// each yields the objects in no order. Writes wait meanwhile.
+func (r *recents) each(yield func(recent) bool) {
 	r.index.RLock()
 	defer r.index.RUnlock()
 	for _, o := range r.index.byID {
-		if o.list < r.next && match(o.address) {
+		if o.list < r.next && !yield(o) {
+			return
+		}
+	}
+}
+
+// anyAt reports whether an object has an address for which match holds.
+func (r *recents) anyAt(match func(address uint64) bool) bool {
+	for o := range r.each {
+		if match(o.address) {
 			return true
 		}
 	}
 	return false
 }
 
-// all returns the objects in the order in which they came.
+// all returns the objects in the order of the log.
 func (r *recents) all() []recent {
-	objects := make([]recent, 0, r.count)
-	r.index.RLock()
-	for _, o := range r.index.byID {
-		if o.list < r.next {
-			objects = append(objects, o)
-		}
-	}
-	r.index.RUnlock()
-	slices.SortFunc(objects, func(a, b recent) int { return cmp.Or(cmp.Compare(a.list, b.list), cmp.Compare(a.address, b.address)) })
+	objects := slices.AppendSeq(make([]recent, 0, r.count), r.each)
+	slices.SortFunc(objects, func(a, b recent) int { return cmp.Compare(a.address, b.address) })
 	return objects
 }
 

@@ -19,8 +19,9 @@ const (
 // reclaimLoop purges and cleans the log. One goroutine does both, so that
 // cleaning never copies or removes what a purge is erasing.
 func (s *Store) reclaimLoop() {
-	for s.sleep(time.Second) == nil {
-		s.run("purge", "", s.purge)
+	// A purge reads the whole log, so those that come meanwhile share the next.
+	for took := time.Duration(0); s.sleep(min(time.Second/4+4*took, time.Minute)) == nil; {
+		took = s.run("purge", "", s.purge)
 		lifetime := logLifetime
 		if s.space.admit(uint64(s.space.reserve.Load())) != nil {
 			lifetime = retiredLifetime
@@ -49,7 +50,9 @@ func (s *Store) cleanLog(before time.Time) error {
 		return err
 	}
 	// The counts only choose. What a zone holds is read from the zone itself.
-	zones = slices.DeleteFunc(zones, func(z wal.Zone) bool { return live[z.Number] >= int64(s.options.zoneBytes/2) })
+	zones = slices.DeleteFunc(zones, func(z wal.Zone) bool {
+		return live[z.Number] >= int64(s.options.zoneBytes/2) || s.keeper.stuck[z.Number].After(before)
+	})
 	for round := range slices.Chunk(zones, 16) {
 		var emptied []wal.Zone
 		for _, zone := range round {
@@ -57,6 +60,9 @@ func (s *Store) cleanLog(before time.Time) error {
 				return err
 			} else if empty {
 				emptied = append(emptied, zone)
+				delete(s.keeper.stuck, zone.Number)
+			} else {
+				s.keeper.stuck[zone.Number] = time.Now()
 			}
 		}
 		if err := s.removeZones(emptied); err != nil || len(s.keeper.purgeDue) > 0 {

@@ -114,13 +114,9 @@ func (s *Store) repack(name string, purge *StoredPurge) error {
 		return err
 	}
 	defer r.unpin()
-	r.packing.Lock()
-	defer r.packing.Unlock()
-	defer func() {
-		r.writing.Lock()
-		defer r.writing.Unlock()
-		r.pruning = nil
-	}()
+	r.repacking.Lock()
+	defer r.repacking.Unlock()
+	defer s.endPrune(r)
 	v, folded, err := s.beginPrune(r, purge != nil)
 	if err != nil {
 		return err
@@ -150,7 +146,7 @@ func (s *Store) repack(name string, purge *StoredPurge) error {
 			return errOvertaken
 		}
 		if purge != nil {
-			c.setPurge(&StoredPurge{Before: folded})
+			c.setPurge(&StoredPurge{Before: folded, TimeMs: purge.TimeMs})
 		}
 		return c.follows(v.h)
 	})
@@ -159,6 +155,8 @@ func (s *Store) repack(name string, purge *StoredPurge) error {
 // beginPrune starts to watch pushes, and folds what came before. It returns a
 // view of that moment with packs alone, and the log address before which the repository needs nothing.
 func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
+	r.merging.Lock()
+	defer r.merging.Unlock()
 	r.folding.Lock()
 	defer r.folding.Unlock()
 	r.writing.Lock()
@@ -176,7 +174,18 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 	}
 	made, err := s.fold(r, &h)
 	h.packs, h.recents = append(slices.Clip(h.packs), made...), newRecents(0)
+	r.claimed = h.packs
 	return &View{s: s, r: r, h: &h}, folded, err
+}
+
+func (s *Store) endPrune(r *repo) {
+	r.writing.Lock()
+	r.pruning = nil
+	r.writing.Unlock()
+	r.merging.Lock()
+	r.claimed = nil
+	r.merging.Unlock()
+	s.keeper.merges.add(r.name)
 }
 
 // writeReachable writes a pack of what the references reach, and if withHistory what kept entries do.

@@ -4,96 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"slices"
-	"strings"
-	"sync"
-	"time"
 
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
 	"quorate/internal/protocol"
 	"quorate/internal/replica"
 )
-
-// stagedLifetime is how long a staged pack that is not recorded stays after its last use.
-const stagedLifetime = 10 * time.Minute
-
-var stagedExts = []string{indexExt, edgeExt, packExt}
-
-// stagedPack is a large pack, from when it starts to arrive until it expires.
-type stagedPack struct {
-	// key is the repository's file name and the pack's hash.
-	key string
-	// turn is held by whoever works on it, and guards the next four fields.
-	turn chan struct{}
-	// raw is the name of a pack in the scratch folder that arrived whole, but
-	// lacks a delta's base. Ready is that of one that is checked and durable.
-	raw, ready string
-	// A thin pack was completed from one shelf, and is good only for that.
-	shelf  uint64
-	format git.Format
-
-	// The lock of staging guards these. Repo is empty for a pack from before the start that is not recorded.
-	repo string
-	used time.Time
-}
-
-func (p *stagedPack) release() { <-p.turn }
-
-func (p *stagedPack) discard() {
-	for _, base := range []string{p.raw, p.ready} {
-		if base != "" {
-			removePack(base)
-		}
-	}
-	p.raw, p.ready = "", ""
-}
-
-type staging struct {
-	mu    sync.Mutex
-	byKey map[string]*stagedPack
-}
-
-func stagedKey(repo string, pack *protocol.Pack) string {
-	return fileName(repo) + "-" + hex.EncodeToString(pack.GetHash())
-}
-
-// take waits for its turn at a pack, of which nothing may have arrived. The caller releases it.
-func (g *staging) take(ctx context.Context, repo string, pack *protocol.Pack) (*stagedPack, error) {
-	for key := stagedKey(repo, pack); ; {
-		g.mu.Lock()
-		p := g.byKey[key]
-		if p == nil {
-			p = &stagedPack{key: key, turn: make(chan struct{}, 1)}
-			g.byKey[key] = p
-		}
-		p.repo, p.used = repo, time.Now()
-		g.mu.Unlock()
-		select {
-		case p.turn <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if g.touch(p) {
-			return p, nil
-		}
-		p.release()
-	}
-}
-
-// touch puts off a pack's expiry, or reports that it has expired.
-func (g *staging) touch(p *stagedPack) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	p.used = time.Now()
-	return g.byKey[p.key] == p
-}
 
 // Stage takes in the pack that push.Pack describes, verifies its hash, checks
 // it by push.Rules and makes it durable. If the same pack is staged or being
@@ -244,84 +164,4 @@ func (s *Store) Staged(ctx context.Context, repo string, pack *protocol.Pack) (i
 		writer.CloseWithError(intake.Original(writer, file))
 	}()
 	return reader, nil
-}
-
-// loadStaged finds the packs that were staged before the start, and deletes any that is not whole.
-func (s *Store) loadStaged() error {
-	s.staging.byKey = map[string]*stagedPack{}
-	recorded := map[string]string{}
-	for _, name := range s.unfinished {
-		recorded[fileName(name)] = name
-	}
-	return removeIn(s.path(stagedDir), func(file fs.DirEntry) bool {
-		name, _, _ := strings.Cut(file.Name(), ".")
-		p := &stagedPack{turn: make(chan struct{}, 1), ready: s.path(stagedDir, name), used: time.Now()}
-		var repo, hash string
-		if _, err := fmt.Sscanf(strings.ReplaceAll(name, "-", " "), "%s %s %x %d", &repo, &hash, &p.shelf, &p.format); err != nil {
-			return true
-		}
-		for _, ext := range stagedExts {
-			if _, err := os.Stat(p.ready + ext); errors.Is(err, fs.ErrNotExist) {
-				return true
-			}
-		}
-		p.key, p.repo = repo+"-"+hash, recorded[repo]
-		s.staging.byKey[p.key] = p
-		return false
-	})
-}
-
-// expireStaged deletes the packs whose keys start with prefix and that were
-// last used before a time, unless they are recorded or being worked on.
-func (s *Store) expireStaged(prefix string, before time.Time) error {
-	g := &s.staging
-	owners := map[*stagedPack]string{}
-	g.mu.Lock()
-	for key, p := range g.byKey {
-		if strings.HasPrefix(key, prefix) && p.used.Before(before) {
-			owners[p] = p.repo
-		}
-	}
-	g.mu.Unlock()
-	// Until its publication is durable, a crash could make an entry need its pack again.
-	if len(owners) > 0 && s.log.End() > s.log.Applied().Address {
-		if err := s.Sync(); err != nil {
-			return err
-		}
-	}
-	for p, owner := range owners {
-		if err := s.expireOne(p, owner, before); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Store) expireOne(p *stagedPack, owner string, before time.Time) error {
-	r, err := s.pin(owner)
-	if err != nil {
-		return err
-	}
-	defer r.unpin()
-	select {
-	case p.turn <- struct{}{}:
-		defer p.release()
-	default:
-		return nil
-	}
-	r.writing.Lock()
-	needed := slices.ContainsFunc(r.head.Load().row.Recorded.GetEntry().GetPushes(), func(v *protocol.Voted) bool {
-		return stagedKey(owner, v.Push.Pack) == p.key
-	})
-	s.staging.mu.Lock()
-	expired := !needed && p.used.Before(before)
-	if expired {
-		delete(s.staging.byKey, p.key)
-	}
-	s.staging.mu.Unlock()
-	r.writing.Unlock()
-	if expired {
-		p.discard()
-	}
-	return nil
 }

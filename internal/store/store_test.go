@@ -251,7 +251,7 @@ func TestAStagedPackComesBackAsItWasSentUntilItExpires(t *testing.T) {
 	require.NoError(t, p.record())
 
 	n.restart()
-	require.NoError(t, n.expireStaged("", time.Now()), "it is recorded, so it stays")
+	require.NoError(t, n.expireStaged(time.Now()), "it is recorded, so it stays")
 	reader, err := n.Staged(t.Context(), demo, p.push().Pack)
 	require.NoError(t, err)
 	got, err := io.ReadAll(reader)
@@ -261,7 +261,7 @@ func TestAStagedPackComesBackAsItWasSentUntilItExpires(t *testing.T) {
 	p, err = n.check(demo, p.push(), nil)
 	require.NoError(t, err)
 	require.NoError(t, p.publish())
-	require.NoError(t, n.expireStaged("", time.Now()))
+	require.NoError(t, n.expireStaged(time.Now()))
 	_, err = n.Staged(t.Context(), demo, p.push().Pack)
 	require.ErrorIs(t, err, replica.ErrNoPack)
 	require.Empty(t, n.glob("staged/*"))

@@ -277,7 +277,9 @@ type StoredPurge struct {
 	// What the repository put in the log before this address is to be erased.
 	Before uint64 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
 	// The repository has only left this node, so what was set aside of it stays.
-	Moved         bool `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved bool `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	// Packs that were staged by then are to be deleted.
+	TimeMs        int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *StoredPurge) GetMoved() bool {
 		return x.Moved
 	}
 	return false
+}
+
+func (x *StoredPurge) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // StoredScrub is how far the scrub has come.
@@ -400,11 +409,12 @@ const file_internal_store_stored_proto_rawDesc = "" +
 	"\vborrowed_ms\x18\a \x01(\x03R\n" +
 	"borrowedMs\">\n" +
 	"\vStoredPacks\x12/\n" +
-	"\x05packs\x18\x01 \x03(\v2\x19.quorate.store.StoredPackR\x05packs\"Q\n" +
+	"\x05packs\x18\x01 \x03(\v2\x19.quorate.store.StoredPackR\x05packs\"j\n" +
 	"\vStoredPurge\x12\x14\n" +
 	"\x05prune\x18\x01 \x01(\bR\x05prune\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05moved\x18\x03 \x01(\bR\x05moved\"#\n" +
+	"\x05moved\x18\x03 \x01(\bR\x05moved\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"#\n" +
 	"\vStoredScrub\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05afterB\x18Z\x16quorate/internal/storeb\x06proto3"
 

@@ -130,6 +130,7 @@ func (m *StoredPurge) CloneVT() *StoredPurge {
 	r.Prune = m.Prune
 	r.Before = m.Before
 	r.Moved = m.Moved
+	r.TimeMs = m.TimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -305,6 +306,9 @@ func (this *StoredPurge) EqualVT(that *StoredPurge) bool {
 		return false
 	}
 	if this.Moved != that.Moved {
+		return false
+	}
+	if this.TimeMs != that.TimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -636,6 +640,11 @@ func (m *StoredPurge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Moved {
 		i--
 		if m.Moved {
@@ -820,6 +829,9 @@ func (m *StoredPurge) SizeVT() (n int) {
 	}
 	if m.Moved {
 		n += 2
+	}
+	if m.TimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1552,6 +1564,25 @@ func (m *StoredPurge) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Moved = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

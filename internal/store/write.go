@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"unsafe"
@@ -138,7 +140,9 @@ func (c *change) publishObjects(checks []*checked) error {
 			p, err := c.s.newPack(c.r, c.shelf(), c.format(), func(base string) error {
 				return linkPack(pack.Sibling(one.file.Path(), ""), base, os.Link)
 			})
-			if err != nil {
+			if errors.Is(err, fs.ErrNotExist) { // The staged files have gone.
+				return replica.ErrRecheck
+			} else if err != nil {
 				return err
 			}
 			c.addPack(p)
@@ -261,7 +265,7 @@ func (s *Store) Drop(group uint32) error {
 		c := s.begin(r, b)
 		c.dropObjects(0)
 		pending := s.purgeOf(r.name)
-		c.setPurge(&StoredPurge{Before: s.log.End(), Moved: pending == nil || pending.Moved})
+		c.purgeNow(&StoredPurge{Moved: pending == nil || pending.Moved})
 		c.head = head{row: emptyRow(), refs: newRefs(), recents: newRecents(0), era: c.era}
 		b.delete(s.rowKey(r.name))
 		b.delete(namedKey(nameKeys, r.name))

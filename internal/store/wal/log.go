@@ -251,6 +251,10 @@ func (l *Log) commitQueue(spare []byte) []byte {
 	}
 	flight, waiting := l.queue, l.waiting
 	l.flight, l.queue, l.waiting = flight, span{flight.end(), spare}, nil
+	select {
+	case <-l.urgent: // Whoever sent that is in this flight.
+	default:
+	}
 	l.room.Broadcast()
 	l.mu.Unlock()
 
