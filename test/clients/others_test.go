@@ -5,7 +5,10 @@
 package clients
 
 import (
+	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +23,12 @@ func run(s *stage, dir string, command ...string) {
 
 // Debian's jgit command leaves some of its own libraries off the class path.
 func jgit(s *stage, dir string, args ...string) {
-	run(s, dir, append([]string{"java", "-cp", "/usr/share/java/*", "org.eclipse.jgit.pgm.Main"}, args...)...)
+	remote, err := url.Parse(s.url)
+	require.NoError(s, err)
+	home := s.TempDir()
+	token, _ := remote.User.Password()
+	require.NoError(s, os.WriteFile(filepath.Join(home, ".netrc"), []byte("machine 127.0.0.1\nlogin git\npassword "+token+"\n"), 0o600))
+	run(s, dir, append([]string{"java", "-Duser.home=" + home, "-cp", "/usr/share/java/*", "org.eclipse.jgit.pgm.Main"}, args...)...)
 }
 
 func pygit2(script string) func(*stage, string) {
