@@ -246,17 +246,16 @@ type repoEvents struct {
 
 func (c *repoEvents) Run(s *session) error {
 	all := api.EventPage{Events: []api.Event{}, Next: c.After}
-	for {
+	for all.Position == 0 || all.Next < all.Position {
 		page, err := s.Events(s.ctx, c.Name, all.Next, true)
 		if e, ok := errors.AsType[*api.Error](err); ok && e.Resume != nil {
 			return fmt.Errorf("events up to position %d are no longer kept: give --after %[1]d", *e.Resume)
 		} else if err != nil {
 			return err
 		}
-		all = api.EventPage{Generation: page.Generation, Events: append(all.Events, page.Events...), Next: page.Next}
-		if len(page.Events) < api.MaxPage {
-			break
-		}
+		// Stop at the end that the first page saw, as a busy repository has no other.
+		all.Generation, all.Position = page.Generation, cmp.Or(all.Position, page.Position)
+		all.Events, all.Next = append(all.Events, page.Events...), page.Next
 	}
 	return output(s.json, all, func(w io.Writer) {
 		for _, e := range all.Events {

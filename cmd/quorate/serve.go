@@ -33,6 +33,8 @@ func (c *controlCommand) Run(ctx context.Context) error {
 		return err
 	}
 	slog.Warn("starting again", "reason", err)
+	// Linux keeps a binary that has been deleted, as go run's is.
+	_ = syscall.Exec("/proc/self/exe", os.Args, os.Environ())
 	self, err := os.Executable()
 	if err != nil {
 		return err

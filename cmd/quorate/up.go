@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 
 	"quorate/internal/local"
@@ -83,6 +85,9 @@ func (c *downCommand) Run(ctx context.Context) error { return local.Down(ctx, c.
 type demoCommand struct{}
 
 func (*demoCommand) Run(ctx context.Context) error {
+	// It cleans up even if its terminal or its reader goes away.
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE)
+	defer stop()
 	binary, err := os.Executable()
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -20,8 +21,10 @@ import (
 // Prefix starts the path of every request that the API answers.
 const Prefix = "/api/v1/"
 
+// Specification is the OpenAPI file.
+//
 //go:embed openapi.yaml
-var specification []byte
+var Specification string
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
 type Repos interface {
@@ -57,7 +60,6 @@ type Server struct {
 	Options
 	// routes maps a path, as openapi.yaml writes it, and a method to what answers them.
 	routes map[string]map[string]route
-	added  *http.ServeMux
 }
 
 // route is an endpoint and the scope that it needs: over the repository in its path or, if there is none, over all.
@@ -73,7 +75,7 @@ const repoPath = "repos/{name}"
 
 // New returns the API.
 func New(o Options) *Server {
-	s := &Server{Options: o, added: http.NewServeMux()}
+	s := &Server{Options: o}
 	s.routes = map[string]map[string]route{
 		"repos":                     {"GET": {anyToken, s.listRepos}},
 		repoPath:                    {"GET": {auth.Read, s.show}, "PUT": {auth.Admin, s.create}, "DELETE": {auth.Admin, s.delete}},
@@ -103,9 +105,6 @@ func New(o Options) *Server {
 	}
 	return s
 }
-
-// HandleAdmin adds a route, such as "GET /api/v1/status", that needs an admin token for all repositories.
-func (s *Server) HandleAdmin(pattern string, handler http.Handler) { s.added.Handle(pattern, handler) }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
@@ -148,13 +147,7 @@ func (s *Server) route(c *call, path string) (route, error) {
 		c.w.Header().Set("Allow", strings.Join(slices.Sorted(maps.Keys(methods)), ", "))
 		return route{}, problem(http.StatusMethodNotAllowed, "this endpoint takes %s", c.w.Header().Get("Allow"))
 	}
-	if _, pattern := s.added.Handler(c.Request); pattern == "" || c.repo != "" {
-		return route{}, problem(http.StatusNotFound, "no such endpoint: see %sopenapi.yaml", Prefix)
-	}
-	return route{auth.Admin, func(c *call) error {
-		s.added.ServeHTTP(c.w, c.Request)
-		return nil
-	}}, nil
+	return route{}, problem(http.StatusNotFound, "no such endpoint: see %sopenapi.yaml", Prefix)
 }
 
 // need refuses a token that lacks scope over target, a name or a glob.
@@ -167,6 +160,6 @@ func (c *call) need(target string, scope auth.Scope) error {
 
 func serveSpecification(c *call) error {
 	c.w.Header().Set("Content-Type", "application/yaml")
-	_, _ = c.w.Write(specification)
+	_, _ = io.WriteString(c.w, Specification)
 	return nil
 }

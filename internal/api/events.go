@@ -13,6 +13,9 @@ import (
 	"quorate/internal/protocol"
 )
 
+// pageUpdates ends a page early, so that a run of huge pushes cannot fill memory.
+const pageUpdates = 10_000
+
 // Event is one accepted write. Those of one entry share its position.
 type Event struct {
 	Position uint64    `json:"position"`
@@ -24,8 +27,10 @@ type Event struct {
 
 // EventPage is the events of some whole entries, in order. It is empty only at the end of the feed.
 type EventPage struct {
-	Generation uint64  `json:"generation"`
-	Events     []Event `json:"events"`
+	Generation uint64 `json:"generation"`
+	// Position is where the feed ends for now.
+	Position uint64  `json:"position"`
+	Events   []Event `json:"events"`
 	// Next is the following page's after.
 	Next uint64 `json:"next"`
 }
@@ -73,8 +78,10 @@ func (s *Server) events(c *call) error {
 	}
 
 	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
-	page := EventPage{Generation: state.Meta.Generation, Events: []Event{}, Next: max(after, state.Born-1)}
-	for page.Next < state.Position && len(page.Events) < limit {
+	page := EventPage{Generation: state.Meta.Generation, Position: state.Position, Events: []Event{}, Next: max(after, state.Born-1)}
+	updates := 0
+	room := func() bool { return page.Next < state.Position && len(page.Events) < limit && updates < pageUpdates }
+	for room() {
 		entries, err := s.entries(c.Context(), place, page.Next, min(uint64(limit), state.Position-page.Next))
 		if errors.Is(err, client.ErrTrimmed) {
 			return s.trimmed(c.Context(), place, page.Next)
@@ -82,9 +89,13 @@ func (s *Server) events(c *call) error {
 			return err
 		}
 		for _, entry := range entries {
-			if len(page.Events) < limit {
-				page.Events, page.Next = append(page.Events, EventsOf(entry, state.Meta.Format, all)...), entry.Position
+			if !room() {
+				break
 			}
+			for _, event := range EventsOf(entry, state.Meta.Format, all) {
+				page.Events, updates = append(page.Events, event), updates+len(event.Updates)
+			}
+			page.Next = entry.Position
 		}
 	}
 	return reply(c, http.StatusOK, page)

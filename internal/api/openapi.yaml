@@ -140,7 +140,7 @@ paths:
         - {name: all, in: query, description: Include writes that change no reference., schema: {type: boolean}}
         - $ref: "#/components/parameters/limit"
       responses:
-        "200": {description: A page. One shorter than the limit is the last for now., content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
+        "200": {description: A page. It is the last for now if next equals position., content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
         default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/verify:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -461,8 +461,9 @@ components:
     EventPage:
       type: object
       additionalProperties: false
-      required: [generation, events, next]
+      required: [generation, position, events, next]
       properties:
+        position: {$ref: "#/components/schemas/Count"}
         generation: {$ref: "#/components/schemas/Count"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {$ref: "#/components/schemas/Count"}

@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
-const maxRefBytes = 1024
+// rawCursor marks a cursor in hexadecimal, for a name that JSON would alter. No name has a colon.
+const rawCursor = "hex:"
 
 // Ref is a reference and its value, which is all zeros if it does not exist.
 type Ref struct {
@@ -58,7 +60,14 @@ func (s *Server) listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	state, refs, err := s.Repos.Refs(c.Context(), c.repo, c.query("prefix"), c.query("after"), limit+1)
+	after := c.query("after")
+	if digits, ok := strings.CutPrefix(after, rawCursor); ok {
+		name, err := hex.DecodeString(digits)
+		if after = string(name); err != nil {
+			return invalid("after is not the next of a page")
+		}
+	}
+	state, refs, err := s.Repos.Refs(c.Context(), c.repo, c.query("prefix"), after, limit+1)
 	if err != nil {
 		return err
 	}
@@ -68,6 +77,9 @@ func (s *Server) listRefs(c *call) error {
 	page := RefPage{Generation: state.Meta.Generation, Position: state.Position, Refs: []Ref{}}
 	if len(refs) > limit {
 		refs, page.Next = refs[:limit], refs[limit-1].Name
+	}
+	if !utf8.ValidString(page.Next) {
+		page.Next = rawCursor + hex.EncodeToString([]byte(page.Next))
 	}
 	for _, ref := range refs {
 		page.Refs = append(page.Refs, Ref{ref.Name, hex.EncodeToString(ref.Id), hex.EncodeToString(ref.Peeled)})
@@ -103,17 +115,13 @@ func parseUpdates(updates []Update) (parsed []*protocol.Update, err error) {
 	if len(updates) == 0 {
 		return nil, invalid("updates must name at least one reference")
 	}
-	seen := make(map[string]bool, len(updates))
 	for i, u := range updates {
 		switch {
-		case !git.ValidRefName(u.Ref) || len(u.Ref) > maxRefBytes:
+		case !git.ValidRefName(u.Ref):
 			return nil, invalid("updates[%d].ref is not a reference's full name, such as refs/heads/main", i)
-		case seen[u.Ref]:
-			return nil, invalid("updates[%d] names %s again", i, u.Ref)
 		case u.New == nil:
 			return nil, invalid("updates[%d].new is missing: to delete, give all zeros", i)
 		}
-		seen[u.Ref] = true
 		from, fromOK := parseID(u.Old)
 		to, toOK := parseID(*u.New)
 		if !fromOK || !toOK {

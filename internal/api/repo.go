@@ -17,6 +17,8 @@ import (
 
 const (
 	branches = "refs/heads/"
+	// maxHeadBytes is small because HEAD travels with every state.
+	maxHeadBytes = 1024
 	// showPatience bounds the wait for a quorum, without which show still describes the replicas.
 	showPatience = 2 * time.Second
 	// publishLag is how long a replica on the live stream may take to publish what is committed.
@@ -133,7 +135,7 @@ func (s *Server) create(c *call) error {
 // head returns the full name of a branch, which may be given in full.
 func head(branch string) (string, error) {
 	short := strings.TrimPrefix(branch, branches)
-	if !git.ValidRefName(branches+short) || short == "HEAD" || short[0] == '-' || len(short) > maxRefBytes {
+	if !git.ValidRefName(branches+short) || short == "HEAD" || short[0] == '-' || len(short) > maxHeadBytes {
 		return "", invalid("default_branch is not a valid branch name")
 	}
 	return branches + short, nil

@@ -74,6 +74,10 @@ type Node struct {
 	Weight float64 `toml:"weight"`
 	// History is how long events, the objects that they name and deleted repositories are kept.
 	History Duration `toml:"history"`
+	// ScrubEvery is how long the scrub takes to visit every repository.
+	ScrubEvery Duration `toml:"scrub_every"`
+	// ReserveBytes is the free space below which pushes are refused. Zero lets the store choose.
+	ReserveBytes uint64 `toml:"reserve_bytes"`
 }
 
 // Gateway configures a process that speaks Git and the API.
@@ -159,7 +163,10 @@ func DefaultControl() *Control {
 
 // DefaultNode returns the settings that a node's file need not give.
 func DefaultNode() *Node {
-	return &Node{Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1, History: Duration{14 * 24 * time.Hour}}
+	return &Node{
+		Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1,
+		History: Duration{14 * 24 * time.Hour}, ScrubEvery: Duration{7 * 24 * time.Hour},
+	}
 }
 
 // DefaultGateway returns the settings that a gateway's file need not give.

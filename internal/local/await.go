@@ -1,10 +1,13 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"log/slog"
+	"net/http"
+	"slices"
 	"time"
 
 	"quorate/internal/api/apiclient"
@@ -12,54 +15,85 @@ import (
 	"quorate/internal/process"
 )
 
-const askTimeout = 2 * time.Second
-
-// await waits until what was started is listening, and a push would succeed
-// through every gateway that is not paused.
+// await waits until a push would succeed and what was started has joined, or until some of that has stopped.
 func (l *launch) await(ctx context.Context, timeout time.Duration) error {
-	var died error
-	err := poll(ctx, timeout, func() error {
-		err := l.ready(ctx)
-		if died = l.deaths(); died != nil {
-			return nil
+	waiting, stop := context.WithTimeout(ctx, timeout)
+	defer stop()
+	for _, m := range l.members {
+		go func() {
+			select {
+			case <-m.ended:
+				stop()
+			case <-waiting.Done():
+			}
+		}()
+	}
+	var reason error
+	err := poll(waiting, timeout, func() error {
+		err := l.ready(waiting)
+		if waiting.Err() == nil || reason == nil {
+			reason = err
 		}
 		return err
 	})
-	if err != nil && ctx.Err() == nil {
-		return fmt.Errorf("the cluster is not ready after %s: %w", timeout, err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		err = fmt.Errorf("the cluster is not ready after %s: %w", timeout, reason)
 	}
-	return died
+	return cmp.Or(ctx.Err(), l.deaths(), err)
 }
 
 func (l *launch) ready(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	open := false
+	var gateway *apiclient.Client
+	anyPaused := false
 	for _, m := range l.members {
-		var err error
-		switch {
-		case process.Paused(m.pid):
-		case m.Role == auth.Gateway:
-			open, err = true, apiclient.New([]string{"http://" + m.Address(m.Port)}, "", nil).Ready(ctx)
-		case m.ended != nil:
-			err = listening(ctx, m)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", m.Name, err)
+		if process.Paused(m.pid) {
+			anyPaused = true
+		} else if m.Role == auth.Gateway {
+			gateway = m.client(l.cluster.Token)
+			if err := gateway.Ready(ctx); err != nil {
+				return fmt.Errorf("%s: %w", m.Name, err)
+			}
 		}
 	}
-	if !open {
+	switch {
+	case gateway == nil:
 		return errors.New("every gateway is paused")
+	case anyPaused:
+		return nil // Those that were started may be waiting for it.
+	}
+	return l.joined(ctx, gateway)
+}
+
+// joined names a process that was started and is not yet at work, or returns nil. Repair may go on.
+func (l *launch) joined(ctx context.Context, gateway *apiclient.Client) error {
+	if !slices.ContainsFunc(l.members, func(m *member) bool { return m.ended != nil }) {
+		return nil
+	}
+	status, err := gateway.Status(ctx, 0)
+	if apiclient.Status(err) == http.StatusUnauthorized {
+		slog.Warn("the token in cluster.json is no longer accepted: replace it, or run quorate token recover")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	up := map[string]bool{}
+	for _, p := range status.Processes {
+		up[p.Name] = p.Up
+	}
+	for _, node := range status.Nodes {
+		up[node.Name] = node.Up
+	}
+	for _, m := range l.members {
+		if m.ended != nil && !up[m.Name] {
+			return fmt.Errorf("%s has not joined: see %s", m.Name, l.folder.LogFile(m.Process))
+		}
 	}
 	return nil
 }
 
-func listening(ctx context.Context, m *member) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.Address(m.Port))
-	if err != nil {
-		return err
+func (m *member) client(token string) *apiclient.Client {
+	if m.api == nil {
+		m.api = apiclient.New([]string{"http://" + m.Address(m.Port)}, token, nil)
 	}
-	return conn.Close()
+	return m.api
 }

@@ -179,7 +179,9 @@ func (d *demo) race() error {
 	var racers sync.WaitGroup
 	began := time.Now()
 	for i, change := range changes {
-		racers.Go(func() { answers[i] = push(smart.Update{Ref: ref, Old: base.Commit.ID, New: change.Commit.ID}, change.Pack) })
+		racers.Go(func() {
+			answers[i] = push(smart.Update{Ref: ref, Old: base.Commit.ID, New: change.Commit.ID}, change.Pack)
+		})
 	}
 	racers.Wait()
 	took, count := since(began), map[smart.Outcome]int{}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"quorate/internal/api/apiclient"
 	"quorate/internal/auth"
 	"quorate/internal/process"
 	"quorate/internal/provision"
@@ -38,6 +39,7 @@ type member struct {
 	ended chan struct{}
 	// logStart is the size of the log before the process began.
 	logStart int64
+	api      *apiclient.Client
 }
 
 // startAll starts what is not running and rewrites cluster.json. One process that cannot start stops no other.

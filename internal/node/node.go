@@ -112,6 +112,7 @@ func (p *process) run(ctx context.Context) (err error) {
 func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
+		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
 		Damaged: n.diskDamaged, Unsound: n.Damaged, Busy: n.busy, Turn: n.turn,
 	})
 	return err

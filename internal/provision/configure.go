@@ -37,7 +37,9 @@ func (f *Folder) configure(p Process) error {
 
 	common := cfg.Common()
 	common.Name, common.State = p.Name, f.Plan.stored("state", p.Name)
-	common.Metrics = fmt.Sprint("127.0.0.1:", p.MetricsPort)
+	if common.Metrics = fmt.Sprint("127.0.0.1:", p.MetricsPort); config.Loopback(p.Host) {
+		common.Metrics = p.listen(p.MetricsPort)
+	}
 	common.TLS = config.TLS{CA: trusted, Cert: "tls.crt", Key: "tls.key"}
 	for _, control := range f.Plan.Of(auth.Control) {
 		common.Controls = append(common.Controls, control.Address(control.Port))

@@ -2,6 +2,7 @@
 package telemetry
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -36,6 +37,15 @@ func Version() string {
 func Start(p *config.Process, role string) error {
 	slog.SetDefault(newLogger(p, os.Stderr))
 	buildInfo.WithLabelValues(p.Name, role, Version()).Set(1)
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quorate_certificate_expiry_timestamp_seconds", Help: "When the process's certificate file expires. 0 if it cannot be read.",
+	}, func() float64 {
+		pair, err := tls.LoadX509KeyPair(p.TLS.Cert, p.TLS.Key)
+		if err != nil {
+			return 0
+		}
+		return float64(pair.Leaf.NotAfter.Unix())
+	})
 	if p.Metrics == "" {
 		return nil
 	}

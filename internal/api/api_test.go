@@ -1,0 +1,243 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth/authtest"
+	"quorate/internal/bulk"
+	"quorate/internal/client"
+	"quorate/internal/protocol"
+)
+
+// These tests hold replicas in states that a real cluster leaves at once. The rest are in test/.
+
+func TestOpenAPIFileHasExactlyTheServersRoutesAndScopes(t *testing.T) {
+	spec, err := openapi3.NewLoader().LoadFromData([]byte(Specification))
+	require.NoError(t, err)
+	require.NoError(t, spec.Validate(t.Context()))
+	var served, described []string
+	for path, methods := range New(Options{}).routes {
+		for method, r := range methods {
+			served = append(served, fmt.Sprintf("%s /%s %s", method, path, r.scope))
+		}
+	}
+	for path, item := range spec.Paths.Map() {
+		for method, operation := range item.Operations() {
+			scope, _ := operation.Extensions["x-scope"].(string)
+			described = append(described, fmt.Sprintf("%s %s %s", method, path, scope))
+		}
+	}
+	require.ElementsMatch(t, served, described)
+}
+
+// history is a repository's states and entries, by position.
+type history struct {
+	states  []*protocol.State
+	entries []*protocol.Entry
+}
+
+func (h *history) add(push *protocol.Push, meta *protocol.Meta) {
+	entry, state := h.states[len(h.states)-1].Next([]*protocol.Voted{{Push: push, Outcome: &protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED, Meta: meta}}}, 0)
+	h.states, h.entries = append(h.states, state), append(h.entries, entry)
+}
+
+// newHistory is a create and then pushes.
+func newHistory(pushes int) *history {
+	h := &history{states: []*protocol.State{nil}}
+	h.add(&protocol.Push{Op: protocol.Op_OP_CREATE}, &protocol.Meta{Generation: 1, Shelf: 1})
+	for i := range pushes {
+		h.add(&protocol.Push{Updates: []*protocol.Update{{Ref: fmt.Sprint("refs/heads/", i), New: make([]byte, 20)}}}, nil)
+	}
+	return h
+}
+
+// world is a cluster that stands still.
+type world struct {
+	Repos
+	*testing.T
+	groups *protocol.Map
+	repos  map[string]*history
+	// held is what each node has. A node that is absent is down.
+	held map[string]map[string]*protocol.State
+	// hidden is how many of the newest entries Locate does not yet see.
+	hidden, trimmed uint64
+	fault           map[string]string
+	answer          client.Answer
+}
+
+func newWorld(t *testing.T, nodes int) *world {
+	w := &world{T: t, groups: protocol.NewMap(64), repos: map[string]*history{}, held: map[string]map[string]*protocol.State{}}
+	for group := range 64 {
+		config := &protocol.Config{Group: uint32(group), Version: 1}
+		for i := range 3 {
+			node := fmt.Sprint("node", (group+i)%nodes+1)
+			config.Members, w.held[node] = append(config.Members, &protocol.Member{Node: node}), map[string]*protocol.State{}
+		}
+		w.groups.Learn(config)
+	}
+	return w
+}
+
+func (w *world) nodes(repo string) []string { return w.groups.Config(w.groups.Group(repo)).Nodes() }
+
+func (w *world) put(repo string, h *history) {
+	w.repos[repo] = h
+	for _, node := range w.nodes(repo) {
+		w.held[node][repo] = h.states[len(h.entries)]
+	}
+}
+
+func (w *world) Push(string, *protocol.Push, []byte) client.Answer           { return w.answer }
+func (w *world) Write(context.Context, string, *protocol.Push) client.Answer { return w.answer }
+
+func (w *world) Locate(_ context.Context, repo string) (client.Place, error) {
+	return client.Place{Repo: repo, Position: uint64(len(w.repos[repo].entries)) - w.hidden, Nodes: w.nodes(repo)}, nil
+}
+
+func (w *world) Read(_ context.Context, place client.Place, read *protocol.Read) (*protocol.Reading, error) {
+	h := w.repos[place.Repo]
+	reading := &protocol.Reading{State: h.states[place.Position]}
+	if ask := read.GetEntries(); ask != nil && ask.After < w.trimmed {
+		return nil, client.ErrTrimmed
+	} else if ask != nil {
+		reading.Entries = h.entries[ask.After:min(ask.After+uint64(ask.Limit), place.Position)]
+	}
+	return reading, nil
+}
+
+func (w *world) Inspect(_ context.Context, repo string) (inspection client.Inspection, _ error) {
+	for _, node := range w.nodes(repo) {
+		inspection.Replicas = append(inspection.Replicas, client.Replica{Node: node, Down: w.held[node] == nil, State: w.held[node][repo]})
+	}
+	return inspection, nil
+}
+
+func (w *world) ListRepos(_ context.Context, node string, l bulk.Listing) (page []bulk.Listed, _ error) {
+	if w.held[node] == nil {
+		return nil, errors.New("down")
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.held[node])) {
+		if state := w.held[node][name]; name > l.After && state.Exists() != l.Deleted && len(page) < l.Limit {
+			page = append(page, bulk.Listed{Repo: name, State: state})
+		}
+	}
+	return page, nil
+}
+
+func (w *world) Verify(_ context.Context, node, repo string, each func(bulk.Verified) error) error {
+	return each(bulk.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node]})
+}
+
+func ask[T any](w *world, line, body string, status int) (answer T) {
+	w.Helper()
+	access, admin := authtest.NewAccess(w)
+	method, path, _ := strings.Cut(line, " ")
+	request, recorder := httptest.NewRequest(method, Prefix+path, strings.NewReader(body)), httptest.NewRecorder()
+	request.SetBasicAuth("", admin.Secret)
+	New(Options{Access: access, Cluster: w, Repos: w, Bulk: w, Map: w.groups}).ServeHTTP(recorder, request)
+	require.Equal(w, status, recorder.Code, recorder.Body.String())
+	require.NoError(w, json.Unmarshal(recorder.Body.Bytes(), &answer))
+	return answer
+}
+
+func (w *world) list(limit int) (names []string) {
+	for after, more := "", true; more; more = after != "" {
+		page := ask[RepoPage](w, fmt.Sprintf("GET repos?limit=%d&after=%s", limit, after), "", http.StatusOK)
+		for _, repo := range page.Repos {
+			names = append(names, repo.Name)
+		}
+		after = page.Next
+	}
+	return names
+}
+
+func TestListMissesNothingWhenOneGroupHoldsARunOfNames(t *testing.T) {
+	w := newWorld(t, 60)
+	for i := range 150 {
+		w.put(fmt.Sprint("p", i), newHistory(0))
+		w.put(fmt.Sprint("p5~", i), newHistory(0))
+	}
+	delete(w.held, w.nodes("p5")[0])
+	require.Equal(t, slices.Sorted(maps.Keys(w.repos)), w.list(100))
+}
+
+func TestListIsNotMisledByAStaleReplica(t *testing.T) {
+	w, gone := newWorld(t, 3), newHistory(0)
+	gone.add(&protocol.Push{Op: protocol.Op_OP_DELETE}, &protocol.Meta{Generation: 1, Shelf: 1, DeletedMs: 1})
+	w.put("gone", gone)
+	w.put("new", newHistory(0))
+	w.held["node1"] = map[string]*protocol.State{"gone": gone.states[1]}
+	delete(w.held, "node2")
+	require.Equal(t, []string{"new"}, w.list(1))
+
+	delete(w.held, "node3")
+	require.Contains(t, ask[Error](w, "GET repos", "", http.StatusServiceUnavailable).Message, "only 1 of 3 nodes")
+}
+
+func TestReaderWhoFellOffTheEndIsToldWhereToResume(t *testing.T) {
+	w := newWorld(t, 3)
+	w.put("a", newHistory(99))
+	for _, w.trimmed = range []uint64{1, 37, 99, 100} {
+		require.Equal(t, w.trimmed, *ask[Error](w, "GET repos/a/-/events?after=0", "", http.StatusGone).Resume)
+		page := ask[EventPage](w, fmt.Sprint("GET repos/a/-/events?after=", w.trimmed), "", http.StatusOK)
+		require.Len(t, page.Events, int(100-w.trimmed))
+		require.EqualValues(t, 100, page.Next)
+	}
+}
+
+func TestShowCallsAReplicaStaleThatDoesNotKnowItYet(t *testing.T) {
+	w, h := newWorld(t, 3), newHistory(2)
+	w.put("a", h)
+	w.held["node2"]["a"] = h.states[2]
+	require.Equal(t, Stale, ask[Repo](w, "GET repos/a", "", http.StatusOK).Replicas[1].State)
+}
+
+func TestVerifyComparesEachReplicaAtItsOwnPosition(t *testing.T) {
+	h, fork := newHistory(3), newHistory(1)
+	for range 2 {
+		fork.add(&protocol.Push{Updates: []*protocol.Update{{Ref: "refs/heads/other", New: make([]byte, 20)}}}, nil)
+	}
+	altered := h.states[3].CloneVT()
+	altered.Digest = fork.states[3].Digest
+	for name, c := range map[string]struct {
+		held        *protocol.State
+		fault, want string
+	}{
+		"equal":               {h.states[3], "", Current},
+		"ahead":               {h.states[4], "", Current},
+		"behind":              {h.states[2], "", Stale},
+		"empty":               {nil, "", Stale},
+		"different":           {fork.states[3], "", Damaged},
+		"ahead and different": {fork.states[4], "", Damaged},
+		"another digest":      {altered, "", Damaged},
+		"unsound":             {h.states[3], "a blob is missing", Damaged},
+	} {
+		w := newWorld(t, 3)
+		w.put("a", h)
+		w.hidden, w.held["node1"]["a"], w.fault = 1, c.held, map[string]string{"node1": c.fault}
+		v := ask[Verification](w, "POST repos/a/-/verify", "", http.StatusOK)
+		require.Equal(t, c.want, v.Replicas[0].State, name)
+		require.Equal(t, c.want == Current, v.OK, name)
+	}
+}
+
+func TestRefusedAndUnknownWritesAreToldApart(t *testing.T) {
+	w := newWorld(t, 3)
+	for status, code := range map[client.Status]int{client.Refused: http.StatusServiceUnavailable, client.Unknown: http.StatusGatewayTimeout} {
+		w.answer = client.Answer{Status: status, Reason: "no quorum: two nodes are down"}
+		e := ask[Error](w, "POST repos/a/-/refs", `{"updates": [{"ref": "refs/heads/main", "new": ""}]}`, code)
+		require.Contains(t, e.Message, w.answer.Reason)
+	}
+}
