@@ -166,7 +166,11 @@ func (f *Finder) ask(c *comparison) {
 		To: protocol.Role_REPAIR, From: protocol.Role_REPAIR,
 		Body: &protocol.Message_Compare{Compare: &protocol.Compare{Groups: c.groups, Digests: digests}},
 	}
-	f.calls.Ask(c.peer, m, comparePatience, func(answer *protocol.Message) {
+	patience := comparePatience
+	if f.Env.UpFor(c.peer) == 0 {
+		patience = retryGap // One that is still starting drops the question, and the next comparison waits for this one.
+	}
+	f.calls.Ask(c.peer, m, patience, func(answer *protocol.Message) {
 		if listed := answer.GetListed(); listed != nil {
 			f.differences(c, listed)
 		} else if f.Env.UpFor(c.peer) > 0 {
