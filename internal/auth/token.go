@@ -19,7 +19,7 @@ import (
 const (
 	// DefaultTTL is the life of a token that asks for none.
 	DefaultTTL = 24 * time.Hour
-	// MaxTTL is the life of the first admin token, which no other outlives by more than that.
+	// MaxTTL is the life of the first admin token. No token lives longer.
 	MaxTTL = 10 * 365 * 24 * time.Hour
 
 	maxTokenBytes = 4096
@@ -204,11 +204,15 @@ func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) (stri
 	if err := a.tables.Revoked.Put(ctx, id, row); err != nil {
 		return "", err
 	}
-	// A day's margin covers any gateway whose clock is behind.
+	a.forgetExpired(ctx)
+	return id, nil
+}
+
+// forgetExpired drops the revocations of expired tokens. A day's margin covers a gateway whose clock is behind.
+func (a *Access) forgetExpired(ctx context.Context) {
 	for id, row := range a.tables.Revoked.All() {
 		if a.now().Sub(row.Until) > 24*time.Hour && a.tables.Revoked.Delete(ctx, id) != nil {
-			break // The next revocation tidies up.
+			return // The next revocation tidies up.
 		}
 	}
-	return id, nil
 }

@@ -69,7 +69,7 @@ func TestMistakesNameTheirLineAndKey(t *testing.T) {
 		more, want string
 	}{
 		{config.DefaultNode(), "wieght = 2", "q.toml:11: wieght: unknown key"},
-		{config.DefaultNode(), "[log]\nlevle = 'info'", "q.toml:12: log.levle: unknown key"},
+		{config.DefaultNode(), "[log]\nverbosity = 'info'", "q.toml:12: log.verbosity: unknown key"},
 		{config.DefaultNode(), `weight = "heavy"`, "q.toml:11: weight: "},
 		{config.DefaultNode(), "weight = 0", "q.toml:11: weight: must be a positive number"},
 		{config.DefaultNode(), "weight = nan", "q.toml:11: weight: must be a positive number"},

@@ -13,8 +13,13 @@ import (
 	"quorate/internal/provision"
 )
 
-// stopGrace is how long a process gets to stop cleanly.
-const stopGrace = 15 * time.Second
+const (
+	// stopGrace is how long a process gets to stop cleanly.
+	stopGrace = 15 * time.Second
+	// controlGrace is shorter. etcd's leader would spend seconds handing over to
+	// members that are stopping too, and loses nothing by being killed.
+	controlGrace = 500 * time.Millisecond
+)
 
 // Down stops a cluster's processes, paused ones too. Gateways go first, so that
 // their pushes finish, and controls last, so that they hear each node's last report.
@@ -31,8 +36,11 @@ func Down(ctx context.Context, dir string) error {
 	_ = signal(folder, folder.Plan.Processes, syscall.SIGCONT)
 	var errs []error
 	for _, role := range []auth.Role{auth.Gateway, auth.Node, auth.Control} {
-		processes := folder.Plan.Of(role)
-		if stop(ctx, folder, processes, syscall.SIGTERM, stopGrace) != nil {
+		processes, grace := folder.Plan.Of(role), stopGrace
+		if role == auth.Control {
+			grace = controlGrace
+		}
+		if stop(ctx, folder, processes, syscall.SIGTERM, grace) != nil {
 			errs = append(errs, stop(context.WithoutCancel(ctx), folder, processes, syscall.SIGKILL, lockTimeout))
 		}
 	}
