@@ -82,8 +82,10 @@ func (p *repo) start(n *run) {
 
 // untouchedSince fails if a replica that is ahead would not see what the others see at position.
 func untouchedSince(v View, position uint64, pushes []*protocol.Push) error {
-	if v.Row().State.GetPosition() == position {
+	if at := v.Row().State.GetPosition(); at == position {
 		return nil
+	} else if at < position { // The node left the group since it was asked, and the data is gone.
+		return errTouched
 	}
 	ours, touched := protocol.Footprint{}, false
 	for _, push := range pushes {
