@@ -211,21 +211,29 @@ func (p *repo) exclusively(fn func() error, done func(error)) {
 func (p *repo) replay(o *offer, packs [][]byte) {
 	replays.Inc()
 	e := o.Entry
-	pushes := make([]*protocol.Push, len(e.Pushes))
+	accepted := &protocol.Entry{Position: e.Position}
+	var pushes []*protocol.Push
+	var have [][]byte
+	var places []int
 	for i, won := range e.Pushes {
-		if pushes[i] = won.Push; i < len(o.Packs) && len(o.Packs[i]) > 0 {
+		if i < len(o.Packs) && len(o.Packs[i]) > 0 {
 			packs[i] = o.Packs[i]
+		}
+		// A rejection that is kept for its key changes nothing, and nobody keeps its pack.
+		if won.Outcome.Verdict == protocol.Verdict_ACCEPTED {
+			accepted.Pushes, pushes = append(accepted.Pushes, won), append(pushes, won.Push)
+			have, places = append(have, packs[i]), append(places, i)
 		}
 	}
 	t := p.trial(pushes)
 	t.lenders = p.others()
-	checked, hadPacks := make([]Checked, len(pushes)), len(o.Packs) > 0
+	checked, hadPacks := make([]Checked, len(e.Pushes)), len(o.Packs) > 0
 	p.exclusively(func() error {
-		verdicts, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, e, packs) })
+		verdicts, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, accepted, have) })
 		for i, v := range verdicts {
-			if checked[i] = v.checked; v.missing != nil {
+			if checked[places[i]] = v.checked; v.missing != nil {
 				return errLacking
-			} else if !bytes.Equal(v.Vote, e.Pushes[i].Vote) {
+			} else if !bytes.Equal(v.Vote, accepted.Pushes[i].Vote) {
 				return errOutvoted
 			}
 		}
