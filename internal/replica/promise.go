@@ -18,8 +18,8 @@ type group struct {
 	promising         bool
 	recording         int
 
-	// writes counts the repositories that are being written or mended.
-	writes int
+	// loaded counts the repositories in memory, and writes those that are being written or mended.
+	loaded, writes int
 	// leaving is set while the group's data is being deleted.
 	leaving, dropping bool
 }
@@ -37,7 +37,7 @@ func (r *Replica) group(id uint32) *group {
 // handled again once its epoch is durably promised.
 func (g *group) obeys(req request) bool {
 	switch {
-	case req.Epoch.Compare(g.promised) < 0:
+	case req.Epoch.Compare(g.promised) < 0, req.Epoch.Version < g.Map.Config(g.id).GetVersion() && !g.member():
 		g.refuse(req, protocol.Why_OUTDATED)
 	case g.leaving:
 		g.abstain(req)
@@ -62,7 +62,7 @@ func (g *group) proceed() {
 			if g.promising = false; err != nil {
 				g.failed("promise", "", err)
 				g.resume(&g.waiting, g.abstain)
-				g.leaving = false
+				g.left(err)
 				return
 			}
 			g.durable = epoch
@@ -139,7 +139,7 @@ func (g *group) member() bool {
 // older map that the repositories do not exist. Holds says whether the store
 // has published anything of the group.
 func (r *Replica) Leave(id uint32, holds bool) {
-	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0) {
+	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && g.loaded == 0) {
 		return
 	}
 	if g := r.group(id); !g.leaving && !g.member() {
@@ -156,6 +156,14 @@ func (g *group) drop() {
 			g.failed("drop", "", err)
 		}
 		g.forget(g)
-		g.leaving, g.dropping = false, false
+		g.left(err)
 	})
+}
+
+// left ends an attempt to leave, if there is one, and has another follow if it failed.
+func (g *group) left(err error) {
+	if g.leaving && err != nil {
+		g.Env.After(failurePause, func() { g.Leave(g.id, true) })
+	}
+	g.leaving, g.dropping = false, false
 }

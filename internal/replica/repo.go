@@ -71,6 +71,7 @@ func (r *Replica) repo(name string) *repo {
 		p = &repo{Replica: r, name: name, group: r.group(r.Map.Group(name))}
 		p.place = r.recent.PushFront(p)
 		r.repos[name] = p
+		p.group.loaded++
 		r.evictLater()
 		p.load()
 	}
@@ -264,6 +265,7 @@ func (p *repo) evict() {
 	}
 	p.recent.Remove(p.place)
 	p.place = nil
+	p.group.loaded--
 	delete(p.repos, p.name)
 	delete(p.watched, p.name)
 	p.repairs.Remove(p.name)
