@@ -105,12 +105,15 @@ func (g *reign) canvass(highest *protocol.Epoch) {
 	var willing, loyal []protocol.Peer
 	p := g.reignPoll(&protocol.Message_Canvass{Canvass: &protocol.Canvass{}})
 	p.heard = func(from protocol.Peer, m *protocol.Message) bool {
-		highest = protocol.MaxEpoch(highest, m.Epoch)
-		switch {
-		case m.GetDone() != nil:
-			willing = append(willing, from)
-		case m.GetRefusal().GetWhy() == protocol.Why_LOYAL:
+		// Loyalty to any epoch but the highest is void, or two failed claims could block each other for ever.
+		if m.Epoch.Compare(highest) > 0 {
+			highest, willing, loyal = m.Epoch, append(willing, loyal...), nil
+		}
+		switch refused := m.GetRefusal().GetWhy() == protocol.Why_LOYAL; {
+		case refused && m.Epoch.Compare(highest) == 0:
 			loyal = append(loyal, from)
+		case refused || m.GetDone() != nil:
+			willing = append(willing, from)
 		default:
 			return false
 		}
@@ -121,10 +124,17 @@ func (g *reign) canvass(highest *protocol.Epoch) {
 			p.close()
 			g.claim(highest)
 		} else if len(loyal) > 0 && !g.config.Majority(mayAgree) {
-			g.successor = highest
-			g.end(protocol.Why_LOYAL)
+			p.expired()
 		}
 		return true
+	}
+	p.expired = func() {
+		if len(loyal) == 0 {
+			g.end(protocol.Why_NO_QUORUM)
+			return
+		}
+		g.successor = highest
+		g.end(protocol.Why_LOYAL)
 	}
 	p.deadline = g.Env.Now().Add(3 * firstResend)
 	g.open(p)
