@@ -23,7 +23,7 @@ type Client struct {
 	calls   *call.Table
 	groups  map[uint32]*group
 	// locating holds, for each repository being probed, those who came too late for that probe.
-	locating map[string][]func(Place, error)
+	locating map[string][]locator
 	located  recentPositions
 }
 
@@ -31,7 +31,7 @@ type Client struct {
 func New(env protocol.Env, cluster *protocol.Map) *Client {
 	return &Client{
 		env: env, cluster: cluster, calls: call.NewTable(env),
-		groups: map[uint32]*group{}, locating: map[string][]func(Place, error){},
+		groups: map[uint32]*group{}, locating: map[string][]locator{},
 	}
 }
 

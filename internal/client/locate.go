@@ -26,10 +26,10 @@ const (
 type probe struct {
 	*Client
 	call.Call
-	repo     string
-	config   *protocol.Config
-	deadline time.Time
-	waiting  []func(Place, error)
+	repo   string
+	config *protocol.Config
+	// waiting is in order of arrival.
+	waiting []locator
 
 	standings []standing
 	// quorate is set once a majority has answered, and the next probe may start.
@@ -37,6 +37,12 @@ type probe struct {
 	// awaited is the position that would end the probe, once a majority has answered.
 	awaited   uint64
 	advancing bool
+}
+
+// locator is one call of Locate.
+type locator struct {
+	done     func(Place, error)
+	deadline time.Time
 }
 
 type standing struct {
@@ -51,13 +57,13 @@ type standing struct {
 func (c *Client) Locate(repo string, done func(Place, error)) {
 	// A probe that is already on its way may miss a push acknowledged since.
 	later, busy := c.locating[repo]
-	if c.locating[repo] = append(later, done); !busy {
+	if c.locating[repo] = append(later, locator{done, c.env.Now().Add(readPatience)}); !busy {
 		c.probe(repo)
 	}
 }
 
 func (c *Client) probe(repo string) {
-	p := &probe{Client: c, repo: repo, waiting: c.locating[repo], deadline: c.env.Now().Add(readPatience)}
+	p := &probe{Client: c, repo: repo, waiting: c.locating[repo]}
 	c.locating[repo] = nil
 	p.Answer, p.Late = p.heard, p.late
 	p.start()
@@ -123,12 +129,12 @@ func (p *probe) covered(position uint64) bool {
 func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo)) != p.config }
 
 func (p *probe) late() {
+	for ; len(p.waiting) > 0 && p.env.Now().After(p.waiting[0].deadline); p.waiting = p.waiting[1:] {
+		p.waiting[0].done(Place{}, ErrNoQuorum)
+	}
 	switch {
-	case p.env.Now().After(p.deadline):
-		if !p.quorate { // Those who came since have waited as well, and a refusal is always true.
-			p.waiting, p.locating[p.repo] = append(p.waiting, p.locating[p.repo]...), nil
-		}
-		p.end(Place{}, ErrNoQuorum)
+	case len(p.waiting) == 0:
+		p.end(Place{})
 		return
 	case p.outdated():
 		p.start()
@@ -165,14 +171,14 @@ func (p *probe) found(position uint64) {
 		}
 	}
 	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage})
-	p.end(place, nil)
+	p.end(place)
 }
 
-func (p *probe) end(place Place, err error) {
+func (p *probe) end(place Place) {
 	p.calls.Close(&p.Call)
 	p.makeWay()
-	for _, done := range p.waiting {
-		done(place, err)
+	for _, l := range p.waiting {
+		l.done(place, nil)
 	}
 }
 
