@@ -153,6 +153,9 @@ func (p *repo) obey(req request) {
 // Changed tells the replica that a node came up or went down.
 func (r *Replica) Changed(node string, up bool) { r.calls.Changed(node, up) }
 
+// Idle reports whether the replica holds nothing for later, and has no read or repair in progress.
+func (r *Replica) Idle() bool { return r.heldBytes == 0 && r.reads+r.pulls+r.repairs.Len() == 0 }
+
 // postpone adds req to a list for later, if there is room.
 func (r *Replica) postpone(later []request, req request) []request {
 	if r.heldBytes >= maxHeldBytes {

@@ -1,0 +1,324 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"quorate/internal/protocol"
+)
+
+// faults is the state of a run's ill luck. Every fault ends by itself.
+type faults struct {
+	kinds []fault
+	// odds is the chance that a message or a write sets off a fault, and left bounds them.
+	odds         float64
+	left, struck int
+	// longest bounds how long one lasts.
+	longest time.Duration
+	// lasting counts those that have not ended, and turmoil those of them that hurt every machine.
+	lasting, turmoil int
+	// calm is set once there will be no more.
+	calm bool
+}
+
+type fault struct {
+	name   string
+	strike func(blow)
+}
+
+// blow is the occasion of a fault: one end of a message, which may be nil, and its other end.
+type blow struct {
+	*machine
+	other   *machine
+	message *protocol.Message
+}
+
+func allFaults() []fault {
+	return []fault{
+		{"crash", blow.crash}, {"crash", blow.crash}, {"power cut", blow.powerCut}, {"stop", blow.stop}, {"pause", blow.pause},
+		{"cut", blow.cut}, {"isolation", blow.isolate}, {"storm", blow.storm}, {"storm", blow.storm}, {"lie", blow.lie}, {"clock jump", blow.jump},
+		{"stall", blow.stall}, {"full disk", blow.fill}, {"old disk", blow.rollBack}, {"empty disk", blow.wipe},
+		{"damage", blow.damage}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
+		{"move", blow.move}, {"move", blow.move}, {"control down", blow.stopControl}, {"late maps", blow.slowControl},
+	}
+}
+
+// chooseFaults gives a run only a few kinds, so that each is common enough to meet the others at a bad moment.
+func (w *world) chooseFaults() {
+	w.kinds = shuffled(w, allFaults())[:1+w.rng.IntN(7)]
+	w.left = pick(w, 1, 3, 8, 20, 40)
+	w.odds = float64(w.left) / pick(w, 200.0, 600, 1500)
+	w.longest = w.between(20*time.Millisecond, 10*time.Second)
+}
+
+// tempt may set off a fault as a message is sent or a write begins. Faults at random times would mostly find nothing going on.
+func (w *world) tempt(from, to *machine, m *protocol.Message) {
+	if w.left == 0 || w.calm || len(w.ops) == 0 || !w.chance(w.odds) {
+		return
+	}
+	w.left--
+	kind, b := pick(w, w.kinds...), pick(w, blow{from, to, m}, blow{to, from, m}, blow{pick(w, w.machines...), from, m})
+	w.after(pick(w, 0, w.between(10*time.Microsecond, 3*time.Millisecond)), func() {
+		if !w.calm {
+			w.tracef(b.name, "FAULT %s", kind.name)
+			w.counts["fault: "+kind.name]++
+			w.struck++
+			kind.strike(b)
+		}
+	})
+}
+
+func (w *world) while() time.Duration { return w.between(time.Millisecond, w.longest) }
+
+// during raises some counters for a time, and then calls end, unless it is nil.
+func (w *world) during(d time.Duration, end func(), counters ...*int) {
+	add := func(n int) {
+		w.lasting += n
+		for _, counter := range counters {
+			*counter += n
+		}
+		w.changed()
+	}
+	add(1)
+	w.after(d, func() {
+		if w.tracef("sim", "a fault ends after %v", d); end != nil {
+			end()
+		}
+		add(-1)
+	})
+}
+
+// unsettle excuses failures while something lasts that no quorum can mask, and for as long as it may take to show.
+func (w *world) unsettle(d time.Duration) { w.during(d+aftermath, nil, &w.turmoil) }
+
+// aftermath is longer than the longest pause between retries.
+const aftermath = 2500 * time.Millisecond
+
+func (b blow) crash() {
+	if !b.process.dead {
+		b.process.kill()
+		b.during(b.while(), b.start)
+	}
+}
+
+func (b blow) powerCut() {
+	for _, m := range b.machines {
+		if b.chance(0.8) {
+			blow{machine: m}.crash()
+		}
+	}
+}
+
+func (b blow) stop() {
+	if p := b.process; !p.dead && p.serving && !p.paused() {
+		p.stop(b.crash)
+	}
+}
+
+func (b blow) pause() {
+	d := b.while()
+	b.process.pausedUntil = max(b.process.pausedUntil, b.now+d)
+	b.during(d, nil, &b.troubles)
+}
+
+// cut breaks one link, one way or both.
+func (b blow) cut() {
+	if b.other == b.machine {
+		b.other = b.machines[(b.index+1)%len(b.machines)]
+	}
+	b.cutFrom(b.other)
+}
+
+// isolate breaks all of a machine's links, or some.
+func (b blow) isolate() {
+	b.cutFrom(slices.DeleteFunc(slices.Clone(b.machines), func(m *machine) bool { return m == b.machine || b.chance(0.2) })...)
+}
+
+func (b blow) cutFrom(others ...*machine) {
+	counters, ways := []*int{&b.troubles}, pick(b.world, "to", "from", "to and from")
+	for _, other := range others {
+		b.tracef(b.name, "is cut %s %s", ways, other.name)
+		if ways != "from" {
+			counters = append(counters, &b.cuts[b.index][other.index])
+		}
+		if ways != "to" {
+			counters = append(counters, &b.cuts[other.index][b.index])
+		}
+	}
+	b.during(b.while(), nil, counters...)
+}
+
+// storm loses or delays messages without the failure detector noticing: all, one machine's, or those of one kind.
+func (b blow) storm() {
+	w, s := b.world, &storm{loss: pick(b.world, 0, 0, 0.1, 0.5, 1), delay: b.while()}
+	if b.message != nil && w.chance(0.6) {
+		s.kind = reflect.TypeOf(b.message.Body)
+	}
+	s.from, s.to = pick(w, nil, b.machine), pick(w, nil, b.other)
+	if s.from == s.to {
+		s.from = nil
+	}
+	w.storms = append(w.storms, s)
+	d := w.while()
+	w.unsettle(d + s.delay)
+	w.during(d, func() { w.storms = slices.DeleteFunc(w.storms, func(other *storm) bool { return other == s }) })
+}
+
+func (b blow) lie() {
+	node := pick(b.world, b.nodes...)
+	if lie := &b.lies[b.index][node.index]; node != b.machine && *lie == 0 {
+		*lie = pick(b.world, -1, -1, 1)
+		d := b.while()
+		b.unsettle(d)
+		b.during(d, func() { *lie = 0 })
+	}
+}
+
+// jump moves even the clock that measures waits, which a real process's never does.
+func (b blow) jump() {
+	d := b.between(10*time.Millisecond, 10*time.Second)
+	b.process.skew += pick(b.world, d, -d, 20*d)
+	b.unsettle(d)
+}
+
+// onNode moves a blow that fell on a gateway.
+func (b blow) onNode() blow {
+	if b.disk == nil {
+		b.machine = pick(b.world, b.nodes...)
+		b.tracef(b.name, "takes the fault")
+	}
+	return b
+}
+
+func (b blow) stall() {
+	b, d := b.onNode(), b.while()
+	b.disk.stalledUntil = max(b.disk.stalledUntil, b.now+d)
+	b.during(d, nil, &b.troubles)
+}
+
+func (b blow) fill() {
+	b = b.onNode()
+	b.during(b.while(), nil, &b.troubles, &b.disk.full)
+}
+
+// bearable reports whether every group would keep a majority of sound disks without that one, which may be nil.
+func (w *world) bearable(without *machine, configs ...*protocol.Config) bool {
+	return !slices.ContainsFunc(configs, func(config *protocol.Config) bool {
+		return !config.Majority(func(member *protocol.Member) bool {
+			d := w.named[member.Node].disk
+			return d.machine != without && !d.old && d.Mark().Disk == member.Disk &&
+				!slices.ContainsFunc(d.images[d.synced].copies[:], func(s *stored) bool { return s.damaged })
+		})
+	})
+}
+
+func (b blow) mayLoseDisk() bool { return !b.disk.old && b.bearable(b.machine, b.control.configs()...) }
+
+// rollBack crashes a node and puts back its disk, mostly by only a write or two.
+func (b blow) rollBack() {
+	if b = b.onNode(); !b.mayLoseDisk() || b.process.dead {
+		return
+	}
+	b.crash()
+	d := b.disk
+	back := 1 + b.rng.IntN(pick(b.world, 1, 3, len(d.images)))
+	d.synced = max(d.synced-back, 0)
+	d.images, d.old = d.images[:d.synced+1], true
+}
+
+func (b blow) wipe() {
+	if b = b.onNode(); b.mayLoseDisk() {
+		b.crash()
+		b.disk.images, b.disk.synced = []*image{blankImage()}, 0
+	}
+}
+
+// inStore changes one repository on a running node, and returns it.
+func (b blow) inStore(edit func(*repo, *stored)) {
+	r := pick(b.world, b.repos...)
+	if name := b.message.GetRepo(); name != "" {
+		r = b.repoNamed(name)
+	}
+	if !b.process.dead && b.process.serving && b.disk.copyOf(r.name).position() > 0 {
+		b.disk.alter(r, func(s *stored) { edit(r, s) })
+		b.excuse()
+	}
+}
+
+// damage alters a reference or loses an object.
+func (b blow) damage() {
+	if b = b.onNode(); !b.mayLoseDisk() {
+		return
+	}
+	b.inStore(func(r *repo, s *stored) {
+		s.damaged, b.disk.everDamaged[r.index] = true, true
+		ref := b.rng.IntN(len(refNames))
+		if tip := s.refs[ref]; tip != nil && b.chance(0.3) {
+			s.setShelf(s.shelf(), s.objects().minus(objectSet{}.with(pick(b.world, slices.Collect(b.objects.each(tip.history))...))))
+		} else {
+			s.refs[ref] = pick(b.world, r.versions...).refs[pick(b.world, ref, refX)]
+		}
+		b.tracef(b.name, "now has %v in %s", s.refs, r.name)
+	})
+}
+
+// prune destroys the objects that neither a reference nor the recorded entry needs.
+func (b blow) prune() {
+	b.onNode().inStore(func(_ *repo, s *stored) {
+		garbage := s.objects().minus(s.refs.reach()).minus(s.relied)
+		if s.shelves = map[uint64]objectSet{s.shelf(): s.objects().minus(garbage)}; garbage != (objectSet{}) {
+			b.unsettle(aftermath) // A push that was voted on may find its objects gone everywhere.
+		}
+	})
+}
+
+// trim forgets old entries, but none with a key: history must outlast keys.
+func (b blow) trim() {
+	b.onNode().inStore(func(r *repo, s *stored) {
+		for n := b.rng.IntN(len(s.entries) + 1); n > 0 && !hasKey(s.entries[0]); n-- {
+			s.entries, r.trimmed = s.entries[1:], true
+		}
+		b.unsettle(0) // Real history outlasts any push in flight.
+	})
+}
+
+func hasKey(e *protocol.Entry) bool {
+	return slices.ContainsFunc(e.Pushes, func(v *protocol.Voted) bool { return v.Push.Key != "" })
+}
+
+func (b blow) expirePacks() {
+	b.onNode().inStore(func(_ *repo, s *stored) {
+		s.packs = nil
+		b.unsettle(0) // A real staged pack outlasts its push.
+	})
+}
+
+// move starts a move to any members, abandons one, or only changes a group's home.
+func (b blow) move() {
+	c := &b.control
+	old := pick(b.world, c.configs()...)
+	next := shuffled(b.world, old.Members)
+	for _, node := range shuffled(b.world, b.nodes) {
+		if !slices.ContainsFunc(next, func(m *protocol.Member) bool { return m.Node == node.name }) && b.chance(0.8) {
+			next = append(next, &protocol.Member{Node: node.name, Disk: c.records[node.index].mark.Disk})
+		}
+	}
+	if size := pick(b.world, len(old.Members), len(old.Members), 3, 5); size < len(next) {
+		next = next[len(next)-size:]
+	}
+	switch {
+	case c.down > 0:
+	case old.Joint() && b.chance(0.5):
+		b.counts["moves abandoned"]++
+		c.write(old, old.Members, nil)
+	case b.chance(0.1):
+		c.write(old, shuffled(b.world, old.Members), nil)
+	case b.bearable(nil, &protocol.Config{Members: next}):
+		c.write(old, old.Members, shuffled(b.world, next))
+	}
+}
+
+func (b blow) stopControl() { b.during(b.while(), b.control.resume, &b.control.down) }
+
+func (b blow) slowControl() { b.during(b.while(), nil, &b.control.slow) }
