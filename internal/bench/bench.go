@@ -139,7 +139,10 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	result := r.samples.Tally(report.Breakdown{Duration: options.Duration, Timeout: options.Timeout, Window: options.Window, Touched: touched})
 	result.Workload, result.Repos, result.Server = name, repos, cmp.Or(target.Baseline, "quorate")
 	result.Start, result.Cores, result.Check = r.zero, cores, record.Check()
-	return result, save(record, options.Record)
+	if result.Rows[0].Pushes.WaitMs.Count == 0 {
+		err = errors.New("no push was due after the warm-up, so the figures mean nothing: raise --duration")
+	}
+	return result, errors.Join(err, save(record, options.Record))
 }
 
 func save(record *history.Record, path string) error {

@@ -25,6 +25,9 @@ func serve(t *testing.T, handler http.Handler) Target {
 }
 
 func drive(t *testing.T, target Target, options Options, workload Workload) *report.Report {
+	if _, counted := workload.(*Race); counted {
+		options.Duration = time.Hour
+	}
 	result, err := Run(t.Context(), target, options, workload)
 	require.NoError(t, err)
 	return result
@@ -33,11 +36,7 @@ func drive(t *testing.T, target Target, options Options, workload Workload) *rep
 // openFleet and rounds make the same number of requests however slow the machine is.
 func openFleet() *Fleet { return &Fleet{Repos: 3, Rate: 3000, Clients: 1, Zipf: 1, Writers: 4} }
 
-func rounds(pair bool) (Options, *Race) {
-	options := brief
-	options.Duration = time.Hour
-	return options, &Race{Racers: 12, Rounds: 5, Pair: pair}
-}
+func rounds(pair bool) *Race { return &Race{Racers: 12, Rounds: 5, Pair: pair} }
 
 func TestSoundServersKeepEveryPromise(t *testing.T) {
 	stockGit := func(t *testing.T) Target {
@@ -51,7 +50,7 @@ func TestSoundServersKeepEveryPromise(t *testing.T) {
 		for name, workload := range map[string]Workload{
 			"open fleet":   &Fleet{Repos: 3, Rate: 100, Clients: 1, Zipf: 1, Writers: 4},
 			"closed fleet": &Fleet{Repos: 3, Clients: 4, Zipf: 1, Writers: 2},
-			"race":         &Race{Racers: 8, Pair: true},
+			"race":         rounds(true),
 			"monorepo":     &Monorepo{Bots: 3, Refs: 20, Shape: content.Shape{6, 2, 3}},
 			"contend":      &Contend{Clients: 3, Refs: 20},
 		} {
@@ -66,8 +65,7 @@ func TestSoundServersKeepEveryPromise(t *testing.T) {
 }
 
 func TestEachRoundHasOneWinner(t *testing.T) {
-	options, race := rounds(true)
-	pushes := drive(t, serve(t, &fake{}), options, race).Rows[0].Pushes
+	pushes := drive(t, serve(t, &fake{}), brief, rounds(true)).Rows[0].Pushes
 	require.Equal(t, []int{5, 55}, []int{pushes.OK, pushes.Lost})
 }
 
@@ -124,32 +122,28 @@ func TestBrokenServersAreCaught(t *testing.T) {
 	content.PackCommits(&emptyPack)
 
 	for name, c := range map[string]struct {
-		server *fake
-		race   bool
-		want   history.Kind
+		server   *fake
+		workload Workload
+		want     history.Kind
 	}{
-		"it ignores old values":      {&fake{push: func(r *fakeRepo, p *fakePush) string { r.apply(p.updates...); return "" }}, true, history.FalseWin},
-		"every racer loses":          {&fake{push: func(*fakeRepo, *fakePush) string { return "stale info" }}, true, history.FalseRejection},
-		"it applies what it refuses": {onPush(func(r *fakeRepo, p *fakePush) string { r.swap(p); return "no quorum" }), false, history.FailedVisible},
+		"it ignores old values":      {&fake{push: func(r *fakeRepo, p *fakePush) string { r.apply(p.updates...); return "" }}, rounds(false), history.FalseWin},
+		"every racer loses":          {&fake{push: func(*fakeRepo, *fakePush) string { return "stale info" }}, rounds(false), history.FalseRejection},
+		"it applies what it refuses": {onPush(func(r *fakeRepo, p *fakePush) string { r.swap(p); return "no quorum" }), openFleet(), history.FailedVisible},
 		"it applies half of an unknown push": {&fake{push: func(r *fakeRepo, p *fakePush) string {
 			if len(p.updates) == 1 {
 				return r.swap(p)
 			}
 			r.apply(p.updates[0])
 			return noAnswer
-		}}, false, history.TornPush},
-		"it reads from a stale replica": {onListing(func(r *fakeRepo, shown refs) { maps.Copy(shown, r.before) }), false, history.StaleRead},
-		"it drops references":           {onListing(func(_ *fakeRepo, shown refs) { delete(shown, mainRef) }), false, history.StaleRead},
-		"it invents a reference":        {onListing(func(_ *fakeRepo, shown refs) { shown["refs/heads/x"] = content.ID{1} }), false, history.StrangeValue},
-		"it sends empty packs":          {&fake{fetch: func([]byte) []byte { return emptyPack.Bytes() }}, false, history.BadPack},
-		"it damages packs":              {&fake{fetch: func(pack []byte) []byte { pack[20]++; return pack }}, false, history.BadPack},
+		}}, openFleet(), history.TornPush},
+		"it reads from a stale replica": {onListing(func(r *fakeRepo, shown refs) { maps.Copy(shown, r.before) }), openFleet(), history.StaleRead},
+		"it drops references":           {onListing(func(_ *fakeRepo, shown refs) { delete(shown, mainRef) }), openFleet(), history.StaleRead},
+		"it invents a reference":        {onListing(func(_ *fakeRepo, shown refs) { shown["refs/heads/x"] = content.ID{1} }), openFleet(), history.StrangeValue},
+		"it sends empty packs":          {&fake{fetch: func([]byte) []byte { return emptyPack.Bytes() }}, openFleet(), history.BadPack},
+		"it damages packs":              {&fake{fetch: func(pack []byte) []byte { pack[20]++; return pack }}, openFleet(), history.BadPack},
 	} {
 		t.Run(name, func(t *testing.T) {
-			options, workload := brief, Workload(openFleet())
-			if c.race {
-				options, workload = rounds(false)
-			}
-			requireBreach(t, c.want, drive(t, serve(t, c.server), options, workload))
+			requireBreach(t, c.want, drive(t, serve(t, c.server), brief, c.workload))
 		})
 	}
 }

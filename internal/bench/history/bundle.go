@@ -72,9 +72,15 @@ func (b *bundle) check() []Breach {
 	if breaches := b.checkValues(initial, listed); breaches != nil {
 		return breaches
 	}
-	stuck, state := linearize(b.appendPushes(ops, listed), initial)
+	ops = b.appendPushes(ops, listed)
+	stuck, state := linearize(ops, initial)
 	if stuck == nil {
 		return nil
+	}
+	// If the writes contradict each other, no listing or rejection is to blame.
+	writes := slices.DeleteFunc(slices.Clone(ops), func(op operation) bool { return op.action != write })
+	if winner, held := linearize(writes, initial); winner != nil {
+		stuck, state = winner, held
 	}
 	kind := [...]Kind{read: StaleRead, finalRead: LostPush, reject: FalseRejection, write: FalseWin}[stuck.action]
 	if len(b.refs) > 1 {

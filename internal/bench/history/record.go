@@ -121,11 +121,15 @@ const bytesPerChange = 16 << 10
 // Listed records a listing. It compares outside the lock: otherwise hundreds of
 // clients with a large advertisement would queue here, and ease the server's load.
 func (v *View) Listed(span Span, listing smart.Listing) {
+	var changes []smart.Update
 	base := v.base.Load()
-	changes := listing.Since(*base)
+	// With no base yet, one client parses the whole listing and the rest do wait.
+	if len(*base) > 0 {
+		changes = listing.Since(*base)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if now := v.base.Load(); now != base {
+	if now := v.base.Load(); now != base || len(*base) == 0 {
 		changes = listing.Since(*now)
 	}
 	for _, earlier := range v.changes {

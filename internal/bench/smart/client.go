@@ -249,7 +249,10 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 	}
 	defer response.Body.Close()
 	into.Reset()
-	into.Grow(int(min(response.ContentLength, maxGrowBytes)) + bytes.MinRead)
+	// A buffer that grew by itself would double, and 700 bots each hold megabytes.
+	if size := int(min(response.ContentLength, maxGrowBytes)) + bytes.MinRead; size > into.Cap() {
+		*into = *bytes.NewBuffer(make([]byte, 0, size+size/16))
+	}
 	_, err = into.ReadFrom(response.Body)
 	return status{response.StatusCode, response.Close || writeErr != nil}, err
 }
