@@ -38,8 +38,22 @@ Smaller choices:
   cheap for a small fetch and slow for gigabytes, which are work for stock Git.
 - **One cache for all repositories**, keyed by id or by place in a file. A source first finds the object in
   its own repository, so the cache never shows one repository the objects of another.
-- **Recent objects stay in the form in which they came**, often as deltas to the last push's. Past a chain of 32
-  an object is stored whole. One change to a wide tree so costs tens of bytes, not the whole tree.
+- **Recent objects stay in the form in which they came**, often as deltas to the last push's. An object is
+  stored whole once its chain has a delta for every 256 bytes of it, or more than 32. One change to a wide tree so costs a
+  small part of the tree, and a small object is never far from a whole one.
+
+## In a saturated cluster
+
+With `quorate bench fleet --repos 5000 --reads 0 --clients 1024`, checking packs was 35% of the nodes' CPU,
+and 12% went to reading the bases of thin packs. Three things were tried, each judged by one five-second
+profile on a shared machine:
+
+- Blobs got a quarter of the cache to themselves, as they were driving out trees, and chains of small objects
+  became shorter. Checking fell to 33% and reading bases to 10%: a small gain, near the noise.
+- Entries were inflated into pooled 4 MB buffers, to make less garbage. About fifty checks were in progress
+  at once, so the pool held 196 MB, and the allocator's share barely moved. This was taken out.
+
+What remains is mostly inflating, 20% in all, which follows the bytes pushed: the mean pack is several times the median.
 
 ## What it costs
 

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxStoredDepth is the length of a chain of deltas at which an object is
-	// stored whole, as each push tends to add a delta to the last one's.
+	// Each push tends to add a delta to the last one's, and a read that misses
+	// the cache pays for each. So an object is stored whole once its chain has
+	// a delta for every bytesPerDelta of it, or is longer than maxStoredDepth.
+	bytesPerDelta  = 256
 	maxStoredDepth = 32
 	// maxRewrittenBytes bounds the memory that one push may take for that.
 	maxRewrittenBytes = 8 << 20
@@ -102,17 +104,19 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 }
 
 // keep adds a new object, and returns the depth at which it will be stored.
-func (c *Checked) keep(id git.ID, packed git.Packed, content pack.Buffer) uint32 {
-	if packed.Depth > maxStoredDepth && c.rewrittenBytes+len(content.Data) <= maxRewrittenBytes {
-		c.rewrittenBytes += len(content.Data)
-		packed = git.Packed{Kind: packed.Kind, Size: uint64(len(content.Data)), Deflated: pack.Deflate(content.Data)}
-		c.bytes += len(packed.Deflated)
+func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 {
+	content := buffer.Data
+	tooDeep := int(packed.Depth) > min(maxStoredDepth, 1+len(content)/bytesPerDelta)
+	if tooDeep && c.rewrittenBytes+len(content) <= maxRewrittenBytes {
+		c.rewrittenBytes += len(content)
+		packed = git.Packed{Kind: packed.Kind, Size: uint64(len(content)), Deflated: pack.Deflate(content)}
+		c.bytes += cap(packed.Deflated)
 	}
-	if content.Data != nil && !content.Mapped {
-		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content.Data})
+	if content != nil && !buffer.Mapped {
+		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content})
 	}
 	if c.index == nil {
-		c.index, c.objects = map[git.ID]int{}, make([]object, 0, 8)
+		c.index, c.objects = map[git.ID]int{}, make([]object, 0, 4)
 	}
 	c.index[id] = len(c.objects)
 	c.objects = append(c.objects, object{id, packed})

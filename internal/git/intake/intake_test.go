@@ -268,7 +268,7 @@ func TestChainsOfStoredDeltasStayShort(t *testing.T) {
 		object, err := s.Read(id(version(n)))
 		require.NoError(t, err)
 		require.Equal(t, version(n), object)
-		require.LessOrEqual(t, s.Lookups, 33)
+		require.LessOrEqual(t, s.Lookups, 3)
 	}
 }
 

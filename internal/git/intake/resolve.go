@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -275,7 +276,7 @@ func (w *worker) alloc(object *base, size uint64) (err error) {
 		object.Data, w.spares = w.spares[last], w.spares[:last]
 	}
 	if object.Data == nil || cap(object.Data) < n || cap(object.Data) > max(4*n, minSpillBytes) {
-		object.Data = make([]byte, n, n+n/16)
+		object.Data = slices.Grow([]byte{}, n)
 	}
 	object.Data = object.Data[:n]
 	w.heldBytes += cap(object.Data)

@@ -10,16 +10,19 @@ import (
 const (
 	cacheShards = 8
 	// cachedOverheadBytes is roughly what an entry costs besides its content.
-	cachedOverheadBytes = 160
+	cachedOverheadBytes = 256
+	// Blobs are most of what pushes bring and are seldom read again. They have
+	// one part in blobShare to themselves, so that they cannot drive out trees.
+	blobShare          = 4
+	maxCachedBlobBytes = 32 << 10
 )
 
 // Cache keeps inflated objects, for all repositories of a process. It never
 // shows that a repository has an object: a Source finds that out first. A nil
 // Cache keeps nothing.
 type Cache struct {
-	seed            maphash.Seed
-	generationBytes int
-	shards          [cacheShards]cacheShard
+	seed          maphash.Seed
+	blobs, others [cacheShards]cacheShard
 }
 
 // cacheKey is an object's id, or its offset in the file with that serial.
@@ -32,56 +35,79 @@ type cacheKey struct {
 // is close to least-recently-used without a list to keep up.
 type cacheShard struct {
 	sync.Mutex
-	young, old map[cacheKey]git.Object
-	youngBytes int
+	young, old             map[cacheKey]git.Object
+	youngBytes, limitBytes int
 }
 
 // NewCache returns a cache of that many bytes.
 func NewCache(bytes int) *Cache {
-	return &Cache{seed: maphash.MakeSeed(), generationBytes: bytes / cacheShards / 2}
+	c, generationBytes := &Cache{seed: maphash.MakeSeed()}, bytes/cacheShards/2
+	for i := range cacheShards {
+		c.blobs[i].limitBytes = generationBytes / blobShare
+		c.others[i].limitBytes = generationBytes - c.blobs[i].limitBytes
+	}
+	return c
 }
 
-// Takes reports whether the cache keeps objects of that size.
-func (c *Cache) Takes(size int) bool {
-	return c != nil && size+cachedOverheadBytes <= c.generationBytes/2 && size <= MaxHeapBytes
+func (c *Cache) takes(object git.Object) bool {
+	if c == nil || object.Kind == git.Blob && len(object.Data) > maxCachedBlobBytes {
+		return false
+	}
+	return len(object.Data) <= min(MaxHeapBytes, c.shards(object.Kind)[0].limitBytes/2)
 }
 
 // Add keeps an object whose id has been verified.
 func (c *Cache) Add(id git.ID, object git.Object) { c.add(cacheKey{id: id}, object) }
 
 func (c *Cache) add(key cacheKey, object git.Object) {
-	if c.Takes(len(object.Data)) {
-		shard := c.lock(key)
+	if c.takes(object) {
+		shard := c.lock(key, object.Kind)
 		defer shard.Unlock()
-		shard.add(key, object, c.generationBytes)
+		shard.add(key, object)
 	}
 }
 
-func (c *Cache) get(key cacheKey) (git.Object, bool) {
+// get looks for an object of that kind, which is None if not known.
+func (c *Cache) get(key cacheKey, kind git.Kind) (git.Object, bool) {
 	if c == nil {
 		return git.Object{}, false
 	}
-	shard := c.lock(key)
+	if kind == git.None {
+		if blob, found := c.get(key, git.Blob); found {
+			return blob, true
+		}
+	}
+	shard := c.lock(key, kind)
 	defer shard.Unlock()
 	object, found := shard.young[key]
 	if !found {
 		if object, found = shard.old[key]; found {
-			shard.add(key, object, c.generationBytes)
+			shard.add(key, object)
 		}
 	}
 	return object, found
 }
 
-func (c *Cache) lock(key cacheKey) *cacheShard {
-	shard := &c.shards[maphash.Comparable(c.seed, key)%cacheShards]
+func (c *Cache) shards(kind git.Kind) *[cacheShards]cacheShard {
+	if kind == git.Blob {
+		return &c.blobs
+	}
+	return &c.others
+}
+
+func (c *Cache) lock(key cacheKey, kind git.Kind) *cacheShard {
+	shard := &c.shards(kind)[maphash.Comparable(c.seed, key)%cacheShards]
 	shard.Lock()
 	return shard
 }
 
-func (s *cacheShard) add(key cacheKey, object git.Object, limit int) {
+func (s *cacheShard) add(key cacheKey, object git.Object) {
 	size := cap(object.Data) + cachedOverheadBytes
-	if s.young == nil || s.youngBytes+size > limit {
-		s.old, s.young, s.youngBytes = s.young, make(map[cacheKey]git.Object, len(s.young)), 0
+	if s.young == nil || s.youngBytes+size > s.limitBytes {
+		if clear(s.old); s.old == nil {
+			s.old = map[cacheKey]git.Object{}
+		}
+		s.old, s.young, s.youngBytes = s.young, s.old, 0
 	}
 	s.young[key] = object
 	s.youngBytes += size

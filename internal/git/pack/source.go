@@ -160,13 +160,13 @@ func (s *Source) Load(id git.ID) (object Loaded, err error) {
 func (s *Source) load(l link) (object Loaded, err error) {
 	key, depth := l.key, l.Depth
 	var chain []link
-	cached, shared := s.Cache.get(key)
+	cached, shared := s.Cache.get(key, l.Kind)
 	for !shared && !l.whole() {
 		chain = append(chain, l)
 		if l, err = s.base(&l, len(chain)); err != nil {
 			return Loaded{}, err
 		}
-		cached, shared = s.Cache.get(l.key)
+		cached, shared = s.Cache.get(l.key, l.Kind)
 	}
 	object = Loaded{Kind: cached.Kind, Buffer: Buffer{Data: cached.Data}, Depth: depth}
 	if shared && len(chain) == 0 {

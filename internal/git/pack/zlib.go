@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// storeBelowBytes is where building a Huffman code costs more than the few bytes that it saves.
-	storeBelowBytes = 300
+	// storeBelowBytes is where building a Huffman code costs more than the bytes that it saves.
+	storeBelowBytes = 1 << 10
 	// maxDeflateRatio is the most that a byte of a zlib stream can stand for.
 	maxDeflateRatio  = 1032
 	presetDictionary = 0x20
