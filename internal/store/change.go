@@ -77,13 +77,8 @@ func (c *change) show(end uint64) {
 	if len(c.added) > 0 {
 		c.recents.add(c.recents.next, c.added)
 	}
-	for applied := s.log.Applied().Address; len(c.newest) > 0 && c.newest[0].end <= applied; {
-		if c.newest = c.newest[1:]; len(c.newest) == 0 {
-			c.newest = nil
-		}
-	}
 	if c.entry != nil {
-		c.newest = append(c.newest, loggedEntry{c.entry, end})
+		c.remember(c.entry, end, s.log.Applied().Address)
 	}
 	r.written.Store(end)
 	next := c.head // A copy, which lets go of the change and the heads before it.
@@ -217,18 +212,13 @@ func (c *change) dropRecents(before uint64) {
 			c.batch.delete(c.r.keys.numbered(recentPart, list))
 		}
 	}
-	old, freed := c.recents, map[uint64]int64{}
-	c.recents = newRecents(before)
-	var kept []recent
-	for o := range old.each {
-		if o.list < before {
-			freed[o.address/c.s.options.zoneBytes] += o.liveBytes()
-		} else {
-			kept = append(kept, o)
-		}
+	objects, next, freed := c.recents.objects, c.recents.next, map[uint64]int64{}
+	for ; len(objects) > 0 && objects[0].list < before; objects = objects[1:] {
+		freed[objects[0].address/c.s.options.zoneBytes] += objects[0].liveBytes()
 	}
-	c.recents.insert(kept)
-	c.recents.next = old.next
+	c.recents = newRecents(before)
+	c.recents.next = next
+	c.recents.insert(objects)
 	for zone, bytes := range freed {
 		c.batch.add(liveKey(zone), -bytes)
 	}

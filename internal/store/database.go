@@ -47,6 +47,8 @@ type database struct {
 	// serving is set once Open has succeeded; before that, Open returns the damage.
 	serving atomic.Bool
 	report  func(error)
+	// applying is the committer's. In Pebble's pool its large buffer would go to small batches.
+	applying *pebble.Batch
 	// flushedAt is the log address at which the committer last asked for a flush.
 	flushedAt uint64
 }
@@ -74,6 +76,7 @@ func openDatabase(o Options) (*database, error) {
 	var refusal syscall.Errno
 	switch {
 	case err == nil:
+		d.applying = d.pebble.NewBatch()
 		return d, nil
 	case errors.Is(err, syscall.EAGAIN), err.Error() == "lock held by current process":
 		return nil, fmt.Errorf("a running node has it open: %w", err)
@@ -162,8 +165,8 @@ func (d *database) point() (p wal.Point, err error) {
 }
 
 func (d *database) apply(batches [][]byte, to wal.Point) error {
-	all := d.pebble.NewBatch()
-	defer all.Close()
+	all := d.applying
+	defer all.Reset()
 	var one pebble.Batch
 	for _, changes := range batches {
 		if err := errors.Join(one.SetRepr(changes), all.Apply(&one, nil)); err != nil {

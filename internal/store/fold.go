@@ -19,7 +19,7 @@ const (
 )
 
 func (h *head) wantsFold() bool {
-	return h.recents.count >= foldObjects || h.recents.bytes >= foldBytes
+	return len(h.recents.objects) >= foldObjects || h.recents.bytes >= foldBytes
 }
 
 func (s *Store) foldIfDue(name string) error {
@@ -46,7 +46,7 @@ func (s *Store) foldIfDue(name string) error {
 // fold moves a head's recent objects into a pack, and returns that, if any.
 // The caller has held r.folding since h was the newest.
 func (s *Store) fold(r *repo, h *head) ([]packFile, error) {
-	if h.recents.count == 0 {
+	if len(h.recents.objects) == 0 {
 		return nil, nil
 	}
 	if err := s.space.above(s.space.reserve.Load()/2 + int64(h.recents.bytes)); err != nil {

@@ -52,7 +52,7 @@ func fileName(repo string) string {
 func (s *Store) folderOf(repo string) string { return s.path(packsDir, fileName(repo)) }
 
 // TempDir returns a scratch folder on the same disk, which Open empties.
-func (s *Store) TempDir() string { return s.path(tempDir) }
+func (s *Store) TempDir() string { return s.temp }
 
 // InUse reports whether a store has ever been opened in dir.
 func InUse(dir string) bool {

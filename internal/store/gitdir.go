@@ -62,7 +62,7 @@ func (v *View) layOut(dir string, place func(from, to string) error) error {
 			_ = os.Rename(base+graphExt, filepath.Join(dir, "objects", "info", "commit-graph")) // Git does without.
 		}
 	}
-	if v.h.recents.count > 0 {
+	if len(v.h.recents.objects) > 0 {
 		source, err := v.source()
 		if err == nil {
 			err = writePack(filepath.Join(packs, "pack-recent"), source, v.h.recents.ids())

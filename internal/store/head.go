@@ -21,8 +21,10 @@ type head struct {
 	recordedChecks []*checked
 
 	refs *btree.BTreeG[*protocol.Ref]
-	// newest holds the last published entries, at least those that the database lacks.
-	newest []loggedEntry
+	// newest holds the last published entries: those that the database lacks,
+	// and those that readers are likely to ask for. Updates counts theirs.
+	newest  []loggedEntry
+	updates int
 
 	// packs holds the published shelf's, and any brought for a later one.
 	packs   []packFile
@@ -34,7 +36,37 @@ type head struct {
 type loggedEntry struct {
 	*StoredEntry
 	// end is the log address after the write that published it.
-	end uint64
+	end     uint64
+	updates int
+}
+
+// A head keeps entries for this long before its last one, with this many updates in all.
+const (
+	newestLifetimeMs = 1000
+	newestUpdates    = 4096
+)
+
+// remember adds an entry to the newest, and forgets old ones that the log has applied.
+func (h *head) remember(stored *StoredEntry, end, applied uint64) {
+	logged := loggedEntry{stored, end, 1}
+	for _, v := range stored.Entry.Pushes {
+		logged.updates += len(v.Push.GetUpdates())
+	}
+	h.updates += logged.updates
+	h.forget(func(old loggedEntry) bool {
+		return old.end <= applied && (h.updates > newestUpdates || stored.Entry.TimeMs-old.Entry.TimeMs > newestLifetimeMs)
+	})
+	h.newest = append(h.newest, logged)
+}
+
+// forget drops entries from the start of the newest while old holds.
+func (h *head) forget(old func(loggedEntry) bool) {
+	for len(h.newest) > 0 && old(h.newest[0]) {
+		h.newest, h.updates = h.newest[1:], h.updates-h.newest[0].updates
+	}
+	if len(h.newest) == 0 {
+		h.newest = nil
+	}
 }
 
 // noFreeList keeps the trees from sharing nodes, or each holding a list of its own.
@@ -52,7 +84,7 @@ func (h *head) format() git.Format   { return git.Format(h.meta().GetFormat()) }
 
 // weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.
 func (h *head) weight() int {
-	return 3<<10 + 220*h.refs.Len() + 200*h.recents.count + 16<<10*len(h.packs)
+	return 2<<10 + 220*h.refs.Len() + 170*len(h.recents.objects) + 600*h.updates + 16<<10*len(h.packs)
 }
 
 func (h *head) allRefs() []*protocol.Ref {

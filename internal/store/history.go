@@ -173,8 +173,6 @@ func (c *change) trim(old []*protocol.Entry) error {
 			}
 		}
 	}
-	for len(c.newest) > 0 && c.newest[0].Entry.Position <= last {
-		c.newest = c.newest[1:]
-	}
+	c.forget(func(logged loggedEntry) bool { return logged.Entry.Position <= last })
 	return c.s.ctx.Err()
 }

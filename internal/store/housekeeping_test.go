@@ -1,9 +1,14 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,7 +75,7 @@ func TestCleaningTheLogKeepsWhatIsInUse(t *testing.T) {
 	require.NoError(t, n.Sync())
 	before := n.glob("log/*")
 
-	require.NoError(t, n.cleanLog(time.Now()))
+	require.NoError(t, n.cleanLog(time.Now(), 0))
 	require.NoFileExists(t, before[0])
 	require.Less(t, len(n.glob("log/*")), len(before)/2)
 	n.restart()
@@ -265,4 +270,58 @@ func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(n.folderOf(demo)))
 	require.Eventually(t, func() bool { return len(unsound) > 0 }, patience, 20*time.Millisecond)
+}
+
+// Main moves back and forth along one history, often to commits that a prune is just removing.
+func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
+	n, client := started(t, Options{zoneBytes: 8 << 10, cacheBytes: 1})
+	tips, packs := []git.ID{client.ID("HEAD")}, [][]byte{nil}
+	for i := range 30 {
+		tips = append(tips, client.Commit("next", "file", strings.Repeat("a line that stays\n", 50+i)))
+		packs = append(packs, client.Pack("HEAD", "^HEAD~"))
+	}
+	var done atomic.Bool
+	var chores sync.WaitGroup
+	for _, chore := range []func() error{
+		func() error { return cmp.Or(n.purge(), n.cleanLog(time.Now(), 0)) },
+		func() error { return n.repack(demo, nil) },
+		func() error { return cmp.Or(n.merge(demo), n.scrub(demo)) },
+	} {
+		chores.Go(func() {
+			for !done.Load() {
+				if err := chore(); err != nil && !errors.Is(err, errOvertaken) && !errors.Is(err, errOutdated) {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	defer chores.Wait()
+	defer done.Store(true)
+
+	random, now := rand.New(rand.NewPCG(1, 2)), 0
+	for range 1500 {
+		next, data := random.IntN(len(tips)), []byte(nil)
+		if random.IntN(3) > 0 && now+1 < len(tips) {
+			next, data = now+1, packs[now+1]
+		}
+		p, err := n.check(demo, n.pushOf(demo, main, tips[next], data), data)
+		if err == nil {
+			if err = p.record(); err == nil {
+				err = p.publish()
+			}
+		}
+		if next > now && data == nil && errors.As(err, new(*replica.Missing)) ||
+			errors.Is(err, replica.ErrRecheck) || errors.Is(err, errOutdated) {
+			continue
+		}
+		require.NoError(t, err)
+		if now = next; random.IntN(100) == 0 {
+			n.askForPurge()
+		}
+	}
+	done.Store(true)
+	chores.Wait()
+	n.restart()
+	require.Equal(t, tips[now], n.ref(demo, main))
+	n.requireSound(demo)
 }

@@ -81,7 +81,7 @@ func (h *head) packsOn(shelf uint64) []packFile {
 
 // size counts the published objects, some perhaps twice, and their bytes.
 func (h *head) size() (objects, bytes uint64) {
-	objects, bytes = uint64(h.recents.count), uint64(h.recents.bytes)
+	objects, bytes = uint64(len(h.recents.objects)), uint64(h.recents.bytes)
 	for _, p := range h.packsOn(h.shelf()) {
 		objects, bytes = objects+p.Objects, bytes+p.Bytes
 	}
@@ -92,7 +92,7 @@ func (h *head) size() (objects, bytes uint64) {
 func (h *head) holds(shelf uint64, id git.ID) bool {
 	var fault error
 	defer pack.Guard(debug.SetPanicOnFault(true), &fault)
-	if _, ok := h.recents.find(id); ok && shelf == h.shelf() {
+	if shelf == h.shelf() && h.recents.find(id) != nil {
 		return true
 	}
 	return slices.ContainsFunc(h.packs, func(p packFile) bool { return p.Shelf == shelf && p.file != nil && p.file.Has(id) })
@@ -110,16 +110,17 @@ func (s *Store) source(r *repo, h *head, shelf uint64, format git.Format) (*pack
 		}
 		source.Files = append(source.Files, p.file)
 	}
-	if shelf != h.shelf() || h.recents.count == 0 {
+	if shelf != h.shelf() || len(h.recents.objects) == 0 {
 		return source, nil
 	}
 	source.Recent = func(id git.ID) (git.Packed, bool) {
-		o, ok := h.recents.find(id)
-		return o.header(), ok
+		if o := h.recents.find(id); o != nil {
+			return o.header(), true
+		}
+		return git.Packed{}, false
 	}
 	source.Stream = func(id git.ID) ([]byte, error) {
-		o, _ := h.recents.find(id)
-		deflated, err := s.appendDeflated(nil, &o)
+		deflated, err := s.appendDeflated(nil, h.recents.find(id))
 		if err != nil && r.head.Load().recents.index != h.recents.index {
 			return nil, errOutdated
 		}

@@ -1,10 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
 	"sync"
@@ -72,25 +72,29 @@ func parseRecents(b []byte) (objects []recent, ok bool) {
 	return objects, true
 }
 
-// recents is the recent objects of one head. Heads share an index that only
-// grows, and each sees the lists that were there in its time.
+// recents is the recent objects of one head. Later heads append to the same
+// array and index, and each sees the objects that were there in its time.
 type recents struct {
-	index *recentIndex
-	// The lists are numbered from first to before next.
-	first, next  uint64
-	count, bytes int
+	// objects is in the order of their lists, which are numbered from first to before next.
+	objects     []recent
+	index       *recentIndex
+	first, next uint64
+	bytes       int
 }
 
+// recentIndex finds an object's place by a hash of its id, or the next free number after that.
 type recentIndex struct {
 	sync.RWMutex
-	byID map[git.ID]recent
+	places map[uint64]int32
 }
+
+var indexSeed = maphash.MakeSeed()
 
 func newRecents(next uint64) recents {
-	return recents{index: &recentIndex{byID: map[git.ID]recent{}}, first: next, next: next}
+	return recents{index: &recentIndex{places: map[uint64]int32{}}, first: next, next: next}
 }
 
-// add takes in objects of the newest list.
+// add takes in the newest list.
 func (r *recents) add(list uint64, objects []recent) {
 	if r.first == r.next {
 		r.first = list
@@ -105,51 +109,36 @@ func (r *recents) add(list uint64, objects []recent) {
 func (r *recents) insert(objects []recent) {
 	r.index.Lock()
 	defer r.index.Unlock()
-	for _, o := range objects {
-		r.index.byID[o.id] = o
-		r.count, r.bytes = r.count+1, r.bytes+int(o.length)
+	for i := range objects {
+		key := maphash.Comparable(indexSeed, objects[i].id)
+		for r.index.places[key] != 0 {
+			key++
+		}
+		r.index.places[key] = int32(len(r.objects) + i + 1)
+		r.bytes += int(objects[i].length)
 	}
+	r.objects = append(r.objects, objects...)
 }
 
-func (r *recents) find(id git.ID) (recent, bool) {
+// find returns an object, or nil.
+func (r *recents) find(id git.ID) *recent {
 	r.index.RLock()
 	defer r.index.RUnlock()
-	o, ok := r.index.byID[id]
-	return o, ok && o.list < r.next
-}
-
-// each yields the objects in no order. Writes wait meanwhile.
-func (r *recents) each(yield func(recent) bool) {
-	r.index.RLock()
-	defer r.index.RUnlock()
-	for _, o := range r.index.byID {
-		if o.list < r.next && !yield(o) {
-			return
+	for key := maphash.Comparable(indexSeed, id); ; key++ {
+		place := int(r.index.places[key])
+		if place == 0 || place > len(r.objects) {
+			return nil
+		}
+		if o := &r.objects[place-1]; o.id == id {
+			return o
 		}
 	}
-}
-
-// anyAt reports whether an object has an address for which match holds.
-func (r *recents) anyAt(match func(address uint64) bool) bool {
-	for o := range r.each {
-		if match(o.address) {
-			return true
-		}
-	}
-	return false
-}
-
-// all returns the objects in the order of the log.
-func (r *recents) all() []recent {
-	objects := slices.AppendSeq(make([]recent, 0, r.count), r.each)
-	slices.SortFunc(objects, func(a, b recent) int { return cmp.Compare(a.address, b.address) })
-	return objects
 }
 
 func (r *recents) ids() []git.ID {
-	ids := make([]git.ID, 0, r.count)
-	for _, o := range r.all() {
-		ids = append(ids, o.id)
+	ids := make([]git.ID, len(r.objects))
+	for i := range r.objects {
+		ids[i] = r.objects[i].id
 	}
 	return ids
 }

@@ -26,7 +26,7 @@ func (s *Store) reclaimLoop() {
 		if s.space.admit(uint64(s.space.reserve.Load())) != nil {
 			lifetime = retiredLifetime
 		}
-		s.run("clean", "", func() error { return s.cleanLog(time.Now().Add(-lifetime)) })
+		s.run("clean", "", func() error { return s.cleanLog(time.Now().Add(-lifetime), time.Second) })
 		select {
 		case <-s.keeper.purgeDue:
 		case <-time.After(5 * time.Second):
@@ -35,8 +35,9 @@ func (s *Store) reclaimLoop() {
 	}
 }
 
-// cleanLog removes the zones from before a time that are less than half in use.
-func (s *Store) cleanLog(before time.Time) error {
+// cleanLog removes the zones from before a time that are less than half in
+// use. Grace is how long views have to finish with the objects that it moved.
+func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 	zones := s.log.Zones(before)
 	if len(zones) == 0 {
 		return nil
@@ -65,7 +66,7 @@ func (s *Store) cleanLog(before time.Time) error {
 				s.keeper.stuck[zone.Number] = time.Now()
 			}
 		}
-		if err := s.removeZones(emptied); err != nil || len(s.keeper.purgeDue) > 0 {
+		if err := s.removeZones(emptied, grace); err != nil || len(s.keeper.purgeDue) > 0 {
 			return err
 		}
 	}
@@ -94,7 +95,7 @@ func (s *Store) emptyZone(zone wal.Zone) (empty bool, err error) {
 	return empty, nil
 }
 
-func (s *Store) removeZones(zones []wal.Zone) error {
+func (s *Store) removeZones(zones []wal.Zone, grace time.Duration) error {
 	if len(zones) == 0 {
 		return nil
 	}
@@ -106,7 +107,7 @@ func (s *Store) removeZones(zones []wal.Zone) error {
 	if _, err := s.log.Commit("", b.bytes()); err != nil {
 		return err
 	}
-	err := s.db.flush(s.ctx)
+	err := errors.Join(s.db.flush(s.ctx), s.sleep(grace))
 	for _, zone := range zones {
 		if err == nil {
 			err = s.log.Remove(zone)
@@ -131,14 +132,14 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 	switch {
 	case slices.ContainsFunc(h.recordedPacks, inZone):
 		return errOvertaken
-	case !h.recents.anyAt(inZone):
+	case !slices.ContainsFunc(h.recents.objects, func(o recent) bool { return inZone(o.address) }):
 		return nil
-	case h.recents.count >= evictObjects || h.recents.bytes >= evictBytes:
+	case len(h.recents.objects) >= evictObjects || h.recents.bytes >= evictBytes:
 		_, err := s.fold(r, h)
 		return err
 	}
 	return s.update(name, lazily, func(c *change) error {
-		objects := c.recents.all()
+		objects := slices.Clone(c.recents.objects)
 		var data []byte
 		var moved []int
 		for i := range objects {

@@ -2,20 +2,17 @@ package store
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/git/stock"
 )
 
 const (
@@ -54,9 +51,13 @@ func (p *pruning) rely(one *checked) {
 		return
 	}
 	for _, id := range one.Edge() {
-		if p.began.holds(p.began.shelf(), id) {
-			p.relied[id] = true
-		}
+		p.relyOn(id)
+	}
+}
+
+func (p *pruning) relyOn(id git.ID) {
+	if p != nil && p.began.holds(p.began.shelf(), id) {
+		p.relied[id] = true
 	}
 }
 
@@ -210,7 +211,7 @@ func (v *View) writeReachable(base string, withHistory bool) error {
 	}
 	made := filepath.Join(dir.Path, "new-"+name)
 	if large {
-		if err := runNicely(dir.git().Command(ctx, "commit-graph", "write", "--reachable", "--no-progress")); err != nil {
+		if err := stock.RunNice(dir.git().Command(ctx, "commit-graph", "write", "--reachable", "--no-progress")); err != nil {
 			return err
 		}
 		_ = os.Rename(filepath.Join(dir.Path, "objects", "info", "commit-graph"), made+graphExt) // There is none without commits.
@@ -238,7 +239,7 @@ func (v *View) walk(ctx context.Context, dir *GitDir, withHistory bool, args ...
 	var output strings.Builder
 	cmd := dir.git().Command(ctx, args...)
 	cmd.Stdin, cmd.Stdout = roots, &output
-	err = runNicely(cmd)
+	err = stock.RunNice(cmd)
 	return strings.TrimSpace(output.String()), err
 }
 
@@ -256,18 +257,4 @@ func (v *View) writeNamed(w *bufio.Writer) error {
 		return v.s.ctx.Err() == nil
 	})
 	return errors.Join(err, w.Flush(), v.s.ctx.Err())
-}
-
-// runNicely runs a Git command at the lowest priority.
-func runNicely(cmd *exec.Cmd) error {
-	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, 19) // It may have ended already.
-	if err := cmd.Wait(); err != nil {
-		return fmt.Errorf("git %s: %w: %.500s", cmd.Args[1], err, bytes.TrimSpace(stderr.Bytes()))
-	}
-	return nil
 }

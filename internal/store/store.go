@@ -80,7 +80,7 @@ func (o Options) withDefaults() Options {
 	o.ScrubEvery = cmp.Or(o.ScrubEvery, 7*24*time.Hour)
 	o.fs = cmp.Or(o.fs, vfs.Default)
 	o.zoneBytes = cmp.Or(o.zoneBytes, 32<<20)
-	o.cacheBytes = cmp.Or(o.cacheBytes, 128<<20)
+	o.cacheBytes = cmp.Or(o.cacheBytes, 96<<20)
 	if o.Damaged == nil {
 		o.Damaged = func(error) {}
 	}
@@ -99,6 +99,7 @@ func (o Options) withDefaults() Options {
 // Store implements replica.Store.
 type Store struct {
 	options Options
+	temp    string
 	db      *database
 	log     *wal.Log
 	space   space
@@ -134,6 +135,7 @@ func Open(options Options) (*Store, error) {
 		options: options.withDefaults(), promises: map[uint32]*protocol.Epoch{},
 		objects: pack.NewCache(objectCacheBytes), graph: graph.NewCache(),
 	}
+	s.temp = s.path(tempDir)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
 	s.repos.init(int(s.options.cacheBytes))

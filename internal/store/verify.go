@@ -14,6 +14,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/pack"
+	"quorate/internal/git/stock"
 	"quorate/internal/protocol"
 )
 
@@ -54,7 +55,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 		case err != nil || file.IsDir() || ext == indexExt:
 			return err
 		case ext == packExt:
-			return judge(ctx, runNicely(dir.git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
+			return judge(ctx, stock.RunNice(dir.git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
 		default:
 			return verifyTrailer(path, v.h.format())
 		}
@@ -64,7 +65,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	}
 	cmd := dir.git().Command(ctx, "rev-list", "--objects", "--quiet", "--stdin")
 	cmd.Stdin = revisions(tips, nil)
-	return judge(ctx, runNicely(cmd))
+	return judge(ctx, stock.RunNice(cmd))
 }
 
 // verifyRecents is verifyObjects for a repository without packs, with no process.

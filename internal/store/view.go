@@ -81,7 +81,9 @@ func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 // checked implements replica.Checked.
 type checked struct {
 	*intake.Checked
+	// What it was made against.
 	shelf, era uint64
+	packs      []packFile
 	// stacked says that it was made on top of an earlier one.
 	stacked bool
 	// pack is the inline pack, if any.
@@ -97,7 +99,7 @@ func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) 
 	if err != nil {
 		return nil, err
 	}
-	result, repo := &checked{shelf: v.h.shelf(), era: v.h.era}, v.s.intake(v.r.name, source)
+	result, repo := &checked{shelf: v.h.shelf(), era: v.h.era, packs: v.h.packs}, v.s.intake(v.r.name, source)
 	var before *intake.Checked
 	if earlier != nil {
 		own := earlier.(*checked)

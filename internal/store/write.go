@@ -128,7 +128,7 @@ func (c *change) trusts(address uint64, one *checked) bool {
 // publishObjects adds the objects of c.entry's accepted pushes. An object that
 // is stored already is left alone, as two forms of it could make a cycle of deltas.
 func (c *change) publishObjects(checks []*checked) error {
-	var added []recent
+	added := make([]recent, 0, 6*len(checks))
 	var apart []byte // The bytes of those that are not in a pack as it came: landed ones.
 	var apartAt []int
 	seen := map[git.ID]bool{}
@@ -147,8 +147,12 @@ func (c *change) publishObjects(checks []*checked) error {
 			}
 			c.addPack(p)
 		}
+		// The check has looked in its own packs, which is the costly part.
+		samePacks := slices.EqualFunc(one.packs, c.packs, func(a, b packFile) bool { return a.file == b.file })
 		for id, packed := range one.Objects() {
-			if seen[id] || c.holds(c.shelf(), id) {
+			offset, inside := offsetIn(one.pack, packed.Deflated)
+			if seen[id] || c.recents.find(id) != nil || (!inside || !samePacks) && c.holds(c.shelf(), id) {
+				c.r.pruning.relyOn(id)
 				continue
 			}
 			seen[id] = true
@@ -156,7 +160,7 @@ func (c *change) publishObjects(checks []*checked) error {
 				id: id, base: packed.Base, kind: packed.Kind, depth: packed.Depth, size: packed.Size,
 				length: uint32(len(packed.Deflated)), sum: wal.Checksum(packed.Deflated),
 			}
-			if offset, inside := offsetIn(one.pack, packed.Deflated); inside {
+			if inside {
 				o.address = c.entry.Packs[i] + offset
 			} else {
 				o.address = uint64(len(apart))
@@ -231,7 +235,7 @@ func (c *change) setHistory(state *protocol.State, entries []*protocol.Entry) {
 	if c.row.State.Position > 0 && !bytes.Equal(from, c.row.State.Id) {
 		c.batch.deleteRange(c.r.keys.part(entryPart, 0), prefixEnd(c.r.keys))
 	}
-	c.newest = nil
+	c.newest, c.updates = nil, 0
 	for _, entry := range entries {
 		c.putEntry(&StoredEntry{Entry: entry})
 	}
