@@ -82,7 +82,7 @@ func (s *Server) events(c *call) error {
 	updates := 0
 	room := func() bool { return page.Next < state.Position && len(page.Events) < limit && updates < pageUpdates }
 	for room() {
-		entries, err := s.entries(c.Context(), place, page.Next, min(uint64(limit), state.Position-page.Next))
+		entries, err := client.Entries(c.Context(), s.Cluster, place, page.Next, min(uint64(limit), state.Position-page.Next))
 		if errors.Is(err, client.ErrTrimmed) {
 			return s.trimmed(c.Context(), place, page.Next)
 		} else if err != nil {
@@ -101,35 +101,13 @@ func (s *Server) events(c *call) error {
 	return reply(c, http.StatusOK, page)
 }
 
-// entries returns from one to limit of the entries that follow after, which must be before place.
-func (s *Server) entries(ctx context.Context, place client.Place, after, limit uint64) ([]*protocol.Entry, error) {
-	reading, err := s.Cluster.Read(ctx, place, &protocol.Read{
-		What: &protocol.Read_Entries{Entries: &protocol.ReadEntries{After: after, Limit: uint32(limit)}},
-	})
-	if err != nil {
-		return nil, err
-	}
-	if len(reading.Entries) == 0 || reading.Entries[0].Position != after+1 {
-		return nil, problem(http.StatusServiceUnavailable, "no replica gave entry %d", after+1)
-	}
-	return reading.Entries, nil
-}
-
-// trimmed finds where history begins, which is past gone, and tells the reader.
+// trimmed tells a reader where history begins, which is past gone.
 func (s *Server) trimmed(ctx context.Context, place client.Place, gone uint64) error {
-	kept := place.Position
-	for gone+1 < kept {
-		middle := gone + (kept-gone)/2
-		switch _, err := s.entries(ctx, place, middle, 1); {
-		case errors.Is(err, client.ErrTrimmed):
-			gone = middle
-		case err != nil:
-			return err
-		default:
-			kept = middle
-		}
+	last, err := client.LastTrimmed(ctx, s.Cluster, place, gone)
+	if err != nil {
+		return err
 	}
-	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", kept)
-	e.Resume = &kept
+	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", last)
+	e.Resume = &last
 	return e
 }

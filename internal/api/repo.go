@@ -86,15 +86,8 @@ func summarize(name string, state *protocol.State) Summary {
 	return summary
 }
 
-// state returns a state that includes every write acknowledged before the call, and where to read more.
 func (s *Server) state(ctx context.Context, repo string) (*protocol.State, client.Place, error) {
-	place, err := s.Cluster.Locate(ctx, repo)
-	if err != nil || place.Position == 0 {
-		return nil, place, err
-	}
-	reading, err := s.Cluster.Read(ctx, place, &protocol.Read{})
-	place.Position = max(place.Position, reading.GetState().GetPosition())
-	return reading.GetState(), place, err
+	return client.Current(ctx, s.Cluster, repo)
 }
 
 func (s *Server) create(c *call) error {

@@ -88,7 +88,7 @@ func (s *Server) verifyReplica(ctx context.Context, node string, place client.Pl
 	case position > committed.Position:
 		// Pushes went on meanwhile. Another replica's history says what this one should hold.
 		place.Position, place.Nodes = position, slices.DeleteFunc(slices.Clone(place.Nodes), func(n string) bool { return n == node && len(place.Nodes) > 1 })
-		entries, err := s.entries(ctx, place, position-1, 1)
+		entries, err := client.Entries(ctx, s.Cluster, place, position-1, 1)
 		if err != nil {
 			return finding(Stale, fmt.Sprintf("no other replica confirms position %d: %v", position, err))
 		}

@@ -68,6 +68,7 @@ func (f *Node) check(c *checker) {
 	c.endpoint(f.Listen, &f.Advertise)
 	c.require(f.Machine != "", "machine", "must be set, so that no two replicas of a repository share a machine")
 	c.require(f.Weight > 0 && !math.IsInf(f.Weight, 0), "weight", "must be a positive number")
+	c.require(f.Webhooks.Timeout.Duration > 0, "webhooks.timeout", "must be positive")
 	c.require(f.History.Duration >= 48*time.Hour, "history", "must be at least 48h, to outlast idempotency keys")
 	c.require(f.ScrubEvery.Duration > 0, "scrub_every", "must be positive")
 }

@@ -74,6 +74,8 @@ type Node struct {
 	Weight float64 `toml:"weight"`
 	// History is how long events, the objects that they name and deleted repositories are kept.
 	History Duration `toml:"history"`
+	// Webhooks is for post-receive webhooks, which nodes call.
+	Webhooks Webhooks `toml:"webhooks"`
 	// ScrubEvery is how long the scrub takes to visit every repository.
 	ScrubEvery Duration `toml:"scrub_every"`
 	// ReserveBytes is the free space below which pushes are refused. Zero lets the store choose.
@@ -96,7 +98,7 @@ type Gateway struct {
 	Webhooks Webhooks `toml:"webhooks"`
 }
 
-// Webhooks says how a gateway calls the addresses in repositories' settings.
+// Webhooks says how a process calls the addresses in repositories' settings.
 type Webhooks struct {
 	// Allow lists the networks that may be called although they are not public, such as "10.1.0.0/16".
 	Allow   []netip.Prefix `toml:"allow"`
@@ -152,6 +154,8 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 func defaultProcess() Process { return Process{Log: Log{Format: "text"}} }
 
+func defaultWebhooks() Webhooks { return Webhooks{Timeout: Duration{10 * time.Second}} }
+
 // DefaultControl returns the settings that a control's file need not give.
 func DefaultControl() *Control {
 	return &Control{
@@ -164,7 +168,7 @@ func DefaultControl() *Control {
 // DefaultNode returns the settings that a node's file need not give.
 func DefaultNode() *Node {
 	return &Node{
-		Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1,
+		Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1, Webhooks: defaultWebhooks(),
 		History: Duration{14 * 24 * time.Hour}, ScrubEvery: Duration{7 * 24 * time.Hour},
 	}
 }
@@ -179,6 +183,6 @@ func DefaultGateway() *Gateway {
 			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
 			RequestMemoryBytes: 192 << 20, RefCacheBytes: 192 << 20, SpoolBytes: 64 << 30,
 		},
-		Webhooks: Webhooks{Timeout: Duration{10 * time.Second}},
+		Webhooks: defaultWebhooks(),
 	}
 }

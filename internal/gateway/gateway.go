@@ -20,9 +20,9 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/refs"
-	"quorate/internal/gateway/webhook"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
+	"quorate/internal/webhook"
 )
 
 // Git's two services.

@@ -28,6 +28,7 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*proto
 	chores.Go(func() { n.mapChanged.drain(ctx, set.MapChanged) })
 	chores.Go(func() { moved.drain(ctx, func(configs []*protocol.Config) { n.reportMoved(ctx, configs) }) })
 	chores.Go(func() { n.keepReporting(ctx) })
+	chores.Go(func() { n.courier.Run(ctx, cluster) })
 	chores.Go(func() {
 		for sleep(ctx, expireGap) == nil {
 			n.expireTombstones(ctx, cluster)
@@ -84,6 +85,17 @@ func (n *node) turn(repo string) (index, replicas int) {
 	cluster := n.control.Map()
 	nodes := cluster.Config(cluster.Group(repo)).Nodes()
 	return max(slices.Index(nodes, n.cfg.Name), 0), max(len(nodes), 1)
+}
+
+// firstUp reports whether the node is the first of a repository's replicas that it knows to be up.
+func (n *node) firstUp(repo string) bool {
+	cluster := n.control.Map()
+	for _, node := range cluster.Config(cluster.Group(repo)).Nodes() {
+		if node == n.cfg.Name || n.network.UpFor(node) > 0 {
+			return node == n.cfg.Name
+		}
+	}
+	return false
 }
 
 // batch gathers items from callers that must not block, for one goroutine that may.

@@ -16,12 +16,14 @@ import (
 	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/control"
+	"quorate/internal/courier"
 	"quorate/internal/loop"
 	"quorate/internal/protocol"
 	"quorate/internal/repair"
 	"quorate/internal/roles"
 	"quorate/internal/store"
 	"quorate/internal/transport"
+	"quorate/internal/webhook"
 	"quorate/internal/witness"
 )
 
@@ -52,6 +54,7 @@ type node struct {
 	stop    context.CancelCauseFunc
 	store   *store.Store
 	network *transport.Transport
+	courier *courier.Courier
 
 	witnessLoop, coordinatorLoop, replicaLoop, clientLoop *loop.Loop
 
@@ -110,10 +113,11 @@ func (p *process) run(ctx context.Context) (err error) {
 }
 
 func (n *node) openStore() (err error) {
+	n.courier = courier.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
-		Damaged: n.diskDamaged, Unsound: n.Damaged, Busy: n.busy, Turn: n.turn,
+		Damaged: n.diskDamaged, Unsound: n.Damaged, Busy: n.busy, Turn: n.turn, Undelivered: n.courier.Note,
 	})
 	return err
 }

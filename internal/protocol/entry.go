@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"iter"
 	"log/slog"
+	"slices"
 	"time"
 )
 
@@ -44,12 +45,34 @@ func (s *State) Next(pushes []*Voted, timeMs int64) (*Entry, *State) {
 			digest.Change(u.Ref, u.Old, u.New)
 		}
 	}
+	if next.Meta != s.GetMeta() && next.owesNothing(s, pushes) {
+		next.Meta = next.Meta.CloneVT()
+		next.Meta.Delivered = next.Position
+	}
 	next.Digest, next.Body = digest.Bytes(), body.sum()
 	next.Id = next.seal()
 	return &Entry{
 		Position: next.Position, Parent: s.GetId(), Id: next.Id, Digest: next.Digest,
 		TimeMs: timeMs, Pushes: pushes,
 	}, next
+}
+
+// Undelivered reports whether a post-receive webhook may have events to hear.
+func (s *State) Undelivered() bool {
+	return s.GetMeta().GetSettings().GetPostReceive() != nil && s.Exists() && s.Meta.Delivered < s.Position
+}
+
+// owesNothing reports whether the entry from parent to s moves the webhook's
+// cursor past itself. A new webhook or generation starts there; and otherwise
+// each entry that raised the cursor would call for another.
+func (s *State) owesNothing(parent *State, pushes []*Voted) bool {
+	switch {
+	case !s.Undelivered():
+		return false
+	case s.Born == s.Position || parent.Meta.Settings.GetPostReceive() == nil:
+		return true
+	}
+	return s.Meta.Delivered == parent.Position && !slices.ContainsFunc(pushes, func(v *Voted) bool { return len(v.Applied()) > 0 })
 }
 
 // Apply returns the state that e leads to, or false if e does not follow from s.

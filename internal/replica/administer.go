@@ -37,10 +37,6 @@ func administer(state *protocol.State, push *protocol.Push) *protocol.Outcome {
 			meta.Head = asked.Head
 		}
 		if asked.GetSettings() != nil {
-			// A new webhook hears of what happens from now on.
-			if meta.Settings.GetPostReceive() == nil && asked.Settings.PostReceive != nil {
-				meta.Delivered = state.Position
-			}
 			meta.Settings = asked.Settings
 		}
 	case op == protocol.Op_OP_DELIVERED:

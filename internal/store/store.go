@@ -53,6 +53,9 @@ type Options struct {
 	Damaged func(error)
 	// Unsound is told that housekeeping or the scrub found one repository damaged.
 	Unsound func(repo string)
+	// Undelivered is told of each state that has events for a webhook, at Open
+	// too, and of the state that follows one. It must not block.
+	Undelivered func(repo string, state *protocol.State)
 	// Busy reports that live latency is high, so that housekeeping yields.
 	Busy func() bool
 	// Turn returns this node's index among a repository's replicas, and their
@@ -203,13 +206,16 @@ func (s *Store) loadRows() error {
 	})
 }
 
-// account keeps the group's digest and the count of repositories up.
+// account keeps up what depends on every repository's state.
 func (s *Store) account(name string, from, to *protocol.State) {
 	s.digests[s.group(name)].Add(protocol.GroupTerm(name, to.GetPosition()) - protocol.GroupTerm(name, from.GetPosition()))
 	if to.Exists() && !from.Exists() {
 		s.existing.Add(1)
 	} else if from.Exists() && !to.Exists() {
 		s.existing.Add(-1)
+	}
+	if s.options.Undelivered != nil && (from.Undelivered() || to.Undelivered()) {
+		s.options.Undelivered(name, to)
 	}
 }
 

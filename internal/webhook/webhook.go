@@ -30,7 +30,7 @@ const (
 
 const maxReplyBytes = 16 << 10
 
-var errInternal = errors.New("the address is not public, and this gateway's settings do not allow it")
+var errInternal = errors.New("the address is not public, and webhooks.allow does not list it")
 
 // internal lists what is neither public nor called private by net/netip:
 // "this network", carrier NAT, protocol assignments, benchmarking, reserved,
