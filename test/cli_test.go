@@ -182,3 +182,24 @@ func TestClusterFromInitServesHTTPSThroughARenewal(t *testing.T) {
 	work.Commit("first", "a", "1")
 	work.Git("-c", "http.sslCAInfo="+filepath.Join(c.Dir, cluster.CA), "-c", "http.extraHeader=Authorization: Bearer "+cluster.Token, "push", remote, "main")
 }
+
+func TestAuthorityIsReplacedOnARunningCluster(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--controls=3", "--gateways=1")
+	work := c.NewRepo("app")
+	// Each step restarts a node too, so that it must make new connections.
+	for _, step := range [][]string{
+		{"add", "control1", "control2", "control3", "node1"},
+		{"switch", "control1", "node2"},
+		{"drop", "control1", "control2", "control3", "node3"},
+	} {
+		c.Quorate("renew", "--authority", step[0])
+		for _, name := range step[1:] {
+			c.Kill(name)
+			c.Up()
+		}
+		work.Commit(step[0])
+		work.Git("push", "origin", "main")
+		c.Quorate("status", "--wait=2m")
+	}
+}

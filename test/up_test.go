@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,6 +93,12 @@ func TestUpAgainStartsOnlyWhatIsNotRunning(t *testing.T) {
 	c.Up("--nodes=3")
 	require.Len(t, c.Processes, len(before)+1)
 	c.TryUp("--controls=3").Fails(t, "cannot change")
+
+	c.Quorate("nodes", "drain", "node4")
+	harness.Eventually(t, func() error { return c.API.ChangeNodes(t.Context(), "remove", []string{"node4"}) })
+	require.Eventually(t, func() bool { return c.PID("node4") == 0 }, harness.Patience, 10*time.Millisecond)
+	c.Up()
+	require.Zero(t, c.PID("node4"))
 }
 
 func TestUpAndDownLeaveARecycledPidAlone(t *testing.T) {

@@ -43,8 +43,17 @@ func (c *controlCommand) Run(ctx context.Context) error {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
-	return serve(ctx, c.configFlags, auth.Node, config.DefaultNode(), node.Run)
+	err := serve(ctx, c.configFlags, auth.Node, config.DefaultNode(), node.Run)
+	if errors.Is(err, control.ErrRemoved) {
+		return removedError{err}
+	}
+	return err
 }
+
+type removedError struct{ error }
+
+// ExitCode implements kong.ExitCoder.
+func (removedError) ExitCode() int { return process.ExitRemoved }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	return serve(ctx, c.configFlags, auth.Gateway, config.DefaultGateway(), gateway.Run)

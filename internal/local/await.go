@@ -15,6 +15,8 @@ import (
 	"quorate/internal/process"
 )
 
+const firstPatience = 300 * time.Millisecond
+
 // await waits until a push would succeed and what was started has joined, or until some of that has stopped.
 func (l *launch) await(ctx context.Context, timeout time.Duration) error {
 	waiting, stop := context.WithTimeout(ctx, timeout)
@@ -23,7 +25,9 @@ func (l *launch) await(ctx context.Context, timeout time.Duration) error {
 		go func() {
 			select {
 			case <-m.ended:
-				stop()
+				if !m.removed() {
+					stop()
+				}
 			case <-waiting.Done():
 			}
 		}()
@@ -69,7 +73,13 @@ func (l *launch) joined(ctx context.Context, gateway *apiclient.Client) error {
 	if !slices.ContainsFunc(l.members, func(m *member) bool { return m.ended != nil }) {
 		return nil
 	}
+	// A question asked before a node serves is lost, and the gateway would wait seconds for its answer.
+	ctx, cancel := context.WithTimeout(ctx, l.patience)
+	defer cancel()
 	status, err := gateway.Status(ctx, 0)
+	if ctx.Err() != nil {
+		l.patience += l.patience / 2
+	}
 	if apiclient.Status(err) == http.StatusUnauthorized {
 		slog.Warn("the token in cluster.json is no longer accepted: replace it, or run quorate token recover")
 		return nil
@@ -84,7 +94,7 @@ func (l *launch) joined(ctx context.Context, gateway *apiclient.Client) error {
 		up[node.Name] = node.Up
 	}
 	for _, m := range l.members {
-		if m.ended != nil && !up[m.Name] {
+		if m.ended != nil && !up[m.Name] && !m.removed() {
 			return fmt.Errorf("%s has not joined: see %s", m.Name, l.folder.LogFile(m.Process))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,8 @@ type launch struct {
 	binary  string
 	members []*member
 	cluster *provision.Cluster
+	// patience bounds the next request for the status.
+	patience time.Duration
 }
 
 type member struct {
@@ -37,6 +40,8 @@ type member struct {
 	pid int
 	// ended is closed when the process ends. It is nil for one that was already running.
 	ended chan struct{}
+	// status is its exit status, once it has ended.
+	status int
 	// logStart is the size of the log before the process began.
 	logStart int64
 	api      *apiclient.Client
@@ -110,6 +115,7 @@ func (l *launch) start(m *member) error {
 	m.pid, m.ended = cmd.Process.Pid, make(chan struct{})
 	go func() {
 		_ = cmd.Wait() // Its log says why.
+		m.status = cmd.ProcessState.ExitCode()
 		close(m.ended)
 	}()
 	return nil
@@ -124,11 +130,16 @@ func (m *member) exited() bool {
 	}
 }
 
+// removed reports whether the process is a node that found that the cluster no longer wants it.
+func (m *member) removed() bool { return m.exited() && m.status == process.ExitRemoved }
+
 // deaths returns an error that quotes the log of each process which was started and has ended.
 func (l *launch) deaths() error {
 	var errs []error
 	for _, m := range l.members {
-		if m.exited() {
+		if m.removed() {
+			slog.Info("not running, as it was removed from the cluster", "node", m.Name)
+		} else if m.exited() {
 			path := l.folder.LogFile(m.Process)
 			errs = append(errs, fmt.Errorf("%s stopped as it was starting. From %s:\n%s", m.Name, path, LogTail(path, m.logStart, 10)))
 		}

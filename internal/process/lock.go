@@ -13,6 +13,9 @@ import (
 	"syscall"
 )
 
+// ExitRemoved is the exit status of a node that was removed from its cluster, and need not be restarted.
+const ExitRemoved = 3
+
 // The lock is a POSIX record lock. The kernel names its holder and drops it as
 // the holder ends, and no child inherits it. So a paused process is running,
 // while a zombie, or a stranger with a recycled pid, is not.

@@ -26,8 +26,8 @@ func Tune(role auth.Role) {
 }
 
 // Cores returns the GOMAXPROCS for one of several nodes and gateways that share
-// this machine: twice its even share. With more, their idle threads spin
-// looking for work on cores that the others need.
+// this machine: twice its even share. Threads, the collector's workers and the
+// ballast all grow with it, and a hundred nodes cannot each have the whole machine's.
 func Cores(role auth.Role, sharers int) int {
 	cores := runtime.GOMAXPROCS(0)
 	if role == auth.Control {
