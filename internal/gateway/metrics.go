@@ -60,7 +60,7 @@ func (g *Gateway) record(w *write, answer client.Answer, took time.Duration) {
 		outcome = "unknown"
 	}
 	pushSeconds.WithLabelValues(outcome).Observe(took.Seconds())
-	packBytes.Add(float64(w.push.Pack.GetSize()))
+	packBytes.Add(float64(w.pack.about.GetSize()))
 	ref := answer.Outcome.GetRef()
 	if ref == "" && len(w.push.Updates) > 0 {
 		ref = w.push.Updates[0].Ref

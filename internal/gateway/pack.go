@@ -7,12 +7,9 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 
 	"quorate/internal/bulk"
-	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
-	"quorate/internal/git/intake"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 )
@@ -29,19 +26,15 @@ type pack struct {
 	about  *protocol.Pack
 	inline []byte
 	spool  bulk.Spool
-	// weighed says that an inline pack's cost is known.
-	weighed bool
 }
 
-// staged reports whether the replicas must check the pack before the push takes
-// its turn: it is large, or it is small and expands so much that it would hold up others.
-func (p *pack) staged(view *refs.View) bool {
-	if p.about.Inline() && !p.weighed && intake.Costly(git.Format(view.State.Meta.Format), p.inline) {
-		p.discard()
-		p.about.Staged, p.inline, p.spool = true, nil, memorySpool{bytes.NewReader(p.inline)}
+// demote turns an inline pack into one that is staged.
+func (p *pack) demote() {
+	p.discard()
+	*p = pack{
+		about: &protocol.Pack{Hash: p.about.Hash, Size: p.about.Size, Staged: true},
+		spool: memorySpool{bytes.NewReader(p.inline)},
 	}
-	p.weighed = true
-	return p.about.GetStaged()
 }
 
 type memorySpool struct{ *bytes.Reader }
@@ -116,11 +109,11 @@ func readSmall(in io.Reader, s *session) ([]byte, error) {
 			return data, err
 		}
 		if len(data) == cap(data) {
-			more := min(max(len(data), firstReadBytes), protocol.MaxInlinePackBytes+1-len(data))
+			more := min(max(len(data), firstReadBytes, int(s.sizeHint)+1-len(data)), protocol.MaxInlinePackBytes+1-len(data))
 			if !s.memory.takeSpare(int64(more)) && len(data) >= wire.PackHeaderBytes {
 				return data, nil
 			}
-			data = slices.Grow(data, more)
+			data = append(make([]byte, 0, len(data)+more), data...)
 		}
 	}
 }

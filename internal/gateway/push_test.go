@@ -18,8 +18,6 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/client"
 	"quorate/internal/config"
-	"quorate/internal/git"
-	"quorate/internal/git/gittest"
 	"quorate/internal/protocol"
 )
 
@@ -162,17 +160,6 @@ func TestAPackTravelsByItsSize(t *testing.T) {
 		require.Equal(t, [][]byte{staged}, r.staged)
 		r.requireNothingHeld()
 	}
-}
-
-func TestASmallPackThatExpandsMuchIsStaged(t *testing.T) {
-	repo := gittest.New(t, git.SHA1)
-	repo.Commit("zeros", "file", string(make([]byte, 40<<20)))
-	r, pack := newRig(t), repo.Pack("main")
-	require.Less(t, len(pack), protocol.MaxInlinePackBytes)
-	r.advertisement()
-	require.Contains(t, r.push(pack, create(trunk)), "ok ")
-	require.True(t, r.pushes[0].Pack.Staged)
-	require.Equal(t, [][]byte{pack}, r.staged)
 }
 
 func TestAProbeAndAGzipBodyAreUnderstood(t *testing.T) {

@@ -8,18 +8,21 @@ import (
 	"time"
 
 	"quorate/internal/client"
-	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
-// maxAttempts bounds how often a push is submitted again because the repository's settings changed under it.
-const maxAttempts = 4
+const (
+	// maxAttempts bounds how often a push is submitted again because the repository's settings changed under it.
+	maxAttempts = 4
+	// An inline pack is checked in its turn, where one that expanded to more would hold up others.
+	maxInlineExpandedBytes = 32 << 20
+)
 
 // write is a push on its way to the cluster.
 type write struct {
 	repo string
-	// push is never sent itself: each submission is a copy.
+	// push is what the client asked for. Each submission is made from it.
 	push     *protocol.Push
 	pack     pack
 	prefixes []string
@@ -38,13 +41,8 @@ func (g *Gateway) Write(ctx context.Context, repo string, push *protocol.Push) c
 // write is the one way to change a repository.
 func (g *Gateway) write(ctx context.Context, w *write) (answer client.Answer) {
 	defer func(start time.Time) { g.record(w, answer, time.Since(start)) }(time.Now())
-	w.push.Pack = w.pack.about
-	w.push.Rules = &protocol.Rules{
-		Version:        g.Rules(),
-		MaxObjectBytes: g.limits.MaxObjectBytes, MaxObjects: g.limits.MaxObjects, MaxDeltaDepth: g.limits.MaxDeltaDepth,
-		MaxExpandedBytes: g.limits.MaxExpandedBytes, MaxTreeDepth: g.limits.MaxTreeDepth,
-	}
 	if op := w.push.Op; op != protocol.Op_OP_PUSH && op != protocol.Op_OP_UPDATE {
+		w.push.Rules = g.rules(nil)
 		return g.Cluster.Push(w.repo, w.push, nil)
 	}
 	if rejection := g.validate(w.push); rejection != nil {
@@ -57,7 +55,7 @@ func (g *Gateway) write(ctx context.Context, w *write) (answer client.Answer) {
 // as the replicas check that its generation and settings still hold. Only a
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
 func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
-	if view := g.refs.Peek(w.repo); view != nil && preReceive(view) == nil && w.judge(view) == nil && !w.pack.staged(view) {
+	if view := g.refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.pack.about.GetStaged() && w.judge(view) == nil {
 		if answer, final := g.submit(w, view.State.Meta); final {
 			return answer
 		}
@@ -80,7 +78,7 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 		if err := g.approve(ctx, w, view); err != nil {
 			return failed(err)
 		}
-		if err := g.stage(ctx, w, place, view); err != nil {
+		if err := g.stage(ctx, w, place); err != nil {
 			return failed(err)
 		}
 		if answer, final := g.submit(w, view.State.Meta); final {
@@ -90,29 +88,58 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 	return failed(errors.New("busy: the repository's settings keep changing, try again shortly"))
 }
 
-// submit has the replicas vote on w. The answer is not final if meta, by which w was let through, no longer holds.
+// submit has the replicas vote on w. The answer is not final if meta, by which
+// w was let through, no longer holds, or if the pack may fare better staged.
 func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, final bool) {
+	push := g.submission(w)
+	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
+	answer = g.Cluster.Push(w.repo, push, w.pack.inline)
+	switch o := answer.Outcome; o.GetVerdict() {
+	case protocol.Verdict_WRONG_GENERATION:
+		return answer, false
+	case protocol.Verdict_STALE:
+		return answer, o.Ref != "" || len(o.Seen) > 0
+	case protocol.Verdict_INVALID:
+		if o.Ref == "" && push.Pack.Inline() {
+			w.pack.demote()
+			return answer, false
+		}
+	}
+	return answer, true
+}
+
+func (g *Gateway) submission(w *write) *protocol.Push {
 	p := w.push
-	answer = g.Cluster.Push(w.repo, &protocol.Push{
-		Op: p.Op, Pusher: p.Pusher, TimeMs: p.TimeMs, Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key,
-		Generation: meta.Generation, OldSettings: cmp.Or(meta.Settings, noSettings),
-	}, w.pack.inline)
-	o := answer.Outcome
-	outdated := o.GetVerdict() == protocol.Verdict_WRONG_GENERATION ||
-		(o.GetVerdict() == protocol.Verdict_STALE && o.Ref == "" && len(o.Seen) == 0)
-	return answer, !outdated
+	return &protocol.Push{
+		Op: p.Op, Pusher: p.Pusher, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key,
+		Pack: w.pack.about, Rules: g.rules(w.pack.about),
+	}
+}
+
+// rules returns how a push with that pack is checked. The replicas inflate
+// the pack anyway, so a tight limit finds a costly one at no cost to the rest.
+func (g *Gateway) rules(pack *protocol.Pack) *protocol.Rules {
+	l := g.limits
+	rules := &protocol.Rules{
+		Version: g.Rules(), MaxObjectBytes: l.MaxObjectBytes, MaxObjects: l.MaxObjects,
+		MaxDeltaDepth: l.MaxDeltaDepth, MaxExpandedBytes: l.MaxExpandedBytes, MaxTreeDepth: l.MaxTreeDepth,
+	}
+	if pack.Inline() && (l.MaxExpandedBytes == 0 || l.MaxExpandedBytes > maxInlineExpandedBytes) {
+		rules.MaxExpandedBytes = maxInlineExpandedBytes
+	}
+	return rules
 }
 
 var noSettings = &protocol.Settings{}
 
 // stage hands a spooled pack to the replicas, once.
-func (g *Gateway) stage(ctx context.Context, w *write, place client.Place, view *refs.View) error {
-	if !w.pack.staged(view) || w.pack.spool == nil {
+func (g *Gateway) stage(ctx context.Context, w *write, place client.Place) error {
+	if !w.pack.about.GetStaged() || w.pack.spool == nil {
 		return nil
 	}
 	spool := w.pack.spool
 	w.pack.spool = nil // Stage closes it.
-	return g.Bulk.Stage(ctx, g.Map.Config(g.Map.Group(w.repo)), w.repo, place.Position, w.push, spool)
+	return g.Bulk.Stage(ctx, g.Map.Config(g.Map.Group(w.repo)), w.repo, place.Position, g.submission(w), spool)
 }
 
 func decided(outcome *protocol.Outcome, position uint64) client.Answer {

@@ -83,6 +83,11 @@ var features = map[string]func(*forge, *stage){
 		require.NoError(s, err)
 		s.fails(s.clone(), "fetch", "origin", tip.String())
 	},
+	"a small pack may expand to many megabytes": func(_ *forge, s *stage) {
+		tip := s.work.Commit("zeros", "file", string(make([]byte, 40<<20)))
+		s.work.Git("push", "origin", "main")
+		require.Equal(s, tip, s.clone("--bare").ID("HEAD"))
+	},
 	"go-git clones, pushes and fetches": goGit,
 	"a rejected push's objects are not served": func(_ *forge, s *stage) {
 		s.publish(1)

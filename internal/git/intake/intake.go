@@ -44,17 +44,6 @@ func (r Repo) Check(push *protocol.Push, data []byte, earlier *Checked) (*Checke
 	return c.checkEdge(j.edge())
 }
 
-// Costly reports whether an inline pack expands so much that checking it would
-// hold up the pushes behind it, so that it had better be staged first.
-func Costly(format git.Format, data []byte) bool {
-	const costlyBytes = 32 << 20
-	j := &job{ctx: context.Background(), format: format}
-	j.limits, _ = limitsOf(Trusted, len(data)) // They name no version.
-	j.limits.expandedBytes = costlyBytes
-	defer j.free()
-	return j.scan(data) != nil && j.expandedBytes > costlyBytes
-}
-
 // run scans and resolves a pack. If it must start over, it calls forget first.
 func (j *job) run(rules *protocol.Rules, data []byte, forget func()) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)

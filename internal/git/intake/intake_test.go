@@ -206,12 +206,6 @@ func TestASmallPackThatExpandsHugelyTakesLittleMemory(t *testing.T) {
 	require.Empty(t, left)
 }
 
-func TestOnlyAPackThatExpandsHugelyIsCostly(t *testing.T) {
-	require.True(t, intake.Costly(git.SHA1, bomb(2, 40)))
-	require.False(t, intake.Costly(git.SHA1, bomb(2, 4)))
-	require.False(t, intake.Costly(git.SHA1, []byte("not a pack")))
-}
-
 func TestAPackOfVeryManyObjectsKeepsItsTablesOutOfTheHeap(t *testing.T) {
 	const count = 400_000
 	s := emptyServer(t)
