@@ -18,6 +18,8 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/client"
 	"quorate/internal/config"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
 	"quorate/internal/protocol"
 )
 
@@ -92,9 +94,14 @@ func TestAWebhookThatDoesNotAgreeStopsThePush(t *testing.T) {
 	}
 }
 
-func TestAWaitingPusherHearsFromTheGateway(t *testing.T) {
-	t.Parallel()
-	r, heard := newRig(t), make(chan struct{})
+func impatient(cfg *config.Gateway) { cfg.Limits.IdleTime.Duration = time.Second }
+
+func TestAWaitingPusherHearsFromTheGatewayAndIsNotIdle(t *testing.T) {
+	eachHTTP(t, impatient, waitForPulse)
+}
+
+func waitForPulse(t *testing.T, r *rig) {
+	heard := make(chan struct{})
 	r.setHook(func(http.ResponseWriter, *http.Request) { <-heard })
 	response, err := r.server.Client().Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
 	close(heard)
@@ -180,6 +187,12 @@ func TestRefusedAndUnknownAreToldApart(t *testing.T) {
 	require.Contains(t, r.push(smallPack, create(trunk)), "ng refs/heads/main no quorum: sorry\n")
 	r.answer = &client.Answer{Status: client.Unknown}
 	require.Regexp(t, "^....\x03outcome unknown.*fetch and look\n$", r.push(smallPack, create(trunk)))
+
+	work := gittest.New(t, git.SHA1)
+	work.Commit("one")
+	_, err := work.Try(nil, "push", strings.Replace(r.server.URL, "://", "://git:"+r.token+"@", 1)+"/r.git", "main")
+	require.ErrorContains(t, err, "remote: outcome unknown")
+	require.NotContains(t, err.Error(), "rejected")
 }
 
 func TestATokenOpensOnlyItsScope(t *testing.T) {
@@ -239,11 +252,11 @@ func TestStalledPushersFillOnlyTheirRepositorysShareAndLeaveNothing(t *testing.T
 }
 
 func TestASilentPusherIsDropped(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, func(cfg *config.Gateway) { cfg.Limits.IdleTime.Duration = time.Second })
-	defer r.stall("r", 1<<20)()
-	require.Eventually(t, func() bool { return held(r.gateway.spool) > 0 }, time.Minute, time.Millisecond)
-	r.requireNothingHeld()
+	eachHTTP(t, impatient, func(t *testing.T, r *rig) {
+		defer r.stall("r", 1<<20)()
+		require.Eventually(t, func() bool { return held(r.gateway.spool) > 0 }, time.Minute, time.Millisecond)
+		r.requireNothingHeld()
+	})
 }
 
 // BenchmarkPush is the gateway's own work for the GET and the POST, without sockets.

@@ -139,6 +139,24 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	return &rig{c, t, g, server, admin.Secret, http.Header{}}
 }
 
+// eachHTTP runs test over HTTP/1.1 and over HTTP/2.
+func eachHTTP(t *testing.T, tweak func(*config.Gateway), test func(*testing.T, *rig)) {
+	t.Parallel()
+	for _, version := range []int{1, 2} {
+		t.Run(fmt.Sprint("HTTP", version), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, tweak)
+			if version == 2 {
+				r.server = httptest.NewUnstartedServer(r.gateway)
+				r.server.EnableHTTP2 = true
+				r.server.StartTLS()
+				t.Cleanup(r.server.Close)
+			}
+			test(t, r)
+		})
+	}
+}
+
 func (r *rig) request(method, path string, body io.Reader) *http.Request {
 	request, err := http.NewRequest(method, r.server.URL+path, body)
 	require.NoError(r.t, err)

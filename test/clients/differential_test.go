@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"quorate/internal/git/gittest"
 )
 
 // Each scenario must go the same way against a cluster as against stock Git,
@@ -69,13 +67,8 @@ var scenarios = map[string]func(*stage){
 		s.publish(2)
 		reader, shallow := s.clone(), s.clone("--depth=1")
 		s.publish(1)
-		for _, repo := range []*gittest.Repo{reader, shallow} {
-			var stream strings.Builder
-			for i := range 150 {
-				fmt.Fprintf(&stream, "commit refs/heads/local\ncommitter Cy <cy@example.com> %d +0000\ndata 0\n", day(100+i))
-			}
-			repo.Pipe([]byte(stream.String()), "fast-import", "--quiet")
-		}
+		emptyCommits(reader, "local", 150)
+		emptyCommits(shallow, "local", 150)
 		reader.Git("fetch")
 		s.see(reader)
 		shallow.Git("fetch", "--depth=3")

@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/ssh"
 
@@ -114,9 +120,10 @@ func TestFeatures(t *testing.T) {
 		}
 	}
 	for name, test := range map[string]func(*forge, *stage){
-		"a pusher who is behind sends little":   pushFromBehind,
-		"an empty pack does not supply a value": pushMissingValue,
-		"SSH keys and certificates have scopes": sshScopes,
+		"a pusher who is behind sends little":            pushFromBehind,
+		"empty, cut-off and corrupt packs leave nothing": pushBadPacks,
+		"a fetch meets two gateways and a forced push":   negotiateAcrossChanges,
+		"SSH keys and certificates have scopes":          sshScopes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,11 +138,7 @@ func TestFeatures(t *testing.T) {
 }
 
 func pushFromBehind(f *forge, s *stage) {
-	var stream strings.Builder
-	for i := range 2000 {
-		fmt.Fprintf(&stream, "commit refs/heads/main\ncommitter Cy <cy@example.com> %d +0000\ndata 0\n", day(i))
-	}
-	s.work.Pipe([]byte(stream.String()), "fast-import", "--quiet")
+	emptyCommits(s.work, "main", 2000)
 	s.work.Git("push", "origin", "main~20:refs/heads/main")
 	behind := s.clone()
 	for _, tip := range []string{"main~10", "main"} {
@@ -161,15 +164,59 @@ func mirrorMany(s *stage) {
 	require.Equal(s, strings.ReplaceAll(packed.String(), " ", "\t"), string(s.work.Pipe(nil, "ls-remote", "--tags")))
 }
 
-func pushMissingValue(_ *forge, s *stage) {
-	command := wire.Append(nil, strings.Repeat("0", 40), " ", strings.Repeat("1", 40), " refs/heads/main\x00report-status")
-	body := string(command) + wire.FlushPacket + string(s.work.Pipe(nil, "pack-objects", "--stdout"))
-	response, err := http.Post(s.url+"/git-receive-pack", "application/x-git-receive-pack-request", strings.NewReader(body))
-	require.NoError(s, err)
-	defer response.Body.Close()
-	report, err := io.ReadAll(response.Body)
-	require.NoError(s, err)
-	require.Contains(s, string(report), "ng refs/heads/main missing necessary object")
+func pushBadPacks(f *forge, s *stage) {
+	tip := s.commit(s.work, 1)
+	small := s.work.Pack("main")
+	s.work.Commit("large", "noise", noise(1, 1<<20))
+	large := s.work.Pack("main")
+	flipped := func(pack []byte) []byte {
+		pack = slices.Clone(pack)
+		pack[len(pack)/2] ^= 1
+		return pack
+	}
+	push := func(pack []byte) string {
+		command := wire.Append(nil, strings.Repeat("0", 40), " ", tip.String(), " refs/heads/main\x00report-status")
+		body := string(command) + wire.FlushPacket + string(pack)
+		response, err := http.Post(s.url+"/git-receive-pack", "application/x-git-receive-pack-request", strings.NewReader(body))
+		require.NoError(s, err)
+		defer response.Body.Close()
+		report, err := io.ReadAll(response.Body)
+		require.NoError(s, err)
+		return string(report)
+	}
+	require.Contains(s, push(s.work.Pipe(nil, "pack-objects", "--stdout")), "ng refs/heads/main missing necessary object")
+	for _, pack := range [][]byte{small[:len(small)/2], flipped(small), large[:len(large)-30], flipped(large)} {
+		report := push(pack)
+		require.Contains(s, report, "ng refs/heads/main ")
+		require.NotRegexp(s, "busy|no quorum", report)
+	}
+	require.Contains(s, push(small), "ok refs/heads/main")
+	require.EqualValues(s, 2, f.Converge(s.name).Position)
+}
+
+// negotiateAcrossChanges sends each request of one fetch to the other gateway, and forces main back part-way.
+func negotiateAcrossChanges(f *forge, s *stage) {
+	for _, version := range []string{"0", "2"} {
+		s.publish(1)
+		reader := s.clone()
+		emptyCommits(reader, "local", 150)
+		tip := s.publish(1)
+		var requests atomic.Int32
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+			n := int(requests.Add(1))
+			if n == 4 {
+				_, err := s.work.Try(nil, "push", "--force", "origin", "main~1:main")
+				assert.NoError(s, err)
+			}
+			gateway, _ := url.Parse(f.URLs[n%2])
+			r.SetURL(gateway)
+			r.Out.SetBasicAuth("git", f.Token)
+		}})
+		reader.Git("-c", "protocol.version="+version, "fetch", proxy.URL+"/"+s.name+".git", "main")
+		proxy.Close()
+		require.Greater(s, requests.Load(), int32(4))
+		require.Equal(s, tip, reader.ID("FETCH_HEAD"))
+	}
 }
 
 func sshScopes(f *forge, s *stage) {

@@ -194,6 +194,15 @@ func (s *stage) commit(repo *gittest.Repo, count int) git.ID {
 	return id
 }
 
+// emptyCommits quickly makes a branch of its own history, newer than any other.
+func emptyCommits(repo *gittest.Repo, branch string, count int) {
+	var stream []byte
+	for i := range count {
+		stream = fmt.Appendf(stream, "commit refs/heads/%s\ncommitter Cy <cy@example.com> %d +0000\ndata 0\n", branch, day(100+i))
+	}
+	repo.Pipe(stream, "fast-import", "--quiet")
+}
+
 func day(n int) int { return 1_700_000_000 + n*24*60*60 }
 
 func noise(seed byte, size int) string {

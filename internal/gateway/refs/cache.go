@@ -19,8 +19,11 @@ import (
 	"quorate/internal/protocol"
 )
 
-// listTimeout bounds the copying of one long listing.
-const listTimeout = 2 * time.Minute
+const (
+	// A long listing takes several times its cached size while it arrives, so only a few do at once.
+	maxLongListings = 4
+	listTimeout     = 2 * time.Minute
+)
 
 var (
 	cachedBytes = promauto.NewGauge(prometheus.GaugeOpts{
@@ -42,6 +45,7 @@ type Cache struct {
 	cluster  client.Cluster
 	lister   Lister
 	maxBytes int64
+	listings chan struct{}
 
 	mu      sync.Mutex
 	entries *simplelru.LRU[string, *entry]
@@ -65,7 +69,7 @@ type refresh struct {
 
 // New returns a cache of about maxBytes. A single repository may exceed that.
 func New(cluster client.Cluster, lister Lister, maxBytes int64) *Cache {
-	c := &Cache{cluster: cluster, lister: lister, maxBytes: maxBytes}
+	c := &Cache{cluster: cluster, lister: lister, maxBytes: maxBytes, listings: make(chan struct{}, maxLongListings)}
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ string, e *entry) { c.bytes -= e.bytes }) // Only a size below 1 fails.
 	return c
 }
@@ -136,6 +140,8 @@ func (c *Cache) read(ctx context.Context, place client.Place, old *View) (*View,
 	}
 	state, all := reading.State, reading.Refs
 	if reading.Large {
+		c.listings <- struct{}{}
+		defer func() { <-c.listings }()
 		ctx, cancel := context.WithTimeout(ctx, listTimeout)
 		defer cancel()
 		if state, all, err = c.lister.Refs(ctx, Source(place)); err != nil {

@@ -111,5 +111,5 @@ func (v *View) findHead() Ref {
 // IDBytes returns the length of the repository's object ids.
 func (v *View) IDBytes() int { return git.Format(v.State.GetMeta().GetFormat()).Size() }
 
-// bytes estimates the memory that a cached view holds, with its compressed chunks.
-func (v *View) bytes() int64 { return int64(2<<10 + v.root.size*7/4) }
+// bytes estimates the memory that a cached view holds, with its compressed chunks and its haves.
+func (v *View) bytes() int64 { return int64(4<<10 + v.root.size*7/4) }
