@@ -43,7 +43,7 @@ func (t *ticket) take(bytes int64) error {
 }
 
 // takeSpare adds to the ticket only if the gate is mostly free. It is for what could do without.
-func (t *ticket) takeSpare(bytes int64) bool { return t.takeWithin(bytes, t.gate.limit/3) }
+func (t *ticket) takeSpare(bytes int64) bool { return t.takeWithin(bytes, t.gate.limit/4) }
 
 func (t *ticket) takeWithin(bytes, limit int64) bool {
 	g := t.gate
