@@ -43,8 +43,6 @@ type job struct {
 	items array[item]
 	// kept holds the first entries inflated.
 	kept [][]byte
-	// expandedBytes counts what the entries scanned so far inflate to, and their deltas make.
-	expandedBytes uint64
 	// keep, unless nil, is given each object, after its base. Only one worker then runs.
 	keep func(i int32, object, from *base) error
 	// own holds the objects that must come from the pack, though the repository has them.
@@ -112,7 +110,7 @@ func (j *job) scanEntries(count int) error {
 		return err
 	}
 	j.items.all, j.slots.all = j.items.all[:1], j.slots.all[:1]
-	j.kept, j.expandedBytes = make([][]byte, 1, min(count+1, 64)), 0
+	j.kept = make([][]byte, 1, min(count+1, 64))
 	s := scanner{job: j, offset: pack.HeaderBytes}
 	for range count {
 		if err := cmp.Or(j.ctx.Err(), s.next()); err != nil {
@@ -129,7 +127,9 @@ type scanner struct {
 	*job
 	offset    int
 	keptBytes uint64
-	head      deltaHead
+	// expandedBytes counts what the entries so far inflate to, and what their deltas make.
+	expandedBytes uint64
+	head          deltaHead
 }
 
 func (s *scanner) next() error {
