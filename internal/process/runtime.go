@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 
+	"golang.org/x/sys/unix"
+
 	"quorate/internal/auth"
 )
 
@@ -16,12 +18,14 @@ const (
 // ballast is never touched, so it takes no memory. It raises the heap size at
 // which the collector starts, which would otherwise run many times a second on
 // a small, busy heap. A higher GOGC would also multiply a large heap.
-var ballast []byte //nolint:unused // Only its size matters.
+var ballast []byte
 
 // Tune sizes the collector for a role, unless GOGC or GOMEMLIMIT is set.
 func Tune(role auth.Role) {
 	if role != auth.Control && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, min(runtime.GOMAXPROCS(0)*ballastBytesPerCore, maxBallastBytes))
+		// The runtime clears all of it if one page was used before. Give those pages back.
+		_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
 	}
 }
 
