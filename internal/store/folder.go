@@ -106,7 +106,11 @@ func (s *Store) writeStamp() error {
 	if err := disk.Rename(draft, s.path(stampFile)); err != nil {
 		return err
 	}
-	return errors.Join(wal.SyncPath(disk, s.path()), wal.SyncPath(disk, filepath.Dir(s.path())))
+	// A parent that the node may not read is not one in which it has just made the folder.
+	if err := wal.SyncPath(disk, filepath.Dir(s.path())); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return wal.SyncPath(disk, s.path())
 }
 
 func (s *Store) makeFolders() error {

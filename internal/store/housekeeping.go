@@ -130,7 +130,7 @@ func (s *Store) startHousekeeping() {
 	s.every(idleLifetime, "forget", s.forgetIdle)
 	s.every(5*time.Second, "expire", func() error {
 		s.deleteRetired(time.Now().Add(-retiredLifetime))
-		return s.expireStaged(time.Now().Add(-stagedLifetime))
+		return s.expireStaged(s.space.cutoff(stagedLifetime))
 	})
 }
 

@@ -22,11 +22,7 @@ func (s *Store) reclaimLoop() {
 	// A purge reads the whole log, so those that come meanwhile share the next.
 	for took := time.Duration(0); s.sleep(min(time.Second/4+4*took, time.Minute)) == nil; {
 		took = s.run("purge", "", s.purge)
-		lifetime := logLifetime
-		if s.space.admit(uint64(s.space.reserve.Load())) != nil {
-			lifetime = retiredLifetime
-		}
-		s.run("clean", "", func() error { return s.cleanLog(time.Now().Add(-lifetime), time.Second) })
+		s.run("clean", "", func() error { return s.cleanLog(s.space.cutoff(logLifetime), time.Second) })
 		select {
 		case <-s.keeper.purgeDue:
 		case <-time.After(5 * time.Second):
@@ -143,7 +139,8 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 		var data []byte
 		var moved []int
 		for i := range objects {
-			if o := &objects[i]; inZone(o.address) {
+			// Those in later zones come too, or each of these would rewrite the list again.
+			if o := &objects[i]; o.address >= zone.From {
 				offset := uint64(len(data))
 				if data, err = s.appendDeflated(data, o); err != nil {
 					return err

@@ -27,6 +27,14 @@ func (p *space) above(need int64) error {
 	return nil
 }
 
+// cutoff returns the time before which something with that lifetime is over. On a tight disk it lasts a tenth as long.
+func (p *space) cutoff(lifetime time.Duration) time.Time {
+	if p.above(max(2*p.reserve.Load(), p.total.Load()/10)) != nil {
+		lifetime /= 10
+	}
+	return time.Now().Add(-lifetime)
+}
+
 func (s *Store) measureSpace() error {
 	usage, err := s.options.fs.GetDiskUsage(s.path())
 	if err != nil {
