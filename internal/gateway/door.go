@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/api"
+	"quorate/internal/gateway/page"
 	"quorate/internal/protocol"
 )
 
@@ -16,9 +17,9 @@ import (
 type door struct{ inside atomic.Pointer[inside] }
 
 type inside struct {
-	git, api http.Handler
-	groups   *protocol.Map
-	upFor    func(node string) time.Duration
+	git, api, page http.Handler
+	groups         *protocol.Map
+	upFor          func(node string) time.Duration
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -31,6 +32,8 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		in.serveReady(w, r.URL.Query().Has("all"))
 	case strings.HasPrefix(r.URL.Path, api.Prefix):
 		in.api.ServeHTTP(w, r)
+	case r.URL.Path == page.Path:
+		in.page.ServeHTTP(w, r)
 	default:
 		in.git.ServeHTTP(w, r)
 	}

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/client"
 	"quorate/internal/config"
 	"quorate/internal/control"
+	"quorate/internal/gateway/page"
 	"quorate/internal/telemetry"
 )
 
@@ -77,9 +78,12 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if err != nil {
 		return err
 	}
+	rest := api.New(api.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
 	door.inside.Store(&inside{
-		git:    g,
-		api:    api.New(api.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey}),
+		git: g,
+		// A browser that has shown the page sends its admin token with any site's forms too.
+		api:    http.NewCrossOriginProtection().Handler(rest),
+		page:   page.New(page.Options{Gateway: cfg.Name, Activity: &g.Activity, Access: access, Status: rest.Admin().Status}),
 		groups: ctl.Map(), upFor: cluster.UpFor,
 	})
 	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)

@@ -1,0 +1,105 @@
+//go:build browser
+
+// Package browser looks at the status page in Chromium. With -artifacts it keeps screenshots.
+package browser
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth/authtest"
+	"quorate/internal/control"
+	"quorate/internal/gateway/activity"
+	"quorate/internal/gateway/page"
+	"quorate/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestAnOpenPageFollowsPushesADeadNodeAndItsOwnGatewaysEnd(t *testing.T) {
+	c := harness.Start(t)
+	c.Quorate("status", "--wait=60s")
+	tab := open(t, c.URLs[0], c.Token)
+	tab.await("#health.good", "Healthy")
+	tab.photograph("calm")
+
+	const branch = `refs/heads/<img/src=x/onerror=alert(1)>&"'`
+	work := c.NewRepo("team/app")
+	work.Git("commit", "--allow-empty", "--message=first")
+	c.Kill("node2")
+	work.Git("push", "origin", "HEAD:"+branch)
+	tab.await("#hot", "team/app "+branch)
+	tab.await("#health.warn", "node2")
+	tab.await("#node-node2", "down")
+	require.Zero(t, evaluate[int](tab, `document.images.length`))
+	require.Empty(t, tab.complaints())
+	tab.photograph("node-down")
+
+	c.Kill("gateway1")
+	tab.await("#trouble:not([hidden])", "out of date")
+}
+
+func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
+	access, admin := authtest.NewAccess(t)
+	server := httptest.NewServer(page.New(page.Options{
+		Gateway: "gateway7", Access: access, Activity: tenBusyMinutes(),
+		Status: func(context.Context) *control.Status { return fleet() },
+	}))
+	t.Cleanup(server.Close)
+	tab := open(t, server.URL, admin.Secret)
+	tab.await("#totals", "1,098 of 1,100")
+	tab.await("#zones", "<b>west</b>")
+	tab.await("#repair", "4,800")
+	require.Equal(t, 1100, evaluate[int](tab, `document.querySelectorAll(".tiles a").length`))
+	require.Less(t, evaluate[int](tab, `document.body.scrollHeight`), 2*height)
+	tab.photograph("fleet")
+
+	evaluate[bool](tab, `document.querySelector(".tiles .bad").click(), true`)
+	tab.await("details[open] tr:target", "down")
+	evaluate[bool](tab, `document.getElementById("zones").title = "old", true`)
+	tab.await("#zones:not([title]) details[open]", "node1")
+
+	tab.resize(390)
+	require.Equal(t, 390, evaluate[int](tab, `document.documentElement.scrollWidth`), "a phone need not scroll sideways")
+	require.Empty(t, tab.complaints())
+}
+
+func fleet() *control.Status {
+	s := &control.Status{ControlUp: true, Groups: control.Groups{Total: 16384, Moving: 12}, Problems: []control.Problem{
+		{What: "nodes down: node212, node640", Do: "Start them. `quorate nodes drain NAME` moves their groups now."},
+		{What: "stale replicas: 4800", Do: "Wait for repair."},
+	}}
+	for i := range 15 {
+		role := map[bool]string{true: "control", false: "gateway"}[i < 3]
+		s.Processes = append(s.Processes, control.Presence{Process: control.Process{Role: role}, Up: true})
+	}
+	for i := range 1100 {
+		s.Nodes = append(s.Nodes, control.NodeStatus{
+			Name: fmt.Sprint("node", i+1), Machine: fmt.Sprint("db", i+1), Address: fmt.Sprintf("db%d.example:7411", i+1),
+			Zone: []string{"east", "north", "<b>west</b>"}[i%3], Up: i != 211 && i != 639,
+			Groups: 45, Repositories: 4909, FreeBytes: 3 << 39, TotalBytes: 4 << 40,
+		})
+	}
+	s.Nodes[87].Stale, s.Nodes[87].StaleNames = 4800, []string{"p1017", "team/app", strings.Repeat("long", 50)}
+	s.Nodes[901].Drain = &control.Drain{}
+	return s
+}
+
+func tenBusyMinutes() *activity.Tally {
+	tally, start := &activity.Tally{}, time.Now().Add(-10*time.Minute)
+	const pushes = 240_000
+	for i := range pushes {
+		part := float64(i) / pushes
+		when := start.Add(time.Duration((part + math.Sin(20*part)/100) * float64(10*time.Minute)))
+		took := time.Duration(float64(2*time.Millisecond) * (1 + math.Pow(float64(i%100)/100, 20)*(4+3*math.Sin(9*part))))
+		tally.Add(when, fmt.Sprint("p", 1000/(i%997+1)), "refs/heads/main", i%17 != 0, took)
+	}
+	return tally
+}
