@@ -16,6 +16,13 @@ func (g *Gateway) advertise(s *session, service string) error {
 	if err := s.memory.take(sessionBytes); err != nil {
 		return err
 	}
+	if service == receivePack && len(s.prefixes) == 0 {
+		done, err := g.refs.Pace(s.ctx, s.repo)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
 	place, view, err := g.open(s)
 	if err != nil {
 		return err

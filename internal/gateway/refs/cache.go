@@ -60,6 +60,8 @@ type entry struct {
 	// refresh is set while one caller reads for all.
 	refresh *refresh
 	haves   haves
+	// lanes is made by Pace.
+	lanes chan struct{}
 }
 
 type refresh struct {

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -294,6 +296,33 @@ func TestHavesLieAtGrowingDistances(t *testing.T) {
 		require.Contains(t, cold.Haves(r.place("r"), r.view(t, cold)), hex.EncodeToString(id(-1)))
 	}
 	require.EqualValues(t, 1, r.ancestors.Load())
+}
+
+func TestLongListingsTakeTurnsAndASlowOneLosesItsLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica().fill(10_000)
+		c := New(r, r, 1<<30)
+		r.view(t, c)
+		var sending atomic.Int32
+		finish := make(chan struct{})
+		for range 3 * lanes {
+			go func() {
+				if done, err := c.Pace(t.Context(), "r"); err == nil {
+					sending.Add(1)
+					<-finish
+					done()
+				}
+			}()
+		}
+		synctest.Wait()
+		require.EqualValues(t, lanes, sending.Load())
+		finish <- struct{}{}
+		synctest.Wait()
+		require.EqualValues(t, lanes+1, sending.Load())
+		time.Sleep(time.Second) // Of the test's own clock.
+		require.EqualValues(t, 3*lanes, sending.Load())
+		close(finish)
+	})
 }
 
 func benchmarkSizes(b *testing.B, step func(b *testing.B, view *View)) {
