@@ -25,10 +25,10 @@ func (o *op) checkAnswer(a client.Answer) {
 	case !o.truthful(a):
 		o.w.failf("promise 2: %s was told %s, which was true at no moment from position %d to %d", o.name, answerText{&a}, o.floor, o.head().Position)
 	case a.Outcome.Verdict == protocol.Verdict_ACCEPTED:
-		o.succeeded("pushes accepted")
+		o.succeeded("pushes ACCEPTED")
 		o.checkDurable()
 	default:
-		o.succeeded("pushes rejected")
+		o.succeeded("pushes " + a.Outcome.Verdict.String())
 	}
 }
 

@@ -82,7 +82,7 @@ func (c *control) resume() {
 // inform has the map as it is now reach p later, unless control is down by then.
 func (c *control) inform(p *process) {
 	configs, most := c.configs(), 20*time.Millisecond
-	if c.slow > 0 {
+	if c.slow > 0 || c.w.roughness > 0 && c.w.chance(0.5) {
 		most = 5 * time.Second
 	}
 	p.after(c.w.between(most/100, most), func() {

@@ -178,7 +178,7 @@ func (d *disk) write(durable bool, edit func(*image) error) error {
 	index, next := len(d.images)-1, d.current()
 	next.mark = &protocol.Mark{Disk: next.mark.Disk, Starts: next.mark.Starts, Writes: next.mark.Writes + 1}
 	d.tempt(d.machine, d.machine, nil)
-	d.sleep(d.fsync/2 + d.upTo(d.fsync))
+	d.sleep(d.fsync/2 + d.upTo(d.fsync) + d.hiccup())
 	d.awaitStall()
 	d.syncTo(max(d.synced, index))
 	return nil

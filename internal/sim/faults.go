@@ -18,6 +18,9 @@ type faults struct {
 	longest time.Duration
 	// lasting counts those that have not ended, and turmoil those of them that hurt every machine.
 	lasting, turmoil int
+	// In a rough run, that share of all steps is late by up to roughest, and maps are always late.
+	roughness float64
+	roughest  time.Duration
 	// calm is set once there will be no more.
 	calm bool
 }
@@ -37,7 +40,7 @@ type blow struct {
 func allFaults() []fault {
 	return []fault{
 		{"crash", blow.crash}, {"crash", blow.crash}, {"power cut", blow.powerCut}, {"stop", blow.stop}, {"pause", blow.pause},
-		{"cut", blow.cut}, {"isolation", blow.isolate}, {"storm", blow.storm}, {"storm", blow.storm}, {"lie", blow.lie}, {"clock jump", blow.jump},
+		{"cut", blow.cut}, {"isolation", blow.isolate}, {"storm", blow.storm}, {"storm", blow.storm}, {"lie", blow.lie}, {"clock jump", blow.jump}, {"coup", blow.coup},
 		{"stall", blow.stall}, {"full disk", blow.fill}, {"old disk", blow.rollBack}, {"empty disk", blow.wipe},
 		{"damage", blow.damage}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
 		{"move", blow.move}, {"move", blow.move}, {"control down", blow.stopControl}, {"late maps", blow.slowControl},
@@ -48,8 +51,13 @@ func allFaults() []fault {
 func (w *world) chooseFaults() {
 	w.kinds = shuffled(w, allFaults())[:1+w.rng.IntN(7)]
 	w.left = pick(w, 1, 3, 8, 20, 40)
-	w.odds = float64(w.left) / pick(w, 200.0, 600, 1500)
+	w.odds = float64(w.left) / pick(w, 500.0, 1000, 1500)
 	w.longest = w.between(20*time.Millisecond, 10*time.Second)
+	if w.chance(0.5) {
+		w.roughness, w.roughest = pick(w, 0.03, 0.1, 0.25), w.between(3*time.Millisecond, 300*time.Millisecond)
+		w.kinds = append(w.kinds[:min(len(w.kinds), 3)], fault{"coup", blow.coup}, pick(w, fault{"coup", blow.coup}, fault{"move", blow.move}))
+		w.turmoil++
+	}
 }
 
 // tempt may set off a fault as a message is sent or a write begins. Faults at random times would mostly find nothing going on.
@@ -175,6 +183,21 @@ func (b blow) lie() {
 	}
 }
 
+// coup has a member claim a group at once, as it would on a handover that came very late.
+func (b blow) coup() {
+	config := pick(b.world, b.control.configs()...)
+	b.named[pick(b.world, config.Nodes()...)].usurp(config.Group)
+}
+
+func (m *machine) usurp(group uint32) {
+	if p := m.process; p.serving && !p.dead {
+		p.send(m.name, &protocol.Message{
+			To: protocol.Role_COORDINATOR, From: protocol.Role_COORDINATOR, Group: group, Epoch: m.disk.current().promises[group],
+			Body: &protocol.Message_Lead{Lead: &protocol.Lead{Handover: true}},
+		})
+	}
+}
+
 // jump moves even the clock that measures waits, which a real process's never does.
 func (b blow) jump() {
 	d := b.between(10*time.Millisecond, 10*time.Second)
@@ -253,24 +276,27 @@ func (b blow) damage() {
 	}
 	b.inStore(func(r *repo, s *stored) {
 		s.damaged, b.disk.everDamaged[r.index] = true, true
-		ref := b.rng.IntN(len(refNames))
+		ref := pick(b.world, refX, refMain, b.rng.IntN(len(refNames)))
 		if tip := s.refs[ref]; tip != nil && b.chance(0.3) {
 			s.setShelf(s.shelf(), s.objects().minus(objectSet{}.with(pick(b.world, slices.Collect(b.objects.each(tip.history))...))))
 		} else {
-			s.refs[ref] = pick(b.world, r.versions...).refs[pick(b.world, ref, refX)]
+			s.refs[ref] = pick(b.world, pick(b.world, r.versions...).refs[ref], r.child(nil))
 		}
 		b.tracef(b.name, "now has %v in %s", s.refs, r.name)
 	})
 }
 
-// prune destroys the objects that neither a reference nor the recorded entry needs.
+// prune destroys, on some nodes, the objects that neither a reference nor the recorded entry needs.
 func (b blow) prune() {
-	b.onNode().inStore(func(_ *repo, s *stored) {
-		garbage := s.objects().minus(s.refs.reach()).minus(s.relied)
-		if s.shelves = map[uint64]objectSet{s.shelf(): s.objects().minus(garbage)}; garbage != (objectSet{}) {
-			b.unsettle(aftermath) // A push that was voted on may find its objects gone everywhere.
-		}
-	})
+	for _, b.machine = range shuffled(b.world, b.nodes)[b.rng.IntN(len(b.nodes)):] {
+		b.inStore(func(r *repo, s *stored) {
+			garbage := s.objects().minus(s.refs.reach()).minus(s.relied)
+			if s.shelves = map[uint64]objectSet{s.shelf(): s.objects().minus(garbage)}; garbage != (objectSet{}) {
+				b.tracef(b.name, "prunes %s", r.name)
+				b.unsettle(aftermath) // A push that was voted on may find its objects gone everywhere.
+			}
+		})
+	}
 }
 
 // trim forgets old entries, but none with a key: history must outlast keys.

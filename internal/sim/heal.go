@@ -15,7 +15,11 @@ const healPatience = 2 * time.Minute
 // heal lets the faults end. The cluster must then converge with no client's
 // help, take a push and a read on every repository, and come to rest.
 func (w *world) heal() {
-	w.calm = true
+	if w.calm = true; w.roughness > 0 {
+		w.roughness = 0
+		w.turmoil--
+		w.unsettle(w.roughest)
+	}
 	w.tracef("sim", "no more faults")
 	w.await(w.disturbed, func() {
 		w.await(w.unconverged, func() {

@@ -79,9 +79,12 @@ func (p *process) spawn(work, done func()) {
 	p.after(p.hiccup(), t.wake)
 }
 
-// hiccup draws the time that a goroutine waits for a processor.
+// hiccup draws what any step may take beyond its due: a message, an fsync, or a wait for a processor.
 func (w *world) hiccup() time.Duration {
-	if w.chance(0.02) {
+	switch luck := w.rng.Float64(); {
+	case luck < w.roughness:
+		return w.upTo(w.roughest)
+	case luck > 0.98:
 		return w.upTo(3 * time.Millisecond)
 	}
 	return w.upTo(30 * time.Microsecond)

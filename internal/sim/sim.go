@@ -47,7 +47,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		replicas := pick(w, 3, 3, 3, 5)
 		w.build(replicas, w.rng.IntN(3), 1+w.rng.IntN(maxGroups), 1+w.rng.IntN(maxRepos))
 		w.chooseFaults()
-		w.offerLoad(20 + w.rng.IntN(50))
+		w.offerLoad(25 + w.rng.IntN(60))
 	})
 	return w.counts, w.failure
 }

@@ -41,7 +41,8 @@ func TestSeeds(t *testing.T) {
 	}
 	// A workload that stops reaching these would pass and prove nothing.
 	for _, what := range []string{
-		"pushes accepted", "pushes rejected", "pushes refused", "pushes unknown", "reads", "landings", "snapshots",
+		"pushes ACCEPTED", "pushes STALE", "pushes NAME_CLASH", "pushes CONFLICT", "pushes MISSING_OBJECT",
+"pushes refused", "pushes unknown", "reads", "landings", "snapshots",
 		"objects borrowed", "packs copied", "replicas marked wrong", "moves finished", "moves abandoned",
 		"old disks noticed", "old disks that nobody could notice", "ops that had to succeed after a fault",
 	} {

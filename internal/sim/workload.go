@@ -31,21 +31,25 @@ type op struct {
 // offerLoad starts bursts of operations until there have been that many, and then heals.
 func (w *world) offerLoad(ops int) {
 	// Each seed leans on a few kinds of burst, so that the rare ones also meet each other.
-	kinds := []func(*repo){(*repo).race, (*repo).read}
+	kinds := []func(*repo){(*repo).chain, (*repo).read}
 	for range 1 + w.rng.IntN(5) {
-		kinds = append(kinds, pick(w, (*repo).race, (*repo).chain, (*repo).cross, (*repo).force, (*repo).nest,
+		kinds = append(kinds, pick(w, (*repo).race, (*repo).race, (*repo).cross, (*repo).force, (*repo).force, (*repo).nest,
 			(*repo).land, (*repo).repeat, (*repo).administer, (*repo).read))
 	}
-	longestGap := w.between(5*time.Millisecond, 2*time.Second)
+	longestGap, crowd := w.between(5*time.Millisecond, 2*time.Second), pick(w, 0, 3, 10)
 	var burst func()
 	burst = func() {
+		if len(w.open) > crowd && w.chance(0.9) { // Or one outage would swallow the whole load.
+			w.after(w.between(time.Millisecond, 300*time.Millisecond), burst)
+			return
+		}
 		if ops--; len(w.ops) >= ops { // A burst counts too, or a run with no gateway would never end.
 			w.after(w.upTo(longestGap), w.heal)
 			return
 		}
 		// Some repositories are first used late, perhaps in the middle of a move.
 		r := w.repos[min(w.rng.IntN(len(w.repos)), w.rng.IntN(len(w.repos)))]
-		if head := r.head(); !head.Exists() && w.chance(0.7) {
+		if head := r.head(); !head.Exists() && w.chance(0.9) {
 			r.submit(pick(w, creation(), creation(), &protocol.Push{Op: protocol.Op_OP_UNDELETE}))
 		} else {
 			pick(w, kinds...)(r)
@@ -82,7 +86,7 @@ func (r *repo) few() int { return 1 + r.w.rng.IntN(4) }
 
 // race pushes rivals from one old value.
 func (r *repo) race() {
-	ref := pick(r.w, refMain, refX, refY)
+	ref := pick(r.w, refMain, refX, refX, refX, refY)
 	for range r.few() {
 		old := r.seen().refs[ref]
 		c := r.child(old)
@@ -92,11 +96,12 @@ func (r *repo) race() {
 
 // chain has each push expect the one before it to have won.
 func (r *repo) chain() {
-	ref := pick(r.w, refMain, refX)
+	ref, pace := pick(r.w, refMain, refX, refX), r.w.between(100*time.Microsecond, 30*time.Millisecond)
 	old := r.seen().refs[ref]
-	for range 1 + r.few() {
+	for i := range r.few() {
 		c := r.child(old)
-		r.submit(pushOf(update(ref, old, c)), c)
+		push := pushOf(update(ref, old, c))
+		r.w.after(time.Duration(i)*pace, func() { r.submit(push, c) })
 		old = c
 	}
 }
@@ -112,13 +117,22 @@ func (r *repo) cross() {
 
 // force brings back values whose objects some replicas may have pruned, and pushes from both the old and the new.
 func (r *repo) force() {
-	ref := pick(r.w, refX, refY)
-	now, then := r.seen().refs[ref], pick(r.w, r.versions...).refs[pick(r.w, refX, refY)]
+	ref := pick(r.w, refX, refX, refY)
+	now, then := r.seen().refs[ref], pick(r.w, r.versions[len(r.versions)/2:]...).refs[pick(r.w, ref, refX)]
+	c := r.child(pick(r.w, then, nil))
 	r.submit(pushOf(update(ref, now, then)))
-	for range r.few() - 1 {
-		c := r.child(pick(r.w, now, then, nil))
-		r.submit(pushOf(update(ref, pick(r.w, now, then), c)), c)
+	r.submit(pushOf(update(ref, pick(r.w, now, then), c)), c)
+	if garbage := slices.Collect(r.w.objects.each(r.everReached().minus(r.head().refs.reach()))); garbage != nil {
+		other := refX + refY - ref
+		r.submit(pushOf(update(other, r.head().refs[other], pick(r.w, garbage...))))
 	}
+}
+
+func (r *repo) everReached() (s objectSet) {
+	for _, v := range r.versions {
+		s = s.plus(v.refs.reach())
+	}
+	return s
 }
 
 // nest creates and deletes a, a/b and a/c, which cannot all exist.

@@ -1,0 +1,83 @@
+//go:build mutants
+
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var mutantSeeds = flag.Int("mutant-seeds", 200_000, "how many seeds a mutant may survive")
+
+// A mutant removes one rule from the shipped code, by replacing text that occurs once in a file under internal.
+var mutants = []struct{ name, file, from, to string }{
+	{"rule 2 adopts nothing", "coordinator/repo.go", "orphan != nil {", "false {"},
+	{"rule 2 adopts any epoch's entry", "coordinator/repo.go", "rec.Epoch.Compare(best.GetEpoch()) > 0", "best == nil"},
+	{"rule 2 does not wait for records in progress", "replica/promise.go", "g.promising || g.recording > 0", "g.promising"},
+	{"rule 4 has no epoch in a submission", "coordinator/push.go", "req.Epoch.Compare(g.epoch) != 0 || ", ""},
+	{"rule 4 has a since that is too late", "client/push.go", "s.id, Since: s.since}", "s.id, Since: position - 1}"},
+	{"rule 5 lets a pass a/b", "protocol/conflict.go", "needs = append(needs, Need{Name: folder, Shared: true})", "_ = folder"},
+	{"rule 5 lets a delete pass pushes", "protocol/conflict.go", "return []Need{{}}", `return append(needs, Need{Name: "whole"})`},
+	{"rule 6 votes from ahead", "replica/vote.go", "touched || errors.Is(err, ErrTrimmed)", "errors.Is(err, ErrTrimmed)"},
+	{"rule 6 votes from behind", "replica/vote.go", "waiter{position: asked.Position,", "waiter{position: 0,"},
+	{"rule 7 takes the first vote", "coordinator/ballot.go", "if b.config.Majority(func", "if true || b.config.Majority(func"},
+	{"rule 8 records without exactly n", "replica/stream.go", "} else if o := p.accept(parcel); o == nil {", `} else if e.Position > p.published()+1 {
+		p.write(func() error { return p.Store.Sync() }, func(error) { p.acknowledge(req, true) })
+	} else if o := p.accept(parcel); o == nil {`},
+	{"rule 8 records without the objects", "replica/stream.go", "return errLacking", "continue"},
+	{"rule 9 needs no witness", "coordinator/entry.go", "from.Node == e.Self && len(e.nodes) > 1", "false"},
+	{"rule 10 rejects later arrivals", "coordinator/ballot.go", "p.arrival > b.before", "false"},
+	{"rule 11 commits no entry of its own", "coordinator/resolve.go", "sameEpoch || r.fenced", "true"},
+	{"rule 11 bans nothing", "coordinator/resolve.go", "g.banned[string(asked.Id)] = true", ""},
+	{"rule 12 does not wait for n+1", "client/locate.go", "p.standings[i].reach++", ""},
+	{"rule 12 names no least position", "client/read.go", "Min: place.Position, ", ""},
+	{"rule 12 serves an old map", "replica/read.go", "probe.MapVersion < p.group.promised.GetVersion()", "false"},
+	{"rule 12 does not check the digest", "replica/read.go", "err == nil && !v.Row().State.Holds(refs)", "false"},
+	{"rule 13 leaves a recorded entry for ever", "replica/repo.go", "p.Advance(p.name, p.published()+1)", ""},
+	{"rule 13 takes no snapshot when behind", "replica/mend.go", "p.needSnapshot = p.published() == after", "p.fruitless(sources)"},
+	{"rule 14 makes no routine comparison", "repair/finder.go", "%uint64(compareGap)), f.routine)", "%uint64(compareGap)), func() {})"},
+	{"rule 15 does not wait for durably", "replica/promise.go", "p.write(p.Store.Sync,", "p.write(func() error { return nil },"},
+	{"rule 15 lists without raising the promise", "replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
+	{"rule 16 does not ask the peers", "witness/witness.go", "peers != Old && ", ""},
+	{"rule 16 does not ask control", "witness/witness.go", "!older(own, recorded) && ", ""},
+	{"rule 16 does not count writes", "witness/witness.go", " || own.GetWrites() < seen.GetWrites()", ""},
+}
+
+var firstFailure = regexp.MustCompile(`seed \d+: .*`)
+
+// TestMutants builds the simulator on each mutant, through an overlay so that no
+// file changes, and demands that some seed fails. Run it with
+//
+//	go test -tags mutants ./internal/sim -run Mutants -v -timeout 1h
+func TestMutants(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			original, err := filepath.Abs(filepath.Join("..", m.file))
+			require.NoError(t, err)
+			source, err := os.ReadFile(original)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), m.from), "the mutant no longer applies: %s needs %q once", m.file, m.from)
+
+			mutated, overlay := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replace, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutated}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o600))
+
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-run=^TestSeeds$", ".",
+				"-failures=1", fmt.Sprintf("-seeds=%d", *mutantSeeds)).CombinedOutput()
+			require.Error(t, err, "the mutant survived %d seeds", *mutantSeeds)
+			require.Regexp(t, firstFailure, string(output), "the mutant failed, but not on a seed")
+			t.Logf("%.150s", firstFailure.Find(output))
+		})
+	}
+}
