@@ -37,12 +37,12 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 		switch {
 		case rounds == 0:
 		case errors.As(err, &lacking):
-			if fromAny(t.others, func(node string) error { return t.peers.CopyPack(node, t.repo, lacking.push) }) {
+			if slices.ContainsFunc(t.others, func(node string) bool { return t.peers.CopyPack(node, t.repo, lacking.push) == nil }) {
 				continue
 			}
 		case err == nil:
 			i := slices.IndexFunc(verdicts, func(v verdict) bool { return v.missing != nil })
-			if i >= 0 && fromAny(t.lenders, func(node string) error { return t.peers.Borrow(node, t.repo, shelf, verdicts[i].missing) }) {
+			if i >= 0 && t.borrow(shelf, verdicts[i].missing) {
 				continue
 			}
 		}
@@ -67,8 +67,12 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 	return verdicts, view.Row().State.GetMeta().GetShelf(), err
 }
 
-func fromAny(nodes []string, fetch func(node string) error) bool {
-	return slices.ContainsFunc(nodes, func(node string) bool { return fetch(node) == nil })
+// borrow asks every lender, as one that has nothing to lend does not say so.
+func (t *trial) borrow(shelf uint64, ids [][]byte) (answered bool) {
+	for _, node := range t.lenders {
+		answered = t.peers.Borrow(node, t.repo, shelf, ids) == nil || answered
+	}
+	return answered
 }
 
 // trialFailed deals with a trial that gave no verdict.
