@@ -254,6 +254,9 @@ func (p *repo) flag() {
 // dissent deals with a vote that differed from others'. With no majority to
 // say who is wrong, the digest does.
 func (p *repo) dissent(d *protocol.Dissent) {
+	if !p.group.member() { // The flag would outlive the group's data.
+		return
+	}
 	if d.Outvoted {
 		p.markWrong("outvoted")
 		return
