@@ -61,7 +61,12 @@ func (n *node) reportMoved(ctx context.Context, configs []*protocol.Config) {
 		seen[c] = true
 		return repeated || n.control.Map().Config(c.Group).Version > c.Version
 	})
-	if err := n.control.Moved(ctx, configs); err != nil {
+	// This node may be the new member. Control is then the witness of its copies (rule 16).
+	err := n.report(ctx)
+	if err == nil {
+		err = n.control.Moved(ctx, configs)
+	}
+	if err != nil {
 		n.log.Debug("control has not heard of finished moves", "error", err)
 	}
 }
