@@ -15,6 +15,8 @@ const (
 	// An abstention usually ends within an fsync or two.
 	firstRetry = 2 * time.Millisecond
 	lastRetry  = 100 * time.Millisecond
+	// stuckAfter is the gap between resends from which a coordinator looks for an heir.
+	stuckAfter = 500 * time.Millisecond
 )
 
 // poll puts one question to every member of a group, and asks those again
@@ -110,6 +112,9 @@ func (p *poll) late() {
 		p.resend = min(2*p.resend, lastResend)
 		p.resendAt, p.inFlight = now.Add(p.resend), nil
 	}
+	if p.resend > stuckAfter {
+		p.stepAside()
+	}
 	for _, node := range p.awaited {
 		if g.Env.UpFor(node) == 0 {
 			p.inFlight = without(p.inFlight, node) // Ask as soon as it is back.
@@ -118,6 +123,18 @@ func (p *poll) late() {
 		}
 	}
 	g.calls.Wait(&p.Call, min(p.resendAt.Sub(now), p.deadline.Sub(now)))
+}
+
+// stepAside offers the group to a member that has answered, if this node can
+// count neither on its own disk nor on its link to a third. The others would
+// stay loyal to it, though they may be a majority without it.
+func (p *poll) stepAside() {
+	g := p.reign
+	down := func(node string) bool { return g.Env.UpFor(node) == 0 }
+	heir := slices.IndexFunc(g.nodes, func(node string) bool { return !down(node) && !slices.Contains(p.awaited, node) })
+	if heir >= 0 && slices.Contains(p.awaited, g.Self) && slices.ContainsFunc(p.awaited, down) {
+		g.Env.Send(g.nodes[heir], leadRequest(g.config, g.epoch, true))
+	}
 }
 
 // gather asks every member for a plain yes, and calls done once enough have said it.

@@ -79,6 +79,7 @@ func (c *Coordinator) lead(req request) {
 		g = c.begin(config)
 		g.askers = []request{req}
 		if req.GetLead().Handover {
+			g.handoverAt = c.Env.Now().Add(handoverGap) // The home may be the one that stepped aside.
 			g.claim(req.Epoch)
 		} else {
 			g.canvass(req.Epoch)
@@ -142,7 +143,7 @@ func (g *reign) canvass(highest *protocol.Epoch) {
 
 func (g *reign) claim(highest *protocol.Epoch) {
 	g.epoch = &protocol.Epoch{Version: g.config.Version, Round: highest.GetRound() + 1, Node: g.Self, Nonce: g.Env.Random()}
-	g.gather(g.reignPoll(&protocol.Message_Claim{Claim: &protocol.Claim{}}), g.config.Quorum, func() {
+	g.gather(g.reignPoll(&protocol.Message_Claim{Claim: &protocol.Claim{Config: g.config}}), g.config.Quorum, func() {
 		claims.Inc()
 		g.leading = true
 		for _, req := range g.askers {

@@ -2235,7 +2235,9 @@ func (*Canvass) Descriptor() ([]byte, []int) {
 }
 
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// So that a replica which refuses older maps can hand out this one, with control down too.
+	Config        *Config `protobuf:"bytes,1,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2268,6 +2270,13 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_message_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Claim) GetConfig() *Config {
+	if x != nil {
+		return x.Config
+	}
+	return nil
 }
 
 type Settle struct {
@@ -3143,8 +3152,9 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"$\n" +
 	"\x06Fenced\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\t\n" +
-	"\aCanvass\"\a\n" +
-	"\x05Claim\"\b\n" +
+	"\aCanvass\"9\n" +
+	"\x05Claim\x120\n" +
+	"\x06config\x18\x01 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\b\n" +
 	"\x06Settle\"H\n" +
 	"\aSettled\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.quorate.protocol.RowR\x03row\x12\x14\n" +
@@ -3334,17 +3344,18 @@ var file_internal_protocol_message_proto_depIdxs = []int32{
 	20, // 53: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
 	44, // 54: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
 	42, // 55: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	51, // 56: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	32, // 57: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 58: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 59: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 60: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	2,  // 61: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	44, // 56: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	51, // 57: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	32, // 58: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 59: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 60: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 61: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	2,  // 62: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_message_proto_init() }

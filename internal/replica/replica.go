@@ -100,6 +100,7 @@ func (r *Replica) Receive(from protocol.Peer, m *protocol.Message) {
 	case *protocol.Message_Canvass:
 		r.group(m.Group).canvass(req)
 	case *protocol.Message_Claim:
+		r.Map.Learn(m.GetClaim().Config)
 		if r.group(m.Group).obeys(req) {
 			r.answer(req, protocol.Yes)
 		}
