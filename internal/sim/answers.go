@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"quorate/internal/client"
 	"quorate/internal/protocol"
@@ -35,6 +36,9 @@ func (o *op) checkAnswer(a client.Answer) {
 func (o *op) succeeded(what string) {
 	if o.w.counts[what]++; !o.excused && !o.w.calm && o.w.struck > 0 {
 		o.w.counts["ops that had to succeed after a fault"]++
+		if o.w.now-o.began > time.Second {
+			o.w.counts["ops that had to succeed, and took over 1 s"]++
+		}
 	}
 }
 

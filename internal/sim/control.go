@@ -17,6 +17,8 @@ type control struct {
 	// down and slow count the faults that stop control, and that delay its maps.
 	down, slow int
 	lastDisk   uint64
+	// waiting holds the calls that wait for control to come back.
+	waiting []func()
 }
 
 // record is what control knows of a node's disks.
@@ -73,6 +75,10 @@ func (c *control) write(old *protocol.Config, members, next []*protocol.Member) 
 
 // resume tells every process the map, and plans.
 func (c *control) resume() {
+	for _, retry := range c.waiting {
+		retry()
+	}
+	c.waiting = nil
 	for _, m := range c.w.machines {
 		c.inform(m.process)
 	}
@@ -127,8 +133,11 @@ func (c *control) report(p *process) {
 	r.mark = p.mark()
 }
 
-func (c *control) moved(joint *protocol.Config) {
-	if c.down == 0 && c.config(joint.Group).Version == joint.Version {
+// moved waits for control, and reports the node's mark first.
+func (c *control) moved(p *process, joint *protocol.Config) {
+	if c.down > 0 {
+		c.waiting = append(c.waiting, func() { p.after(0, func() { c.moved(p, joint) }) })
+	} else if c.report(p); c.config(joint.Group).Version == joint.Version {
 		c.w.counts["moves finished"]++
 		c.write(joint, joint.Next, nil)
 	}

@@ -134,6 +134,12 @@ func (d *disk) crash() {
 	}
 }
 
+// putBack undoes writes that were durable.
+func (d *disk) putBack(writes int) {
+	d.synced = max(d.synced-writes, 0)
+	d.images, d.old = d.images[:d.synced+1], true
+}
+
 // change applies edit to a copy of the contents, which replaces them unless it fails.
 func (d *disk) change(edit func(*image) error) error {
 	next := *d.current()

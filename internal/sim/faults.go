@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -14,8 +15,12 @@ type faults struct {
 	// odds is the chance that a message or a write sets off a fault, and left bounds them.
 	odds         float64
 	left, struck int
-	// longest bounds how long one lasts.
-	longest time.Duration
+	// trigger, if set, is the only kind of message that does.
+	trigger reflect.Type
+	// victim, if set, takes them all.
+	victim *machine
+	// shortest and longest bound how long one lasts.
+	shortest, longest time.Duration
 	// lasting counts those that have not ended, and turmoil those of them that hurt every machine.
 	lasting, turmoil int
 	// In a rough run, that share of all steps is late by up to roughest, and maps are always late.
@@ -37,47 +42,68 @@ type blow struct {
 	message *protocol.Message
 }
 
-func allFaults() []fault {
+// maskable lists the faults that must fail no push or read while they strike only a minority.
+func maskable() []fault {
 	return []fault{
-		{"crash", blow.crash}, {"crash", blow.crash}, {"power cut", blow.powerCut}, {"stop", blow.stop}, {"pause", blow.pause},
-		{"cut", blow.cut}, {"isolation", blow.isolate}, {"storm", blow.storm}, {"storm", blow.storm}, {"lie", blow.lie}, {"clock jump", blow.jump}, {"coup", blow.coup},
-		{"stall", blow.stall}, {"full disk", blow.fill}, {"old disk", blow.rollBack}, {"empty disk", blow.wipe},
-		{"damage", blow.damage}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
-		{"move", blow.move}, {"move", blow.move}, {"control down", blow.stopControl}, {"late maps", blow.slowControl},
+		{"crash", blow.crash}, {"stop", blow.stop}, {"pause", blow.pause}, {"cut", blow.cut}, {"isolation", blow.isolate},
+		{"stall", blow.stall}, {"full disk", blow.fill}, {"old disk", blow.rollBack}, {"empty disk", blow.wipe}, {"damage", blow.damage},
+		{"move", blow.move}, {"coup", blow.coup}, {"control down", blow.stopControl}, {"late maps", blow.slowControl},
 	}
+}
+
+func allFaults() []fault {
+	return append(maskable(), []fault{
+		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie},
+		{"clock jump", blow.jump}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
+	}...)
 }
 
 // chooseFaults gives a run only a few kinds, so that each is common enough to meet the others at a bad moment.
 func (w *world) chooseFaults() {
+	if w.chance(0.25) { // One node suffers, for longer than any client would wait.
+		w.victim, w.kinds = pick(w, w.nodes...), shuffled(w, maskable())[:1+w.rng.IntN(5)]
+		w.left, w.shortest, w.longest = 1+w.rng.IntN(8), time.Second, 20*time.Second
+		w.odds = float64(w.left) / 700
+		return
+	}
 	w.kinds = shuffled(w, allFaults())[:1+w.rng.IntN(7)]
 	w.left = pick(w, 1, 3, 8, 20, 40)
 	w.odds = float64(w.left) / pick(w, 500.0, 1000, 1500)
-	w.longest = w.between(20*time.Millisecond, 10*time.Second)
+	w.shortest, w.longest = time.Millisecond, w.between(20*time.Millisecond, 10*time.Second)
 	if w.chance(0.5) {
 		w.roughness, w.roughest = pick(w, 0.03, 0.1, 0.25), w.between(3*time.Millisecond, 300*time.Millisecond)
-		w.kinds = append(w.kinds[:min(len(w.kinds), 3)], fault{"coup", blow.coup}, pick(w, fault{"coup", blow.coup}, fault{"move", blow.move}))
 		w.turmoil++
+	}
+	if w.chance(0.4) { // Most rules are about rival coordinators.
+		w.kinds = append(w.kinds[:min(len(w.kinds), 2)], fault{"split", blow.split}, pick(w, fault{"coup", blow.coup}, fault{"move", blow.move}))
+	}
+	if w.chance(0.5) {
+		w.odds, w.trigger = pick(w, 0.03, 0.1, 0.3), pick(w, kind[*protocol.Message_Run](), kind[*protocol.Message_Vote](),
+			kind[*protocol.Message_Record](), kind[*protocol.Message_Done](), kind[*protocol.Message_Publish]())
 	}
 }
 
+func kind[T protocol.Body]() reflect.Type { return reflect.TypeFor[T]() }
+
 // tempt may set off a fault as a message is sent or a write begins. Faults at random times would mostly find nothing going on.
 func (w *world) tempt(from, to *machine, m *protocol.Message) {
-	if w.left == 0 || w.calm || len(w.ops) == 0 || !w.chance(w.odds) {
+	if w.left == 0 || w.calm || len(w.ops) == 0 || w.trigger != nil && w.trigger != reflect.TypeOf(m.GetBody()) || !w.chance(w.odds) {
 		return
 	}
 	w.left--
-	kind, b := pick(w, w.kinds...), pick(w, blow{from, to, m}, blow{to, from, m}, blow{pick(w, w.machines...), from, m})
+	f, b := pick(w, w.kinds...), pick(w, blow{from, to, m}, blow{to, from, m}, blow{pick(w, w.machines...), from, m})
+	b.machine = cmp.Or(w.victim, b.machine)
 	w.after(pick(w, 0, w.between(10*time.Microsecond, 3*time.Millisecond)), func() {
 		if !w.calm {
-			w.tracef(b.name, "FAULT %s", kind.name)
-			w.counts["fault: "+kind.name]++
+			w.tracef(b.name, "FAULT %s", f.name)
+			w.counts["fault: "+f.name]++
 			w.struck++
-			kind.strike(b)
+			f.strike(b)
 		}
 	})
 }
 
-func (w *world) while() time.Duration { return w.between(time.Millisecond, w.longest) }
+func (w *world) while() time.Duration { return w.between(w.shortest, w.longest) }
 
 // during raises some counters for a time, and then calls end, unless it is nil.
 func (w *world) during(d time.Duration, end func(), counters ...*int) {
@@ -189,6 +215,23 @@ func (b blow) coup() {
 	b.named[pick(b.world, config.Nodes()...)].usurp(config.Group)
 }
 
+// split jams a node's links to the others, one of which takes over. Gateways still reach it, and it suspects nothing.
+func (b blow) split() {
+	b = b.onNode()
+	var links []traffic
+	both := b.chance(0.5)
+	others := slices.DeleteFunc(slices.Clone(b.nodes), func(m *machine) bool { return m == b.machine })
+	for _, other := range others {
+		if links = append(links, traffic{from: other, to: b.machine}); both {
+			links = append(links, traffic{from: b.machine, to: other})
+		}
+	}
+	d := b.between(5*time.Millisecond, time.Second)
+	b.unsettle(d)
+	b.during(d, b.jam(links...))
+	b.after(b.upTo(2*time.Millisecond), func() { pick(b.world, others...).usurp(b.message.GetGroup()) })
+}
+
 func (m *machine) usurp(group uint32) {
 	if p := m.process; p.serving && !p.dead {
 		p.send(m.name, &protocol.Message{
@@ -244,10 +287,7 @@ func (b blow) rollBack() {
 		return
 	}
 	b.crash()
-	d := b.disk
-	back := 1 + b.rng.IntN(pick(b.world, 1, 3, len(d.images)))
-	d.synced = max(d.synced-back, 0)
-	d.images, d.old = d.images[:d.synced+1], true
+	b.disk.putBack(1 + b.rng.IntN(pick(b.world, 1, 3, len(b.disk.images))))
 }
 
 func (b blow) wipe() {

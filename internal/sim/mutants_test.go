@@ -33,6 +33,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 8 records without exactly n", "replica/stream.go", "} else if o := p.accept(parcel); o == nil {", `} else if e.Position > p.published()+1 {
 		p.write(func() error { return p.Store.Sync() }, func(error) { p.acknowledge(req, true) })
 	} else if o := p.accept(parcel); o == nil {`},
+	{"rule 6 does not check the objects", "replica/judge.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
 	{"rule 8 records without the objects", "replica/stream.go", "return errLacking", "continue"},
 	{"rule 9 needs no witness", "coordinator/entry.go", "from.Node == e.Self && len(e.nodes) > 1", "false"},
 	{"rule 10 rejects later arrivals", "coordinator/ballot.go", "p.arrival > b.before", "false"},
@@ -50,12 +51,18 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 16 does not ask the peers", "witness/witness.go", "peers != Old && ", ""},
 	{"rule 16 does not ask control", "witness/witness.go", "!older(own, recorded) && ", ""},
 	{"rule 16 does not count writes", "witness/witness.go", " || own.GetWrites() < seen.GetWrites()", ""},
+
+	// These bring back what the simulator found.
+	{"a vote after the data is gone", "replica/vote.go", "at < position {", "false {"},
+	{"a replay runs rejections", "replica/stream.go", "won.Outcome.Verdict == protocol.Verdict_ACCEPTED {", "true {"},
+	{"a failed leave is not tried again", "replica/promise.go", "g.leaving && err != nil", "false"},
+	{"any loyalty counts", "coordinator/reign.go", "refused && m.Epoch.Compare(highest) == 0:", "refused:"},
 }
 
-var firstFailure = regexp.MustCompile(`seed \d+: .*`)
+var firstFailure = regexp.MustCompile(`seed \d+: .*|FAIL: TestScenarios/\S+`)
 
 // TestMutants builds the simulator on each mutant, through an overlay so that no
-// file changes, and demands that some seed fails. Run it with
+// file changes, and demands that a scenario or a seed fails. Run it with
 //
 //	go test -tags mutants ./internal/sim -run Mutants -v -timeout 1h
 func TestMutants(t *testing.T) {
@@ -73,10 +80,10 @@ func TestMutants(t *testing.T) {
 			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
 			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o600))
 
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-run=^TestSeeds$", ".",
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run=Scenarios|Seeds", ".",
 				"-failures=1", fmt.Sprintf("-seeds=%d", *mutantSeeds)).CombinedOutput()
 			require.Error(t, err, "the mutant survived %d seeds", *mutantSeeds)
-			require.Regexp(t, firstFailure, string(output), "the mutant failed, but not on a seed")
+			require.Regexp(t, firstFailure, string(output), "the mutant failed, but not on a seed or scenario")
 			t.Logf("%.150s", firstFailure.Find(output))
 		})
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"reflect"
+	"slices"
 	"time"
 
 	"quorate/internal/protocol"
@@ -17,19 +18,51 @@ type network struct {
 	// lies makes one machine believe that another is up, if positive, or down.
 	lies   [maxMachines][maxMachines]int
 	storms []*storm
+	jams   []*jam
+}
+
+// traffic matches messages. Each field matches anything if nil.
+type traffic struct {
+	from, to *machine
+	kind     reflect.Type
+}
+
+func (t traffic) matches(from, to *machine, m *protocol.Message) bool {
+	return (t.from == nil || t.from == from) && (t.to == nil || t.to == to) && (t.kind == nil || t.kind == reflect.TypeOf(m.Body))
 }
 
 // storm loses or delays some messages.
 type storm struct {
-	// kind, from and to each match anything if nil.
-	kind     reflect.Type
-	from, to *machine
-	loss     float64
-	delay    time.Duration
+	traffic
+	loss  float64
+	delay time.Duration
 }
 
-func (s *storm) hits(from, to *machine, m *protocol.Message) bool {
-	return (s.from == nil || s.from == from) && (s.to == nil || s.to == to) && (s.kind == nil || s.kind == reflect.TypeOf(m.Body))
+// jam keeps messages from arriving until it is cleared, as a connection does while it retransmits.
+type jam struct {
+	traffic []traffic
+	held    []func()
+}
+
+func (w *world) jam(matching ...traffic) (release func()) {
+	j := &jam{traffic: matching}
+	w.jams = append(w.jams, j)
+	return func() {
+		w.jams = slices.DeleteFunc(w.jams, func(other *jam) bool { return other == j })
+		for _, arrive := range j.held {
+			w.after(w.hiccup(), arrive)
+		}
+		j.held = nil
+	}
+}
+
+func (n *network) jamOf(from, to *machine, m *protocol.Message) *jam {
+	for _, j := range n.jams {
+		if slices.ContainsFunc(j.traffic, func(t traffic) bool { return t.matches(from, to, m) }) {
+			return j
+		}
+	}
+	return nil
 }
 
 func (n *network) linked(a, b *machine) bool {
@@ -60,9 +93,11 @@ func (p *process) send(name string, m *protocol.Message) {
 	mark := p.mark()
 	var arrive func()
 	arrive = func() {
-		switch receiver := to.process; {
-		case receiver.dead || p.muted:
+		switch receiver, j := to.process, p.jamOf(p.machine, to, m); {
+		case receiver.dead || p.muted || p.cuts[p.index][to.index] > 0:
 			p.traceMessage(p.machine, "loses to", to, m)
+		case j != nil:
+			j.held = append(j.held, arrive)
 		case receiver.paused():
 			receiver.after(0, arrive)
 		default:
@@ -77,9 +112,9 @@ func (p *process) route(to *machine, m *protocol.Message) (delay time.Duration, 
 	if to == p.machine {
 		return p.hiccup(), false
 	}
-	delay, lost = 50*time.Microsecond+p.upTo(400*time.Microsecond)+p.hiccup(), p.cuts[p.index][to.index] > 0
+	delay = 50*time.Microsecond + p.upTo(400*time.Microsecond) + p.hiccup()
 	for _, s := range p.storms {
-		if s.hits(p.machine, to, m) {
+		if s.matches(p.machine, to, m) {
 			delay, lost = delay+p.upTo(s.delay), lost || p.chance(s.loss)
 		}
 	}

@@ -44,8 +44,10 @@ type process struct {
 	muted       bool
 	pausedUntil time.Duration
 	skew        time.Duration
-	cluster     *protocol.Map
-	beliefs     [maxMachines]belief
+	// sluggish delays the start of blocking work.
+	sluggish time.Duration
+	cluster  *protocol.Map
+	beliefs  [maxMachines]belief
 
 	clientLoop *loop
 	client     *client.Client
@@ -156,7 +158,7 @@ func (p *process) serve() {
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
 		Disk: p.disk, Peers: peers{p}, Gauge: &repair.Gauge{},
 		Moved: func(c *protocol.Config) {
-			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(c) })
+			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
 		},
 		Damaged: func(err error) { p.failf("%s calls a sound disk damaged: %v", p.name, err) },
 	})

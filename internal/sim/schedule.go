@@ -76,7 +76,7 @@ func (p *process) spawn(work, done func()) {
 	t := p.idle[len(p.idle)-1]
 	p.idle = p.idle[:len(p.idle)-1]
 	t.process, t.work, t.done = p, work, done
-	p.after(p.hiccup(), t.wake)
+	p.after(p.sluggish+p.hiccup(), t.wake)
 }
 
 // hiccup draws what any step may take beyond its due: a message, an fsync, or a wait for a processor.

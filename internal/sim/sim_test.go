@@ -42,7 +42,7 @@ func TestSeeds(t *testing.T) {
 	// A workload that stops reaching these would pass and prove nothing.
 	for _, what := range []string{
 		"pushes ACCEPTED", "pushes STALE", "pushes NAME_CLASH", "pushes CONFLICT", "pushes MISSING_OBJECT",
-"pushes refused", "pushes unknown", "reads", "landings", "snapshots",
+		"pushes refused", "pushes unknown", "reads", "landings", "snapshots",
 		"objects borrowed", "packs copied", "replicas marked wrong", "moves finished", "moves abandoned",
 		"old disks noticed", "old disks that nobody could notice", "ops that had to succeed after a fault",
 	} {

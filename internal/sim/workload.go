@@ -17,6 +17,7 @@ type op struct {
 	gateway *process
 	// floor is the position that had committed when the op began.
 	floor uint64
+	began time.Duration
 	// excused is set if a quorum was lost meanwhile, so that the op may fail.
 	excused bool
 
@@ -237,7 +238,7 @@ func (r *repo) stage(gateway *process, pack *protocol.Pack, data []byte) bool {
 }
 
 func (r *repo) begin(gateway *process) *op {
-	o := &op{repo: r, name: fmt.Sprintf("op%d", len(r.w.ops)), gateway: gateway, floor: r.head().GetPosition()}
+	o := &op{repo: r, name: fmt.Sprintf("op%d", len(r.w.ops)), gateway: gateway, began: r.w.now, floor: r.head().GetPosition()}
 	o.excused = !r.w.quorate(o)
 	r.w.ops[o.name], r.w.open = o, append(r.w.open, o)
 	return o

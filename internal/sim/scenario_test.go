@@ -1,0 +1,303 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/client"
+	"quorate/internal/protocol"
+)
+
+var traceScenarios = flag.Bool("trace-scenarios", false, "print each scenario's trace")
+
+// Scenarios script what seeds meet too rarely to rely on. A seed's run changes with every change of the code, and these do not.
+func TestScenarios(t *testing.T) {
+	for _, scenario := range []struct {
+		name string
+		play func(*scene)
+	}{
+		{"of two recorded entries the later epoch's is adopted", (*scene).rivalEntries},
+		{"a new coordinator waits for a record in progress", (*scene).slowRecord},
+		{"a deposed coordinator rejects nobody on old votes", (*scene).oldVotes},
+		{"a repository created during a move is moved too", (*scene).createDuringMove},
+		{"a disk put back before an unwitnessed write loses nothing", (*scene).unwitnessedWrite},
+		{"a disk put back after it finished its own move is noticed", (*scene).unwitnessedMove},
+		{"failover needs no control, though only the dead node had the new map", (*scene).mapDiesWithCoordinator},
+		{"a node that has left does not vote on its empty disk", (*scene).voteAfterLeaving},
+		{"a node that leaves with a full disk deletes its data later", (*scene).leaveWhileFull},
+		{"an entry that holds a keyed rejection can be adopted", (*scene).keyedRejection},
+		{"two failed claims do not block each other", (*scene).failedClaims},
+		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			s := newScene(t)
+			scenario.play(s)
+			s.finish()
+		})
+	}
+}
+
+func (s *scene) rivalEntries() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.b, kind: records}, traffic{from: s.a, to: s.c, kind: records})
+	s.pushX(s.g1, nil)
+	s.jam(traffic{from: s.b, to: s.a})
+	s.jam(traffic{kind: kind[*protocol.Message_Publish]()})
+	s.elect(s.b)
+	s.accepted(s.pushX(s.g2, nil))
+
+	s.jams = nil // What they held is lost.
+	s.jam(traffic{from: s.b, to: s.a})
+	s.elect(s.c)
+	s.elect(s.a)
+	s.pushX(s.g1, nil)
+}
+
+func (s *scene) slowRecord() {
+	s.create(s.a)
+	toB := s.jam(traffic{from: s.a, to: s.b, kind: records})
+	s.jam(traffic{from: s.a, to: s.c, kind: records}, traffic{from: s.c, to: s.a})
+	s.pushX(s.g1, nil)
+	s.slowly(s.b, toB)
+	s.elect(s.c)
+	s.pushX(s.g2, nil)
+	s.wait(slowWork)
+}
+
+func (s *scene) oldVotes() {
+	s.create(s.a)
+	votes := s.jam(traffic{to: s.a, kind: kind[*protocol.Message_Vote]()})
+	s.pushX(s.g1, nil)
+	s.jam(traffic{from: s.b, to: s.a, kind: claims}, traffic{from: s.b, to: s.a, kind: records}, traffic{from: s.b, to: s.a, kind: settles},
+		traffic{from: s.b, to: s.a, kind: runs})
+	s.elect(s.b)
+	s.accepted(s.pushX(s.g2, nil))
+	s.pushX(s.g1, s.r.head().refs[refX])
+	votes()
+	s.wait(moment)
+}
+
+func (s *scene) createDuringMove() {
+	s.elect(s.b)
+	toA := s.jam(traffic{from: s.b, to: s.a, kind: records})
+	s.jam(traffic{from: s.b, to: s.c, kind: records})
+	s.push(s.g1, creation())
+
+	// B's record is unknown to those who list, and A has not heard the claim.
+	s.jam(traffic{from: s.c, to: s.a, kind: claims}, traffic{from: s.c, to: s.b, kind: kind[*protocol.Message_List]()})
+	s.move(s.a, s.c, s.d)
+	s.tell(s.c)
+	s.elect(s.c)
+	toA()
+	s.wait(moment)
+}
+
+func (s *scene) unwitnessedWrite() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.c})
+	own := s.jam(traffic{from: s.a, to: s.a, kind: records})
+	s.pushX(s.g1, nil)
+	s.jam(traffic{from: s.a, to: s.b})
+	own()
+	s.wait(moment)
+
+	s.a.process.kill()
+	s.jams = nil
+	s.a.disk.putBack(1)
+	s.a.start()
+}
+
+func (s *scene) unwitnessedMove() {
+	s.jam(traffic{to: s.c})
+	s.create(s.a)
+	s.move(s.d, s.b, s.c)
+	s.tell(s.d)
+	s.control.down = 0
+	s.elect(s.d)
+	s.until(func() bool { return !s.control.config(0).Joint() })
+
+	s.d.process.kill()
+	s.d.disk.putBack(2)
+	s.d.start()
+	s.wait(time.Second)
+}
+
+func (s *scene) mapDiesWithCoordinator() {
+	s.create(s.a)
+	s.move(s.b, s.c, s.d)
+	s.tell(s.a)
+	s.a.process.kill()
+	s.wait(time.Second)
+	answer := s.pushX(s.g1, nil)
+	s.wait(time.Second)
+	s.accepted(answer)
+	s.a.start()
+}
+
+func (s *scene) voteAfterLeaving() {
+	s.create(s.a)
+	s.move(s.a, s.b, s.d)
+	s.tell(s.machines...)
+	toD := s.jam(traffic{to: s.d, kind: runs})
+	s.push(s.g1, creation())
+	s.slowly(s.d, toD)
+	s.control.write(s.control.config(0), s.control.config(0).Members, nil)
+	s.tell(s.d)
+	s.wait(slowWork)
+}
+
+func (s *scene) leaveWhileFull() {
+	s.create(s.a)
+	s.during(time.Second, nil, &s.c.disk.full)
+	s.move(s.a, s.b, s.d)
+}
+
+func (s *scene) keyedRejection() {
+	s.create(s.a)
+	first, rival := s.objects.add(nil, 0), s.objects.add(nil, 0)
+	s.accepted(s.push(s.g1, pushOf(update(refMain, nil, first)), first))
+	s.jam(traffic{kind: kind[*protocol.Message_Done]()})
+	s.push(s.g1, &protocol.Push{Op: protocol.Op_OP_LAND, Key: "k", Updates: []*protocol.Update{update(refMain, nil, rival)}}, rival)
+	s.jams = nil
+	for _, node := range s.nodes {
+		node.process.kill()
+		node.start()
+	}
+}
+
+func (s *scene) failedClaims() {
+	s.c.process.kill()
+	s.jam(traffic{from: s.a, to: s.b}, traffic{from: s.b, to: s.a})
+	s.elect(s.a)
+	s.elect(s.b)
+	s.wait(5 * time.Second)
+	s.jams = nil
+	answer := s.push(s.g1, creation())
+	s.wait(time.Second)
+	s.accepted(answer)
+	s.c.start()
+}
+
+func (s *scene) latecomer() {
+	probes := s.jam(traffic{kind: kind[*protocol.Message_Probe]()})
+	early := s.push(s.g1, creation())
+	s.wait(2900 * time.Millisecond)
+	late := s.push(s.g1, creation())
+	s.wait(300 * time.Millisecond)
+	probes()
+	s.wait(time.Second)
+	require.NotEmpty(s.t, early.Reason)
+	s.accepted(late)
+}
+
+const (
+	// moment is long enough for a push, and too short for any timeout but a first retry.
+	moment   = 15 * time.Millisecond
+	slowWork = 60 * time.Millisecond
+)
+
+var claims, settles, runs, records = kind[*protocol.Message_Claim](), kind[*protocol.Message_Settle](),
+	kind[*protocol.Message_Run](), kind[*protocol.Message_Record]()
+
+// scene is a world with one repository on a, b and c, a spare node d, and no
+// fault but what the script does. Control is down, so the script hands out the maps.
+type scene struct {
+	*world
+	t                  *testing.T
+	r                  *repo
+	a, b, c, d, g1, g2 *machine
+}
+
+func newScene(t *testing.T) *scene {
+	w := newWorld(1, nil)
+	if *traceScenarios {
+		w.trace = os.Stdout
+	}
+	t.Cleanup(w.endTasks)
+	w.build(3, 1, 1, 1)
+	w.control.down, w.turmoil = 1, 1
+	nodes := w.control.config(0).Nodes()
+	s := &scene{world: w, t: t, r: w.repos[0], a: w.named[nodes[0]], b: w.named[nodes[1]], c: w.named[nodes[2]], g1: w.gateways[0], g2: w.gateways[1]}
+	for _, node := range w.nodes {
+		if node.disk.fsync = 200 * time.Microsecond; !slices.Contains(nodes, node.name) {
+			s.d = node
+		}
+	}
+	s.wait(time.Second)
+	return s
+}
+
+func (s *scene) until(done func() bool) {
+	for s.failure == nil && !done() {
+		s.step()
+	}
+	require.NoError(s.t, s.failure)
+}
+
+func (s *scene) wait(d time.Duration) {
+	over := false
+	s.after(d, func() { over = true })
+	s.until(func() bool { return over })
+}
+
+// finish loses whatever is still jammed, and heals.
+func (s *scene) finish() {
+	s.jams, s.control.down = nil, 0
+	s.control.resume()
+	s.heal()
+	s.until(func() bool { return s.healed })
+}
+
+func (s *scene) elect(node *machine) {
+	node.usurp(0)
+	s.wait(moment)
+}
+
+func (s *scene) create(coordinator *machine) {
+	s.elect(coordinator)
+	s.accepted(s.push(s.g1, creation()))
+}
+
+// push returns where the answer will be.
+func (s *scene) push(gateway *machine, push *protocol.Push, commits ...*commit) *client.Answer {
+	answer, pack := &client.Answer{}, packOf(commits)
+	if commits != nil {
+		push.Pack = protocol.InlinePack(pack)
+	}
+	s.r.push(gateway.process, push, pack, func(a client.Answer) { *answer = a })
+	s.wait(moment)
+	return answer
+}
+
+func (s *scene) pushX(gateway *machine, old *commit) *client.Answer {
+	c := s.r.child(old)
+	return s.push(gateway, pushOf(update(refX, old, c)), c)
+}
+
+func (s *scene) accepted(answer *client.Answer) {
+	require.Equal(s.t, protocol.Verdict_ACCEPTED, answer.Outcome.GetVerdict(), answer.Reason)
+}
+
+// slowly delays the work that a node starts on what release lets through.
+func (s *scene) slowly(node *machine, release func()) {
+	node.process.sluggish = slowWork
+	release()
+	s.wait(moment)
+	node.process.sluggish = 0
+}
+
+func (s *scene) move(to ...*machine) {
+	s.control.write(s.control.config(0), s.control.config(0).Members, membersOf(to))
+}
+
+func (s *scene) tell(machines ...*machine) {
+	for _, m := range machines {
+		m.process.learn(s.control.configs())
+	}
+	s.wait(moment)
+}
