@@ -26,7 +26,7 @@ const (
 )
 
 var groupsGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
-	Name: "quorate_control_groups", Help: "Groups that are moving, waiting to move, or closed. Only the planner reports it.",
+	Name: "quorate_control_groups", Help: "Groups that are moving, waiting to move, unavailable or closed. Only the planner reports it.",
 }, []string{"state"})
 
 // heartbeat is the value of planKey.
@@ -208,6 +208,7 @@ func (p *planner) move(ctx context.Context, view *View) error {
 	counts := f.count(steps)
 	groupsGauge.WithLabelValues("moving").Set(float64(counts.Moving))
 	groupsGauge.WithLabelValues("waiting").Set(float64(counts.Waiting))
+	groupsGauge.WithLabelValues("unavailable").Set(float64(counts.Unavailable))
 	groupsGauge.WithLabelValues("closed").Set(float64(counts.Closed))
 	if len(rows) > 0 {
 		p.log.Info("changing groups", "now", len(rows), "later", len(steps)-len(rows))

@@ -39,6 +39,12 @@ var (
 	})
 )
 
+// Prometheus sees no rise in a series that appears with its first failures already counted.
+func init() {
+	pushSeconds.WithLabelValues("refused")
+	pushSeconds.WithLabelValues("unknown")
+}
+
 func countSession(transport string, err error) {
 	result := "served"
 	if err != nil {

@@ -1,0 +1,89 @@
+# These expect the scrape job to be named quorate, as in prometheus.yml.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuoratePushesFailing
+        expr: |
+          sum(rate(quorate_gateway_push_seconds_count{outcome=~"refused|unknown"}[5m]))
+            / sum(rate(quorate_gateway_push_seconds_count[5m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of pushes are refused or end unknown. Run quorate status.
+
+      - alert: QuorateGroupsUnavailable
+        expr: max by (state) (quorate_control_groups{state=~"unavailable|closed"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Some groups have no majority, and refuse pushes and reads. Run quorate status.
+
+      - alert: QuorateControlDown
+        expr: absent(quorate_control_groups)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No control is planning, so nothing moves. Pushes and reads go on. Start the controls.
+
+      - alert: QuorateProcessDown
+        expr: up{job="quorate"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The process is down. Start it; a node that stays silent is replaced after the grace period.
+
+      - alert: QuoratePushesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(quorate_gateway_push_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The slowest 1% of pushes take over 250 ms. Look at the disks and at the hottest references.
+
+      - alert: QuorateOverloaded
+        expr: rate(quorate_gateway_busy_total[5m]) > 0 or rate(quorate_coordinator_overloads_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The process keeps refusing work for want of room. Add gateways or nodes, or raise the limits.
+
+      - alert: QuorateRepairStuck
+        expr: min_over_time(quorate_repair_backlog[10m]) > 0 and deriv(quorate_repair_backlog[10m]) >= 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Stale replicas are not getting fewer. Read the node's log.
+
+      - alert: QuorateReplicaWrong
+        expr: increase(quorate_replica_wrong_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A replica was outvoted or damaged, and is repaired from its peers. Check the disk and the memory.
+
+      - alert: QuorateDiskFailing
+        expr: increase(quorate_store_sync_failures_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The node cannot write its log. Mend the disk, or drain the node.
+
+      - alert: QuorateDiskSlow
+        expr: histogram_quantile(0.99, rate(quorate_store_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Syncs take over 100 ms. Pushes do not wait for one slow disk, but they do for two.
+
+      - alert: QuorateDiskFilling
+        expr: |
+          (quorate_store_free_bytes < 5e9 or predict_linear(quorate_store_free_bytes[6h], 86400) < 0)
+            and on (instance) quorate_build_info{role="node"}
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk is nearly full, or will be in a day. Add nodes, or lower this one's weight.
+
+      - alert: QuorateCertificateExpiring
+        expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate ends within 30 days, or cannot be read. Run quorate renew.
