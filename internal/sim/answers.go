@@ -153,10 +153,20 @@ func (m *machine) healthy() bool {
 
 // quorate reports whether an op's gateway and a majority of its replicas are in good order.
 func (w *world) quorate(o *op) bool {
-	return w.turmoil == 0 && o.gateway.healthy() && w.control.config(o.group).Majority(func(member *protocol.Member) bool {
+	return w.turmoil == 0 && o.gateway.healthy() && o.packAtHand() && w.control.config(o.group).Majority(func(member *protocol.Member) bool {
 		m := w.named[member.Node]
 		s := m.disk.current().copies[o.index]
 		return m.healthy() && m.mark().Disk == member.Disk && !s.damaged && !s.row.Wrong
+	})
+}
+
+// packAtHand is false if a move has left the op's staged pack behind.
+func (o *op) packAtHand() bool {
+	pack := o.push.GetPack()
+	return !pack.GetStaged() || slices.ContainsFunc(o.w.control.config(o.group).Members, func(m *protocol.Member) bool {
+		node := o.w.named[m.Node]
+		_, err := node.disk.copyOf(o.repo.name).pack(0, pack)
+		return err == nil && node.healthy()
 	})
 }
 

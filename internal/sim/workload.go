@@ -237,8 +237,8 @@ func (r *repo) stage(gateway *process, pack *protocol.Pack, data []byte) bool {
 	return config.Quorum(holders)
 }
 
-func (r *repo) begin(gateway *process) *op {
-	o := &op{repo: r, name: fmt.Sprintf("op%d", len(r.w.ops)), gateway: gateway, began: r.w.now, floor: r.head().GetPosition()}
+func (r *repo) begin(gateway *process, push *protocol.Push) *op {
+	o := &op{repo: r, name: fmt.Sprintf("op%d", len(r.w.ops)), gateway: gateway, push: push, began: r.w.now, floor: r.head().GetPosition()}
 	o.excused = !r.w.quorate(o)
 	r.w.ops[o.name], r.w.open = o, append(r.w.open, o)
 	return o
@@ -254,8 +254,8 @@ func (o *op) end() {
 }
 
 func (r *repo) push(gateway *process, push *protocol.Push, pack []byte, done func(client.Answer)) {
-	o := r.begin(gateway)
-	o.push, o.pack, push.Pusher = push, pack, o.name
+	o := r.begin(gateway, push)
+	o.pack, push.Pusher = pack, o.name
 	r.w.tracef(gateway.name, "BEGIN %s %s %s", r.name, pushText{push}, pack)
 	if push.Pack.GetStaged() {
 		pack = nil
@@ -291,7 +291,7 @@ func (r *repo) read() {
 }
 
 func (r *repo) locateAndRead(gateway *process, read *protocol.Read, done func()) {
-	o := r.begin(gateway)
+	o := r.begin(gateway, nil)
 	r.w.tracef(gateway.name, "BEGIN %s %s READ", r.name, o.name)
 	finish := func(reading *protocol.Reading, err error) {
 		o.end()
