@@ -34,6 +34,10 @@ type commands struct {
 	Export exportCommand `cmd:"" group:"Operating" help:"Write a stopped node's replica as a bare repository."`
 	Verify verifyCommand `cmd:"" group:"Operating" help:"Check that all replicas are sound and equal."`
 
+	Import  importCommand  `cmd:"" group:"Data in and out" help:"Bring in a repository, or a folder of them. Run it again to bring what is new."`
+	Backup  backupCommand  `cmd:"" group:"Data in and out" help:"Save every repository to a folder, or what has changed since last time."`
+	Restore restoreCommand `cmd:"" group:"Data in and out" help:"Bring a backup into a cluster."`
+
 	Bench benchCommand `cmd:"" group:"Measuring" help:"Generate load, and check its history against the promises."`
 
 	Completion kongplete.InstallCompletions `cmd:"" help:"Print the line that turns on completion in your shell."`

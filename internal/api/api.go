@@ -83,6 +83,7 @@ func New(o Options) *Server {
 		repoPath + "/-/purge":       {"POST": {auth.Admin, s.perform(protocol.Op_OP_PURGE)}},
 		repoPath + "/-/prune":       {"POST": {auth.Admin, s.perform(protocol.Op_OP_PRUNE)}},
 		repoPath + "/-/settings":    {"GET": {auth.Admin, s.settings}, "PATCH": {auth.Admin, s.patchSettings}},
+		repoPath + "/-/description": {"GET": {auth.Admin, s.description}},
 		repoPath + "/-/protections": {"PUT": {auth.Admin, s.protect}, "DELETE": {auth.Admin, s.unprotect}},
 		repoPath + "/-/refs":        {"GET": {auth.Read, s.listRefs}, "POST": {auth.Write, s.updateRefs}},
 		repoPath + "/-/events":      {"GET": {auth.Read, s.events}},

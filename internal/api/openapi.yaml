@@ -87,6 +87,17 @@ paths:
       parameters: [{$ref: "#/components/parameters/ifMatch"}]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
       responses: *settings
+  /repos/{name}/-/description:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: describeRepo
+      summary: Show all of a repository but its references, from one current state.
+      x-scope: admin
+      parameters:
+        - {name: secrets, in: query, description: "Include the webhooks' secrets, for a backup. Needs admin scope over all repositories.", schema: {type: boolean}}
+      responses:
+        "200": {description: The description., content: {application/json: {schema: {$ref: "#/components/schemas/Description"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/protections:
     parameters: *write
     put:
@@ -349,6 +360,14 @@ components:
         position: {$ref: "#/components/schemas/Count"}
         object_format: {$ref: "#/components/schemas/Format"}
         deleted: {$ref: "#/components/schemas/Time"}
+    Description:
+      type: object
+      additionalProperties: false
+      required: [name, generation, head, position, object_format, version, settings]
+      properties:
+        <<: *summary
+        version: {type: string, description: Changes with every write.}
+        settings: {$ref: "#/components/schemas/Settings"}
     Repo:
       type: object
       additionalProperties: false

@@ -39,7 +39,7 @@ type Protection struct {
 	Pushers []string `json:"pushers,omitempty"`
 }
 
-// Webhook is off if URL is empty. No answer has its secret.
+// Webhook is off if URL is empty. Only a backup is told its secret.
 type Webhook struct {
 	URL    string `json:"url"`
 	Secret string `json:"secret,omitempty"`

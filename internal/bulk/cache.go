@@ -14,7 +14,7 @@ import (
 const (
 	defaultCacheBytes = 2 << 30
 	maxAnswers        = 512
-	// keepFor bounds how long objects that were purged stay on the disk. They are never served.
+	// keepFor is how long an answer is kept.
 	keepFor = 5 * time.Minute
 	// headBytes of each answer stay in memory, so that a small one needs no file.
 	headBytes = chunkBytes

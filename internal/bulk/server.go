@@ -115,6 +115,13 @@ func (s *Server) Serve(l net.Listener) error {
 	return nil
 }
 
+// Forget drops the cached answers of a repository.
+func (s *Server) Forget(repo string) { s.service.forget(repo) }
+
+func (s *service) forget(repo string) {
+	s.cache.forget(func(cached string) bool { return cached == repo })
+}
+
 // Close ends every stream, and returns once the store is no longer in use.
 func (s *Server) Close() {
 	s.service.stop()
@@ -170,7 +177,7 @@ func (s *service) with(at *bulkpb.ReadRequest, use func(*store.View) error) (err
 func (s *service) report(repo string, err error) {
 	if errors.Is(err, replica.ErrDamaged) {
 		s.Log.Error("found damage", "repo", repo, "error", err)
-		s.cache.forget(func(cached string) bool { return cached == repo })
+		s.forget(repo)
 		s.Replica.Damaged(repo)
 	}
 }

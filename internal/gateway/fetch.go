@@ -102,7 +102,7 @@ func (g *Gateway) read(s *session, place client.Place, q *wire.Request, read *pr
 	}
 	reading, err := g.Cluster.Read(s.ctx, place, read)
 	if err == nil {
-		err = served(reading.State)
+		err = s.served(reading.State)
 	}
 	if err == nil {
 		err = q.Check(git.Format(reading.State.Meta.Format).Size())

@@ -95,6 +95,8 @@ type session struct {
 	ctx          context.Context
 	repo, pusher string
 	v2           bool
+	// transfer says that an admin is importing or backing up: see api.TransferHeader.
+	transfer bool
 	// prefixes, if there are any, narrow a push.
 	prefixes []string
 	// stateful says that one stream carries the whole conversation, so its end marks nothing.
@@ -156,16 +158,16 @@ func (g *Gateway) current(ctx context.Context, repo string) (client.Place, *refs
 func (g *Gateway) open(s *session) (client.Place, *refs.View, error) {
 	place, view, err := g.current(s.ctx, s.repo)
 	if err == nil {
-		err = served(view.State)
+		err = s.served(view.State)
 	}
 	return place, view, err
 }
 
-func served(state *protocol.State) error {
+func (s *session) served(state *protocol.State) error {
 	switch {
 	case !state.Exists():
 		return errNoRepository
-	case state.Meta.Settings.GetBlocked():
+	case state.Meta.Settings.GetBlocked() && !s.transfer:
 		return errBlocked
 	}
 	return nil

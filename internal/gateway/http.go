@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
 
+	"quorate/internal/api"
 	"quorate/internal/auth"
 	"quorate/internal/git/wire"
 )
@@ -91,6 +93,9 @@ func (g *Gateway) serveHTTP(c *httpConn, grant *auth.Grant, repo string) (err er
 		sizeHint: max(c.r.ContentLength, 0), memory: ticket{gate: g.memory, repo: repo}, conn: c,
 	}
 	defer s.memory.release()
+	if s.transfer = header[api.TransferHeader] != nil; s.transfer && !grant.Allows(repo, auth.Admin) {
+		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, api.TransferHeader, repo)
+	}
 	if service == receivePack {
 		if s.prefixes, err = parsePrefixes(header[PrefixesHeader]...); err != nil {
 			return err

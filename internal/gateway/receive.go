@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/api"
 	"quorate/internal/client"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
@@ -44,6 +45,9 @@ func (g *Gateway) receive(s *session) error {
 	w := &write{
 		repo: s.repo, prefixes: s.prefixes, options: p.Options,
 		push: &protocol.Push{Pusher: s.pusher, Updates: p.Updates},
+	}
+	if s.transfer {
+		w.push.Op, w.push.Pusher = protocol.Op_OP_UPDATE, s.pusher+api.ImportSuffix
 	}
 	if err == nil {
 		err = s.memory.take(sessionBytes + unpaid + int64(p.OptionBytes))

@@ -60,7 +60,8 @@ type node struct {
 
 	witness *witness.Witness
 	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
-	roles atomic.Pointer[roles.Set]
+	roles   atomic.Pointer[roles.Set]
+	streams atomic.Pointer[bulk.Server]
 }
 
 // Run runs a node until ctx ends.
@@ -117,7 +118,7 @@ func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
-		Damaged: n.diskDamaged, Unsound: n.Damaged, Busy: n.busy, Turn: n.turn, Undelivered: n.courier.Note,
+		Damaged: n.diskDamaged, Unsound: n.Damaged, Busy: n.busy, Turn: n.turn, Purged: n.purged, Undelivered: n.courier.Note,
 	})
 	return err
 }
@@ -173,6 +174,7 @@ func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
 		return err
 	}
 	defer streams.Close()
+	n.streams.Store(streams)
 	go func() { n.stop(streams.Serve(bulkPort)) }()
 	n.network.SetServing(true)
 	n.log.Info("serving", "listen", n.cfg.Listen, "disk", n.store.Mark().Disk)
@@ -205,6 +207,12 @@ func (n *node) Await(ctx context.Context, repo string, least uint64) error {
 func (n *node) Damaged(repo string) {
 	if set := n.roles.Load(); set != nil {
 		n.replicaLoop.Do(func() { set.Replica.Suspect(repo) })
+	}
+}
+
+func (n *node) purged(repo string) {
+	if streams := n.streams.Load(); streams != nil {
+		streams.Forget(repo)
 	}
 }
 

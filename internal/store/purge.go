@@ -66,6 +66,7 @@ func (s *Store) purge() error {
 		return err
 	}
 	for name, purge := range due {
+		s.options.Purged(name)
 		err := s.update(name, lazily, func(c *change) error {
 			s.keeper.mu.Lock()
 			defer s.keeper.mu.Unlock()

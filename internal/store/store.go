@@ -53,6 +53,8 @@ type Options struct {
 	Damaged func(error)
 	// Unsound is told that housekeeping or the scrub found one repository damaged.
 	Unsound func(repo string)
+	// Purged is told that a repository's destroyed objects have left the store's files.
+	Purged func(repo string)
 	// Undelivered is told of each state that has events for a webhook, at Open
 	// too, and of the state that follows one. It must not block.
 	Undelivered func(repo string, state *protocol.State)
@@ -89,6 +91,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Unsound == nil {
 		o.Unsound = func(string) {}
+	}
+	if o.Purged == nil {
+		o.Purged = func(string) {}
 	}
 	if o.Busy == nil {
 		o.Busy = func() bool { return false }

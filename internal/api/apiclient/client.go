@@ -119,26 +119,36 @@ func (c *Client) send(ctx context.Context, method, url string, header http.Heade
 		return err
 	}
 	maps.Copy(request.Header, header)
-	response, err := c.HTTP.Do(request)
+	answer, err := c.open(request)
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		e := &api.Error{Status: response.StatusCode}
-		if json.Unmarshal(text, e) != nil || e.Message == "" {
-			e.Message = fmt.Sprintf("%s: %.500s", response.Status, bytes.TrimSpace(text))
-		}
-		return e
-	}
+	defer answer.Close()
 	if out != nil {
-		if err := json.NewDecoder(response.Body).Decode(out); err != nil {
+		if err := json.NewDecoder(answer).Decode(out); err != nil {
 			return fmt.Errorf("reading the answer from %s: %w", url, err)
 		}
 	}
-	_, err = io.Copy(io.Discard, response.Body)
+	_, err = io.Copy(io.Discard, answer)
 	return err
+}
+
+// open returns the body of a successful answer.
+func (c *Client) open(request *http.Request) (io.ReadCloser, error) {
+	response, err := c.HTTP.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	e := &api.Error{Status: response.StatusCode}
+	if json.Unmarshal(text, e) != nil || e.Message == "" {
+		e.Message = fmt.Sprintf("%s: %.500s", response.Status, bytes.TrimSpace(text))
+	}
+	return nil, e
 }
 
 // Status returns the HTTP status behind err, or zero if it is not the server's answer.

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/dustin/go-humanize"
+
+	"quorate/internal/transfer"
+)
+
+type transferFlags struct {
+	clusterFlags
+	Parallel int `default:"16" help:"How many repositories to work on at once."`
+}
+
+// run has do carry out t, and reports on it.
+func (f *transferFlags) run(s *session, t *transfer.Transfer, verb string, do func() (transfer.Report, error)) error {
+	if f.Parallel < 1 {
+		return errors.New("--parallel must be at least 1")
+	}
+	t.Client, t.Parallel, t.Progress = s.Client, f.Parallel, os.Stderr
+	report, err := do()
+	if err != nil {
+		return err
+	}
+	for _, failure := range report.Failed {
+		fmt.Fprintf(os.Stderr, "%s: %s\n", failure.Name, failure.Error)
+		err = fmt.Errorf("%d of %d repositories failed", len(report.Failed), report.Changed+report.Unchanged+len(report.Failed))
+	}
+	return errors.Join(err, output(s.json, report, func(w io.Writer) {
+		fmt.Fprintf(w, "%s: %d. Up to date already: %d. Transferred: %s.\n", verb, report.Changed, report.Unchanged, humanize.IBytes(uint64(report.Bytes)))
+	}))
+}
+
+type pushFlags struct {
+	transferFlags
+	Force     bool     `help:"Overwrite what was written in the cluster since."`
+	SliceSize byteSize `default:"512MiB" help:"Send a larger history in several pushes."`
+}
+
+func (f *pushFlags) transfer() *transfer.Transfer {
+	return &transfer.Transfer{Force: f.Force, SliceBytes: int64(f.SliceSize)}
+}
+
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if *b = byteSize(size); err != nil || *b <= 0 {
+		return fmt.Errorf("%q is not a size, such as 512MiB", text)
+	}
+	return nil
+}
+
+type importCommand struct {
+	pushFlags
+	Name   string `arg:"" help:"The repository; or, for a folder of them, what their names go under."`
+	Source string `arg:"" optional:"" name:"url-or-path" help:"A repository, or a folder of them. A folder may be given alone."`
+}
+
+func (*importCommand) Help() string {
+	return "For example:\n\n  quorate import team/app https://example.com/app.git\n  quorate import /srv/git\n\nA password for the source may be put in QUORATE_SOURCE_TOKEN."
+}
+
+func (c *importCommand) Run(s *session) error {
+	if c.Source == "" {
+		c.Name, c.Source = "", c.Name
+	}
+	t := c.transfer()
+	return c.run(s, t, "Imported", func() (transfer.Report, error) { return t.Import(s.ctx, c.Name, c.Source) })
+}
+
+type backupCommand struct {
+	transferFlags
+	Dest   string `arg:"" type:"path" help:"The backup's folder."`
+	Prefix string `help:"Save only names that start with this."`
+	Full   bool   `help:"Replace each repository's bundles with one new one."`
+}
+
+func (c *backupCommand) Run(s *session) error {
+	t := &transfer.Transfer{}
+	return c.run(s, t, "Saved", func() (transfer.Report, error) { return t.Backup(s.ctx, c.Dest, c.Prefix, c.Full) })
+}
+
+type restoreCommand struct {
+	pushFlags
+	Src     string `arg:"" type:"path" help:"The backup's folder."`
+	Prefix  string `help:"Restore only names that start with this."`
+	Deleted bool   `help:"Restore deleted repositories instead."`
+}
+
+func (c *restoreCommand) Run(s *session) error {
+	t := c.transfer()
+	return c.run(s, t, "Restored", func() (transfer.Report, error) { return t.Restore(s.ctx, c.Src, c.Prefix, c.Deleted) })
+}

@@ -1,0 +1,220 @@
+package forge_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/test/harness"
+)
+
+// backups has two clusters that it shares with others, and a prefix and a folder of its own.
+type backups struct {
+	*testing.T
+	from, to  *harness.Cluster
+	repo, dir string
+}
+
+func (b backups) save() (changed int) {
+	return report(b.T, b.from, "backup", b.dir, "--prefix", b.repo).Changed
+}
+
+func (b backups) bundles() []string {
+	files, err := filepath.Glob(filepath.Join(b.dir, b.repo+".git", "*.bundle"))
+	require.NoError(b, err)
+	return files
+}
+
+func (b backups) imported(format git.Format) *gittest.Repo {
+	source := varied(b.T, format)
+	b.from.Quorate("import", b.repo, source.Dir)
+	return source
+}
+
+func (b backups) requireRestored(source *gittest.Repo) {
+	b.Helper()
+	require.Equal(b, listing(source, "."), listing(source, b.to.Remote(0, b.repo)))
+	b.to.Quorate("verify", b.repo)
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	from, to := harness.Start(t), harness.Start(t)
+	for name, scenario := range map[string]func(backups){
+		"increments-in-sha1":                  func(b backups) { incrementsAreBundles(b, git.SHA1) },
+		"increments-in-sha256":                func(b backups) { incrementsAreBundles(b, git.SHA256) },
+		"settings-come-back-last":             settingsComeBackLast,
+		"deleted-and-made-anew":               deletedAndMadeAnew,
+		"newer-data-is-spared":                newerDataIsSpared,
+		"damage-is-found-and-restore-resumes": damageIsFoundAndRestoreResumes,
+		"a-crash-leaves-the-last-backup":      aCrashLeavesTheLastBackup,
+		"nothing-leads-out-of-the-folder":     nothingLeadsOutOfTheFolder,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario(backups{t, from.For(t), to.For(t), "team/" + name, t.TempDir()})
+		})
+	}
+}
+
+func incrementsAreBundles(b backups, format git.Format) {
+	source := b.imported(format)
+	require.Equal(b, 1, b.save())
+	require.Zero(b, b.save())
+	source.Git("clone", b.bundles()[0], b.TempDir())
+	for _, change := range []func(){
+		func() { rewrite(source) },
+		func() { source.Git("update-ref", "refs/pull/1/head", "HEAD~") },
+		func() { source.Git("tag", "--delete", "blob") },
+		func() { source.Commit("fourth", "b", "4") },
+	} {
+		change()
+		b.from.Quorate("import", b.repo, source.Dir)
+		require.Less(b, report(b.T, b.from, "backup", b.dir, "--prefix", b.repo).Bytes, int64(10_000))
+	}
+	require.Len(b, b.bundles(), 5)
+
+	stock := gittest.New(b, format)
+	for _, bundle := range b.bundles() {
+		stock.Git("bundle", "verify", bundle)
+		stock.Git("fetch", "--update-head-ok", "--prune", bundle, "+refs/*:refs/*")
+	}
+	stock.Git("fsck", "--strict")
+	require.Equal(b, listing(source, "."), listing(stock, "."))
+
+	b.to.Quorate("restore", b.dir)
+	b.requireRestored(source)
+	b.from.Quorate("backup", b.dir, "--prefix", b.repo, "--full")
+	require.Len(b, b.bundles(), 1)
+	require.Equal(b, 1, report(b.T, b.to, "restore", b.dir).Unchanged)
+}
+
+func settingsComeBackLast(b backups) {
+	source := b.imported(git.SHA1)
+	b.from.Quorate("repo", "create", b.repo+"/empty", "--default-branch=dev", "--object-format=sha256")
+	hook := &api.Webhook{URL: "http://127.0.0.1:" + strings.Split(b.to.URLs[0], ":")[2] + "/healthz", Secret: hookSecret}
+	_, err := b.from.API.Configure(b.Context(), b.repo, api.Settings{
+		Landing: new(true), ReadOnly: new(true), Blocked: new(true), Hidden: &[]string{"refs/pull/"}, PreReceive: hook, PostReceive: hook,
+		Protections: &[]api.Protection{{Pattern: "refs/*", Pushers: []string{"nobody"}}},
+	})
+	require.NoError(b, err)
+	require.Equal(b, 2, b.save())
+	b.to.Quorate("restore", b.dir)
+	for _, name := range []string{b.repo, b.repo + "/empty"} {
+		was, err := b.from.API.Describe(b.Context(), name, true)
+		require.NoError(b, err)
+		is, err := b.to.API.Describe(b.Context(), name, true)
+		require.NoError(b, err)
+		require.Equal(b, was.Settings, is.Settings)
+		require.Equal(b, was.ObjectFormat, is.ObjectFormat)
+		require.Equal(b, name == b.repo, is.Settings.PreReceive.Secret == hookSecret)
+	}
+	b.to.Quorate("repo", "settings", b.repo, "--no-blocked")
+	b.requireRestored(source)
+}
+
+func deletedAndMadeAnew(b backups) {
+	first := b.imported(git.SHA1)
+	b.save()
+	require.Zero(b, report(b.T, b.to, "backup", b.dir, "--prefix", b.repo).Changed, "a cluster that never had it changed its backup")
+	b.from.Quorate("repo", "delete", b.repo)
+	require.Equal(b, 1, b.save())
+	require.Zero(b, b.save())
+	b.to.Try("restore", b.dir).Fails(b, "no such repository")
+	b.to.Quorate("restore", b.dir, "--deleted")
+	b.requireRestored(first)
+
+	second := b.imported(git.SHA256)
+	b.save()
+	require.Len(b, b.bundles(), 2, "the earlier generation is kept")
+	b.to.Try("restore", b.dir, "--force").Fails(b, "delete that first")
+	b.to.Quorate("repo", "delete", b.repo)
+	b.to.Try("restore", b.dir).Fails(b, "it was deleted in this cluster")
+	b.to.Quorate("restore", b.dir, "--force")
+	b.requireRestored(second)
+}
+
+func newerDataIsSpared(b backups) {
+	source := b.imported(git.SHA1)
+	b.save()
+	b.to.Quorate("restore", b.dir)
+	remote := b.to.Remote(0, b.repo)
+	for _, newer := range []func(){
+		func() { source.Git("push", remote, "trunk:refs/heads/newer") },
+		func() { source.Git("push", remote, ":old/topic") },
+		func() { b.to.Quorate("repo", "settings", b.repo, "--read-only") },
+		func() {
+			source.Git("push", remote, "trunk:main")
+			b.to.Quorate("repo", "protect", b.repo, "refs/*", "--no-force")
+		},
+	} {
+		newer()
+		position := b.to.Show(b.repo).Position
+		b.to.Try("restore", b.dir).Fails(b, "give --force")
+		require.Equal(b, position, b.to.Show(b.repo).Position)
+		b.to.Quorate("restore", b.dir, "--force")
+		b.requireRestored(source)
+	}
+}
+
+func damageIsFoundAndRestoreResumes(b backups) {
+	source := b.imported(git.SHA1)
+	b.save()
+	rewrite(source)
+	b.from.Quorate("import", b.repo, source.Dir)
+	b.save()
+	first := b.bundles()[0]
+	sound, err := os.ReadFile(first)
+	require.NoError(b, err)
+	require.NoError(b, os.WriteFile(first, sound[:len(sound)/2], 0o600))
+	b.to.Try("restore", b.dir).Fails(b, "does not match its checksum")
+	b.to.Try("backup", b.dir, "--prefix", b.repo).Fails(b, "its restore has not finished")
+
+	require.Equal(b, 1, b.save(), "a short bundle is replaced")
+	b.to.Quorate("restore", b.dir)
+	b.requireRestored(source)
+}
+
+func aCrashLeavesTheLastBackup(b backups) {
+	source := b.imported(git.SHA1)
+	b.save()
+	manifest := filepath.Join(b.dir, b.repo+".git", "manifest.json")
+	before, err := os.ReadFile(manifest)
+	require.NoError(b, err)
+	source.Git("push", b.from.Remote(0, b.repo), "trunk:refs/heads/later")
+	b.save()
+
+	// As if the run had ended with its bundle in place, and its manifest half written.
+	partial := filepath.Join(filepath.Dir(manifest), "partial-1")
+	require.NoError(b, os.WriteFile(partial, before[:10], 0o600))
+	require.NoError(b, os.WriteFile(manifest, before, 0o600))
+	b.to.Quorate("restore", b.dir)
+	b.requireRestored(source)
+
+	source.Git("push", b.from.Remote(0, b.repo), "trunk:refs/heads/latest")
+	b.save()
+	require.NoFileExists(b, partial)
+	require.Len(b, b.bundles(), 2)
+}
+
+func nothingLeadsOutOfTheFolder(b backups) {
+	b.imported(git.SHA1)
+	outside := b.TempDir()
+	require.NoError(b, os.Symlink(outside, filepath.Join(b.dir, "team")))
+	b.from.Try("backup", b.dir, "--prefix", b.repo).Fails(b, "escapes")
+	require.NoError(b, os.Remove(outside), "it is not empty")
+	require.NoError(b, os.Remove(filepath.Join(b.dir, "team")))
+
+	b.save()
+	manifest := filepath.Join(b.dir, b.repo+".git", "manifest.json")
+	text, err := os.ReadFile(manifest)
+	require.NoError(b, err)
+	require.NoError(b, os.WriteFile(manifest, []byte(strings.Replace(string(text), `"file": "`, `"file": "../../../`, 1)), 0o600))
+	b.to.Try("restore", b.dir).Fails(b, "escapes")
+}

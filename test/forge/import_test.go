@@ -1,0 +1,147 @@
+package forge_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/transfer"
+	"quorate/test/harness"
+)
+
+// report runs a transfer that must succeed.
+func report(t *testing.T, c *harness.Cluster, args ...string) (r transfer.Report) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(c.Quorate(append(args, "--json")...)), &r))
+	return r
+}
+
+// varied returns a repository with every kind of reference, whose HEAD is trunk.
+func varied(t *testing.T, format git.Format) *gittest.Repo {
+	source := gittest.New(t, format)
+	source.Commit("first", "large", noise(100_000))
+	source.Git("branch", "old/topic")
+	source.Git("checkout", "--quiet", "-b", "trunk")
+	source.Env = []string{"GIT_COMMITTER_DATE=1700000100 +0000"}
+	source.Commit("second", "a", "2")
+	source.Git("tag", "--annotate", "--message=v1", "v1")
+	source.Git("tag", "blob", "HEAD:a")
+	source.Git("update-ref", "refs/pull/1/head", source.Git("commit-tree", "-m", "pull", "-p", "HEAD", "HEAD^{tree}"))
+	source.Git("update-ref", "refs/stash", "HEAD")
+	return source
+}
+
+// rewrite forces, deletes and replaces references, and moves HEAD.
+func rewrite(source *gittest.Repo) {
+	source.Git("checkout", "--quiet", "main")
+	source.Git("branch", "--delete", "--force", "trunk", "old/topic")
+	source.Commit("third", "b", "3")
+	source.Git("branch", "old")
+	source.Git("tag", "--force", "v1", "HEAD")
+	source.Git("update-ref", "refs/pull/1/head", "HEAD")
+}
+
+func TestImport(t *testing.T) {
+	t.Parallel()
+	shared := harness.Start(t)
+	for kind, scheme := range map[string]string{"path": "", "url": "file://"} {
+		t.Run("from a "+kind+", and again", func(t *testing.T) {
+			gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+				c, source, name := shared.For(t), varied(t, format), kind+"/"+format.String()
+				require.Equal(t, 1, report(t, c, "import", name, scheme+source.Dir).Changed)
+				require.Equal(t, listing(source, "."), listing(source, c.Remote(0, name)))
+				require.Equal(t, transfer.Report{Unchanged: 1, Failed: []transfer.Failure{}}, report(t, c, "import", name, scheme+source.Dir))
+
+				c.Quorate("repo", "settings", name, "--hidden=refs/pull/")
+				rewrite(source)
+				if again := report(t, c, "import", name, scheme+source.Dir); kind == "path" {
+					require.Less(t, again.Bytes, int64(10_000))
+				}
+				require.Equal(t, listing(source, "."), listing(source, c.Remote(0, name)))
+			})
+		})
+	}
+	t.Run("spares what was pushed since", func(t *testing.T) {
+		c, source := shared.For(t), varied(t, git.SHA1)
+		c.Quorate("import", "live", source.Dir)
+		source.Git("push", c.Remote(0, "live"), source.Commit("only in the cluster").String()+":refs/heads/trunk")
+		source.Git("reset", "--hard", "HEAD~")
+		before := listing(source, c.Remote(0, "live"))
+		c.Try("import", "live", source.Dir).Fails(t, "in refs/heads/trunk: give --force")
+		require.Equal(t, before, listing(source, c.Remote(0, "live")))
+		c.Quorate("import", "live", source.Dir, "--force")
+		require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "live")))
+	})
+	t.Run("a folder, past one that fails", func(t *testing.T) {
+		c, source, dir := shared.For(t), varied(t, git.SHA1), t.TempDir()
+		source.Git("clone", "--mirror", ".", filepath.Join(dir, "team/a.git"))
+		source.Git("init", "--bare", "--initial-branch=dev", filepath.Join(dir, "empty.git"))
+		source.Git("init", "--bare", filepath.Join(dir, "bad name.git"))
+		source.Git("clone", "--bare", "--depth=1", "file://"+source.Dir, filepath.Join(dir, "shallow.git"))
+		result := c.Try("import", "all", dir)
+		result.Fails(t, "2 of 4 repositories failed")
+		result.Fails(t, "invalid repository name")
+		result.Fails(t, "shallow clone")
+		require.Equal(t, "all/empty\nall/team/a", c.Quorate("repo", "list", "all/"))
+		require.Equal(t, "refs/heads/dev", c.Show("all/empty").Head)
+	})
+	t.Run("no process is given a password", func(t *testing.T) {
+		c, source, bin := shared.For(t), varied(t, git.SHA1), t.TempDir()
+		c.Quorate("import", "first", source.Dir)
+		trace := filepath.Join(bin, "trace")
+		harness.Run(t, []string{"GIT_TRACE=" + trace}, "import", "second", c.Remote(1, "first"), "--dir", c.Dir).OK(t)
+		require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "second")))
+		commands, err := os.ReadFile(trace)
+		require.NoError(t, err)
+		require.Contains(t, string(commands), "remote-http")
+		require.NotContains(t, string(commands), c.Token)
+
+		result := c.Try("import", "third", c.Remote(1, "absent"))
+		result.Fails(t, "not found")
+		require.NotContains(t, result.Stderr, c.Token)
+		c.Try("repo", "show", "third").Fails(t, "no such repository")
+	})
+	t.Run("only an admin may transfer", func(t *testing.T) {
+		c := shared.For(t)
+		work := c.NewRepo("guarded")
+		token := c.Quorate("token", "create", "--repo=guarded", "--scope=write")
+		_, err := work.Try(nil, "-c", "http.extraHeader=Quorate-Transfer: true", "ls-remote", c.RemoteAs(token, 0, "guarded"))
+		require.ErrorContains(t, err, "needs admin scope")
+	})
+}
+
+func TestAHistoryOverThePackLimitGoesInSlices(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	configure(t, c, "[limits]", "max_pack_bytes = 300000", "gateway1")
+	source := varied(t, git.SHA1)
+	for i := range 6 {
+		source.Git("checkout", "--quiet", "-b", fmt.Sprint("side", i))
+		source.Commit("side", fmt.Sprint("side", i), noise(70_000))
+		source.Git("checkout", "--quiet", "trunk")
+		source.Commit("trunk", fmt.Sprint("trunk", i), noise(70_000))
+		source.Git("merge", "--quiet", "--no-edit", fmt.Sprint("side", i))
+	}
+	source.Commit("too large", "huge", noise(400_000))
+	c.Try("import", "big", source.Dir).Fails(t, "max_pack_bytes")
+	require.Contains(t, c.Quorate("repo", "refs", "big"), "refs/quorate/slices/")
+
+	source.Git("reset", "--hard", "HEAD~")
+	require.Less(t, report(t, c, "import", "big", source.Dir).Bytes, int64(10_000), "the slices were sent again")
+	require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "big")))
+
+	dir := t.TempDir()
+	c.Quorate("backup", dir)
+	c.Quorate("repo", "purge", "big", "--yes")
+	c.Quorate("restore", dir, "--force")
+	require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "big")))
+	require.Greater(t, strings.Count(c.Quorate("repo", "events", "big"), "refs/quorate/slices/"), 3)
+	c.Quorate("verify")
+}
