@@ -64,6 +64,8 @@ type Target struct {
 	Baseline string
 	// Progress, unless nil, is told as each phase begins.
 	Progress func(phase string)
+	// Enough, once it is closed, ends the load before its duration. The history is still checked.
+	Enough <-chan struct{}
 }
 
 // Workload is one kind of traffic: a Fleet, Race, Monorepo or Contend. It serves one run.
@@ -80,6 +82,7 @@ type run struct {
 	Options
 	baseline bool
 	client   *smart.Client
+	enough   <-chan struct{}
 	// id goes into all content, so that a seed that is used again still pushes new objects.
 	id string
 	// zero is the end of the warm-up, from which all times count.
@@ -107,7 +110,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if err := protocol.ValidRepoName(options.Prefix + "r"); err != nil {
 		return nil, fmt.Errorf("--prefix: %w", err)
 	}
-	r := &run{Options: options, baseline: target.Baseline != "", client: client, id: strconv.FormatInt(time.Now().UnixMicro(), 36)}
+	r := &run{Options: options, baseline: target.Baseline != "", client: client, enough: target.Enough, id: strconv.FormatInt(time.Now().UnixMicro(), 36)}
 
 	progress("setting up")
 	name, repos, err := workload.setUp(ctx, r)
@@ -177,7 +180,16 @@ func sleepUntil(ctx context.Context, t time.Time) bool {
 
 func (r *run) now() time.Duration { return time.Since(r.zero) }
 
-func (r *run) over(ctx context.Context) bool { return r.now() >= r.Duration || ctx.Err() != nil }
+func (r *run) over(ctx context.Context) bool { return r.now() >= r.Duration || r.cutShort(ctx) }
+
+func (r *run) cutShort(ctx context.Context) bool {
+	select {
+	case <-r.enough:
+		return true
+	default:
+		return ctx.Err() != nil
+	}
+}
 
 // rng returns one of the seed's streams.
 func (r *run) rng(stream int) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, uint64(stream))) }

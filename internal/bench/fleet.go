@@ -171,7 +171,7 @@ func (f *Fleet) openLoop(ctx context.Context, r *run) {
 	}
 	gaps, meanGap := r.rng(0), float64(time.Second)/(f.Rate*float64(1+r.Reads))
 	started := 0
-	for a := (arrival{1, -r.Warmup}); a.due < r.Duration && ctx.Err() == nil; a = (arrival{a.number + 1, a.due + time.Duration(gaps.ExpFloat64()*meanGap)}) {
+	for a := (arrival{1, -r.Warmup}); a.due < r.Duration && !r.cutShort(ctx); a = (arrival{a.number + 1, a.due + time.Duration(gaps.ExpFloat64()*meanGap)}) {
 		time.Sleep(a.due - r.now())
 		select {
 		case arrivals <- a:

@@ -1,0 +1,164 @@
+package faults_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api"
+	"quorate/internal/bench"
+	"quorate/internal/store/storetest"
+	"quorate/test/harness"
+)
+
+// Every node is altered in turn, and so once the coordinator's.
+func TestAlteredReplicaIsOutvotedServesNothingAndIsRepaired(t *testing.T) {
+	c := newTrial(t)
+	work := c.NewRepo("altered")
+	old := work.Commit("old")
+	for _, node := range nodes {
+		for _, readFirst := range []bool{false, true} {
+			next := work.Commit("next").String()
+			tip := work.Commit("tip").String()
+			work.Git("push", "--force", "origin", "main")
+			c.Converge("altered")
+
+			// With all stopped, no gateway has the references cached and no node has taken over.
+			c.Stop(slices.Concat(gateways, nodes)...)
+			require.NoError(t, storetest.SetRef(c.Process(node).Data, "altered", "refs/heads/main", old.Bytes()))
+			c.Up()
+			c.awaitReplica("altered", node, api.Current)
+			for gateway := 0; readFirst && gateway < len(gateways); gateway++ {
+				require.Contains(t, work.Git("ls-remote", c.Remote(gateway, "altered"), "main"), tip)
+				clone := filepath.Join(t.TempDir(), "clone")
+				work.Git("clone", "--bare", c.Remote(gateway, "altered"), clone)
+				require.Equal(t, tip, work.Git("--git-dir", clone, "rev-parse", "main"))
+			}
+
+			_, err := c.API.UpdateRefs(t.Context(), "altered", "", api.Update{Ref: "refs/heads/main", Old: old.String(), New: &next})
+			var lost *api.Error
+			require.ErrorAs(t, err, &lost, "only the altered replica could accept this")
+			require.Equal(t, []api.Ref{{Ref: "refs/heads/main", ID: tip}}, lost.Refs)
+			_, err = c.API.UpdateRefs(t.Context(), "altered", "", api.Update{Ref: "refs/heads/main", Old: tip, New: &next})
+			require.NoError(t, err)
+
+			c.Converge("altered")
+			require.Positive(t, c.count("quorate_replica_wrong_total", node))
+			require.Equal(t, c.count("quorate_replica_wrong_total", node), c.count("quorate_replica_wrong_total", nodes...), "a sound replica was blamed")
+			c.Quorate("verify")
+		}
+	}
+	c.requireIdenticalDisks("altered")
+}
+
+func TestBadPackIsNeverServedAndIsRepaired(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{"missing": os.Remove, "damaged": flipMiddleByte} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrial(t)
+			packsOn := func(node string) []string {
+				packs, err := filepath.Glob(filepath.Join(c.Process(node).Data, "packs", "*", "*.pack"))
+				require.NoError(t, err)
+				return packs
+			}
+			// Each node spoils a repository of its own, whose push is too large for anything but a pack.
+			var spoiled []string
+			for _, node := range nodes {
+				others := packsOn(node)
+				work, noise := c.NewRepo(node), make([]byte, 2<<20)
+				_, _ = rand.Read(noise)
+				work.Commit("large", "noise", string(noise))
+				work.Git("push", "origin", "main")
+				c.Converge(node)
+				own := slices.DeleteFunc(packsOn(node), func(pack string) bool { return slices.Contains(others, pack) })
+				require.NotEmpty(t, own)
+				spoiled = append(spoiled, own...)
+			}
+			c.Stop(nodes...)
+			for _, pack := range spoiled {
+				require.NoError(t, damage(pack))
+			}
+			c.Up()
+
+			for _, repo := range nodes {
+				for gateway := range gateways {
+					c.git.Git("clone", "--bare", c.Remote(gateway, repo), filepath.Join(t.TempDir(), "clone"))
+				}
+			}
+			harness.Eventually(t, func() error {
+				if result := c.Try("verify"); result.Code != 0 {
+					return fmt.Errorf("%s%s", result.Stdout, result.Stderr)
+				}
+				return nil
+			})
+			c.requireIdenticalDisks(nodes...)
+		})
+	}
+}
+
+func flipMiddleByte(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	data[len(data)/2] ^= 0xff
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+func TestOldDiskCannotHelpToForgetAPush(t *testing.T) {
+	c := newTrial(t)
+	work := c.NewRepo("quiet")
+	work.Commit("first")
+	work.Git("push", "origin", "main")
+	c.Converge("quiet")
+	l := c.startLoad("fleet/", fleet())
+	c.Kill("node1")
+	old := c.copyDisk("node1")
+	c.Up()
+	c.awaitHealth()
+
+	// Only node1 and node2 get this push. Then node1's old disk and node3 are a majority that never saw it.
+	c.Kill("node3")
+	tip := work.Commit("second").String()
+	work.Git("push", "origin", "main")
+	c.Pause("node2")
+	c.Kill("node1")
+	c.replaceDisk("node1", old)
+	c.TryUp("--timeout=1ms")
+	if listing, err := work.Try(nil, "ls-remote", "origin"); err == nil {
+		require.Contains(t, string(listing), tip)
+	} else {
+		require.ErrorContains(t, err, "no quorum")
+	}
+
+	c.Resume("node2")
+	c.awaitHealth()
+	l.finish(noQuorum)
+	require.Contains(t, work.Git("ls-remote", "origin"), tip)
+	c.requireIdenticalDisks(append(l.repos, "quiet")...)
+	require.Equal(t, 1, c.rejoins("node1"))
+}
+
+func TestEmptyDiskIsRefilledUnderLoad(t *testing.T) {
+	c := newTrial(t)
+	l := c.startLoad("fleet/", &bench.Fleet{Repos: 2000, Rate: 100, Clients: 1, Zipf: 1.5, Writers: 64})
+	c.Kill("node2")
+	c.replaceDisk("node2", t.TempDir())
+	c.Up()
+	c.awaitHealth()
+	// From here on every push needs the refilled disk.
+	c.Kill("node1")
+	l.finish()
+	c.Up()
+	c.awaitHealth()
+	c.Quorate("verify")
+	c.requireIdenticalDisks("fleet/r0", "fleet/r1", "fleet/r1999")
+	require.Equal(t, 1, c.rejoins("node2"))
+}

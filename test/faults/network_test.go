@@ -1,0 +1,147 @@
+package faults_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+)
+
+// network is a proxy at each node's advertised address. It ends TLS with the
+// cluster's own keys, because only the caller's certificate says who is calling.
+type network struct {
+	keys map[string]*tls.Config
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	cut     map[link]bool
+}
+
+type link struct{ from, to string }
+
+// interpose restarts the nodes behind proxies.
+func (c *trial) interpose() *network {
+	c.t.Helper()
+	n := &network{keys: map[string]*tls.Config{}, cut: map[link]bool{}}
+	n.changed = sync.NewCond(&n.mu)
+	c.t.Cleanup(n.heal)
+	file := func(name string) string { return filepath.Join(c.Dir, "config", name, "config.toml") }
+	load := func(name string, cfg config.File) {
+		require.NoError(c.t, config.Load(file(name), cfg))
+		keys, err := auth.TLS(cfg.Common())
+		require.NoError(c.t, err)
+		n.keys[name] = keys
+	}
+	for _, gateway := range gateways {
+		load(gateway, config.DefaultGateway())
+	}
+	for _, node := range nodes {
+		load(node, config.DefaultNode())
+	}
+
+	c.Stop(nodes...)
+	for i, node := range nodes {
+		// The node leaves its port too, or whoever remembers that would go round the proxy.
+		address := fmt.Sprint("127.0.0.1:", c.Port+90+i)
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", n.keys[node])
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+				go n.connect(caller.(*tls.Conn), node, address)
+			}
+		}()
+		text, err := os.ReadFile(file(node))
+		require.NoError(c.t, err)
+		settings := fmt.Appendf(nil, "listen = '%s'\nadvertise = '%s'", address, listener.Addr())
+		text = regexp.MustCompile(`(?m)^listen = .*\nadvertise = .*$`).ReplaceAll(text, settings)
+		require.NoError(c.t, os.WriteFile(file(node), text, 0o600))
+	}
+	c.Up()
+	c.awaitHealth()
+	return n
+}
+
+func (n *network) connect(caller *tls.Conn, node, address string) {
+	defer caller.Close()
+	if caller.Handshake() != nil {
+		return
+	}
+	state := caller.ConnectionState()
+	from := auth.PeerOf(state).Name
+	keys := n.keys[from].Clone()
+	if keys.ServerName = node; state.NegotiatedProtocol != "" {
+		keys.NextProtos = []string{state.NegotiatedProtocol}
+	}
+	callee, err := tls.Dial("tcp", address, keys)
+	if err != nil {
+		return
+	}
+	go n.carry(link{from, node}, caller, callee)
+	n.carry(link{node, from}, callee, caller)
+}
+
+// carry holds back what a cut link is sent, its closing too, and delivers it late, as TCP would.
+func (n *network) carry(l link, from, to net.Conn) {
+	defer to.Close()
+	buffer := make([]byte, 32<<10)
+	for {
+		size, err := from.Read(buffer)
+		n.mu.Lock()
+		for n.cut[l] {
+			n.changed.Wait()
+		}
+		n.mu.Unlock()
+		if _, failed := to.Write(buffer[:size]); err != nil || failed != nil {
+			return
+		}
+	}
+}
+
+// block stops what the first processes send to the second.
+func (n *network) block(senders, receivers []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, from := range senders {
+		for _, to := range receivers {
+			n.cut[link{from, to}] = from != to
+		}
+	}
+}
+
+func (n *network) split(a, b []string) {
+	n.block(a, b)
+	n.block(b, a)
+}
+
+func (n *network) heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.cut)
+	n.changed.Broadcast()
+}
+
+var everyone = slices.Concat(nodes, gateways)
+
+// partitions are the ways to cut one node off.
+var partitions = map[string]func(n *network, node []string){
+	"from all":          func(n *network, node []string) { n.split(node, everyone) },
+	"from its peers":    func(n *network, node []string) { n.split(node, nodes) },
+	"from the gateways": func(n *network, node []string) { n.split(node, gateways) },
+	"from one peer":     func(n *network, node []string) { n.split(node, except(nodes, node[0])[:1]) },
+	"mute":              func(n *network, node []string) { n.block(node, everyone) },
+	"deaf":              func(n *network, node []string) { n.block(everyone, node) },
+}
+
+func except(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+}

@@ -1,0 +1,117 @@
+//go:build root
+
+package faults_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api"
+)
+
+func (c *trial) run(name string, args ...string) {
+	c.t.Helper()
+	out, err := exec.Command(name, args...).CombinedOutput()
+	require.NoError(c.t, err, "%s: %s", name, out)
+}
+
+// mountImages moves each node's data to a file system of its own, in an image that ends with the test.
+func (c *trial) mountImages() {
+	c.t.Helper()
+	c.Stop(nodes...)
+	for _, node := range nodes {
+		data, saved, image := c.Process(node).Data, c.copyDisk(node), filepath.Join(c.t.TempDir(), "image")
+		c.run("mkfs.ext4", "-q", "-m", "0", "-d", saved, image, "1G")
+		c.run("mount", "-o", "loop", image, data)
+		c.t.Cleanup(func() {
+			_ = exec.Command("fsfreeze", "--unfreeze", data).Run() // It fails unless the test left it frozen.
+			c.Try("down")
+			c.run("umount", data)
+		})
+	}
+	c.Up()
+}
+
+// fill takes all the space on a node's disk, and returns how to give it back.
+func (c *trial) fill(node string) (free func()) {
+	c.t.Helper()
+	filler, err := os.Create(filepath.Join(c.Process(node).Data, "filler"))
+	require.NoError(c.t, err)
+	defer filler.Close()
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = filler.Write(block)
+	}
+	require.ErrorIs(c.t, err, syscall.ENOSPC)
+	return func() { require.NoError(c.t, os.Remove(filler.Name())) }
+}
+
+func TestStalledDiskFailsNothing(t *testing.T) {
+	c := newTrial(t)
+	c.mountImages()
+	loads := []*load{c.startLoad("fleet/", fleet()), c.startLoad("storm/", storm(true))}
+	for _, node := range nodes {
+		c.run("fsfreeze", "--freeze", c.Process(node).Data)
+		for range 3 {
+			for _, l := range loads {
+				l.awaitProgress()
+			}
+		}
+		c.run("fsfreeze", "--unfreeze", c.Process(node).Data)
+		c.awaitHealth()
+	}
+	for _, l := range loads {
+		l.finish()
+	}
+	c.requireIdenticalDisks(c.repos("")...)
+}
+
+func TestFullDiskFailsNothingAndRecovers(t *testing.T) {
+	c := newTrial(t)
+	c.mountImages()
+	l := c.startLoad("fleet/", fleet())
+	for _, node := range nodes {
+		free := c.fill(node)
+		c.awaitReplica(l.repos[0], node, api.Stale)
+		l.awaitProgress()
+		free()
+		c.awaitHealth()
+	}
+	l.finish()
+	c.requireIdenticalDisks(l.repos...)
+}
+
+func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
+	c := newTrial(t)
+	c.mountImages()
+	work := c.NewRepo("quiet")
+	acknowledged := work.Commit("first").String()
+	work.Git("push", "origin", "main")
+	l := c.startLoad("fleet/", fleet())
+	frees := []func(){c.fill("node1"), c.fill("node2")}
+
+	// A log may have space in hand, so pushes stop only once that is used up.
+	for {
+		tip := work.Commit("more").String()
+		if _, err := work.Try(nil, "push", "origin", "main"); err != nil {
+			require.ErrorContains(t, err, "no quorum")
+			break
+		}
+		acknowledged = tip
+	}
+	c.Kill(nodes...)
+	// Whatever was acknowledged must be on a full disk too.
+	c.replaceDisk("node3", t.TempDir())
+	for _, free := range frees {
+		free()
+	}
+	c.Up()
+	l.finish(noQuorum)
+	work.Git("fetch", "origin")
+	work.Git("merge-base", "--is-ancestor", acknowledged, "origin/main")
+	c.requireIdenticalDisks(append(l.repos, "quiet")...)
+}
