@@ -74,6 +74,9 @@ func (c *Coordinator) lead(req request) {
 	case !slices.Contains(config.Nodes(), c.Self):
 		c.answer(req, nil, &protocol.Message_Refusal{Refusal: &protocol.Refusal{Why: protocol.Why_OUTDATED, Config: config}})
 	case !config.Reachable(c.Env):
+		if req.Epoch.GetNode() == c.Self {
+			c.abdicate(config, req.Epoch)
+		}
 		c.refuse(req, protocol.Why_NO_QUORUM, "")
 	case g == nil:
 		g = c.begin(config)
@@ -88,6 +91,15 @@ func (c *Coordinator) lead(req request) {
 		c.answer(req, g.epoch, protocol.Yes)
 	case len(g.askers) < maxAskers:
 		g.askers = append(g.askers, req)
+	}
+}
+
+// abdicate offers a group that this node cannot lead to a member that it still reaches.
+// Those members stay loyal to it, and there may be no majority without them.
+func (c *Coordinator) abdicate(config *protocol.Config, epoch *protocol.Epoch) {
+	heirs := slices.DeleteFunc(slices.Clone(config.Nodes()), func(node string) bool { return node == c.Self || c.Env.UpFor(node) == 0 })
+	if len(heirs) > 0 {
+		c.Env.Send(heirs[c.Env.Random()%uint64(len(heirs))], leadRequest(config, epoch, true))
 	}
 }
 
