@@ -8,8 +8,13 @@ import (
 	"quorate/internal/protocol"
 )
 
-// minWake spaces the scans for late calls, however many fall due.
-const minWake = 2 * time.Millisecond
+const (
+	// minWake spaces the scans for late calls, however many fall due.
+	minWake = 2 * time.Millisecond
+	// watchGap is how often the nodes that calls wait for are asked about.
+	// The transport notices silence quickly only in those.
+	watchGap = 40 * time.Millisecond
+)
 
 // Call is an open request.
 type Call struct {
@@ -26,6 +31,14 @@ type Call struct {
 
 // ID is what the call's messages must carry.
 func (c *Call) ID() uint64 { return c.id }
+
+// wake returns when the table must next look at c.
+func (c *Call) wake(now time.Time) time.Time {
+	if c.Node != "" && c.due.Sub(now) > watchGap {
+		return now.Add(watchGap)
+	}
+	return c.due
+}
 
 // Table holds the open calls of one Env. It keeps one timer, and none when idle.
 type Table struct {
@@ -51,8 +64,9 @@ func (t *Table) Open(c *Call, wait time.Duration) uint64 {
 
 // Wait makes c fall due after wait, instead of whenever it would have.
 func (t *Table) Wait(c *Call, wait time.Duration) {
-	c.due = t.env.Now().Add(wait)
-	t.wakeBy(c.due, wait)
+	now := t.env.Now()
+	c.due = now.Add(wait)
+	t.wakeBy(c.wake(now), now)
 }
 
 // Hurry makes c fall due after wait, unless it does sooner.
@@ -96,12 +110,12 @@ func (t *Table) Changed(node string, up bool) {
 	t.expire(func(c *Call) bool { return c.Node == "" || c.Node == node && !up })
 }
 
-func (t *Table) wakeBy(due time.Time, wait time.Duration) {
+func (t *Table) wakeBy(due, now time.Time) {
 	if !t.wakeAt.IsZero() && !due.Before(t.wakeAt) {
 		return
 	}
 	t.wakeAt = due
-	t.env.After(max(wait, minWake), func() {
+	t.env.After(max(due.Sub(now), minWake), func() {
 		if !t.wakeAt.Equal(due) {
 			return
 		}
@@ -110,12 +124,15 @@ func (t *Table) wakeBy(due time.Time, wait time.Duration) {
 		t.expire(func(c *Call) bool { return !c.due.After(now) })
 		var next time.Time
 		for _, c := range t.open {
-			if !c.due.IsZero() && (next.IsZero() || c.due.Before(next)) {
-				next = c.due
+			if c.Node != "" {
+				t.env.UpFor(c.Node)
+			}
+			if at := c.wake(now); !at.IsZero() && (next.IsZero() || at.Before(next)) {
+				next = at
 			}
 		}
 		if !next.IsZero() {
-			t.wakeBy(next, next.Sub(now))
+			t.wakeBy(next, now)
 		}
 	})
 }

@@ -142,7 +142,7 @@ func (c *conn) read() error {
 		}
 		if h.messages > 0 {
 			// If these take long to read, the peer's pings wait behind them: it needs ours.
-			p.want()
+			p.use()
 		}
 		for range h.messages {
 			m, err := readMessage(r)
@@ -175,5 +175,8 @@ func (c *conn) arriving() bool {
 	return arriving
 }
 
-// unread reports whether the reader has work to do.
-func (c *conn) unread() bool { return !c.socket.reading.Load() || c.socket.readable() }
+// delivering reports whether the reader is at work, rather than waiting for the network.
+func (c *conn) delivering() bool { return !c.socket.reading.Load() }
+
+// unread reports whether more has come for the reader. It costs a system call.
+func (c *conn) unread() bool { return c.socket.readable() }

@@ -19,6 +19,7 @@ const (
 	alpn = "quorate-messages"
 
 	redialAfter      = 50 * time.Millisecond
+	maxRedialGap     = time.Second
 	handshakeTimeout = 5 * time.Second
 	// TCP sends a lost SYN again only after a second, so a redial gives up and
 	// starts again sooner. Now and then one waits, in case the path has become slow.
@@ -41,13 +42,19 @@ type dialer struct {
 }
 
 // tickUnconnected redials, and reports whether the pair needs the next tick. It needs mu.
-func (p *peer) tickUnconnected(now time.Duration) bool {
-	if p.active(now, idleBeat) {
-		p.dialAfter(redialAfter)
+func (p *peer) tickUnconnected(r *round) bool {
+	if r.now-p.usedAt < idleBeat {
+		r.absent++
+		p.dialAfter(p.t.redialGap())
 		return true
 	}
 	p.dialAfter(idleBeat)
 	return false
+}
+
+// redialGap grows with the number of absent peers, or a lost zone would cost a fleet more dials than it has requests.
+func (t *Transport) redialGap() time.Duration {
+	return min(max(redialAfter, time.Duration(t.absent.Load())*tick), maxRedialGap)
 }
 
 // dialAfter dials unless it has done so within pause. It needs mu.

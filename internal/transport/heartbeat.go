@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -16,10 +17,15 @@ const (
 	// A fresh connection recovers sooner than one whose TCP has backed off.
 	closeTicks = 50
 
-	// activeFor is how long after its last use a pair's heartbeat stays fast.
-	activeFor = 400 * time.Millisecond
+	// A pair is watched for activeTicks after its last use. It is pinged throughout only if it was
+	// used in busyTicks of them: most of a fleet's pairs carry a message now and then, and
+	// pings would outnumber those many times.
+	activeTicks = 20
+	busyTicks   = 6
 	// idleBeat is the time between pings, or dials, for a pair that is not in use.
 	idleBeat = 8 * time.Second
+	// rollCallGap spaces the pings to all peers that follow the silence of one.
+	rollCallGap = 2 * time.Second
 )
 
 var errSilent = errors.New("no answer to heartbeats")
@@ -35,13 +41,38 @@ type pulse struct {
 	answeredAt time.Duration
 	// unanswered counts the ticks since the first ping that has no answer.
 	unanswered int
-	wantedAt   time.Duration
+}
+
+// usage is how a pair has been used lately. It outlasts connections.
+type usage struct {
+	usedAt time.Duration
+	// usedIn has a bit for each of the last activeTicks.
+	usedIn uint32
+}
+
+func (u *usage) note(now time.Duration, used bool) {
+	if u.usedIn = u.usedIn << 1 & (1<<activeTicks - 1); used {
+		u.usedAt, u.usedIn = now, u.usedIn|1
+	}
+}
+
+func (u *usage) active() bool { return u.usedIn != 0 }
+func (u *usage) busy() bool   { return bits.OnesCount32(u.usedIn) >= busyTicks }
+
+// round is what one tick finds.
+type round struct {
+	now   time.Duration
+	again bool
+	// absent counts the peers being redialled, and silenced says that one has just stopped answering.
+	absent   int64
+	silenced bool
 }
 
 // heartbeat ticks for all pairs, and sleeps while none is in use.
 func (t *Transport) heartbeat() {
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
+	var calledAt time.Duration
 	for {
 		timer.Reset(tick)
 		select {
@@ -49,11 +80,19 @@ func (t *Transport) heartbeat() {
 		case <-t.ctx.Done():
 			return
 		}
-		now, busy := t.now(), false
+		r := round{now: t.now()}
 		for p := range t.others {
-			busy = p.tick(now) || busy
+			r.again = p.tick(&r) || r.again
 		}
-		if busy {
+		t.absent.Store(r.absent)
+		// Machines and zones fail whole. Finding out about the rest now spares each of their groups the wait.
+		if r.silenced && r.now-calledAt > rollCallGap {
+			calledAt = r.now
+			for p := range t.others {
+				p.doubted.Store(true)
+			}
+		}
+		if r.again {
 			continue
 		}
 		timer.Reset(idleBeat / 2)
@@ -67,31 +106,34 @@ func (t *Transport) heartbeat() {
 }
 
 // tick reports whether the pair needs the next tick too.
-func (p *peer) tick(now time.Duration) bool {
+func (p *peer) tick(r *round) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.wanted.Swap(false) {
-		p.wantedAt = now
-	}
+	p.note(r.now, p.used.Swap(false))
 	if len(p.conns) == 0 {
-		return p.tickUnconnected(now)
+		return p.tickUnconnected(r)
 	}
 	if p.echoed {
-		p.echoed, p.answeredAt = false, now
-		return p.active(now, activeFor)
+		p.echoed, p.answeredAt = false, r.now
+		return p.active() || p.doubted.Load()
 	}
-	if p.unanswered == 0 && !p.active(now, activeFor) && now-p.answeredAt < idleBeat {
+	// Nobody waits to learn that a gateway is down.
+	due := p.unanswered > 0 || r.now-p.answeredAt >= idleBeat || p.conns[0].toNode && (p.doubted.Load() || p.busy())
+	if !due && !p.active() {
 		return false
 	}
 	arriving := slices.ContainsFunc(p.conns, (*conn).arriving)
 	if arriving {
 		p.unanswered = 0
 	}
-	if arriving || p.behind() {
+	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || due && p.behind() {
 		// The answer may be behind that batch, or waiting here. Show the peer, too, that it is being heard.
 		p.heard.Add(1)
-		p.wantedAt = now
+		p.used.Store(true)
 		p.flush(true)
+		return true
+	}
+	if !due {
 		return true
 	}
 	if p.unanswered%pingTicks == 0 {
@@ -102,6 +144,7 @@ func (p *peer) tick(now time.Duration) bool {
 	case p.unanswered > closeTicks:
 		p.giveUp(errSilent)
 	case p.unanswered > downTicks:
+		r.silenced = r.silenced || p.answering && p.conns[0].toNode
 		p.answering = false
 		p.judge()
 	}
@@ -119,6 +162,7 @@ func (p *peer) hear(h *header) {
 	p.heard.Add(1)
 	if h.heard != p.echo {
 		p.echo, p.echoed, p.unanswered, p.answering = h.heard, true, 0, true
+		p.doubted.Store(false)
 	}
 	if h.serving != p.serving.Load() {
 		// There was a break, even if this process never saw it.

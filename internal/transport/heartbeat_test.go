@@ -80,14 +80,46 @@ func TestIdlePairNoticesSilence(t *testing.T) {
 	n.start("b", auth.Node)
 	k := n.linkToB()
 	a.awaitUp("b")
-	peer := a.peer("b")
-	require.Eventually(t, func() bool {
-		peer.mu.Lock()
-		defer peer.mu.Unlock()
-		return !peer.wanted.Load() && !peer.active(a.now(), 2*activeFor)
-	}, patience, time.Millisecond)
+	a.awaitIdle("b")
 	k.toNode.lost.Store(true)
 	a.awaitChanges("b", true, false)
+}
+
+// awaitIdle returns how many batches have come from node by the time that the pair is out of use.
+func (p *process) awaitIdle(node string) uint64 {
+	peer := p.peer(node)
+	require.Eventually(p.t, func() bool {
+		peer.mu.Lock()
+		defer peer.mu.Unlock()
+		return !peer.used.Load() && !peer.active()
+	}, patience, time.Millisecond)
+	return peer.heard.Load()
+}
+
+func TestOneExchangeIsNotFollowedByAStreamOfPings(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	gateway, node := n.start("gateway", auth.Gateway), n.start("node", auth.Node)
+	gateway.awaitUp("node")
+	before := gateway.awaitIdle("node")
+	gateway.Send("node", numbered(1))
+	node.Send("gateway", node.next().message)
+	gateway.next()
+	require.Less(t, gateway.awaitIdle("node")-before, uint64(activeTicks/pingTicks))
+}
+
+func TestOneSilentNodeHasTheOthersChecked(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	a := n.start("a", auth.Gateway)
+	n.start("b", auth.Node)
+	n.start("c", auth.Node)
+	k := n.linkToB()
+	a.awaitUp("b")
+	a.awaitUp("c")
+	before := a.awaitIdle("c")
+	k.toNode.lost.Store(true)
+	require.Eventually(t, func() bool { return a.UpFor("b") == 0 && a.peer("c").heard.Load() > before }, idleBeat/2, time.Millisecond)
 }
 
 func TestNodeThatDialsInReplacesItsDeadConnection(t *testing.T) {

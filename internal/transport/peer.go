@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"quorate/internal/protocol"
 )
@@ -32,8 +31,8 @@ type peer struct {
 	// loop is signalled when the queue to this process itself has messages.
 	loop chan struct{}
 
-	// wanted is set by Send and UpFor, and cleared by each heartbeat.
-	wanted atomic.Bool
+	// Send and UpFor set both. The next tick clears used, and the next proof of a round trip doubted.
+	used, doubted atomic.Bool
 	// upSince is zero while the peer is down. Flips counts its changes, so is odd while it is up.
 	upSince atomic.Int64
 	flips   atomic.Uint64
@@ -61,22 +60,31 @@ type peer struct {
 	session uint64
 	dialer
 	pulse
+	usage
 }
 
 func newPeer(t *Transport, name string) *peer {
 	return &peer{t: t, name: name, loop: make(chan struct{}, 1), session: rand.Uint64()}
 }
 
-// want keeps the pair's heartbeat fast, and dials if need be.
+// want has the peer pinged until it shows that it is there.
 func (p *peer) want() {
-	if p.wanted.Load() || p.wanted.Swap(true) || p == p.t.self {
+	if !p.doubted.Load() {
+		p.doubted.Store(true)
+	}
+	p.use()
+}
+
+// use has the heartbeat watch the pair, and dials if need be.
+func (p *peer) use() {
+	if p.used.Load() || p.used.Swap(true) || p == p.t.self {
 		return
 	}
 	signal(p.t.rouse)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.conns) == 0 {
-		p.dialAfter(redialAfter)
+		p.dialAfter(p.t.redialGap())
 	}
 }
 
@@ -177,10 +185,7 @@ func (p *peer) disconnect(why error) {
 		c.socket.Close()
 	}
 	p.conns, p.due, p.ping = nil, false, false
-	p.pulse = pulse{wantedAt: p.wantedAt}
+	p.pulse = pulse{}
 	p.judge()
 	dropped.WithLabelValues("disconnected").Add(float64(len(p.take(nil))))
 }
-
-// active reports whether the peer was wanted within d.
-func (p *peer) active(now, d time.Duration) bool { return now-p.wantedAt < d }

@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/protocol"
@@ -45,6 +46,8 @@ type Transport struct {
 	self    *peer
 	// rouse wakes the heartbeat from an idle sleep, and news wakes announce.
 	rouse, news chan struct{}
+	// absent is how many peers the last tick was redialling.
+	absent atomic.Int64
 
 	ctx  context.Context
 	stop context.CancelFunc
