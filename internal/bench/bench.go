@@ -34,7 +34,7 @@ type Options struct {
 	Timeout  time.Duration `default:"10s" help:"When a client gives up, and what a failure is charged."`
 	Reads    int           `default:"5" help:"Listings and incremental fetches for each push."`
 	Seed     uint64        `default:"1" help:"Fixes the arrivals, repositories, kinds and sizes."`
-	Prefix   string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own."`
+	Prefix   string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own, or their own --part."`
 	Window   report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
 	Nodes    []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
 	StartAt  int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`

@@ -181,3 +181,16 @@ func requireBreach(t *testing.T, want history.Kind, result *report.Report) {
 	}
 	require.Contains(t, kinds, want)
 }
+
+func TestPartsTogetherSetUpTheWholeFleet(t *testing.T) {
+	target := serve(t, &fake{})
+	for _, text := range []string{"1/2", "2/2"} {
+		part := openFleet()
+		require.NoError(t, part.Part.UnmarshalText([]byte(text)))
+		require.Empty(t, drive(t, target, brief, part).Check.Breaches)
+	}
+	whole := openFleet()
+	whole.Reuse = true
+	require.Empty(t, drive(t, target, brief, whole).Errors)
+	require.Error(t, whole.Part.UnmarshalText([]byte("3/2")))
+}

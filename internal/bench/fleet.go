@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,13 +28,33 @@ type Fleet struct {
 	Writers int     `default:"64" help:"The most pushes in flight to one repository, each to its own branch. Others wait, and are charged for it."`
 	InTurn  bool    `help:"Take the repositories one after another, so as to touch them all."`
 	Reuse   bool    `help:"Skip the set-up: an earlier run made these repositories."`
+	Part    Part    `placeholder:"3/12" help:"Take this part of the repositories, and their share of --rate. Other generators take the rest."`
 
-	// shares[i] is the weight of repositories 0 to i.
+	// shares[i] is the weight of this part's repositories 0 to i, and total that of all parts.
 	shares []float64
-	// opened has a slot for each repository, filled when it is first used.
+	total  float64
+	// opened has a slot for each of them, filled when it is first used.
 	opened []fleetSlot
 	picks  atomic.Int64
 }
+
+// Part is one of several generators that share a fleet. The zero value is the whole.
+type Part struct{ index, others int }
+
+// UnmarshalText reads a part such as 3/12.
+func (p *Part) UnmarshalText(text []byte) error {
+	before, after, _ := strings.Cut(string(text), "/")
+	number, _ := strconv.Atoi(before)
+	count, _ := strconv.Atoi(after)
+	if number < 1 || number > count {
+		return fmt.Errorf("%q is not a part such as 3/12", text)
+	}
+	*p = Part{number - 1, count - 1}
+	return nil
+}
+
+// rank returns the place in the whole fleet of the part's repository i.
+func (p Part) rank(i int) int { return p.index + i*(p.others+1) }
 
 type fleetSlot struct {
 	once sync.Once
@@ -55,20 +76,27 @@ func (f *Fleet) Validate() error {
 	if f.Repos < 1 || f.Clients < 1 || f.Writers < 1 || f.Rate < 0 || f.Zipf < 0 {
 		return errors.New("--repos, --clients and --writers must be positive, and --rate and --zipf cannot be negative")
 	}
+	if f.Part.others >= f.Repos {
+		return errors.New("--part needs a repository for each part")
+	}
 	return nil
 }
 
-func fleetName(r *run, i int) string { return r.Prefix + "r" + strconv.Itoa(i) }
+func (f *Fleet) name(r *run, i int) string { return r.Prefix + "r" + strconv.Itoa(f.Part.rank(i)) }
 
 func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err error) {
-	f.shares, f.opened = make([]float64, f.Repos), make([]fleetSlot, f.Repos)
 	var sum float64
-	for i := range f.shares {
-		sum += math.Pow(float64(i+1), -f.Zipf)
-		f.shares[i] = sum
+	for rank := range f.Repos {
+		weight := math.Pow(float64(rank+1), -f.Zipf)
+		if f.total += weight; rank == f.Part.rank(len(f.shares)) {
+			sum += weight
+			f.shares = append(f.shares, sum)
+		}
 	}
+	f.opened = make([]fleetSlot, len(f.shares))
+	r.Seed += uint64(f.Part.index) << 32 // Or the parts' arrivals would come in step.
 	if f.Reuse {
-		last := fleetName(r, f.Repos-1)
+		last := f.name(r, len(f.opened)-1)
 		first := firstChange(last, smallShape)
 		err = r.persist(ctx, func(s *smart.Session) error {
 			listing, err := s.List(last, nil)
@@ -81,8 +109,8 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 			return nil
 		})
 	} else {
-		err = r.parallel(ctx, f.Repos, func(ctx context.Context, i int) error {
-			return r.create(ctx, fleetName(r, i), "{}", firstChange(fleetName(r, i), smallShape))
+		err = r.parallel(ctx, len(f.opened), func(ctx context.Context, i int) error {
+			return r.create(ctx, f.name(r, i), "{}", firstChange(f.name(r, i), smallShape))
 		})
 	}
 	return "fleet", r.Prefix + "r*", err
@@ -91,11 +119,11 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 func (f *Fleet) pick(r *run, rng *rand.Rand) *fleetRepo {
 	i, _ := slices.BinarySearch(f.shares, rng.Float64()*f.shares[len(f.shares)-1])
 	if f.InTurn {
-		i = int(f.picks.Add(1)) % f.Repos
+		i = int(f.picks.Add(1)) % len(f.opened)
 	}
 	slot := &f.opened[i]
 	slot.once.Do(func() {
-		name := fleetName(r, i)
+		name := f.name(r, i)
 		slot.repo = &fleetRepo{repository: r.open(name, firstChange(name, smallShape)), turns: make(chan struct{}, f.Writers)}
 		slot.repo.mainStays = true
 	})
@@ -169,7 +197,8 @@ func (f *Fleet) openLoop(ctx context.Context, r *run) {
 			}
 		}
 	}
-	gaps, meanGap := r.rng(0), float64(time.Second)/(f.Rate*float64(1+r.Reads))
+	rate := f.Rate * f.shares[len(f.shares)-1] / f.total
+	gaps, meanGap := r.rng(0), float64(time.Second)/(rate*float64(1+r.Reads))
 	started := 0
 	for a := (arrival{1, -r.Warmup}); a.due < r.Duration && !r.cutShort(ctx); a = (arrival{a.number + 1, a.due + time.Duration(gaps.ExpFloat64()*meanGap)}) {
 		time.Sleep(a.due - r.now())

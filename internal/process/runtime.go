@@ -3,6 +3,9 @@ package process
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -13,6 +16,11 @@ const (
 	ballastBytesPerCore = 32 << 20
 	maxBallastBytes     = 256 << 20
 	controlCores        = 4
+
+	// A process is idle if it allocates under idleAllocBytes in idleCheckGap. It may keep spareBytes.
+	idleCheckGap   = 10 * time.Second
+	idleAllocBytes = 2 << 20
+	spareBytes     = 16 << 20
 )
 
 // ballast is never touched, so it takes no memory. It raises the heap size at
@@ -26,6 +34,26 @@ func Tune(role auth.Role) {
 		ballast = make([]byte, min(runtime.GOMAXPROCS(0)*ballastBytesPerCore, maxBallastBytes))
 		// The runtime clears all of it if one page was used before. Give those pages back.
 		_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
+		go releaseWhenIdle()
+	}
+}
+
+// releaseWhenIdle gives garbage back to the system. The runtime would keep
+// enough for the next collection, which the ballast puts far off.
+func releaseWhenIdle() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	value := func(i int) uint64 { return samples[i].Value.Uint64() }
+	var before uint64
+	for range time.Tick(idleCheckGap) {
+		metrics.Read(samples)
+		allocated, live, held := value(0), value(1), value(2)+value(3)
+		if allocated-before < idleAllocBytes && held > live+spareBytes {
+			debug.FreeOSMemory()
+		}
+		before = allocated
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/bench/history"
@@ -107,7 +108,9 @@ func (r *Report) Merge(other *Report) error {
 			pair[0][i].Reads.merge(row.Reads)
 		}
 	}
-	r.Repos += " " + other.Repos
+	if !slices.Contains(strings.Fields(r.Repos), other.Repos) {
+		r.Repos += " " + other.Repos
+	}
 	r.PackBytes.merge(other.PackBytes)
 	r.LateMs.merge(other.LateMs)
 	r.Cores += other.Cores
