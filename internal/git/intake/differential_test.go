@@ -3,6 +3,7 @@ package intake_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -203,7 +204,7 @@ func TestDamagedPacksAreJudgedAsGitJudgesThem(t *testing.T) {
 			r.agree(reseal(format, mutate(random, sound)), fmt.Sprint("resealed pack ", n))
 		}
 		for n := range 150 {
-			delta := mutate(random, pack.Diff(version(0).Data, version(12345678).Data))
+			delta := mutate(random, pack.Diff(version(0).Data, version(12345678).Data, math.MaxInt))
 			r.agree(gittest.WritePack(format, 2, func(w *pack.Writer) {
 				w.Object(git.ID{}, git.Blob, version(0).Data)
 				w.Delta(git.ID{}, r.hash(version(0)), delta)

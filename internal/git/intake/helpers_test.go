@@ -90,7 +90,7 @@ func objectIDs(checked *intake.Checked) (ids []git.ID) {
 }
 
 func writeDelta(w *pack.Writer, object, base git.Object) {
-	w.Delta(id(object), id(base), pack.Diff(base.Data, object.Data))
+	w.Delta(id(object), id(base), pack.Diff(base.Data, object.Data, len(object.Data)))
 }
 
 // reseal gives a pack whose bytes were changed the checksum of what it now holds.

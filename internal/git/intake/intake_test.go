@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -149,7 +150,7 @@ func TestEachLimitAdmitsItsValueAndNamesItselfPastIt(t *testing.T) {
 		}
 	})
 	size := uint64(len(version(0).Data))
-	expanded := 4*size + 3*uint64(len(pack.Diff(version(0).Data, version(1).Data)))
+	expanded := 4*size + 3*uint64(len(pack.Diff(version(0).Data, version(1).Data, math.MaxInt)))
 	for name, test := range map[string]struct {
 		data        []byte
 		fits, tight *protocol.Rules

@@ -65,7 +65,7 @@ func (s *storm) next(count int) (pushes []push) {
 			for _, object := range []git.Object{commit, folder, blob} {
 				w.Object(hash(object), object.Kind, object.Data)
 			}
-			w.Delta(hash(root), hash(before), pack.Diff(before.Data, root.Data))
+			w.Delta(hash(root), hash(before), pack.Diff(before.Data, root.Data, len(root.Data)))
 		})})
 	}
 	return pushes

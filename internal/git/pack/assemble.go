@@ -10,8 +10,10 @@ import (
 const (
 	// maxAssembledDepth is Git's own default for the depth of deltas.
 	maxAssembledDepth = 50
-	// diffAboveBytes is the size of a whole entry that is worth an attempt at a delta.
-	diffAboveBytes = 2 << 10
+	// The sizes of a whole entry that are worth an attempt at a delta. A blob is
+	// mostly whole because its pusher found none, and seldom in the cache.
+	diffTreeAboveBytes = 2 << 10
+	diffBlobAboveBytes = 256 << 10
 )
 
 // Selection is the objects for a pack.
@@ -85,14 +87,18 @@ func (a *assembler) write(id git.ID) error {
 	if err != nil {
 		return err
 	}
-	_, hasFormer := a.Former[id]
-	if depth > 0 || packed.Base.IsZero() && (!hasFormer || len(packed.Deflated) < diffAboveBytes) {
+	if depth > 0 || packed.Base.IsZero() && !a.worthDiffing(id, packed) {
 		a.out.Packed(id, packed)
 	} else if depth, err = a.encode(id, packed); err != nil {
 		return err
 	}
 	a.depths[id] = depth
 	return a.out.out.err
+}
+
+func (a *assembler) worthDiffing(id git.ID, whole git.Packed) bool {
+	_, hasFormer := a.Former[id]
+	return hasFormer && (len(whole.Deflated) > diffBlobAboveBytes || whole.Kind != git.Blob && len(whole.Deflated) > diffTreeAboveBytes)
 }
 
 // depthOver writes base if it belongs in the pack, and returns the depth that a
@@ -127,7 +133,7 @@ func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) 
 		if err != nil {
 			return 0, err
 		}
-		if delta := Diff(base, object.Data); len(delta) < len(object.Data)/4 {
+		if delta := Diff(base, object.Data, len(object.Data)/4); delta != nil {
 			a.out.Delta(id, former, delta)
 			return depth, nil
 		}

@@ -102,6 +102,7 @@ func (d *DeltaBuilder) Copy(offset, size int) {
 // Insert adds data.
 func (d *DeltaBuilder) Insert(data []byte) {
 	d.size += len(data)
+	d.ops = slices.Grow(d.ops, len(data)+len(data)/maxInsertBytes+1)
 	for piece := range slices.Chunk(data, maxInsertBytes) {
 		d.ops = append(append(d.ops, byte(len(piece))), piece...)
 	}
@@ -116,10 +117,14 @@ func (d *DeltaBuilder) Delta(baseSize int) []byte {
 	return append(binary.AppendUvarint(header, uint64(d.size)), d.ops...)
 }
 
-// Diff returns a delta that makes target, which is not empty, from base. It
-// finds only the start and the end that they share, which is all for one edit.
-func Diff(base, target []byte) []byte {
+// Diff returns a delta that makes target, which is not empty, from base, or nil
+// if that takes over maxNew new bytes. It finds only the start and the end that
+// they share, which is all for one edit.
+func Diff(base, target []byte, maxNew int) []byte {
 	head, tail := git.Common(base, target)
+	if len(target)-head-tail > maxNew {
+		return nil
+	}
 	var d DeltaBuilder
 	d.Copy(0, head)
 	d.Insert(target[head : len(target)-tail])

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -20,7 +22,12 @@ type File struct {
 	serial          uint64
 	data, indexData Buffer
 	index           index
+	// byOffset is made when an entry is first copied.
+	byOffset atomic.Pointer[[]uint32]
 }
+
+// maxOrderedObjects bounds the packs for which byOffset is worth its sort and its memory.
+const maxOrderedObjects = 1 << 16
 
 var serials atomic.Uint64
 
@@ -83,6 +90,26 @@ func (f *File) Len() int { return f.index.count }
 func (f *File) Has(id git.ID) bool {
 	_, found := f.index.find(id)
 	return found
+}
+
+// entryAt returns the id and the bytes of the entry at offset, which it has
+// checked against the index. In a large pack it returns nothing.
+func (f *File) entryAt(offset int) (id git.ID, entry []byte, err error) {
+	if f.index.count > maxOrderedObjects {
+		return id, nil, nil
+	}
+	if f.byOffset.Load() == nil {
+		f.byOffset.Store(new(f.index.byOffset()))
+	}
+	order, end := *f.byOffset.Load(), len(f.data.Data)-f.format.Size()
+	at, found := slices.BinarySearchFunc(order, offset, func(i uint32, offset int) int { return f.index.offset(int(i)) - offset })
+	if at+1 < len(order) {
+		end = min(end, f.index.offset(int(order[at+1])))
+	}
+	if !found || end <= offset || crc32.ChecksumIEEE(f.data.Data[offset:end]) != f.index.crc(int(order[at])) {
+		return id, nil, f.damaged(fmt.Errorf("the entry at offset %d does not match the index", offset))
+	}
+	return git.IDOf(f.index.id(int(order[at]))), f.data.Data[offset:end], nil
 }
 
 // IDs yields the objects' ids in order.

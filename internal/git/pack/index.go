@@ -3,6 +3,7 @@ package pack
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -63,9 +64,9 @@ func WriteIndex(out io.Writer, format git.Format, places []Place, checksum []byt
 
 // index is the tables of a pack index of version 2.
 type index struct {
-	fanout, ids, offsets, large []byte
-	packChecksum                []byte
-	count, idSize               int
+	fanout, ids, crcs, offsets, large []byte
+	packChecksum                      []byte
+	count, idSize                     int
 }
 
 func parseIndex(data []byte, format git.Format) (index, error) {
@@ -86,6 +87,7 @@ func parseIndex(data []byte, format git.Format) (index, error) {
 		return index{}, errors.New("index is cut short")
 	}
 	x.ids = rest[:x.count*x.idSize]
+	x.crcs = rest[x.count*x.idSize:][:4*x.count]
 	x.offsets = rest[x.count*(x.idSize+4):][:4*x.count]
 	x.large = rest[x.count*(x.idSize+8) : end]
 	x.packChecksum = rest[end:][:x.idSize]
@@ -109,16 +111,39 @@ func (x *index) find(id git.ID) (offset int, found bool) {
 		return 0, false
 	}
 	low := x.upTo(int(raw[0]) - 1)
-	i, found := sort.Find(x.upTo(int(raw[0]))-low, func(i int) int { return bytes.Compare(raw, x.id(low+i)) })
+	// Eight bytes nearly always decide, and compare as one number.
+	prefix := binary.BigEndian.Uint64(raw)
+	i, found := sort.Find(x.upTo(int(raw[0]))-low, func(i int) int {
+		if c := cmp.Compare(prefix, binary.BigEndian.Uint64(x.ids[(low+i)*x.idSize:])); c != 0 {
+			return c
+		}
+		return bytes.Compare(raw, x.id(low+i))
+	})
 	if !found {
 		return 0, false
 	}
-	offset = int(binary.BigEndian.Uint32(x.offsets[4*(low+i):]))
+	return x.offset(low + i), true
+}
+
+func (x *index) offset(i int) int {
+	offset := int(binary.BigEndian.Uint32(x.offsets[4*i:]))
 	if offset < largeOffset {
-		return offset, true
+		return offset
 	}
 	if at := 8 * (offset - largeOffset); at+8 <= len(x.large) {
-		return int(binary.BigEndian.Uint64(x.large[at:])), true
+		return int(binary.BigEndian.Uint64(x.large[at:]))
 	}
-	return 0, true
+	return 0
+}
+
+func (x *index) crc(i int) uint32 { return binary.BigEndian.Uint32(x.crcs[4*i:]) }
+
+// byOffset returns the objects' numbers in the order of the pack.
+func (x *index) byOffset() []uint32 {
+	order := make([]uint32, x.count)
+	for i := range order {
+		order[i] = uint32(i)
+	}
+	slices.SortFunc(order, func(a, b uint32) int { return x.offset(int(a)) - x.offset(int(b)) })
+	return order
 }

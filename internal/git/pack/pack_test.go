@@ -94,7 +94,7 @@ func TestFoldingBreaksACycleBetweenTwoPlacesOfTheSameObjects(t *testing.T) {
 	a, b := gittest.Blob(strings.Repeat("a", 99)), gittest.Blob(strings.Repeat("a", 99)+"b")
 	idA, idB := gittest.Hash(git.SHA1, a), gittest.Hash(git.SHA1, b)
 	asDelta := func(base git.ID, from, to git.Object) git.Packed {
-		delta := pack.Diff(from.Data, to.Data)
+		delta := pack.Diff(from.Data, to.Data, len(to.Data))
 		return git.Packed{Kind: git.Blob, Base: base, Size: uint64(len(delta)), Deflated: pack.Deflate(delta)}
 	}
 	first, second := gittest.NewStore(t, git.SHA1), gittest.NewStore(t, git.SHA1)
@@ -155,7 +155,7 @@ func TestGitAppliesDeltasWithLongCopiesAndInserts(t *testing.T) {
 	repo := gittest.New(t, git.SHA1)
 	repo.Pipe(gittest.WritePack(git.SHA1, 2, func(w *pack.Writer) {
 		w.Object(gittest.Hash(git.SHA1, base), base.Kind, base.Data)
-		w.Delta(id, gittest.Hash(git.SHA1, base), pack.Diff(base.Data, target.Data))
+		w.Delta(id, gittest.Hash(git.SHA1, base), pack.Diff(base.Data, target.Data, len(target.Data)))
 	}), "index-pack", "--stdin")
 	require.Equal(t, string(target.Data), repo.Git("cat-file", "blob", id.String()))
 }
@@ -170,7 +170,7 @@ func FuzzDelta(f *testing.F) {
 		}
 		if len(other) > 0 {
 			out := make([]byte, len(other))
-			require.NoError(t, pack.Patch(out, base, pack.Diff(base, other)))
+			require.NoError(t, pack.Patch(out, base, pack.Diff(base, other, len(other))))
 			require.Equal(t, other, out)
 		}
 	})

@@ -264,10 +264,9 @@ func (s *Source) Packed(id git.ID) (packed git.Packed, err error) {
 	if err := s.open(&l); err != nil || l.file == nil {
 		return l.Packed, err
 	}
-	// Inflating finds the entry's end without a reverse index, and keeps damage from spreading.
-	length, err := InflateTo(io.Discard, l.Size, l.Deflated)
+	length, err := l.streamLength()
 	if err != nil {
-		return git.Packed{}, l.damaged(err)
+		return git.Packed{}, err
 	}
 	packed = l.Packed
 	packed.Deflated = l.Deflated[:length]
@@ -277,8 +276,24 @@ func (s *Source) Packed(id git.ID) (packed git.Packed, err error) {
 	return packed, err
 }
 
-// baseID hashes the base that l names by its offset.
+// streamLength finds where an entry of a file ends, in a way that keeps damage from spreading.
+func (l *link) streamLength() (int, error) {
+	_, entry, err := l.file.entryAt(int(l.key.offset))
+	if header := len(l.file.Bytes()) - int(l.key.offset) - len(l.Deflated); err != nil || len(entry) > header {
+		return len(entry) - header, err
+	}
+	length, err := InflateTo(io.Discard, l.Size, l.Deflated)
+	if err != nil {
+		return 0, l.damaged(err)
+	}
+	return length, nil
+}
+
+// baseID returns the id of the base that l names by its offset.
 func (s *Source) baseID(l *link) (git.ID, error) {
+	if id, entry, err := l.file.entryAt(l.baseOffset); entry != nil || err != nil {
+		return id, err
+	}
 	entry, err := s.base(l, 0)
 	if err != nil {
 		return git.ID{}, err
