@@ -16,6 +16,8 @@ const (
 	maxPulledEntries = 512
 	// wantedFor is how long a repository counts as busy after a push.
 	wantedFor = time.Second
+	// stuckAfter is how long pushes may ask at one position before the replica takes it that they wait for it.
+	stuckAfter = 100 * time.Millisecond
 	// recheckGap spaces a replica's checks of itself while a vote stays split.
 	recheckGap = time.Second
 	// seekFor is how long a replica seeks a position that no peer can supply. It
@@ -34,9 +36,15 @@ type mending struct {
 	pulling      bool
 	// attempts counts the fruitless ones in a row, and so picks the next source.
 	attempts int
-	// wantedAt is when a push last needed this replica.
-	wantedAt  time.Time
-	checkedAt time.Time
+	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
+	wantedAt, wantedSince time.Time
+	checkedAt             time.Time
+}
+
+func (p *repo) want() {
+	if p.wantedAt = p.Env.Now(); p.wantedSince.IsZero() {
+		p.wantedSince = p.wantedAt
+	}
 }
 
 // stale reports whether the replica needs a peer's help. One that is an entry
@@ -62,8 +70,10 @@ func (p *repo) review() {
 func (p *repo) urgency() repair.Urgency {
 	nodes := p.Map.Config(p.group.id).Nodes()
 	scarce := slices.ContainsFunc(nodes, func(node string) bool { return p.Env.UpFor(node) == 0 })
+	// With every node up, another replica may still be stale, or its disk new, full or stalled.
+	stuck := !p.wantedSince.IsZero() && p.wantedAt.Sub(p.wantedSince) >= stuckAfter
 	switch wanted := p.Env.Now().Sub(p.wantedAt) < wantedFor; {
-	case wanted && scarce:
+	case wanted && (scarce || stuck):
 		return repair.Awaited
 	case scarce:
 		return repair.Scarce

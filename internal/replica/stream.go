@@ -41,7 +41,7 @@ type offer struct {
 func (p *repo) offer(req request, parcel *protocol.Parcel) {
 	e := parcel.Entry
 	p.learn(e.Position-1, e.Parent, req.from.Node)
-	p.wantedAt = p.Env.Now()
+	p.want()
 	if e.Position <= p.published() {
 		p.acknowledge(req, bytes.Equal(e.Id, p.row.State.Id))
 	} else if o := p.accept(parcel); o == nil {
@@ -115,6 +115,9 @@ func (p *repo) expireOffers(now time.Time) {
 // learn takes note that a position is committed. Its id may be unknown.
 func (p *repo) learn(position uint64, id []byte, source string) {
 	commit := &protocol.Publish{Position: position, Id: id}
+	if position > p.known.GetPosition() {
+		p.wantedSince = time.Time{}
+	}
 	if position > p.known.GetPosition() || position == p.known.GetPosition() && id != nil {
 		p.known, p.knownAt = commit, p.usedAt
 		if source != "" {

@@ -28,6 +28,7 @@ type run struct {
 
 func (p *repo) vote(req request, asked *protocol.Run) {
 	p.learn(asked.Position, asked.Id, req.from.Node)
+	p.want()
 	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil {
 		same.asker = req
 		return
@@ -36,7 +37,7 @@ func (p *repo) vote(req request, asked *protocol.Run) {
 		p.abstain(req)
 		return
 	}
-	n := &run{Run: asked, asker: req, bytes: req.bytes(), at: p.Env.Now()}
+	n := &run{Run: asked, asker: req, bytes: req.bytes(), at: p.wantedAt}
 	if p.runs == nil {
 		p.runs = map[string]*run{}
 	}
@@ -47,7 +48,6 @@ func (p *repo) vote(req request, asked *protocol.Run) {
 		p.runs[string(push.Id)] = n
 	}
 	p.heldBytes += n.bytes
-	p.wantedAt = n.at
 	p.watch()
 	p.await(waiter{position: asked.Position, done: func(reached bool) {
 		if reached {
