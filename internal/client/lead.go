@@ -29,6 +29,9 @@ type group struct {
 	// relay, until relayUntil, is a node through which epoch's can be reached.
 	relay      string
 	relayUntil time.Time
+	// lost is set once a read has waited in vain for a majority to be up. Later
+	// ones are refused sooner, or they would crowd out other groups' work.
+	lost bool
 	// seekers wait for the search in progress.
 	seekers []func(*route)
 }

@@ -129,7 +129,9 @@ func (p *probe) covered(position uint64) bool {
 func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo)) != p.config }
 
 func (p *probe) late() {
-	for ; len(p.waiting) > 0 && p.env.Now().After(p.waiting[0].deadline); p.waiting = p.waiting[1:] {
+	g, reachable := p.group(p.cluster.Group(p.repo)), p.config.Reachable(p.env)
+	for ; len(p.waiting) > 0 && (g.lost && !reachable || p.env.Now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
+		g.lost = !reachable
 		p.waiting[0].done(Place{}, ErrNoQuorum)
 	}
 	switch {
@@ -170,6 +172,7 @@ func (p *probe) found(position uint64) {
 			first++
 		}
 	}
+	p.group(p.config.Group).lost = false
 	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage})
 	p.end(place)
 }

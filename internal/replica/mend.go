@@ -14,6 +14,9 @@ const (
 	pullPatience = 2 * time.Second
 	// maxPulledEntries bounds one answer to a pull, as maxPageBytes does.
 	maxPulledEntries = 512
+	// maxReplayedPushes is how far behind a replica may be and catch up by entries.
+	// It runs them one at a time, so it might never gain on a storm.
+	maxReplayedPushes = 2048
 	// wantedFor is how long a repository counts as busy after a push.
 	wantedFor = time.Second
 	// stuckAfter is how long pushes may ask at one position before the replica takes it that they wait for it.
@@ -31,7 +34,7 @@ const (
 type mending struct {
 	// unflagged is set while row.Wrong has yet to be written.
 	unflagged bool
-	// needSnapshot is set when entries alone cannot bring the replica up to date.
+	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
 	pulling      bool
 	// attempts counts the fruitless ones in a row, and so picks the next source.
@@ -134,7 +137,7 @@ func (p *repo) pull(source string, sources int) {
 		switch pulled := answer.GetPulled(); {
 		case len(pulled.GetParcels()) > 0:
 			repairs.WithLabelValues("entries").Inc()
-			p.attempts = 0
+			p.attempts, p.needSnapshot = 0, pushesLeft(pulled) > maxReplayedPushes
 			p.learn(pulled.Published.Position, pulled.Published.Id, source)
 			for _, parcel := range pulled.Parcels {
 				p.heard(&protocol.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
@@ -149,6 +152,15 @@ func (p *repo) pull(source string, sources int) {
 		}
 		p.advance()
 	})
+}
+
+// pushesLeft estimates how many pushes follow the ones pulled.
+func pushesLeft(pulled *protocol.Pulled) uint64 {
+	var pushes, last uint64
+	for _, parcel := range pulled.Parcels {
+		pushes, last = pushes+uint64(len(parcel.Entry.Pushes)), parcel.Entry.Position
+	}
+	return (pulled.Published.Position - last) * pushes / uint64(len(pulled.Parcels))
 }
 
 // servePull sends a peer the entries that it lacks. They prove themselves, and
@@ -210,7 +222,7 @@ func (p *repo) snapshot(source string, sources int) {
 		}
 		return p.Store.Install(p.name, snapshot)
 	}, func(err error) {
-		if err != nil {
+		if p.needSnapshot = false; err != nil {
 			p.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
 			p.fruitless(sources)
 			return
@@ -224,7 +236,7 @@ func (p *repo) snapshot(source string, sources int) {
 		} else {
 			p.attempts = 0
 		}
-		if p.needSnapshot = false; mine.Wrong {
+		if mine.Wrong {
 			p.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
 			p.attempts, p.pausedUntil = 0, time.Time{}
 			for _, o := range p.offers {
