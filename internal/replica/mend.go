@@ -37,8 +37,9 @@ type mending struct {
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
 	pulling      bool
-	// attempts counts the fruitless ones in a row, and so picks the next source.
+	// attempts counts the fruitless ones in a row, and tried is the source of the last.
 	attempts int
+	tried    string
 	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
 	wantedAt, wantedSince time.Time
 	checkedAt             time.Time
@@ -108,10 +109,20 @@ func (p *repo) mend() {
 		p.fruitless(1)
 		p.repairs.Remove(p.name)
 	case p.row.Wrong || p.needSnapshot:
-		p.snapshot(sources[p.attempts%len(sources)], len(sources))
+		p.snapshot(p.nextSource(sources), len(sources))
 	default:
-		p.pull(sources[p.attempts%len(sources)], len(sources))
+		p.pull(p.nextSource(sources), len(sources))
 	}
+}
+
+// nextSource moves on from one that did not help, however the list has changed since.
+func (p *repo) nextSource(sources []string) string {
+	next := 0
+	if p.attempts > 0 {
+		next = (slices.Index(sources, p.tried) + 1) % len(sources)
+	}
+	p.tried = sources[next]
+	return p.tried
 }
 
 func (p *repo) fruitless(sources int) {
