@@ -70,6 +70,16 @@ func (s *stored) setShelf(shelf uint64, objects objectSet) {
 	shelves[shelf], s.shelves = objects, shelves
 }
 
+// prune destroys the objects that neither a reference nor the recorded entry needs, and reports whether there were any.
+func (s *stored) prune(o *objects) bool {
+	garbage := s.objects().minus(s.refs.reach())
+	for edge := range o.each(s.relied) {
+		garbage = garbage.minus(edge.history)
+	}
+	s.shelves = map[uint64]objectSet{s.shelf(): s.objects().minus(garbage)}
+	return garbage != objectSet{}
+}
+
 // disk is a roles.Disk that keeps the contract of replica.Store and no more,
 // and fails the run if the replica does not keep its side.
 type disk struct {
@@ -236,7 +246,7 @@ func (d *disk) takeIn(s *stored, e *protocol.Entry, checks []replica.Checked) (b
 			}
 		}
 	}
-	if !s.objects().covers(relied) && !s.damaged {
+	if !s.objects().covers(relied) {
 		return brought, relied, nil, replica.ErrRecheck
 	}
 	for ref := range e.Refs() {

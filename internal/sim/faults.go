@@ -326,12 +326,11 @@ func (b blow) damage() {
 	})
 }
 
-// prune destroys, on some nodes, the objects that neither a reference nor the recorded entry needs.
+// prune strikes several nodes, but seldom all.
 func (b blow) prune() {
 	for _, b.machine = range shuffled(b.world, b.nodes)[b.rng.IntN(len(b.nodes)):] {
 		b.inStore(func(r *repo, s *stored) {
-			garbage := s.objects().minus(s.refs.reach()).minus(s.relied)
-			if s.shelves = map[uint64]objectSet{s.shelf(): s.objects().minus(garbage)}; garbage != (objectSet{}) {
+			if s.prune(&b.objects) {
 				b.tracef(b.name, "prunes %s", r.name)
 				b.unsettle(aftermath) // A push that was voted on may find its objects gone everywhere.
 			}

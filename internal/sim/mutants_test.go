@@ -56,15 +56,17 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a vote after the data is gone", "replica/vote.go", "at < position {", "false {"},
 	{"a replay runs rejections", "replica/stream.go", "won.Outcome.Verdict == protocol.Verdict_ACCEPTED {", "true {"},
 	{"a failed leave is not tried again", "replica/promise.go", "g.leaving && err != nil", "false"},
+	{"only the first lender is asked", "replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
+	{"a claim carries no map", "replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
+	{"nobody steps aside", "coordinator/poll.go", "p.resend > stuckAfter", "false"},
+	{"nobody resigns", "replica/promise.go", "present == g.Self && !g.Map.Config(g.id).Reachable(g.Env)", "false"},
 	{"any loyalty counts", "coordinator/reign.go", "refused && m.Epoch.Compare(highest) == 0:", "refused:"},
 }
 
 var firstFailure = regexp.MustCompile(`seed \d+: .*|FAIL: TestScenarios/\S+`)
 
 // TestMutants builds the simulator on each mutant, through an overlay so that no
-// file changes, and demands that a scenario or a seed fails. Run it with
-//
-//	go test -tags mutants ./internal/sim -run Mutants -v -timeout 1h
+// file changes, and demands that a scenario or a seed fails.
 func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {

@@ -32,6 +32,9 @@ func TestScenarios(t *testing.T) {
 		{"a node that leaves with a full disk deletes its data later", (*scene).leaveWhileFull},
 		{"an entry that holds a keyed rejection can be adopted", (*scene).keyedRejection},
 		{"two failed claims do not block each other", (*scene).failedClaims},
+		{"an entry is adopted with objects that only its last lender has", (*scene).lastLender},
+		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
+		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -132,10 +135,7 @@ func (s *scene) mapDiesWithCoordinator() {
 	s.move(s.b, s.c, s.d)
 	s.tell(s.a)
 	s.a.process.kill()
-	s.wait(time.Second)
-	answer := s.pushX(s.g1, nil)
-	s.wait(time.Second)
-	s.accepted(answer)
+	s.takesPush()
 	s.a.start()
 }
 
@@ -181,6 +181,38 @@ func (s *scene) failedClaims() {
 	s.wait(time.Second)
 	s.accepted(answer)
 	s.c.start()
+}
+
+func (s *scene) lastLender() {
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	old := s.r.head().refs[refX]
+	s.accepted(s.pushX(s.g1, old))
+	s.accepted(s.push(s.g1, pushOf(update(refX, s.r.head().refs[refX], nil))))
+	s.jam(traffic{to: s.a, kind: records}, traffic{to: s.b, kind: records})
+	answer := s.push(s.g1, pushOf(update(refY, nil, old)))
+	for _, node := range []*machine{s.a, s.b} {
+		node.disk.alter(s.r, func(held *stored) { held.prune(&s.objects) })
+	}
+	s.jams = nil
+	s.jam(traffic{to: s.b, kind: settles})
+	s.wait(2 * time.Second)
+	s.accepted(answer)
+}
+
+func (s *scene) halfBroken() {
+	s.create(s.a)
+	s.a.disk.stalledUntil = s.now + 10*time.Second
+	s.cutOff(s.a, s.c)
+	s.takesPush()
+}
+
+func (s *scene) cutOffInMove() {
+	s.create(s.a)
+	s.move(s.a, s.b, s.d)
+	s.tell(s.machines...)
+	s.cutOff(s.a, s.b, s.c)
+	s.takesPush()
 }
 
 func (s *scene) latecomer() {
@@ -281,6 +313,20 @@ func (s *scene) pushX(gateway *machine, old *commit) *client.Answer {
 
 func (s *scene) accepted(answer *client.Answer) {
 	require.Equal(s.t, protocol.Verdict_ACCEPTED, answer.Outcome.GetVerdict(), answer.Reason)
+}
+
+// takesPush demands that a push succeeds, once failure detectors have caught up.
+func (s *scene) takesPush() {
+	s.wait(time.Second)
+	answer := s.pushX(s.g1, nil)
+	s.wait(2 * time.Second)
+	s.accepted(answer)
+}
+
+func (s *scene) cutOff(node *machine, from ...*machine) {
+	for _, other := range from {
+		s.during(10*time.Second, nil, &s.cuts[node.index][other.index], &s.cuts[other.index][node.index])
+	}
 }
 
 // slowly delays the work that a node starts on what release lets through.

@@ -4,6 +4,13 @@
 // and every write as it happens, then lets the faults end and demands that the
 // cluster converges. The same seed on the same code gives the same run.
 //
+//	go test ./internal/sim                                   scenarios and the fixed seeds
+//	go test ./internal/sim -run Seeds -seed 17               replay one seed, with its trace
+//	go test ./internal/sim -run Seeds -v -timeout 0 -from 1 -seeds 1000000
+//	go test ./internal/sim -run Mutants -v -timeout 0 -tags mutants
+//
+// The parts are:
+//
 //	schedule.go  time, processes and blocking work
 //	network.go   messages and the failure detector
 //	objects.go   toy commits, packs and references

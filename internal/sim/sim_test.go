@@ -16,9 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// fixedSeeds takes about 20 s on two cores.
+const fixedSeeds = 8000
+
 var (
 	firstSeed   = flag.Uint64("from", 1, "the first seed that TestSeeds runs")
-	seedCount   = flag.Uint64("seeds", 4000, "how many seeds TestSeeds runs")
+	seedCount   = flag.Uint64("seeds", fixedSeeds, "how many seeds TestSeeds runs")
 	maxFailures = flag.Int("failures", 10, "how many failures end TestSeeds early")
 	replaySeed  = flag.Uint64("seed", 0, "have TestSeeds run only this seed, and print its trace")
 )
@@ -46,7 +49,7 @@ func TestSeeds(t *testing.T) {
 		"objects borrowed", "packs copied", "replicas marked wrong", "moves finished", "moves abandoned",
 		"old disks noticed", "old disks that nobody could notice", "ops that had to succeed after a fault",
 	} {
-		require.True(t, total[what] > 0 || *seedCount < 4000, "no seed reached: %s", what)
+		require.True(t, total[what] > 0 || *seedCount < fixedSeeds, "no seed reached: %s", what)
 	}
 }
 

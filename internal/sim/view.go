@@ -181,7 +181,7 @@ func (c *checked) need(object *commit) error {
 	switch {
 	case object == nil || c.brought.has(object):
 	case c.below.has(object):
-		c.relied = c.relied.plus(object.history)
+		c.relied = c.relied.with(object)
 	default:
 		return &replica.Missing{IDs: [][]byte{object.id}}
 	}
@@ -206,7 +206,7 @@ func (c *checked) Land(id []byte) ([]byte, error) {
 		return nil, &replica.Rejection{Verdict: protocol.Verdict_CONFLICT, Reason: "a path has changed"}
 	}
 	landed := objects.replay(tip, c.pushed)
-	c.relied, c.brought = c.relied.plus(tip.history), c.brought.plus(landed.history.minus(tip.history))
+	c.relied, c.brought = c.relied.with(tip), c.brought.plus(landed.history.minus(tip.history))
 	return landed.id, nil
 }
 
