@@ -31,7 +31,7 @@ func TestScenarios(t *testing.T) {
 		{"a node that has left does not vote on its empty disk", (*scene).voteAfterLeaving},
 		{"a node that leaves with a full disk deletes its data later", (*scene).leaveWhileFull},
 		{"an entry that holds a keyed rejection can be adopted", (*scene).keyedRejection},
-		{"two failed claims do not block each other", (*scene).failedClaims},
+		{"failed claims do not block each other", (*scene).failedClaims},
 		{"an entry is adopted with objects that only its last lender has", (*scene).lastLender},
 		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
@@ -171,11 +171,17 @@ func (s *scene) keyedRejection() {
 }
 
 func (s *scene) failedClaims() {
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		s.jam(slices.DeleteFunc([]traffic{{from: node, to: s.a}, {from: node, to: s.b}, {from: node, to: s.c}}, func(t traffic) bool { return t.to == node })...)
+	}
+	for _, node := range []*machine{s.a, s.b, s.c, s.c} {
+		s.elect(node)
+		s.wait(4 * time.Second)
+	}
+	s.r.locateAndRead(s.g1.process, &protocol.Read{}, func() {}) // The gateway hears of the highest epoch.
+	s.wait(moment)
 	s.c.process.kill()
-	s.jam(traffic{from: s.a, to: s.b}, traffic{from: s.b, to: s.a})
-	s.elect(s.a)
-	s.elect(s.b)
-	s.wait(5 * time.Second)
+	s.wait(time.Second)
 	s.jams = nil
 	answer := s.push(s.g1, creation())
 	s.wait(time.Second)
