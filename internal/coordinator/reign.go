@@ -116,12 +116,11 @@ func (c *Coordinator) begin(config *protocol.Config) *reign {
 // coordinator, so that a node with bad links cannot keep deposing a good one.
 func (g *reign) canvass(highest *protocol.Epoch) {
 	var willing, loyal []protocol.Peer
-	resigned := false
 	p := g.reignPoll(&protocol.Message_Canvass{Canvass: &protocol.Canvass{}})
 	p.heard = func(from protocol.Peer, m *protocol.Message) bool {
 		// Loyalty to any epoch but the highest is void, or two failed claims could block each other for ever.
 		if m.Epoch.Compare(highest) > 0 {
-			highest, willing, loyal, resigned = m.Epoch, append(willing, loyal...), nil, false
+			highest, willing, loyal = m.Epoch, append(willing, loyal...), nil
 		}
 		switch refused := m.GetRefusal().GetWhy() == protocol.Why_LOYAL; {
 		case refused && m.Epoch.Compare(highest) == 0:
@@ -134,12 +133,10 @@ func (g *reign) canvass(highest *protocol.Epoch) {
 		mayAgree := func(member *protocol.Member) bool {
 			return g.Env.UpFor(member.Node) > 0 && !member.Among(loyal)
 		}
-		// So is loyalty to a node that would itself welcome another, as it has lost its majority.
-		resigned = resigned || m.GetDone() != nil && from.Node == highest.GetNode() && m.Epoch.Compare(highest) == 0
-		if g.config.Quorum(willing) || resigned && g.config.Quorum(slices.Concat(willing, loyal)) {
+		if g.config.Quorum(willing) {
 			p.close()
 			g.claim(highest)
-		} else if len(loyal) > 0 && !resigned && !g.config.Majority(mayAgree) {
+		} else if len(loyal) > 0 && !g.config.Majority(mayAgree) {
 			p.expired()
 		}
 		return true

@@ -80,8 +80,6 @@ func (g *group) canvass(req request) {
 	switch {
 	case req.Epoch.Version < g.promised.GetVersion():
 		g.refuse(req, protocol.Why_OUTDATED)
-	case present == g.Self && !g.Map.Config(g.id).Reachable(g.Env):
-		g.answer(req, protocol.Yes)
 	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node && g.Env.UpFor(present) > 0:
 		g.refuse(req, protocol.Why_LOYAL)
 	default:

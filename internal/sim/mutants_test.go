@@ -59,7 +59,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"only the first lender is asked", "replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
 	{"a claim carries no map", "replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "coordinator/poll.go", "p.resend > stuckAfter", "false"},
-	{"nobody resigns", "replica/promise.go", "present == g.Self && !g.Map.Config(g.id).Reachable(g.Env)", "false"},
+	{"nobody abdicates", "coordinator/reign.go", "c.abdicate(config, req.Epoch)", ""},
 	{"any loyalty counts", "coordinator/reign.go", "refused && m.Epoch.Compare(highest) == 0:", "refused:"},
 }
 
