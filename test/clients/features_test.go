@@ -141,10 +141,14 @@ func pushFromBehind(f *forge, s *stage) {
 	emptyCommits(s.work, "main", 2000)
 	s.work.Git("push", "origin", "main~20:refs/heads/main")
 	behind := s.clone()
+	behind.Git("update-ref", "refs/remotes/origin/main", "origin/main~5") // A commit that was never a tip here.
+	behind.Git("checkout", "--quiet", "-B", "main", "origin/main")
+	behind.Git("reflog", "expire", "--expire=now", "--all")
+	behind.Git("gc", "--quiet", "--prune=now")
 	for _, tip := range []string{"main~10", "main"} {
 		s.work.Git("push", "origin", tip+":refs/heads/main")
 	}
-	for gateway := range f.URLs { // The first saw main move. The second has to ask.
+	for gateway := range f.URLs { // Only the first saw main move.
 		behind.Git("checkout", "--quiet", "--detach", "origin/main")
 		behind.Commit(fmt.Sprint("topic ", gateway))
 		said := s.says(behind, "push", "--progress", f.Remote(gateway, s.name), "HEAD:refs/heads/topic")

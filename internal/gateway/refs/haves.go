@@ -25,11 +25,11 @@ const (
 // haves are old commits of the default branch, at growing distances from its
 // tip. A pusher who lacks the tip has one of the others, and leaves what that
 // reaches out of the pack. The tips that this gateway saw go by cost nothing.
-// A replica is asked only for what came before.
+// A replica is asked, once, for what came before.
 type haves struct {
 	// since is when the oldest of these was known to be stored.
 	since time.Time
-	// complete says that the ancestors have been read, or that no clone can be behind the trail.
+	// complete says that the ancestors have been asked for.
 	complete  bool
 	ancestors [][]byte
 	// reading is closed when the read in progress ends.
@@ -62,7 +62,7 @@ func (h *haves) follow(from, to *View, delta *protocol.Reading) {
 }
 
 func (h *haves) restart(v *View) {
-	*h = haves{since: time.Now(), complete: v.head.ID == "" || v.State.Position <= v.State.Born+1}
+	*h = haves{since: time.Now()}
 	if v.head.ID != "" {
 		h.add(rawID(v.head.ID))
 	}
