@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"quorate/internal/git"
@@ -94,9 +95,12 @@ func (v *View) verifyRecents(tips [][]byte) error {
 	return err
 }
 
-// judge takes Git's own refusal for damage, but not its being stopped.
+// starved matches how Git says that the machine ran short. That may befall every replica at once.
+var starved = regexp.MustCompile(`(?i)out of memory|cannot allocate memory|no space left|too many open files|temporarily unavailable`)
+
+// judge takes Git's own refusal for damage, but not its being stopped or starved.
 func judge(ctx context.Context, err error) error {
-	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.Exited() && ctx.Err() == nil {
+	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.Exited() && ctx.Err() == nil && !starved.MatchString(err.Error()) {
 		return fmt.Errorf("%w: %w", git.ErrDamaged, err)
 	}
 	return err

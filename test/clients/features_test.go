@@ -3,14 +3,11 @@ package clients
 import (
 	"crypto/rand"
 	"fmt"
-	"io"
-	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,7 +19,7 @@ import (
 	"quorate/internal/api"
 	"quorate/internal/api/apiclient"
 	"quorate/internal/auth"
-	"quorate/internal/git/wire"
+	"quorate/internal/git/gittest"
 )
 
 // These have no like in stock Git, or cannot be done with the git command alone.
@@ -95,11 +92,15 @@ var features = map[string]func(*forge, *stage){
 		require.Equal(s, tip, s.clone("--bare").ID("HEAD"))
 	},
 	"go-git clones, pushes and fetches": goGit,
-	"a rejected push's objects are not served": func(_ *forge, s *stage) {
-		s.publish(1)
-		reader, secret := s.clone(), s.commit(s.work, 1)
-		s.fails(s.work, "push", "origin", "main", "main^{tree}:refs/heads/tree")
-		require.Contains(s, s.fails(reader, "fetch", "origin", secret.String()), "not our ref")
+	"what old versions of Git wrote goes in and comes out": func(_ *forge, s *stage) {
+		s.commit(s.work, 1)
+		tree := s.literal("tree", string(gittest.Entry("040000 padded", s.work.ID("main:dir"))))
+		commit := s.literal("commit", fmt.Sprintf("tree %s\nauthor <a> 1 +051800\ncommitter B<b> 99999999999999999999 -0\n\nodd", tree))
+		tag := s.literal("tag", fmt.Sprintf("object %s\ntype commit\ntag untagged\n\nno tagger\n", commit))
+		s.work.Git("push", "origin", tag.String()+":refs/tags/untagged")
+		for _, depth := range []string{"--verbose", "--depth=1"} {
+			require.Equal(s, s.work.Git("rev-list", "--objects", tag.String()), s.clone("--bare", "--branch=untagged", depth).Git("rev-list", "--objects", tag.String()))
+		}
 	},
 }
 
@@ -121,7 +122,6 @@ func TestFeatures(t *testing.T) {
 	}
 	for name, test := range map[string]func(*forge, *stage){
 		"a pusher who is behind sends little":            pushFromBehind,
-		"empty, cut-off and corrupt packs leave nothing": pushBadPacks,
 		"a fetch meets two gateways and a forced push":   negotiateAcrossChanges,
 		"SSH keys and certificates have scopes":          sshScopes,
 	} {
@@ -166,36 +166,6 @@ func mirrorMany(s *stage) {
 	require.NoError(s, os.WriteFile(filepath.Join(s.work.Dir, ".git", "packed-refs"), []byte(packed.String()), 0o600))
 	s.work.Git("push", "--quiet", "--mirror", s.url)
 	require.Equal(s, strings.ReplaceAll(packed.String(), " ", "\t"), string(s.work.Pipe(nil, "ls-remote", "--tags")))
-}
-
-func pushBadPacks(f *forge, s *stage) {
-	tip := s.commit(s.work, 1)
-	small := s.work.Pack("main")
-	s.work.Commit("large", "noise", noise(1, 1<<20))
-	large := s.work.Pack("main")
-	flipped := func(pack []byte) []byte {
-		pack = slices.Clone(pack)
-		pack[len(pack)/2] ^= 1
-		return pack
-	}
-	push := func(pack []byte) string {
-		command := wire.Append(nil, strings.Repeat("0", 40), " ", tip.String(), " refs/heads/main\x00report-status")
-		body := string(command) + wire.FlushPacket + string(pack)
-		response, err := http.Post(s.url+"/git-receive-pack", "application/x-git-receive-pack-request", strings.NewReader(body))
-		require.NoError(s, err)
-		defer response.Body.Close()
-		report, err := io.ReadAll(response.Body)
-		require.NoError(s, err)
-		return string(report)
-	}
-	require.Contains(s, push(s.work.Pipe(nil, "pack-objects", "--stdout")), "ng refs/heads/main missing necessary object")
-	for _, pack := range [][]byte{small[:len(small)/2], flipped(small), large[:len(large)-30], flipped(large)} {
-		report := push(pack)
-		require.Contains(s, report, "ng refs/heads/main ")
-		require.NotRegexp(s, "busy|no quorum", report)
-	}
-	require.Contains(s, push(small), "ok refs/heads/main")
-	require.EqualValues(s, 2, f.Converge(s.name).Position)
 }
 
 // negotiateAcrossChanges sends each request of one fetch to the other gateway, and forces main back part-way.

@@ -2,11 +2,14 @@
 package clients
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +25,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/wire"
 	"quorate/test/harness"
 )
 
@@ -119,7 +123,7 @@ type way struct {
 	ssh     bool
 	version int
 	format  git.Format
-	// large gives the history a file that only stock Git on the nodes can take in and send out.
+	// large gives the history a file that is staged on its way in, and that stock Git on the nodes sends out.
 	large bool
 }
 
@@ -247,4 +251,25 @@ func (s *stage) see(repo *gittest.Repo) {
 	repo.Git("fsck", "--connectivity-only")
 	s.seen = append(s.seen, repo.Git("for-each-ref", "refs/heads", "refs/tags", "refs/remotes/origin/main"),
 		repo.Git("rev-list", "--all", "--parents", "--objects", "--missing=print"))
+}
+
+// literal stores an object in the work tree's repository, unchecked.
+func (s *stage) literal(kind, content string) git.ID {
+	return s.work.ID(strings.TrimSpace(string(s.work.Pipe([]byte(content), "hash-object", "-w", "--literally", "--stdin", "-t", kind))))
+}
+
+// request is the body of a push that creates ref, from a client with no side-band.
+func (s *stage) request(ref string, id git.ID, pack []byte) []byte {
+	command := wire.Append(nil, strings.Repeat("00", s.format.Size()), " ", id.String(), " ", ref, "\x00report-status")
+	return slices.Concat(command, []byte(wire.FlushPacket), pack)
+}
+
+// post pushes any pack over HTTP, and returns the report.
+func (s *stage) post(ref string, id git.ID, pack []byte) string {
+	response, err := http.Post(s.url+"/git-receive-pack", "application/x-git-receive-pack-request", bytes.NewReader(s.request(ref, id, pack)))
+	require.NoError(s, err)
+	defer response.Body.Close()
+	report, err := io.ReadAll(response.Body)
+	require.NoError(s, err)
+	return string(report)
 }

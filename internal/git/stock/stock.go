@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,6 +24,18 @@ const (
 	// pipeGrace is how long a cancelled command's pipes may stay open.
 	pipeGrace = 2 * time.Second
 )
+
+// Git must be able to walk whatever is stored, or a replica could be neither
+// verified nor copied. Pushes can stack trees to any depth, and Git recurses.
+const anyTreeDepth = "core.maxTreeDepth=2147483647"
+
+var raiseStackLimit = sync.OnceFunc(func() {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_STACK, &limit) == nil {
+		limit.Cur = limit.Max
+		_ = syscall.Setrlimit(syscall.RLIMIT_STACK, &limit) // The usual limit does for any honest tree.
+	}
+})
 
 // Git is a way to run Git. The zero value runs it outside any repository.
 type Git struct {
@@ -38,6 +51,7 @@ type Git struct {
 // must be the program's own words: whatever a user chose goes on standard
 // input, or after "--end-of-options".
 func (g Git) Command(ctx context.Context, args ...string) *exec.Cmd {
+	raiseStackLimit()
 	cmd := exec.CommandContext(ctx, "git", args...)
 	cmd.Env = g.environment()
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -55,7 +69,7 @@ func (g Git) environment() []string {
 	if g.Dir != "" {
 		env = append(env, "GIT_DIR="+g.Dir)
 	}
-	config := append([]string{"core.hooksPath=" + os.DevNull, "gc.auto=0", "maintenance.auto=false"}, g.Config...)
+	config := append([]string{"core.hooksPath=" + os.DevNull, "gc.auto=0", "maintenance.auto=false", anyTreeDepth}, g.Config...)
 	for i, setting := range config {
 		key, value, _ := strings.Cut(setting, "=")
 		env = append(env, fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", i, key), fmt.Sprintf("GIT_CONFIG_VALUE_%d=%s", i, value))
