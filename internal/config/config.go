@@ -179,7 +179,7 @@ func DefaultGateway() *Gateway {
 		Process: defaultProcess(),
 		Listen:  "127.0.0.1:7400",
 		Limits: Limits{
-			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 4096, MaxFetchRequestBytes: 64 << 20,
+			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
 			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
 			RequestMemoryBytes: 192 << 20, RefCacheBytes: 192 << 20, SpoolBytes: 64 << 30,
 		},

@@ -48,6 +48,8 @@ func (g *Gateway) fault(push *protocol.Push, u *protocol.Update) string {
 	switch {
 	case len(u.Ref) > g.limits.MaxRefNameBytes:
 		return overLimit("the length of this name is", "max_ref_name_bytes", int64(g.limits.MaxRefNameBytes)).Error()
+	case len(u.New) > 0 && !git.FitsFiles(u.Ref):
+		return "a part of this name is too long for Git to keep as a file"
 	// Stock Git lets a pusher delete a name such as refs/x, but not make one.
 	case !git.ValidRefName(u.Ref), byGit && len(u.New) > 0 && strings.Count(u.Ref, "/") < 2:
 		return "funny refname"

@@ -21,3 +21,18 @@ func ValidRefName(name string) bool {
 	}
 	return true
 }
+
+// FitsFiles reports whether each part of a reference's name can name a file,
+// and the last its lock too. Any other would make every fetch of it fail.
+func FitsFiles(name string) bool {
+	const maxFileNameBytes = 255
+	for {
+		part, rest, isFolder := strings.Cut(name, "/")
+		if !isFolder {
+			return len(part)+len(".lock") <= maxFileNameBytes
+		} else if len(part) > maxFileNameBytes {
+			return false
+		}
+		name = rest
+	}
+}

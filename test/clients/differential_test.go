@@ -102,6 +102,86 @@ var scenarios = map[string]func(*stage){
 		s.commit(s.work, 3)
 		s.fails(s.cloneOf("file://"+s.work.Dir, "--depth=1"), "push", s.url, "main")
 	},
+	"filters, alone and with a depth": func(s *stage) {
+		s.publish(4)
+		for _, filter := range []string{"tree:0", "blob:limit=100", "combine:tree:2+blob:none", "object:type=commit"} {
+			s.see(s.clone("--no-checkout", "--filter="+filter))
+		}
+		reader := s.clone("--filter=tree:0", "--depth=2")
+		s.publish(2)
+		reader.Git("pull", "--ff-only")
+		s.see(reader)
+		s.commit(reader, 1)
+		reader.Git("push")
+		reader.Git("fetch", "--unshallow")
+		reader.Git("fetch", "--refetch", "--filter=blob:limit=1g")
+		s.see(reader)
+	},
+	"references of every kind are mirrored and pruned": func(s *stage) {
+		s.publish(3)
+		s.work.Git("notes", "add", "--message=note")
+		s.work.Git("replace", "main~1", "main~2")
+		s.work.Git("tag", "--message=blob", "blob", "main:dir/1")
+		s.work.Git("tag", "--message=tree", "tree", "main:dir")
+		s.work.Git("update-ref", "refs/other/annotated", "blob")
+		for _, name := range []string{"naïve", "latin\xe9", "a-b", "a.b", "a/b", "@", "HEAD/x", strings.Repeat("n", 250)} {
+			s.work.Git("update-ref", "refs/heads/"+name, "main")
+		}
+		s.work.Git("push", "--mirror", s.url)
+		mirror := s.clone("--mirror")
+		s.see(mirror)
+		s.work.Git("branch", "--delete", "a/b", "naïve")
+		s.work.Git("push", "--prune", "origin", "refs/heads/*:refs/heads/*")
+		mirror.Git("fetch", "--prune")
+		s.see(mirror)
+	},
+	"a name that no client could store is refused": func(s *stage) {
+		s.publish(1)
+		s.fails(s.work, "push", s.url, "main:refs/heads/"+strings.Repeat("n", 251))
+		s.fails(s.work, "push", s.url, "main:refs/heads/"+strings.Repeat("n", 256)+"/below")
+		s.fails(s.work, "push", s.url, "main:refs/heads/"+strings.Repeat("folder/", 583)+"n")
+	},
+	"one branch, one tag or one commit": func(s *stage) {
+		s.publish(4)
+		s.work.Git("tag", "--message=old", "old", "main~2")
+		s.work.Git("tag", "--message=new", "new", "main")
+		s.work.Git("push", "--follow-tags", "origin", "main", "main~1:refs/heads/side")
+		s.see(s.clone("--single-branch", "--branch=side"))
+		s.see(s.clone("--single-branch", "--no-tags"))
+		reader := s.clone("--depth=1", "--branch=old")
+		s.see(reader)
+		reader.Git("fetch", "--depth=1", "origin", s.work.Git("rev-parse", "main~3")+":refs/heads/pinned")
+		s.see(reader)
+		s.fails(reader, "fetch", "origin", strings.Repeat("1", 2*s.format.Size()))
+		s.fails(reader, "fetch", "--shallow-exclude=absent", "origin", "main")
+		s.fails(reader, "fetch", fmt.Sprint("--shallow-since=", day(50)), "origin", "main")
+	},
+	"other ways to negotiate and to send": func(s *stage) {
+		s.publish(2)
+		other := s.clone()
+		for _, algorithm := range []string{"skipping", "noop"} {
+			s.publish(1)
+			other.Git("-c", "fetch.negotiationAlgorithm="+algorithm, "pull", "--ff-only")
+		}
+		s.publish(1)
+		other.Git("-c", "protocol.version=1", "fetch", "--negotiation-tip=main~1")
+		s.see(other)
+		other.Commit("chunked", "noise", noise(2, 100<<10))
+		other.Git("push", "--dry-run", "origin", "main:dry")
+		other.Git("-c", "push.negotiate=true", "-c", "http.postBuffer=65536", "push", "--no-thin", "--signed=if-asked", "origin", "main:side")
+		if s.version == 2 {
+			s.seen = append(s.seen, s.work.Git("fetch", "--server-option=x", "--negotiate-only", "--negotiation-tip=main", "origin"))
+		}
+	},
+	"a submodule's commit need not be there": func(s *stage) {
+		s.publish(1)
+		reader := s.clone()
+		s.work.Git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 2*s.format.Size())+",module")
+		s.work.Git("commit", "--message=module")
+		s.work.Git("push", "origin", "main")
+		reader.Git("fetch")
+		s.see(reader)
+	},
 }
 
 func TestAClusterBehavesAsStockGitDoes(t *testing.T) {
