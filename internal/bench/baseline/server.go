@@ -4,7 +4,7 @@
 package baseline
 
 import (
-	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +54,7 @@ func New(binary, dir, token string) (*Server, error) {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if _, token, _ := r.BasicAuth(); token != s.token {
+		w.Header().Set("WWW-Authenticate", `Basic realm="Git"`)
 		http.Error(w, "wrong token", http.StatusUnauthorized)
 		return
 	}
@@ -77,23 +78,28 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serveGit(w http.ResponseWriter, r *http.Request, dir, service string) error {
-	var out bytes.Buffer
+	var opening []byte
 	version, kind, args := r.Header.Get("Git-Protocol"), "result", []string{"--stateless-rpc", dir}
 	if service == "info/refs" {
 		service, kind, args = r.URL.Query().Get("service"), "advertisement", []string{"--stateless-rpc", "--advertise-refs", dir}
-		out.WriteString(string(wire.Append(nil, "# service=", service, "\n")) + wire.FlushPacket)
+		opening = append(wire.Append(nil, "# service=", service, "\n"), wire.FlushPacket...)
 	}
 	if service != "git-receive-pack" && service != "git-upload-pack" {
 		return errors.New("no such service")
 	}
-	// A push that has begun runs to its end, whether or not its client stays.
-	err := s.run(context.WithoutCancel(r.Context()), r.Body, &out, version, append([]string{strings.TrimPrefix(service, "git-")}, args...)...)
-	if err != nil {
-		return err
+	in := r.Body
+	if r.Header.Get("Content-Encoding") == "gzip" {
+		var err error
+		if in, err = gzip.NewReader(in); err != nil {
+			return err
+		}
 	}
 	w.Header().Set("Content-Type", fmt.Sprintf("application/x-%s-%s", service, kind))
-	_, _ = out.WriteTo(w) // The client has gone.
-	return nil
+	if opening != nil {
+		_, _ = w.Write(opening) // It fails if the client has gone.
+	}
+	// A push that has begun runs to its end, whether or not its client stays.
+	return s.run(context.WithoutCancel(r.Context()), in, w, version, append([]string{strings.TrimPrefix(service, "git-")}, args...)...)
 }
 
 func (s *Server) run(ctx context.Context, in io.Reader, out io.Writer, version string, args ...string) error {
