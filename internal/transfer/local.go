@@ -25,17 +25,18 @@ func openLocal(dir string) local {
 
 // gitDir returns the repository that is at path or is its .git, or nothing.
 func gitDir(path string) string {
-	has := func(name string) bool {
-		_, err := os.Stat(filepath.Join(path, name))
-		return err == nil
-	}
 	switch {
-	case has("HEAD") && has("objects") && has("refs"):
+	case exists(path, "HEAD") && exists(path, "objects") && exists(path, "refs"):
 		return path
-	case has(".git"):
+	case exists(path, ".git"):
 		return filepath.Join(path, ".git")
 	}
 	return ""
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
 }
 
 // withScratch calls use with an empty bare repository, which it then removes.
@@ -60,30 +61,44 @@ type contents struct {
 }
 
 func (l local) contents(ctx context.Context) (c contents, err error) {
-	about, err := l.Output(ctx, nil, "rev-parse", "--show-object-format", "--is-shallow-repository")
-	if err != nil {
-		return c, err
-	}
-	format, shallow, _ := strings.Cut(strings.TrimSpace(string(about)), "\n")
-	if shallow != "false" {
-		return c, errors.New("the source is a shallow clone, which lacks part of its history")
-	}
-	if c.format, err = parseFormat(format); err != nil {
-		return c, err
-	}
-	head, err := l.Output(ctx, nil, "symbolic-ref", "--quiet", "HEAD")
+	// Unlike for-each-ref, this fails on a broken reference.
+	listing, err := l.Output(ctx, nil, "show-ref")
 	if err != nil && !answeredNo(err) {
 		return c, err
 	}
-	if bytes.HasPrefix(head, []byte(branches)) {
-		c.head = strings.TrimSuffix(string(head), "\n")
+	c.refs = parseRefs(listing)
+
+	// Processes are most of a small repository's cost, and a plain one's files say the rest.
+	text, _ := os.ReadFile(filepath.Join(l.Dir, "HEAD"))
+	c.head = strings.TrimSpace(strings.TrimPrefix(string(text), "ref: "))
+	if id := c.refs[c.head]; id != "" && strings.HasPrefix(c.head, branches) && !exists(l.Dir, "shallow") && !exists(l.Dir, "commondir") {
+		if len(id) == 2*git.SHA256.Size() {
+			c.format = git.SHA256
+		}
+		return c, nil
 	}
-	// Unlike for-each-ref, this fails on a broken reference.
-	listing, err := l.Output(ctx, nil, "show-ref")
-	if c.refs = parseRefs(listing); answeredNo(err) {
-		err = nil
-	}
+	c.format, c.head, err = l.describe(ctx)
 	return c, err
+}
+
+func (l local) describe(ctx context.Context) (format git.Format, head string, _ error) {
+	about, err := l.Output(ctx, nil, "rev-parse", "--show-object-format", "--is-shallow-repository")
+	if err != nil {
+		return 0, "", err
+	}
+	name, shallow, _ := strings.Cut(strings.TrimSpace(string(about)), "\n")
+	if shallow != "false" {
+		return 0, "", errors.New("the source is a shallow clone, which lacks part of its history")
+	}
+	target, err := l.Output(ctx, nil, "symbolic-ref", "--quiet", "HEAD")
+	if err != nil && !answeredNo(err) {
+		return 0, "", err
+	}
+	if bytes.HasPrefix(target, []byte(branches)) {
+		head = strings.TrimSuffix(string(target), "\n")
+	}
+	format, err = parseFormat(name)
+	return format, head, err
 }
 
 func answeredNo(err error) bool {

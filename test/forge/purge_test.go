@@ -1,0 +1,113 @@
+package forge_test
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/test/harness"
+)
+
+// leak is a secret that does not compress, so that it shows in any file that holds it.
+type leak struct {
+	text, commit, blob string
+}
+
+// traces returns the files of a cluster that hold the secret, those with no name too.
+func (l leak) traces(c *harness.Cluster) (found []string) {
+	var files []string
+	_ = filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error { // Files come and go.
+		files = append(files, path)
+		return nil
+	})
+	for _, p := range c.Processes {
+		open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.PID))
+		files = append(files, open...)
+	}
+	for _, path := range files {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || bytes.Contains([]byte(path), []byte("control")) {
+			continue
+		}
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(l.text[100:132])) {
+			target, _ := os.Readlink(path)
+			found = append(found, path+" "+target)
+		}
+	}
+	return found
+}
+
+// fetches tries each way to get the secret from each gateway, and counts those that work.
+func (l leak) fetches(t *testing.T, c *harness.Cluster) (worked int) {
+	for gateway := range c.URLs {
+		for _, how := range [][]string{{l.commit}, {l.blob}, {l.commit, "--depth=1"}} {
+			if _, err := gittest.New(t, git.SHA1).Try(nil, append([]string{"fetch", c.Remote(gateway, "app")}, how...)...); err == nil {
+				worked++
+			}
+		}
+	}
+	return worked
+}
+
+func TestADestroyedSecretLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"prune", "purge"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t)
+			work := c.NewRepo("app")
+			clean := work.Commit("clean", "a", "1").String()
+			work.Git("push", "origin", "main")
+			commit := func(size int) leak {
+				text := noise(size)
+				return leak{text, work.Commit("oops", "secret", text).String(), work.ID("HEAD:secret").String()}
+			}
+
+			// A small pack goes in the log and a large one in a file. Node3 has the first two, and misses the others.
+			var leaks []leak
+			for i, size := range []int{1000, 2_000_000, 1000, 2_000_000} {
+				if i == 2 {
+					c.Converge("app")
+					c.Kill("node3")
+				}
+				l := commit(size)
+				work.Git("push", "origin", "main")
+				require.Equal(t, 6, l.fetches(t, c))
+				leaks = append(leaks, l)
+			}
+			work.Git("push", "--force", "origin", clean+":refs/heads/main")
+			// A pack is staged before its push is judged.
+			work.Git("push", "origin", work.Git("commit-tree", "-m", "kept", clean+"^{tree}")+":refs/heads/kept")
+			c.Quorate("repo", "protect", "app", "refs/heads/kept", "--no-force")
+			leaks = append(leaks, commit(2_000_000))
+			_, err := work.Try(nil, "push", "--force", "origin", "main:kept")
+			require.ErrorContains(t, err, "protected")
+			for _, l := range leaks {
+				require.NotEmpty(t, l.traces(c))
+			}
+
+			c.Quorate("repo", command, "app", "--yes")
+			c.Quorate("repo", "create", "app")
+			c.Up()
+			c.Converge("app")
+			for _, l := range leaks {
+				harness.Eventually(t, func() error {
+					if found := l.traces(c); found != nil {
+						return fmt.Errorf("%d bytes are still in %q", len(l.text), found)
+					}
+					return nil
+				})
+				require.Zero(t, l.fetches(t, c))
+			}
+			c.Quorate("verify")
+			work.Git("push", "origin", clean+":refs/heads/after")
+			work.Git("clone", c.Remote(1, "app"), t.TempDir())
+		})
+	}
+}
