@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"quorate/internal/transfer"
 )
+
+// maxSilence is long, as a gateway at work on a push or a fetch says so every few seconds.
+const maxSilence = time.Minute
 
 type transferFlags struct {
 	clusterFlags
@@ -21,6 +25,7 @@ func (f *transferFlags) run(s *session, t *transfer.Transfer, verb string, do fu
 	if f.Parallel < 1 {
 		return errors.New("--parallel must be at least 1")
 	}
+	s.LimitSilence(maxSilence)
 	t.Client, t.Parallel, t.Progress = s.Client, f.Parallel, os.Stderr
 	report, err := do()
 	if err != nil {

@@ -68,12 +68,12 @@ var errTransient = errors.New("try again")
 
 // each runs a job for every name. One that fails stops no other.
 func (t *Transfer) each(ctx context.Context, names []string, do job) (Report, error) {
-	report := Report{Failed: []Failure{}}
+	report, began := Report{Failed: []Failure{}}, time.Now()
 	var mu sync.Mutex
 	defer every(progressGap, func() {
 		mu.Lock()
 		defer mu.Unlock()
-		fmt.Fprintf(t.Progress, "%d of %d repositories, %d failed, %s\n",
+		fmt.Fprintf(t.Progress, "%v: %d of %d repositories, %d failed, %s\n", time.Since(began).Round(time.Second),
 			report.Changed+report.Unchanged+len(report.Failed), len(names), len(report.Failed), humanize.IBytes(uint64(t.moved.Load())))
 	})()
 	jobs, ctx := errgroup.WithContext(ctx)
