@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/protocol"
 	"quorate/internal/store/wal"
 )
 
@@ -28,7 +29,13 @@ func (s *Store) notePurge(name string, purge *StoredPurge) {
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	s.keeper.purges[name] = purge
+	s.countPurges()
 	signal(s.keeper.purgeDue)
+}
+
+// countPurges needs the keeper's lock.
+func (s *Store) countPurges() {
+	choresWaiting.WithLabelValues("purge").Set(float64(len(s.keeper.purges)))
 }
 
 func (s *Store) purgeOf(name string) *StoredPurge {
@@ -37,13 +44,22 @@ func (s *Store) purgeOf(name string) *StoredPurge {
 	return s.keeper.purges[name]
 }
 
+// destroyedAShelf reports whether a repository is purged, or may have been before its present generation.
+func destroyedAShelf(state *protocol.State) bool {
+	return state.Born > 1 || state.Born == 1 && state.Meta.Shelf == 0
+}
+
+func (s *Store) hasAsideDisk() bool {
+	asides, err := os.ReadDir(s.path(asideDir))
+	return err != nil || slices.ContainsFunc(asides, isAsideDisk)
+}
+
 // purge finishes all the destruction that is due and possible. The database
 // holds no object's bytes, so it is the files and the log that matter.
 func (s *Store) purge() error {
 	s.keeper.mu.Lock()
 	names := slices.Collect(maps.Keys(s.keeper.purges))
 	s.keeper.mu.Unlock()
-	choresWaiting.WithLabelValues("purge").Set(float64(len(names)))
 	due, before := map[string]*StoredPurge{}, map[string]uint64{}
 	for _, name := range names {
 		if purge := s.purgeOf(name); purge.Prune {
@@ -72,6 +88,7 @@ func (s *Store) purge() error {
 			defer s.keeper.mu.Unlock()
 			if s.keeper.purges[name] == purge {
 				delete(s.keeper.purges, name)
+				s.countPurges()
 				c.batch.delete(namedKey(purgeKeys, name))
 			}
 			return nil

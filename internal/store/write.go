@@ -214,6 +214,9 @@ func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
 			}
 		}
 		c.r.pruning.spoil()
+		if c.shelf() == 0 && destroyedAShelf(state) && s.hasAsideDisk() {
+			c.purgeNow(&StoredPurge{}) // That disk may have missed the purge.
+		}
 		c.adopt(state.Meta)
 		c.setRefs(snapshot.Refs)
 		c.setHistory(state, snapshot.Entries)

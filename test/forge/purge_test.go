@@ -23,16 +23,21 @@ type leak struct {
 // traces returns the files of a cluster that hold the secret, those with no name too.
 func (l leak) traces(c *harness.Cluster) (found []string) {
 	var files []string
-	_ = filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error { // Files come and go.
-		files = append(files, path)
-		return nil
-	})
 	for _, p := range c.Processes {
+		if p.Role == "control" {
+			continue // It is sent no object, and its log is large.
+		}
+		for _, dir := range []string{p.Data, filepath.Join(c.Dir, "state", p.Name), filepath.Join(c.Dir, "logs")} {
+			_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error { // Files come and go.
+				files = append(files, path)
+				return nil
+			})
+		}
 		open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.PID))
 		files = append(files, open...)
 	}
 	for _, path := range files {
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || bytes.Contains([]byte(path), []byte("control")) {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 			continue
 		}
 		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(l.text[100:132])) {
@@ -41,6 +46,15 @@ func (l leak) traces(c *harness.Cluster) (found []string) {
 		}
 	}
 	return found
+}
+
+func (l leak) awaitNoTrace(t *testing.T, c *harness.Cluster) {
+	harness.Eventually(t, func() error {
+		if found := l.traces(c); found != nil {
+			return fmt.Errorf("%d bytes are still in %q", len(l.text), found)
+		}
+		return nil
+	})
 }
 
 // fetches tries each way to get the secret from each gateway, and counts those that work.
@@ -97,17 +111,44 @@ func TestADestroyedSecretLeavesNoTrace(t *testing.T) {
 			c.Up()
 			c.Converge("app")
 			for _, l := range leaks {
-				harness.Eventually(t, func() error {
-					if found := l.traces(c); found != nil {
-						return fmt.Errorf("%d bytes are still in %q", len(l.text), found)
-					}
-					return nil
-				})
+				l.awaitNoTrace(t, c)
 				require.Zero(t, l.fetches(t, c))
 			}
 			c.Quorate("verify")
 			work.Git("push", "origin", clean+":refs/heads/after")
 			work.Git("clone", c.Remote(1, "app"), t.TempDir())
 		})
+	}
+}
+
+func TestAPurgeReachesADiskThatIsSetAsideLater(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	var leaks []leak
+	for _, name := range []string{"gone", "anew"} {
+		work, l := c.NewRepo(name), leak{text: noise(1000)}
+		work.Commit("oops", "secret", l.text)
+		work.Git("push", "origin", "main")
+		c.Converge(name)
+		leaks = append(leaks, l)
+	}
+	c.Stop("node3")
+	c.Quorate("repo", "purge", "gone", "--yes")
+	c.Quorate("repo", "purge", "anew", "--yes")
+	c.Quorate("repo", "create", "anew")
+
+	data := c.Process("node3").Data
+	manifests, err := filepath.Glob(filepath.Join(data, "db", "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, manifest := range manifests {
+		require.NoError(t, os.WriteFile(manifest, []byte(noise(1000)), 0o600))
+	}
+	c.Up()
+	c.Quorate("status", "--wait=2m")
+	aside, err := filepath.Glob(filepath.Join(data, "aside", "disk-*"))
+	require.NoError(t, err)
+	require.Len(t, aside, 1)
+	for _, l := range leaks {
+		l.awaitNoTrace(t, c)
 	}
 }
