@@ -186,6 +186,8 @@ func TestANearlyFullDiskRefusesPushesButStillPromises(t *testing.T) {
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 19, TotalBytes: 1 << 40})
 	require.NoError(t, n.measureSpace())
 	require.ErrorIs(t, p.record(), ErrFull)
+	_, err := n.check(demo, p.push(), n.packFor(demo, client))
+	require.ErrorIs(t, err, ErrFull)
 	require.ErrorIs(t, n.Stage(t.Context(), demo, p.push(), nil), ErrFull)
 	require.False(t, n.Usage().Writable)
 	require.NoError(t, n.Promise(1, epoch))

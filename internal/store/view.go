@@ -95,6 +95,12 @@ type checked struct {
 
 // Check implements replica.View.
 func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
+	// A vote for what cannot be recorded would make the push unknown, where it should be refused.
+	if len(push.Updates) > 0 {
+		if err := v.s.space.admit(0); err != nil {
+			return nil, err
+		}
+	}
 	source, err := v.source()
 	if err != nil {
 		return nil, err

@@ -88,21 +88,23 @@ func TestFullDiskFailsNothingAndRecovers(t *testing.T) {
 func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	c := newTrial(t)
 	c.mountImages()
+	c.NewRepo("idle")
 	work := c.NewRepo("quiet")
 	acknowledged := work.Commit("first").String()
 	work.Git("push", "origin", "main")
 	l := c.startLoad("fleet/", fleet())
 	frees := []func(){c.fill("node1"), c.fill("node2")}
 
-	// A log may have space in hand, so pushes stop only once that is used up.
+	// Pushes stop once the nodes have noticed. One that is being recorded just then may be unknown, but no later one.
 	for {
 		tip := work.Commit("more").String()
 		if _, err := work.Try(nil, "push", "origin", "main"); err != nil {
-			require.ErrorContains(t, err, "no quorum")
 			break
 		}
 		acknowledged = tip
 	}
+	_, err := work.Try(nil, "push", c.Remote(0, "idle"), "main")
+	require.ErrorContains(t, err, "no quorum")
 	c.Kill(nodes...)
 	// Whatever was acknowledged must be on a full disk too.
 	c.replaceDisk("node3", t.TempDir())
@@ -111,6 +113,7 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	}
 	c.Up()
 	l.finish(noQuorum)
+	require.Empty(t, work.Git("ls-remote", c.Remote(0, "idle")))
 	work.Git("fetch", "origin")
 	work.Git("merge-base", "--is-ancestor", acknowledged, "origin/main")
 	c.requireIdenticalDisks(append(l.repos, "quiet")...)
