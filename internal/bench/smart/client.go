@@ -19,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -106,7 +107,7 @@ func (g *gateway) connect(deadline time.Time) (*connection, error) {
 		return kept, nil
 	}
 	g.mu.Unlock()
-	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline}
+	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline, Control: resetOnClose}
 	dial := dialer.Dial
 	if g.url.Scheme == "https" {
 		dial = (&tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: g.roots}}).Dial
@@ -117,6 +118,14 @@ func (g *gateway) connect(deadline time.Time) (*connection, error) {
 		return nil, err
 	}
 	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 16<<10), gateway: g}, nil
+}
+
+// resetOnClose frees a connection's port as it closes. Otherwise the timeouts
+// of one outage use up all the ports, and the load never recovers.
+func resetOnClose(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		_ = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	})
 }
 
 func (g *gateway) failed() {
