@@ -90,7 +90,7 @@ func (c *Client) call(ctx context.Context, to route, fn func(context.Context, bu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stub := bulkpb.NewBulkClient(conn)
-	defer watch(ctx, stub, pingTimeout, func() {
+	defer watch(ctx, stub.Ping, pingTimeout, func() {
 		cancel(errSilent)
 		c.disconnect(to, conn)
 	})()
@@ -100,8 +100,10 @@ func (c *Client) call(ctx context.Context, to route, fn func(context.Context, bu
 	return nil
 }
 
+type pinger func(context.Context, *bulkpb.Empty, ...grpc.CallOption) (*bulkpb.Empty, error)
+
 // watch pings a node until stop, and calls silent if it misses too many. A short call sends no ping.
-func watch(ctx context.Context, stub bulkpb.BulkClient, timeout time.Duration, silent func()) (stop context.CancelFunc) {
+func watch(ctx context.Context, ping pinger, timeout time.Duration, silent func()) (stop context.CancelFunc) {
 	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		for missed := 0; missed < missedPings; {
@@ -110,8 +112,8 @@ func watch(ctx context.Context, stub bulkpb.BulkClient, timeout time.Duration, s
 				return
 			case <-time.After(timeout / 4):
 			}
-			ping, cancel := context.WithTimeout(ctx, timeout)
-			_, err := stub.Ping(ping, &bulkpb.Empty{})
+			attempt, cancel := context.WithTimeout(ctx, timeout)
+			_, err := ping(attempt, &bulkpb.Empty{})
 			cancel()
 			if missed++; err == nil {
 				missed = 0

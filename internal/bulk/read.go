@@ -72,8 +72,8 @@ func (r read[T]) from(ctx context.Context, c *Client, node string, patience time
 		}
 		_, _ = stream.Header() // If this fails, so does the first Recv, with the reason.
 		untaken.Stop()
-		// Git may take long to begin. Until it does, leaving a node that has gone silent costs nothing.
-		begun := watch(ctx, stub, patience, giveUp)
+		// Git may take long to begin. Until it does, leaving a node that is silent or stalled costs nothing.
+		begun := watch(ctx, stub.PingDisk, patience, giveUp)
 		retry, err = r.consume(func() (*T, error) {
 			defer begun()
 			return stream.Recv()

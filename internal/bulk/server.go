@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
@@ -61,6 +62,7 @@ type service struct {
 	stages, uploads *gate
 	budget          *budget
 	cache           *cache
+	touches         singleflight.Group
 
 	// ctx and background are for work that outlives a stream.
 	ctx        context.Context
@@ -142,6 +144,20 @@ func (s *service) admit(srv any, stream grpc.ServerStream, info *grpc.StreamServ
 
 func (s *service) Ping(context.Context, *bulkpb.Empty) (*bulkpb.Empty, error) {
 	return &bulkpb.Empty{}, nil
+}
+
+func (s *service) PingDisk(ctx context.Context, _ *bulkpb.Empty) (*bulkpb.Empty, error) {
+	// The pings share one touch, as a stalled disk holds a thread for each.
+	touched := s.touches.DoChan("", func() (any, error) {
+		s.Store.Touch()
+		return nil, nil
+	})
+	select {
+	case <-touched:
+		return &bulkpb.Empty{}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // await waits a while for the replica to be current at the least position.

@@ -167,7 +167,7 @@ func (s *service) runGit(u upload, a *answer) error {
 	}); err != nil {
 		return err
 	}
-	defer dir.Close()
+	defer s.background.Go(func() { _ = dir.Close() }) // A stalled disk must not hold up the end of the answer.
 
 	packings.Inc()
 	defer time.AfterFunc(holdFor, a.release).Stop()

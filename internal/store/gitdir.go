@@ -41,6 +41,14 @@ func (d *GitDir) Close() error { return os.RemoveAll(d.Path) }
 
 func (d *GitDir) git() stock.Git { return stock.Git{Dir: d.Path} }
 
+// Touch returns once the disk has taken or refused a write such as GitDir's.
+func (s *Store) Touch() {
+	dir := s.path(tempDir, uniqueName())
+	if os.Mkdir(dir, 0o700) == nil {
+		_ = os.Remove(dir) // What is left here goes at the next start.
+	}
+}
+
 // layOut makes dir a bare repository. It goes on past damage, so that what is sound can be set aside.
 func (v *View) layOut(dir string, place func(from, to string) error) error {
 	if err := stock.Init(dir, v.h.format(), cmp.Or(v.h.meta().GetHead(), "refs/heads/main")); err != nil {

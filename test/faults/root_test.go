@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -56,10 +57,10 @@ func TestStalledDiskFailsNothing(t *testing.T) {
 	loads := []*load{c.startLoad("fleet/", fleet()), c.startLoad("storm/", storm(true))}
 	for _, node := range nodes {
 		c.run("fsfreeze", "--freeze", c.Process(node).Data)
-		for range 3 {
-			for _, l := range loads {
-				l.awaitProgress()
-			}
+		for _, l := range slices.Repeat(loads, 3) {
+			l.awaitProgress()
+			// Stock Git serves a clone, and needs a disk that takes writes.
+			c.git.Git("clone", "--bare", "--single-branch", c.Remote(0, l.repos[0]), filepath.Join(t.TempDir(), "clone"))
 		}
 		c.run("fsfreeze", "--unfreeze", c.Process(node).Data)
 		c.awaitHealth()

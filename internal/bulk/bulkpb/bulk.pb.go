@@ -842,9 +842,10 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\tR\x05fault\"1\n" +
 	"\x05Repos\x12(\n" +
-	"\x05items\x18\x01 \x03(\v2\x12.quorate.bulk.RepoR\x05items2\xf1\x04\n" +
+	"\x05items\x18\x01 \x03(\v2\x12.quorate.bulk.RepoR\x05items2\xa7\x05\n" +
 	"\x04Bulk\x120\n" +
-	"\x04Ping\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x12;\n" +
+	"\x04Ping\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x124\n" +
+	"\bPingDisk\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x12;\n" +
 	"\x05Stage\x12\x1a.quorate.bulk.StageRequest\x1a\x14.quorate.bulk.Staged(\x01\x12@\n" +
 	"\n" +
 	"UploadPack\x12\x1b.quorate.bulk.UploadRequest\x1a\x13.quorate.bulk.Chunk0\x01\x12?\n" +
@@ -900,27 +901,29 @@ var file_internal_bulk_bulkpb_bulk_proto_depIdxs = []int32{
 	17, // 6: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
 	12, // 7: quorate.bulk.Repos.items:type_name -> quorate.bulk.Repo
 	0,  // 8: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
-	2,  // 9: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
-	5,  // 10: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
-	4,  // 11: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
-	6,  // 12: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
-	4,  // 13: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
-	7,  // 14: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
-	7,  // 15: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
-	10, // 16: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
-	11, // 17: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
-	0,  // 18: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
-	3,  // 19: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
-	1,  // 20: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
-	18, // 21: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
-	1,  // 22: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
-	18, // 23: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
-	9,  // 24: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
-	1,  // 25: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
-	13, // 26: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
-	13, // 27: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
+	0,  // 9: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
+	2,  // 10: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
+	5,  // 11: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
+	4,  // 12: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
+	6,  // 13: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
+	4,  // 14: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
+	7,  // 15: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
+	7,  // 16: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
+	10, // 17: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
+	11, // 18: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
+	0,  // 19: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
+	0,  // 20: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
+	3,  // 21: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
+	1,  // 22: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
+	18, // 23: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
+	1,  // 24: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
+	18, // 25: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
+	9,  // 26: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
+	1,  // 27: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
+	13, // 28: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
+	13, // 29: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
+	19, // [19:30] is the sub-list for method output_type
+	8,  // [8:19] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Bulk_Ping_FullMethodName       = "/quorate.bulk.Bulk/Ping"
+	Bulk_PingDisk_FullMethodName   = "/quorate.bulk.Bulk/PingDisk"
 	Bulk_Stage_FullMethodName      = "/quorate.bulk.Bulk/Stage"
 	Bulk_UploadPack_FullMethodName = "/quorate.bulk.Bulk/UploadPack"
 	Bulk_Refs_FullMethodName       = "/quorate.bulk.Bulk/Refs"
@@ -40,6 +41,8 @@ const (
 type BulkClient interface {
 	// Ping shows that a node whose streams are quiet is still there.
 	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// PingDisk is Ping, but is not answered while the node's disk is stalled.
+	PingDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	Stage(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StageRequest, Staged], error)
 	// These two send their headers once the replica is at the least position.
 	UploadPack(ctx context.Context, in *UploadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
@@ -67,6 +70,16 @@ func (c *bulkClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOptio
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Bulk_Ping_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *bulkClient) PingDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Bulk_PingDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -226,6 +239,8 @@ func (c *bulkClient) List(ctx context.Context, in *ListRequest, opts ...grpc.Cal
 type BulkServer interface {
 	// Ping shows that a node whose streams are quiet is still there.
 	Ping(context.Context, *Empty) (*Empty, error)
+	// PingDisk is Ping, but is not answered while the node's disk is stalled.
+	PingDisk(context.Context, *Empty) (*Empty, error)
 	Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error
 	// These two send their headers once the replica is at the least position.
 	UploadPack(*UploadRequest, grpc.ServerStreamingServer[Chunk]) error
@@ -251,6 +266,9 @@ type UnimplementedBulkServer struct{}
 
 func (UnimplementedBulkServer) Ping(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
+func (UnimplementedBulkServer) PingDisk(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method PingDisk not implemented")
 }
 func (UnimplementedBulkServer) Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error {
 	return status.Error(codes.Unimplemented, "method Stage not implemented")
@@ -314,6 +332,24 @@ func _Bulk_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BulkServer).Ping(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Bulk_PingDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).PingDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_PingDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).PingDisk(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -437,6 +473,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Ping",
 			Handler:    _Bulk_Ping_Handler,
+		},
+		{
+			MethodName: "PingDisk",
+			Handler:    _Bulk_PingDisk_Handler,
 		},
 		{
 			MethodName: "Plan",
