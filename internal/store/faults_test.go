@@ -350,3 +350,15 @@ func TestImportRefusesAPackThatIsNotConnected(t *testing.T) {
 	require.ErrorAs(t, err, new(*replica.Missing))
 	require.False(t, n.has(tip))
 }
+
+func TestNothingRunsThatCouldRaiseTheMarkBeforeStart(t *testing.T) {
+	s, err := Open(Options{Dir: t.TempDir(), Groups: testGroups})
+	require.NoError(t, err)
+	defer s.Close()
+	var idle atomic.Bool
+	go func() {
+		s.workers.Wait()
+		idle.Store(true)
+	}()
+	require.Eventually(t, idle.Load, patience, time.Millisecond)
+}

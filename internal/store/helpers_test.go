@@ -50,6 +50,9 @@ func (n *node) open() {
 	require.NoError(n.t, err)
 	n.Store = s
 	n.t.Cleanup(func() { _ = s.Close() })
+	if !n.options.still {
+		require.NoError(n.t, s.Start(1))
+	}
 }
 
 func (n *node) restart() {

@@ -155,9 +155,6 @@ func Open(options Options) (*Store, error) {
 		}
 		return nil, fmt.Errorf("opening %s: %w", options.Dir, err)
 	}
-	if !s.options.still {
-		s.startHousekeeping()
-	}
 	return s, nil
 }
 
@@ -232,14 +229,19 @@ func (s *Store) Mark() *protocol.Mark {
 	return &protocol.Mark{Disk: boot.Disk, Starts: boot.Starts, Writes: s.log.Applied().Writes}
 }
 
-// Start durably sets the disk id and raises the start counter.
+// Start durably sets the disk id and raises the start counter. Only then does
+// housekeeping begin: its writes raise the mark, which must stand still while
+// the disk is examined, or peers would hear of a later one and call the disk old.
 func (s *Store) Start(disk uint64) error {
 	boot := &protocol.Mark{Disk: disk, Starts: s.boot.Load().Starts + 1}
-	err := s.setDurably([]byte{bootKey}, boot)
-	if err == nil {
-		s.boot.Store(boot)
+	if err := s.setDurably([]byte{bootKey}, boot); err != nil {
+		return err
 	}
-	return err
+	s.boot.Store(boot)
+	if !s.options.still {
+		s.startHousekeeping()
+	}
+	return nil
 }
 
 // Promise implements replica.Store.
