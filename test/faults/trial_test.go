@@ -67,7 +67,7 @@ func (c *trial) requireIdenticalDisks(repos ...string) {
 	served := map[string]string{}
 	for _, repo := range repos {
 		c.Converge(repo)
-		served[repo] = c.git.Git("ls-remote", c.Remote(0, repo))
+		served[repo] = c.git.Git("ls-remote", "--refs", c.Remote(0, repo))
 	}
 	c.Stop(nodes...)
 	for _, repo := range repos {
@@ -75,7 +75,7 @@ func (c *trial) requireIdenticalDisks(repos ...string) {
 			out := filepath.Join(c.t.TempDir(), "export")
 			harness.Run(c.t, nil, "export", "--data", c.Process(node).Data, repo, out).OK(c.t)
 			c.git.Git("--git-dir", out, "fsck", "--strict", "--no-dangling")
-			require.Equal(c.t, served[repo], c.git.Git("ls-remote", out), "%s on %s", repo, node)
+			require.Equal(c.t, served[repo], c.git.Git("ls-remote", "--refs", out), "%s on %s", repo, node)
 		}
 	}
 }
