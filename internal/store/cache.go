@@ -126,5 +126,8 @@ func (s *Store) forgetIdle() error {
 		}
 		r.used = false
 	}
+	if len(c.byName) == 0 {
+		s.objects.Clear()
+	}
 	return nil
 }

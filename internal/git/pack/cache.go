@@ -49,6 +49,17 @@ func NewCache(bytes int) *Cache {
 	return c
 }
 
+// Clear forgets every object.
+func (c *Cache) Clear() {
+	for i := range cacheShards {
+		for _, shard := range []*cacheShard{&c.blobs[i], &c.others[i]} {
+			shard.Lock()
+			shard.young, shard.old = nil, nil
+			shard.Unlock()
+		}
+	}
+}
+
 func (c *Cache) takes(object git.Object) bool {
 	if c == nil || object.Kind == git.Blob && len(object.Data) > maxCachedBlobBytes {
 		return false
