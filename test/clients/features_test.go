@@ -121,9 +121,9 @@ func TestFeatures(t *testing.T) {
 		}
 	}
 	for name, test := range map[string]func(*forge, *stage){
-		"a pusher who is behind sends little":            pushFromBehind,
-		"a fetch meets two gateways and a forced push":   negotiateAcrossChanges,
-		"SSH keys and certificates have scopes":          sshScopes,
+		"a pusher who is behind sends little":          pushFromBehind,
+		"a fetch meets two gateways and a forced push": negotiateAcrossChanges,
+		"SSH keys and certificates have scopes":        sshScopes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
