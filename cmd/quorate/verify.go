@@ -4,19 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"time"
+
+	"quorate/internal/api/apiclient"
 )
 
 type verifyCommand struct {
 	clusterFlags
 	Names    []string `arg:"" optional:"" name:"name" help:"The repositories. The default is all."`
-	Parallel int      `default:"8" help:"How many repositories to check at once."`
+	Parallel int      `default:"2" help:"How many batches to check at once. For each, a node checks four repositories at a time."`
 }
 
 func (c *verifyCommand) Run(s *session) error {
 	if c.Parallel < 1 {
 		return errors.New("--parallel must be at least 1")
 	}
-	report, err := s.VerifyAll(s.ctx, c.Names, c.Parallel)
+	told := time.Now()
+	report, err := s.VerifyAll(s.ctx, c.Names, c.Parallel, func(r apiclient.Report) {
+		if time.Since(told) > 5*time.Second {
+			fmt.Fprintf(os.Stderr, "%d checked, %d failed\n", r.Checked, len(r.Failed))
+			told = time.Now()
+		}
+	})
 	if err == nil && !report.OK {
 		err = fmt.Errorf("%d of %d repositories failed", len(report.Failed), report.Checked)
 	}

@@ -40,7 +40,7 @@ type Repos interface {
 // Nodes asks single nodes. It is a *bulk.Client.
 type Nodes interface {
 	ListRepos(ctx context.Context, node string, listing bulk.Listing) ([]bulk.Listed, error)
-	Verify(ctx context.Context, node, repo string, each func(bulk.Verified) error) error
+	Verify(ctx context.Context, node string, repos []string) ([]bulk.Verified, error)
 }
 
 // Options is what the API is built on.
@@ -88,6 +88,7 @@ func New(o Options) *Server {
 		repoPath + "/-/refs":        {"GET": {auth.Read, s.listRefs}, "POST": {auth.Write, s.updateRefs}},
 		repoPath + "/-/events":      {"GET": {auth.Read, s.events}},
 		repoPath + "/-/verify":      {"POST": {auth.Admin, s.verify}},
+		"verify":                    {"POST": {anyToken, s.verifyBatch}},
 		"tokens":                    {"POST": {anyToken, s.createToken}},
 		"tokens/self":               {"GET": {anyToken, s.ownToken}},
 		"tokens/revoke":             {"POST": {auth.Admin, s.revokeToken}},

@@ -136,8 +136,11 @@ func (w *world) ListRepos(_ context.Context, node string, l bulk.Listing) (page 
 	return page, nil
 }
 
-func (w *world) Verify(_ context.Context, node, repo string, each func(bulk.Verified) error) error {
-	return each(bulk.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node]})
+func (w *world) Verify(_ context.Context, node string, repos []string) (found []bulk.Verified, _ error) {
+	for _, repo := range repos {
+		found = append(found, bulk.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node]})
+	}
+	return found, nil
 }
 
 func ask[T any](w *world, line, body string, status int) (answer T) {

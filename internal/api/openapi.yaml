@@ -162,6 +162,30 @@ paths:
       responses:
         "200": {description: What was found., content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /verify:
+    post:
+      operationId: verifyRepos
+      summary: Verify several repositories at once. Needs admin scope over each.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [names]
+              properties:
+                names: {type: array, minItems: 1, maxItems: 256, items: {type: string}}
+      responses:
+        "200":
+          description: Those that are not known to be sound. One that could not be checked has an error.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [failed]
+                properties:
+                  failed: {type: array, items: {$ref: "#/components/schemas/Verification"}}
+        default: {$ref: "#/components/responses/Error"}
   /tokens:
     post:
       operationId: createToken
@@ -395,6 +419,7 @@ components:
         name: {type: string}
         ok: {type: boolean}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        error: {type: string}
     RepoPage:
       type: object
       additionalProperties: false

@@ -159,7 +159,7 @@ func (s *Server) show(c *call) error {
 	if doubt == nil && !state.Exists() {
 		return errNoRepo
 	}
-	inspection, err := s.inspect(c, state.GetPosition())
+	inspection, err := s.inspect(c.Context(), c.repo, state.GetPosition())
 	if err != nil {
 		return err
 	}
@@ -191,10 +191,10 @@ func describe(node string, state *protocol.State) Replica {
 }
 
 // inspect gives replicas that think themselves current a moment to reach position.
-func (s *Server) inspect(c *call, position uint64) (client.Inspection, error) {
+func (s *Server) inspect(ctx context.Context, repo string, position uint64) (client.Inspection, error) {
 	lagging := func(r client.Replica) bool { return !r.Down && !r.Stale && r.State.GetPosition() < position }
 	for pause := publishLag / 64; ; pause *= 2 {
-		inspection, err := s.Cluster.Inspect(c.Context(), c.repo)
+		inspection, err := s.Cluster.Inspect(ctx, repo)
 		if err != nil || pause >= publishLag || !slices.ContainsFunc(inspection.Replicas, lagging) {
 			return inspection, err
 		}

@@ -3,14 +3,13 @@ package api
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
+	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/client"
 	"quorate/internal/protocol"
@@ -30,48 +29,138 @@ type Finding struct {
 	Fault string `json:"fault,omitempty"`
 }
 
+// MaxVerified is the most repositories that one request may verify.
+const MaxVerified = 256
+
+// VerifyRequest names repositories to verify together, which is several times cheaper than one by one.
+type VerifyRequest struct {
+	Names []string `json:"names"`
+}
+
+// Failures has those of a VerifyRequest that are not known to be sound.
+type Failures struct {
+	Failed []Failure `json:"failed"`
+}
+
+// Failure is a repository that is not known to be sound. Error is set if it could not be checked.
+type Failure struct {
+	Verification
+	Error string `json:"error,omitempty"`
+}
+
 func (s *Server) verify(c *call) error {
-	ctx := c.Context()
-	state, place, err := s.state(ctx, c.repo)
+	audit := s.audit(c.Context(), []string{c.repo})[0]
+	if audit.err != nil {
+		return audit.err
+	}
+	return reply(c, http.StatusOK, audit.Verification)
+}
+
+func (s *Server) verifyBatch(c *call) error {
+	request, err := decode[VerifyRequest](c)
 	if err != nil {
 		return err
 	}
-	if state.GetPosition() == 0 {
+	if len(request.Names) == 0 || len(request.Names) > MaxVerified {
+		return invalid("name from 1 to %d repositories", MaxVerified)
+	}
+	for _, name := range request.Names {
+		if err := protocol.ValidRepoName(name); err != nil {
+			return invalid("%v", err)
+		}
+		if err := c.need(name, auth.Admin); err != nil {
+			return err
+		}
+	}
+	failed := []Failure{}
+	for _, audit := range s.audit(c.Context(), request.Names) {
+		if audit.err != nil {
+			failed = append(failed, Failure{audit.Verification, audit.err.Error()})
+		} else if !audit.OK {
+			failed = append(failed, Failure{Verification: audit.Verification})
+		}
+	}
+	return reply(c, http.StatusOK, Failures{failed})
+}
+
+// audit is a Verification in the making.
+type audit struct {
+	Verification
+	err error
+	// committed is the state when the verification began.
+	committed *protocol.State
+	place     client.Place
+}
+
+// audit verifies repositories with one request to each of their nodes.
+func (s *Server) audit(ctx context.Context, names []string) []*audit {
+	audits := make([]*audit, len(names))
+	var work sync.WaitGroup
+	for i, name := range names {
+		audits[i] = &audit{Verification: Verification{Name: name, Replicas: []Finding{}}}
+		work.Go(func() { audits[i].err = s.begin(ctx, audits[i]) })
+	}
+	work.Wait()
+
+	type share struct {
+		names    []string
+		audits   []*audit
+		findings []*Finding
+	}
+	shares := map[string]share{}
+	for _, a := range audits {
+		for i, f := range a.Replicas {
+			if old := shares[f.Node]; f.State != Down {
+				shares[f.Node] = share{append(old.names, a.Name), append(old.audits, a), append(old.findings, &a.Replicas[i])}
+			}
+		}
+	}
+	for node, share := range shares {
+		work.Go(func() {
+			found, err := s.Bulk.Verify(ctx, node, share.names)
+			for i, a := range share.audits {
+				if err != nil {
+					*share.findings[i] = Finding{Replica{Node: node, State: Down}, err.Error()}
+				} else {
+					*share.findings[i] = s.compare(ctx, node, found[i], a.place, a.committed)
+				}
+			}
+		})
+	}
+	work.Wait()
+
+	for _, a := range audits {
+		slices.SortFunc(a.Replicas, func(a, b Finding) int { return strings.Compare(a.Node, b.Node) })
+		a.OK = len(a.Replicas) > 0 && !slices.ContainsFunc(a.Replicas, func(f Finding) bool { return f.State != Current })
+	}
+	return audits
+}
+
+// begin finds what is committed, and lists the replicas. Those that answer have no state yet.
+func (s *Server) begin(ctx context.Context, a *audit) (err error) {
+	if a.committed, a.place, err = s.state(ctx, a.Name); err != nil {
+		return err
+	}
+	if a.committed.GetPosition() == 0 {
 		return errNoRepo
 	}
 	// This gives the last replica time to publish, and spares a wait for one that is silent.
-	inspection, err := s.inspect(c, state.Position)
+	inspection, err := s.inspect(ctx, a.Name, a.committed.Position)
 	if err != nil {
 		return err
 	}
-	v := Verification{Name: c.repo, Replicas: make([]Finding, len(inspection.Replicas))}
-	var checks sync.WaitGroup
-	for i, r := range inspection.Replicas {
-		if v.Replicas[i] = (Finding{Replica{Node: r.Node, State: Down}, "it does not answer"}); !r.Down {
-			checks.Go(func() { v.Replicas[i] = s.verifyReplica(ctx, r.Node, place, state) })
+	for _, r := range inspection.Replicas {
+		f := Finding{Replica: Replica{Node: r.Node}}
+		if r.Down {
+			f.State, f.Fault = Down, "it does not answer"
 		}
+		a.Replicas = append(a.Replicas, f)
 	}
-	checks.Wait()
-	slices.SortFunc(v.Replicas, func(a, b Finding) int { return strings.Compare(a.Node, b.Node) })
-	v.OK = len(v.Replicas) > 0 && !slices.ContainsFunc(v.Replicas, func(f Finding) bool { return f.State != Current })
-	return reply(c, http.StatusOK, v)
+	return nil
 }
 
-// verifyReplica has node check itself, and compares it with what was committed when the verification began.
-func (s *Server) verifyReplica(ctx context.Context, node string, place client.Place, committed *protocol.State) Finding {
-	var found bulk.Verified
-	check := func() error {
-		return s.Bulk.Verify(ctx, node, place.Repo, func(v bulk.Verified) error {
-			found = v
-			return nil
-		})
-	}
-	err := check()
-	// A node runs only so many checks at once.
-	for tries := 0; errors.Is(err, bulk.ErrBusy) && tries < 120; tries++ {
-		time.Sleep(publishLag)
-		err = check()
-	}
+// compare judges what a node found in itself by what was committed when the verification began.
+func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place client.Place, committed *protocol.State) Finding {
 	finding := func(state, fault string) Finding {
 		f := Finding{describe(node, found.State), fault}
 		f.State = state
@@ -79,8 +168,6 @@ func (s *Server) verifyReplica(ctx context.Context, node string, place client.Pl
 	}
 	position, id := found.State.GetPosition(), committed.Id
 	switch {
-	case err != nil:
-		return finding(Down, err.Error())
 	case found.Fault != "":
 		return finding(Damaged, found.Fault)
 	case position < committed.Position:

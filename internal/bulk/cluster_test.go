@@ -241,9 +241,8 @@ func (c *cluster) alterRef(n *node) {
 }
 
 func (c *cluster) requireSound(n *node) {
-	require.NoError(c.t, c.gateway.Verify(c.t.Context(), n.name, repo, func(v Verified) error {
-		require.Empty(c.t, v.Fault)
-		require.Equal(c.t, c.row(c.a).State.Id, v.State.Id)
-		return nil
-	}))
+	found, err := c.gateway.Verify(c.t.Context(), n.name, []string{repo})
+	require.NoError(c.t, err)
+	require.Empty(c.t, found[0].Fault)
+	require.Equal(c.t, c.row(c.a).State.Id, found[0].State.Id)
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,64 +18,52 @@ const (
 	// MaxListed is the largest page of a listing.
 	MaxListed = 100_000
 
-	verifyPage    = 256
 	verifyWorkers = 4
 )
 
-// Verify has node check repo, or all it holds if that is empty, and calls fn
-// with every result, in order of name.
-func (c *Client) Verify(ctx context.Context, node, repo string, fn func(Verified) error) error {
-	return c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
-		stream, err := stub.Verify(ctx, &bulkpb.VerifyRequest{Repo: repo})
+// Verify has node check some repositories, and returns a result for each, in their order.
+func (c *Client) Verify(ctx context.Context, node string, repos []string) (found []Verified, err error) {
+	err = c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+		stream, err := stub.Verify(ctx, &bulkpb.VerifyRequest{Repos: repos})
 		if err != nil {
 			return err
 		}
 		return each(stream.Recv, func(page *bulkpb.Repos) error {
 			for _, r := range page.Items {
-				if err := fn(Verified{r.Name, r.State, r.Fault}); err != nil {
-					return err
-				}
+				found = append(found, Verified{r.Name, r.State, r.Fault})
 			}
 			return nil
 		})
 	})
+	if err == nil && len(found) != len(repos) {
+		return nil, fmt.Errorf("%s checked %d of %d repositories", node, len(found), len(repos))
+	}
+	return found, err
 }
 
+// Verify is a stream so that it counts against maxStreams.
 func (s *service) Verify(request *bulkpb.VerifyRequest, stream grpc.ServerStreamingServer[bulkpb.Repos]) error {
-	if request.Repo != "" {
-		if err := protocol.ValidRepoName(request.Repo); err != nil {
-			return err
-		}
-		return s.verifyPage(stream, []*bulkpb.Repo{{Name: request.Repo}})
-	}
-	for after := ""; ; {
-		page, err := s.page(stream.Context(), "", after, verifyPage, func(*protocol.State) bool { return true })
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		if err := s.verifyPage(stream, page); err != nil {
-			return err
-		}
-		after = page[len(page)-1].Name
-	}
-}
-
-func (s *service) verifyPage(stream grpc.ServerStreamingServer[bulkpb.Repos], page []*bulkpb.Repo) error {
+	ctx, page := stream.Context(), &bulkpb.Repos{}
 	var group errgroup.Group
 	group.SetLimit(verifyWorkers)
-	for _, r := range page {
+	for _, repo := range request.Repos {
+		r := &bulkpb.Repo{Name: repo}
+		page.Items = append(page.Items, r)
 		group.Go(func() error {
-			var err error
-			if r.State, err = s.verify(stream.Context(), r.Name); err != nil {
+			err := cmp.Or(ctx.Err(), protocol.ValidRepoName(repo))
+			if err != nil {
+				return err
+			}
+			if r.State, err = s.verify(ctx, repo); err != nil {
 				r.Fault = err.Error()
 			}
-			return stream.Context().Err()
+			return ctx.Err()
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return stream.Send(&bulkpb.Repos{Items: page})
+	return stream.Send(page)
 }
 
 // verify checks one repository, and reports it if it is damaged.
@@ -120,21 +109,12 @@ func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (l
 }
 
 func (s *service) List(ctx context.Context, request *bulkpb.ListRequest) (*bulkpb.Repos, error) {
-	page, err := s.page(ctx, request.Prefix, request.After, int(min(request.Limit, MaxListed)), func(state *protocol.State) bool {
-		if request.Deleted {
-			return state.GetMeta().GetDeletedMs() != 0
+	page, limit := &bulkpb.Repos{}, int(min(request.Limit, MaxListed))
+	err := s.Store.Repos(request.Prefix, request.After, func(name string, row *protocol.Row) bool {
+		if request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && row.State.Exists() {
+			page.Items = append(page.Items, &bulkpb.Repo{Name: name, State: row.State})
 		}
-		return state.Exists()
-	})
-	return &bulkpb.Repos{Items: page}, err
-}
-
-func (s *service) page(ctx context.Context, prefix, after string, limit int, include func(*protocol.State) bool) (page []*bulkpb.Repo, err error) {
-	err = s.Store.Repos(prefix, after, func(name string, row *protocol.Row) bool {
-		if include(row.State) {
-			page = append(page, &bulkpb.Repo{Name: name, State: row.State})
-		}
-		return len(page) < limit && ctx.Err() == nil
+		return len(page.Items) < limit && ctx.Err() == nil
 	})
 	return page, errors.Join(err, ctx.Err())
 }

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,20 +14,22 @@ func TestVerifyVisitsEveryRepositoryAndReportsTheUnsound(t *testing.T) {
 	c := newCluster(t, git.SHA1)
 	c.commit(1 << 20)
 	c.push(main, c.a)
-	for i := range verifyPage + 1 {
-		c.setMeta(fmt.Sprint("p", i), c.meta(1), c.a)
+	names := []string{repo}
+	for i := range 3 * verifyWorkers {
+		names = append(names, fmt.Sprint("p", i))
+		c.setMeta(names[i+1], c.meta(1), c.a)
 	}
 	require.NoError(t, c.a.store.Sync())
 	c.spoil(c.a)
+	found, err := c.gateway.Verify(t.Context(), "a", names)
+	require.NoError(t, err)
 	var all, unsound []string
-	require.NoError(t, c.gateway.Verify(t.Context(), "a", "", func(v Verified) error {
+	for _, v := range found {
 		if all = append(all, v.Repo); v.Fault != "" {
 			unsound = append(unsound, v.Repo)
 		}
-		return nil
-	}))
-	require.Len(t, all, verifyPage+2)
-	require.True(t, slices.IsSorted(all))
+	}
+	require.Equal(t, names, all)
 	require.Equal(t, []string{repo}, unsound)
 	require.True(t, c.a.damaged.Load())
 }

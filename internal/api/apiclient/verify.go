@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -17,37 +18,42 @@ func (c *Client) Verify(ctx context.Context, repo string) (api.Verification, err
 
 // Report is the result of VerifyAll.
 type Report struct {
-	OK      bool      `json:"ok"`
-	Checked int       `json:"checked"`
-	Failed  []Failure `json:"failed"`
+	OK      bool          `json:"ok"`
+	Checked int           `json:"checked"`
+	Failed  []api.Failure `json:"failed"`
 }
 
-// Failure is a repository that is not known to be sound. Error is set if it could not be checked.
-type Failure struct {
-	api.Verification
-	Error string `json:"error,omitempty"`
-}
-
-// VerifyAll verifies the named repositories or, with no names, all that exist or were deleted.
-func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int) (Report, error) {
-	report := Report{Failed: []Failure{}}
+// VerifyAll verifies the named repositories or, with no names, all that exist
+// or were deleted. It keeps parallel batches in flight, and tells progress of each that ends.
+func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int, progress func(Report)) (Report, error) {
+	report := Report{Failed: []api.Failure{}}
 	var mu sync.Mutex
-	var checks errgroup.Group
+	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(parallel)
-	err := c.eachRepo(ctx, names, func(name string) {
+	check := func(batch []string) {
 		checks.Go(func() error {
-			v, err := c.Verify(ctx, name)
+			found, err := fetch[api.Failures](ctx, c, http.MethodPost, "verify", api.VerifyRequest{Names: batch})
+			if err != nil {
+				return err
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			if report.Checked++; err != nil {
-				report.Failed = append(report.Failed, Failure{api.Verification{Name: name}, err.Error()})
-			} else if !v.OK {
-				report.Failed = append(report.Failed, Failure{Verification: v})
-			}
+			report.Checked, report.Failed = report.Checked+len(batch), append(report.Failed, found.Failed...)
+			progress(report)
 			return nil
 		})
+	}
+	var batch []string
+	err := c.eachRepo(ctx, names, func(name string) {
+		if batch = append(batch, name); len(batch) == api.MaxVerified {
+			check(batch)
+			batch = nil
+		}
 	})
-	_ = checks.Wait()
+	if len(batch) > 0 {
+		check(batch)
+	}
+	err = cmp.Or(checks.Wait(), err)
 	report.OK = err == nil && len(report.Failed) == 0
 	return report, err
 }

@@ -573,9 +573,8 @@ func (x *Milestones) GetPack() []byte {
 }
 
 type VerifyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for every repository.
-	Repo          string `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repos         []string               `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,11 +609,11 @@ func (*VerifyRequest) Descriptor() ([]byte, []int) {
 	return file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *VerifyRequest) GetRepo() string {
+func (x *VerifyRequest) GetRepos() []string {
 	if x != nil {
-		return x.Repo
+		return x.Repos
 	}
-	return ""
+	return nil
 }
 
 type ListRequest struct {
@@ -829,9 +828,9 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\n" +
 	"Milestones\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.quorate.bulk.MilestoneR\x05items\x12\x12\n" +
-	"\x04pack\x18\x02 \x01(\fR\x04pack\"#\n" +
-	"\rVerifyRequest\x12\x12\n" +
-	"\x04repo\x18\x01 \x01(\tR\x04repo\"k\n" +
+	"\x04pack\x18\x02 \x01(\fR\x04pack\"%\n" +
+	"\rVerifyRequest\x12\x14\n" +
+	"\x05repos\x18\x01 \x03(\tR\x05repos\"k\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
