@@ -58,6 +58,7 @@ func (c *initCommand) Run() error {
 			fmt.Fprintf(w, "%s\t%v\tquorate %s --config /etc/quorate/%s/config.toml\n", p.Host, p.Ports(), p.Role, p.Name)
 		}
 		fmt.Fprintf(w, "\nFirst copy what is in %s to /etc/quorate on each HOST.\n", filepath.Join(c.Dir, "config", "HOST"))
+		fmt.Fprintln(w, "With the package's units, start each as quorate-ROLE@NAME: see docs/operations.md.")
 		fmt.Fprintf(w, "Keep %s private: it has the authority's key and an admin token.\n", c.Dir)
 		fmt.Fprintf(w, "Then: quorate status --dir %s --wait 1m\n", shellWord(c.Dir))
 	})
