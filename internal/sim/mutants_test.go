@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -28,7 +29,8 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 5 lets a pass a/b", "protocol/conflict.go", "needs = append(needs, Need{Name: folder, Shared: true})", "_ = folder"},
 	{"rule 5 lets a delete pass pushes", "protocol/conflict.go", "return []Need{{}}", `return append(needs, Need{Name: "whole"})`},
 	{"rule 6 votes from ahead", "replica/vote.go", "touched || errors.Is(err, ErrTrimmed)", "errors.Is(err, ErrTrimmed)"},
-	{"rule 6 votes from behind", "replica/vote.go", "waiter{position: asked.Position,", "waiter{position: 0,"},
+	{"rule 6 votes from behind", "replica/vote.go", "p.learn(asked.Position, asked.Id, req.from.Node)",
+		"asked = &protocol.Run{Position: min(asked.Position, p.published()), Pushes: asked.Pushes, Packs: asked.Packs}"},
 	{"rule 7 takes the first vote", "coordinator/ballot.go", "if b.config.Majority(func", "if true || b.config.Majority(func"},
 	{"rule 8 records without exactly n", "replica/stream.go", "} else if o := p.accept(parcel); o == nil {", `} else if e.Position > p.published()+1 {
 		p.write(func() error { return p.Store.Sync() }, func(error) { p.acknowledge(req, true) })
@@ -63,11 +65,12 @@ var mutants = []struct{ name, file, from, to string }{
 	{"any loyalty counts", "coordinator/reign.go", "refused && m.Epoch.Compare(highest) == 0:", "refused:"},
 }
 
-var firstFailure = regexp.MustCompile(`seed \d+: .*|FAIL: TestScenarios/\S+`)
+var firstFailure = regexp.MustCompile(`seed (\d+): .*|FAIL: TestScenarios/\S+`)
 
 // TestMutants builds the simulator on each mutant, through an overlay so that no
 // file changes, and demands that a scenario or a seed fails.
 func TestMutants(t *testing.T) {
+	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			original, err := filepath.Abs(filepath.Join("..", m.file))
@@ -86,7 +89,12 @@ func TestMutants(t *testing.T) {
 				"-failures=1", fmt.Sprintf("-seeds=%d", *mutantSeeds)).CombinedOutput()
 			require.Error(t, err, "the mutant survived %d seeds", *mutantSeeds)
 			require.Regexp(t, firstFailure, string(output), "the mutant failed, but not on a seed or scenario")
-			t.Logf("%.150s", firstFailure.Find(output))
+			failure := firstFailure.FindStringSubmatch(string(output))
+			t.Logf("%.150s", failure[0])
+			if seed, err := strconv.ParseUint(failure[1], 10, 64); err == nil {
+				_, err = Run(seed, nil)
+				require.NoError(t, err, "the seed fails without the mutant too")
+			}
 		})
 	}
 }

@@ -148,7 +148,9 @@ func (s *scene) voteAfterLeaving() {
 	s.slowly(s.d, toD)
 	s.control.write(s.control.config(0), s.control.config(0).Members, nil)
 	s.tell(s.d)
+	s.jam(traffic{from: s.d, kind: kind[*protocol.Message_Vote]()})
 	s.wait(slowWork)
+	require.Empty(s.t, s.jams[0].held)
 }
 
 func (s *scene) leaveWhileFull() {
