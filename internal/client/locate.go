@@ -28,6 +28,7 @@ type probe struct {
 	call.Call
 	repo   string
 	config *protocol.Config
+	began  time.Time
 	// waiting is in order of arrival.
 	waiting []locator
 
@@ -63,7 +64,7 @@ func (c *Client) Locate(repo string, done func(Place, error)) {
 }
 
 func (c *Client) probe(repo string) {
-	p := &probe{Client: c, repo: repo, waiting: c.locating[repo]}
+	p := &probe{Client: c, repo: repo, began: c.env.Now(), waiting: c.locating[repo]}
 	c.locating[repo] = nil
 	p.Answer, p.Late = p.heard, p.late
 	p.start()
@@ -130,7 +131,9 @@ func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo
 
 func (p *probe) late() {
 	g, reachable := p.group(p.cluster.Group(p.repo)), p.config.Reachable(p.env)
-	for ; len(p.waiting) > 0 && (g.lost && !reachable || p.env.Now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
+	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
+	hopeless := g.lost && !reachable && !p.quorate && p.env.Now().Sub(p.began) >= probeGap
+	for ; len(p.waiting) > 0 && (hopeless || p.env.Now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
 		g.lost = !reachable
 		p.waiting[0].done(Place{}, ErrNoQuorum)
 	}

@@ -62,6 +62,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a claim carries no map", "replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "coordinator/poll.go", "p.resend > stuckAfter", "false"},
 	{"nobody abdicates", "coordinator/reign.go", "c.abdicate(config, req.Epoch)", ""},
+	{"a refusal does not wait for its probe", "client/locate.go", " && p.env.Now().Sub(p.began) >= probeGap", ""},
 	{"any loyalty counts", "coordinator/reign.go", "refused && m.Epoch.Compare(highest) == 0:", "refused:"},
 }
 

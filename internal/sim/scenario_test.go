@@ -35,6 +35,7 @@ func TestScenarios(t *testing.T) {
 		{"an entry is adopted with objects that only its last lender has", (*scene).lastLender},
 		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
+		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -221,6 +222,23 @@ func (s *scene) cutOffInMove() {
 	s.tell(s.machines...)
 	s.cutOff(s.a, s.b, s.c)
 	s.takesPush()
+}
+
+func (s *scene) laggingDetector() {
+	probes := s.jam(traffic{kind: kind[*protocol.Message_Probe]()})
+	for _, node := range s.nodes {
+		lie := &s.lies[s.g1.index][node.index]
+		*lie = -1
+		s.during(4*time.Second+2*moment, func() { *lie = 0 })
+	}
+	s.push(s.g1, creation())
+	s.wait(4*time.Second - moment)
+	answer := s.push(s.g1, creation())
+	s.g1.process.announce(s.d, true)
+	s.wait(moment)
+	probes()
+	s.wait(time.Second)
+	s.accepted(answer)
 }
 
 func (s *scene) latecomer() {
