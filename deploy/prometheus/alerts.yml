@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: The disk is nearly full, or will be in a day. Add nodes, or lower this one's weight.
 
+      - alert: QuorateWebhookEventsLost
+        expr: increase(quorate_webhook_gaps_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Events left history before a post-receive webhook took them. The node's log names the repository.
+
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 5m
