@@ -71,11 +71,11 @@ func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer
 	if err != nil {
 		return err
 	}
-	read := &protocol.Read{}
-	if !q.General {
-		read.What = &protocol.Read_Fetch{Fetch: &q.Fetch}
+	small := &q.Fetch
+	if q.General {
+		small = nil
 	}
-	reading, err := g.read(s, place, q, read)
+	reading, err := g.read(s, place, q, small)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,9 @@ func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer
 			return err
 		}
 		fetchesInProcess.Inc()
-		return s.answer(q.AppendFetched(make([]byte, 0, size+size/1000+512), reading.Fetched))
+		buffer := writeBuffers.Get().(*[writeBytes]byte)
+		defer writeBuffers.Put(buffer)
+		return s.answer(q.AppendFetched(slices.Grow(buffer[:0], size+size/1000+512), reading.Fetched))
 	}
 	upload := bulk.Upload{Generation: reading.State.Meta.Generation, Request: raw}
 	if s.v2 {
@@ -95,12 +97,17 @@ func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer
 	return g.Bulk.UploadPack(s.ctx, refs.Source(place), upload, relay)
 }
 
-// read asks a replica on behalf of q, and checks that the repository may answer it.
-func (g *Gateway) read(s *session, place client.Place, q *wire.Request, read *protocol.Read) (*protocol.Reading, error) {
-	if place.Position == 0 {
-		return nil, errNoRepository
+// read gets the repository's state and the answer to fetch, unless that is nil,
+// and checks that the repository may answer q.
+func (g *Gateway) read(s *session, place client.Place, q *wire.Request, fetch *protocol.Fetch) (reading *protocol.Reading, err error) {
+	switch {
+	case place.Position == 0:
+		err = errNoRepository
+	case fetch == nil:
+		reading, err = g.Cluster.Read(s.ctx, place, &protocol.Read{})
+	default:
+		reading, err = g.fetchSmall(s.ctx, place, fetch)
 	}
-	reading, err := g.Cluster.Read(s.ctx, place, read)
 	if err == nil {
 		err = s.served(reading.State)
 	}
@@ -149,7 +156,7 @@ func (g *Gateway) acknowledge(s *session, q *wire.Request) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	reading, err := g.read(s, place, q, &protocol.Read{What: &protocol.Read_Fetch{Fetch: &protocol.Fetch{Haves: q.Fetch.Haves}}})
+	reading, err := g.read(s, place, q, &protocol.Fetch{Haves: q.Fetch.Haves})
 	if err != nil {
 		return nil, err
 	}

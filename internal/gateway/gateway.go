@@ -74,6 +74,7 @@ type Gateway struct {
 
 	limits        *config.Limits
 	refs          *refs.Cache
+	shares        shares
 	memory, spool *gate
 }
 

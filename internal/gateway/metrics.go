@@ -30,6 +30,9 @@ var (
 		Name: "quorate_gateway_fetches_total", Help: "Rounds of fetches, answered in process or by stock Git.",
 	}, []string{"path"})
 	fetchesInProcess, fetchesRelayed = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
+	fetchesShared                    = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "quorate_gateway_shared_packs_total", Help: "Small fetches answered with the pack of an identical one.",
+	})
 
 	heldBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "quorate_gateway_held_bytes", Help: "Memory and spool space that requests hold.",

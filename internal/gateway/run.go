@@ -109,9 +109,9 @@ func stopCause(ctx context.Context) error {
 // limitMemory has the collector work harder near what the limits allow, unless the environment sets a limit.
 func limitMemory(limits *config.Limits) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		var ballast runtime.MemStats // All that the heap holds so far, and never touched.
-		runtime.ReadMemStats(&ballast)
-		debug.SetMemoryLimit(int64(ballast.HeapAlloc) + limits.RequestMemoryBytes + limits.RefCacheBytes + otherMemoryBytes)
+		var headroom runtime.MemStats // All that the heap holds so far, and never touched.
+		runtime.ReadMemStats(&headroom)
+		debug.SetMemoryLimit(int64(headroom.HeapAlloc) + limits.RequestMemoryBytes + limits.RefCacheBytes + otherMemoryBytes)
 	}
 }
 

@@ -7,15 +7,19 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"quorate/internal/auth"
 )
 
 const (
-	ballastBytesPerCore = 32 << 20
-	maxBallastBytes     = 256 << 20
-	controlCores        = 4
+	// The collector starts once this much garbage has gathered.
+	headroomBytesPerCore = 64 << 20
+	maxNodeHeadroom      = 448 << 20
+	maxGatewayHeadroom   = 224 << 20
+	// A heap that is large anyway gets headroom in proportion, or collecting would never end.
+	minGCPercent = 50
+	// The runtime scales its least heap, of this size, by the percentage too.
+	leastHeapBytes = 4 << 20
+	controlCores   = 4
 
 	// A process is idle if it allocates under idleAllocBytes in idleCheckGap. It may keep spareBytes.
 	idleCheckGap   = 10 * time.Second
@@ -23,33 +27,33 @@ const (
 	spareBytes     = 16 << 20
 )
 
-// ballast is never touched, so it takes no memory. It raises the heap size at
-// which the collector starts, which would otherwise run many times a second on
-// a small, busy heap. A higher GOGC would also multiply a large heap.
-var ballast []byte
-
 // Tune sizes the collector for a role, unless GOGC or GOMEMLIMIT is set.
 func Tune(role auth.Role) {
-	if role != auth.Control && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		ballast = make([]byte, min(runtime.GOMAXPROCS(0)*ballastBytesPerCore, maxBallastBytes))
-		// The runtime clears all of it if one page was used before. Give those pages back.
-		_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
-		go releaseWhenIdle()
+	if role == auth.Control || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
 	}
+	headroom := maxNodeHeadroom
+	if role == auth.Gateway {
+		headroom = maxGatewayHeadroom
+	}
+	keepHeadroom(uint64(min(runtime.GOMAXPROCS(0)*headroomBytesPerCore, headroom)))
+	go releaseWhenIdle()
 }
 
-// releaseWhenIdle gives garbage back to the system. The runtime would keep
-// enough for the next collection, which the ballast puts far off.
+// keepHeadroom sets the percentage anew after each collection. A fixed one
+// would collect a small, busy heap many times a second, or multiply full caches.
+func keepHeadroom(bytes uint64) {
+	scanned := total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
+	debug.SetGCPercent(max(minGCPercent, int(100*bytes/max(scanned, leastHeapBytes))))
+	runtime.AddCleanup(new([32]byte), keepHeadroom, bytes)
+}
+
+// releaseWhenIdle gives garbage back to the system. The runtime would keep it until the headroom is used up.
 func releaseWhenIdle() {
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-	}
-	value := func(i int) uint64 { return samples[i].Value.Uint64() }
 	var before uint64
 	for range time.Tick(idleCheckGap) {
-		metrics.Read(samples)
-		allocated, live, held := value(0), value(1), value(2)+value(3)
+		allocated, live := total("/gc/heap/allocs:bytes"), total("/gc/heap/live:bytes")
+		held := total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes")
 		if allocated-before < idleAllocBytes && held > live+spareBytes {
 			debug.FreeOSMemory()
 		}
@@ -57,9 +61,18 @@ func releaseWhenIdle() {
 	}
 }
 
+func total(names ...string) (sum uint64) {
+	for _, name := range names {
+		sample := []metrics.Sample{{Name: name}}
+		metrics.Read(sample)
+		sum += sample[0].Value.Uint64()
+	}
+	return sum
+}
+
 // Cores returns the GOMAXPROCS for one of several nodes and gateways that share
-// this machine: twice its even share. Threads, the collector's workers and the
-// ballast all grow with it, and a hundred nodes cannot each have the whole machine's.
+// this machine: twice its even share. Threads, the collector's workers and its
+// headroom all grow with it, and a hundred nodes cannot each have the whole machine's.
 func Cores(role auth.Role, sharers int) int {
 	cores := runtime.GOMAXPROCS(0)
 	if role == auth.Control {

@@ -40,7 +40,7 @@ var (
 const (
 	// minHistory leaves a margin for clocks that differ.
 	minHistory       = protocol.KeyLifetime + 6*time.Hour
-	objectCacheBytes = 48 << 20
+	objectCacheBytes = 96 << 20
 )
 
 // Options configures a Store. Only Dir and Groups are required.

@@ -13,7 +13,7 @@ const (
 	cachedOverheadBytes = 256
 	// Blobs are most of what pushes bring and are seldom read again. They have
 	// one part in blobShare to themselves, so that they cannot drive out trees.
-	blobShare          = 4
+	blobShare          = 2
 	maxCachedBlobBytes = 32 << 10
 )
 
