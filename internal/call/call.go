@@ -2,6 +2,7 @@
 package call
 
 import (
+	"container/heap"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// minWake spaces the scans for late calls, however many fall due.
+	// minWake spaces the timers, however many calls fall due.
 	minWake = 2 * time.Millisecond
 	// watchGap is how often the nodes that calls wait for are asked about.
 	// The transport notices silence quickly only in those.
@@ -26,26 +27,23 @@ type Call struct {
 	Late func()
 
 	id  uint64
-	due time.Time // Zero once Late has been called.
+	due time.Time
+	// place is one more than its index in the table's heap, or zero if it is not due to be late.
+	place int
 }
 
 // ID is what the call's messages must carry.
 func (c *Call) ID() uint64 { return c.id }
 
-// wake returns when the table must next look at c.
-func (c *Call) wake(now time.Time) time.Time {
-	if c.Node != "" && c.due.Sub(now) > watchGap {
-		return now.Add(watchGap)
-	}
-	return c.due
-}
-
-// Table holds the open calls of one Env. It keeps one timer, and none when idle.
+// Table holds the open calls of one Env. It keeps no timer when idle.
 type Table struct {
 	env    protocol.Env
 	lastID uint64
 	open   map[uint64]*Call
-	wakeAt time.Time // Zero if no timer is set.
+	byDue  dueHeap
+	// wakeAt is when the timer that counts will fire, or zero if there is none.
+	wakeAt   time.Time
+	watching bool
 }
 
 // NewTable starts its ids at random, so that an answer to an earlier process matches nothing.
@@ -62,22 +60,39 @@ func (t *Table) Open(c *Call, wait time.Duration) uint64 {
 	return c.id
 }
 
-// Wait makes c fall due after wait, instead of whenever it would have.
+// Wait makes an open call fall due after wait, instead of whenever it would have.
 func (t *Table) Wait(c *Call, wait time.Duration) {
+	if t.open[c.id] != c {
+		return
+	}
 	now := t.env.Now()
-	c.due = now.Add(wait)
-	t.wakeBy(c.wake(now), now)
+	if c.due = now.Add(wait); c.place == 0 {
+		heap.Push(&t.byDue, c)
+	} else {
+		heap.Fix(&t.byDue, c.place-1)
+	}
+	t.wakeLater(now)
+	t.watchLater()
 }
 
 // Hurry makes c fall due after wait, unless it does sooner.
 func (t *Table) Hurry(c *Call, wait time.Duration) {
-	if c.due.IsZero() || t.env.Now().Add(wait).Before(c.due) {
+	if c.place == 0 || t.env.Now().Add(wait).Before(c.due) {
 		t.Wait(c, wait)
 	}
 }
 
 // Close ends c. It may be closed already.
-func (t *Table) Close(c *Call) { delete(t.open, c.id) }
+func (t *Table) Close(c *Call) {
+	delete(t.open, c.id)
+	t.unschedule(c)
+}
+
+func (t *Table) unschedule(c *Call) {
+	if c.place != 0 {
+		heap.Remove(&t.byDue, c.place-1)
+	}
+}
 
 // Ask sends m to one node and calls done once: with the answer, or with nil
 // if none comes within wait or the node goes down.
@@ -107,48 +122,69 @@ func (t *Table) Deliver(from protocol.Peer, m *protocol.Message) {
 // Changed makes late the calls that a node's coming or going bears on: those
 // that wait for it alone if it went down, and those sent to several either way.
 func (t *Table) Changed(node string, up bool) {
-	t.expire(func(c *Call) bool { return c.Node == "" || c.Node == node && !up })
+	for _, c := range slices.Clone(t.byDue) {
+		if c.place != 0 && (c.Node == "" || c.Node == node && !up) {
+			t.unschedule(c)
+			c.Late()
+		}
+	}
 }
 
-func (t *Table) wakeBy(due, now time.Time) {
-	if !t.wakeAt.IsZero() && !due.Before(t.wakeAt) {
+func (t *Table) wakeLater(now time.Time) {
+	if len(t.byDue) == 0 || !t.wakeAt.IsZero() && !t.byDue[0].due.Before(t.wakeAt) {
 		return
 	}
+	due := t.byDue[0].due
 	t.wakeAt = due
 	t.env.After(max(due.Sub(now), minWake), func() {
 		if !t.wakeAt.Equal(due) {
 			return
 		}
-		t.wakeAt = time.Time{}
 		now := t.env.Now()
-		t.expire(func(c *Call) bool { return !c.due.After(now) })
-		var next time.Time
-		for _, c := range t.open {
-			if c.Node != "" {
-				t.env.UpFor(c.Node)
-			}
-			if at := c.wake(now); !at.IsZero() && (next.IsZero() || at.Before(next)) {
-				next = at
-			}
+		// Each call at most once, even one that makes itself due again at once.
+		for left := len(t.byDue); left > 0 && len(t.byDue) > 0 && !t.byDue[0].due.After(now); left-- {
+			heap.Pop(&t.byDue).(*Call).Late()
 		}
-		if !next.IsZero() {
-			t.wakeBy(next, now)
-		}
+		t.wakeAt = time.Time{}
+		t.wakeLater(now)
 	})
 }
 
-func (t *Table) expire(late func(*Call) bool) {
-	var ids []uint64
-	for id, c := range t.open {
-		if !c.due.IsZero() && late(c) {
-			ids = append(ids, id)
-		}
+func (t *Table) watchLater() {
+	if t.watching || len(t.byDue) == 0 {
+		return
 	}
-	slices.Sort(ids) // The simulator needs one order.
-	for _, id := range ids {
-		if c := t.open[id]; c != nil {
-			c.due = time.Time{}
-			c.Late()
+	t.watching = true
+	t.env.After(watchGap, func() {
+		for _, c := range t.byDue {
+			if c.Node != "" {
+				t.env.UpFor(c.Node)
+			}
 		}
-	}
+		t.watching = false
+		t.watchLater()
+	})
+}
+
+// dueHeap implements heap.Interface, whose methods cannot be typed.
+type dueHeap []*Call
+
+func (h dueHeap) Len() int           { return len(h) }
+func (h dueHeap) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
+
+func (h dueHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].place, h[j].place = i+1, j+1
+}
+
+func (h *dueHeap) Push(c any) {
+	*h = append(*h, c.(*Call))
+	c.(*Call).place = len(*h)
+}
+
+func (h *dueHeap) Pop() any {
+	last := len(*h) - 1
+	c := (*h)[last]
+	c.place, (*h)[last], *h = 0, nil, (*h)[:last]
+	return c
 }

@@ -25,6 +25,8 @@ type Client struct {
 	// locating holds, for each repository being probed, those who came too late for that probe.
 	locating map[string][]locator
 	located  recentPositions
+	// roundTrip is a running mean of the time that a majority takes to answer a probe.
+	roundTrip time.Duration
 }
 
 // New returns a client that knows no coordinator yet.
@@ -49,6 +51,15 @@ func (c *Client) Receive(from protocol.Peer, m *protocol.Message) {
 
 // Changed tells the client that a node came up or went down.
 func (c *Client) Changed(node string, up bool) { c.calls.Changed(node, up) }
+
+// slowAfter stretches a wait while all answers are slow. Asking again would only add to the load that makes them so.
+func (c *Client) slowAfter(calm time.Duration) time.Duration {
+	return min(calm+8*c.roundTrip, calm+time.Second)
+}
+
+func (c *Client) observe(roundTrip time.Duration) {
+	c.roundTrip += (min(roundTrip, 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
+}
 
 func (c *Client) message(to protocol.Role, repo string, body protocol.Body) *protocol.Message {
 	return &protocol.Message{To: to, From: protocol.Role_CLIENT, Group: c.cluster.Group(repo), Repo: repo, Body: body}

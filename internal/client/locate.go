@@ -27,6 +27,7 @@ type probe struct {
 	*Client
 	call.Call
 	repo   string
+	sentAt time.Time
 	config *protocol.Config
 	began  time.Time
 	// waiting is in order of arrival.
@@ -73,7 +74,8 @@ func (c *Client) probe(repo string) {
 func (p *probe) start() {
 	p.calls.Close(&p.Call)
 	p.config, p.standings, p.awaited = p.cluster.Config(p.cluster.Group(p.repo)), nil, 0
-	p.calls.Open(&p.Call, probeGap)
+	p.sentAt = p.env.Now()
+	p.calls.Open(&p.Call, p.slowAfter(probeGap))
 	p.ask(0)
 }
 
@@ -109,13 +111,16 @@ func (p *probe) heard(from protocol.Peer, m *protocol.Message) {
 	for _, s := range p.standings {
 		published, reach = max(published, s.published), max(reach, s.reach)
 	}
+	if !p.quorate && p.covered(reach) {
+		p.observe(p.env.Now().Sub(p.sentAt))
+	}
 	switch {
 	case p.covered(published):
 		p.found(published)
 	case p.awaited == 0 && p.covered(reach):
 		p.awaited = reach
 		p.ask(reach)
-		p.calls.Wait(&p.Call, advanceAfter)
+		p.calls.Wait(&p.Call, p.slowAfter(advanceAfter))
 		p.makeWay()
 	}
 }
@@ -150,7 +155,7 @@ func (p *probe) late() {
 		p.ask(p.awaited)
 	}
 	p.ask(0)
-	p.calls.Wait(&p.Call, probeGap)
+	p.calls.Wait(&p.Call, p.slowAfter(probeGap))
 }
 
 // makeWay starts the next probe, if anyone waits for one.

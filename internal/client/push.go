@@ -112,7 +112,7 @@ func (p *pushing) submit(r *route, patience time.Duration) {
 	m := p.message(protocol.Role_COORDINATOR, p.repo, &protocol.Message_Submit{Submit: &protocol.Submit{
 		Push: p.push.WithID(id, p.deadline.Add(-p.push.Patience())), Pack: p.pack, PatienceMs: uint32(patience.Milliseconds()),
 	}})
-	m.Id = p.calls.Open(&s.Call, suspectAfter)
+	m.Id = p.calls.Open(&s.Call, p.slowAfter(suspectAfter))
 	p.send(r, m)
 }
 

@@ -32,7 +32,7 @@ type reading struct {
 // Read has a replica at the place's position or later serve read.
 func (c *Client) Read(place Place, read *protocol.Read, done func(*protocol.Reading, error)) {
 	r := &reading{
-		Client: c, done: done, deadline: c.env.Now().Add(readPatience), hedge: hedgeAfter, left: place.Nodes,
+		Client: c, done: done, deadline: c.env.Now().Add(readPatience), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
 		request: c.message(protocol.Role_REPLICA, place.Repo, &protocol.Message_Read{Read: &protocol.Read{Min: place.Position, What: read.What}}),
 	}
 	r.Answer, r.Late = r.heard, r.next
@@ -55,7 +55,7 @@ func (r *reading) next() {
 		}
 	}
 	r.calls.Wait(&r.Call, r.hedge)
-	r.hedge = min(2*r.hedge, maxHedgeAfter)
+	r.hedge = min(2*r.hedge, r.slowAfter(maxHedgeAfter))
 }
 
 func (r *reading) heard(from protocol.Peer, m *protocol.Message) {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -109,9 +108,7 @@ func stopCause(ctx context.Context) error {
 // limitMemory has the collector work harder near what the limits allow, unless the environment sets a limit.
 func limitMemory(limits *config.Limits) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		var headroom runtime.MemStats // All that the heap holds so far, and never touched.
-		runtime.ReadMemStats(&headroom)
-		debug.SetMemoryLimit(int64(headroom.HeapAlloc) + limits.RequestMemoryBytes + limits.RefCacheBytes + otherMemoryBytes)
+		debug.SetMemoryLimit(limits.RequestMemoryBytes + limits.RefCacheBytes + otherMemoryBytes)
 	}
 }
 
