@@ -22,12 +22,12 @@ func (c *trial) run(name string, args ...string) {
 }
 
 // mountImages moves each node's data to a file system of its own, in an image that ends with the test.
-func (c *trial) mountImages() {
+func (c *trial) mountImages(size string) {
 	c.t.Helper()
 	c.Stop(nodes...)
 	for _, node := range nodes {
 		data, saved, image := c.Process(node).Data, c.copyDisk(node), filepath.Join(c.t.TempDir(), "image")
-		c.run("mkfs.ext4", "-q", "-m", "0", "-d", saved, image, "1G")
+		c.run("mkfs.ext4", "-q", "-m", "0", "-d", saved, image, size)
 		c.run("mount", "-o", "loop", image, data)
 		c.t.Cleanup(func() {
 			_ = exec.Command("fsfreeze", "--unfreeze", data).Run() // It fails unless the test left it frozen.
@@ -53,7 +53,7 @@ func (c *trial) fill(node string) (free func()) {
 
 func TestStalledDiskFailsNothing(t *testing.T) {
 	c := newTrial(t)
-	c.mountImages()
+	c.mountImages("8G") // The storm must not fill another disk meanwhile.
 	loads := []*load{c.startLoad("fleet/", fleet()), c.startLoad("storm/", storm(true))}
 	for _, node := range nodes {
 		c.run("fsfreeze", "--freeze", c.Process(node).Data)
@@ -73,7 +73,7 @@ func TestStalledDiskFailsNothing(t *testing.T) {
 
 func TestFullDiskFailsNothingAndRecovers(t *testing.T) {
 	c := newTrial(t)
-	c.mountImages()
+	c.mountImages("1G")
 	l := c.startLoad("fleet/", fleet())
 	for _, node := range nodes {
 		free := c.fill(node)
@@ -88,7 +88,7 @@ func TestFullDiskFailsNothingAndRecovers(t *testing.T) {
 
 func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	c := newTrial(t)
-	c.mountImages()
+	c.mountImages("1G")
 	c.NewRepo("idle")
 	work := c.NewRepo("quiet")
 	acknowledged := work.Commit("first").String()
