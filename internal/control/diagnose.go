@@ -103,7 +103,8 @@ func (s *Status) diagnoseNodes(f *fleet) {
 		"Wait. If it lasts, see in their logs why they cannot report to control.")
 	s.nodesProblem(func(n NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",
 		"Free space on their disks or mend them, or run `quorate nodes drain NAME`.")
-	s.nodesProblem(func(n NodeStatus) bool { return len(n.Unchecked) > 0 }, "nodes that could not compare themselves with a peer that is up",
+	// A long backlog holds comparisons back, and is reported as such below.
+	s.nodesProblem(func(n NodeStatus) bool { return len(n.Unchecked) > 0 && n.Stale == 0 }, "nodes that could not compare themselves with a peer that is up",
 		"Ask again. If it lasts, check the network between them; --json names the peers.")
 	var stale int
 	var names []string
