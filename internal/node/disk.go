@@ -41,6 +41,10 @@ func (p *process) join(ctx context.Context) error {
 				p.firstDisk = disk
 			}
 		}
+		if err == nil {
+			// The first placement counts only nodes heard from lately, so this one goes on reporting.
+			err = p.control.Ready(attempt)
+		}
 		cancel()
 		if err == nil {
 			break
