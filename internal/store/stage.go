@@ -15,6 +15,10 @@ import (
 	"quorate/internal/replica"
 )
 
+// spoolStepBytes of a pack are synced at a time. One sync of gigabytes would
+// hold up the log's, and with it every push, on all its replicas at once.
+const spoolStepBytes = 8 << 20
+
 // Stage takes in the pack that push.Pack describes, verifies its hash, checks
 // it by push.Rules and makes it durable. If the same pack is staged or being
 // staged, it waits for that and may leave data unread. A *replica.Rejection is
@@ -75,7 +79,10 @@ func (s *Store) spool(data io.Reader) (base string, size uint64, err error) {
 	base = s.path(tempDir, uniqueName())
 	err = writeFile(base+packExt, func(file io.Writer) error {
 		for {
-			n, err := io.CopyN(file, data, 1<<20)
+			n, err := io.CopyN(file, data, spoolStepBytes)
+			if err == nil {
+				err = syncPath(base + packExt)
+			}
 			size += uint64(n)
 			s.space.free.Add(-n)
 			if err == io.EOF { //nolint:errorlint // Only the bare error is the stream's end.
