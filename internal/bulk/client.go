@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
@@ -31,11 +32,13 @@ const (
 type window int32
 
 const (
-	// narrow is for a gateway's reads, as it may hold a thousand for slow clients.
+	// narrow is for a gateway's reads, and tight for those beyond narrowReads, as it may hold thousands for slow clients.
+	tight  window = 64 << 10
 	narrow window = 256 << 10
 	wide   window = 2 << 20
 	// connectionWindow costs no memory: it is given back as data reaches its stream.
 	connectionWindow = 16 << 20
+	narrowReads      = 128
 )
 
 var errSilent = errors.New("the node stopped answering")
@@ -54,8 +57,28 @@ type Client struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
+	reads atomic.Int32
+
 	mu    sync.Mutex
-	conns map[route]*grpc.ClientConn
+	conns map[route]*connection
+}
+
+type connection struct {
+	*grpc.ClientConn
+	// pongMs is when the node last answered a ping.
+	pongMs atomic.Int64
+}
+
+// ping lets one answer do for all the calls that share the connection.
+func (c *connection) ping(ctx context.Context, empty *bulkpb.Empty, _ ...grpc.CallOption) (*bulkpb.Empty, error) {
+	if time.Since(time.UnixMilli(c.pongMs.Load())).Abs() < pingTimeout/8 {
+		return empty, nil
+	}
+	pong, err := bulkpb.NewBulkClient(c).Ping(ctx, empty)
+	if err == nil {
+		c.pongMs.Store(time.Now().UnixMilli())
+	}
+	return pong, err
 }
 
 type route struct {
@@ -66,7 +89,7 @@ type route struct {
 // NewClient returns a client that dials on demand.
 func NewClient(opts ClientOptions) *Client {
 	opts.Log = cmp.Or(opts.Log, slog.Default())
-	c := &Client{opts: opts, conns: map[route]*grpc.ClientConn{}}
+	c := &Client{opts: opts, conns: map[route]*connection{}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	return c
 }
@@ -89,12 +112,11 @@ func (c *Client) call(ctx context.Context, to route, fn func(context.Context, bu
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stub := bulkpb.NewBulkClient(conn)
-	defer watch(ctx, stub.Ping, pingTimeout, func() {
+	defer watch(ctx, conn.ping, pingTimeout, func() {
 		cancel(errSilent)
 		c.disconnect(to, conn)
 	})()
-	if err := fn(ctx, stub); err != nil {
+	if err := fn(ctx, bulkpb.NewBulkClient(conn)); err != nil {
 		return fmt.Errorf("%s: %w", to.node, cmp.Or(context.Cause(ctx), fromStatus(err)))
 	}
 	return nil
@@ -126,7 +148,7 @@ func watch(ctx context.Context, ping pinger, timeout time.Duration, silent func(
 	return stop
 }
 
-func (c *Client) connect(to route) (*grpc.ClientConn, error) {
+func (c *Client) connect(to route) (*connection, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if conn := c.conns[to]; conn != nil || c.ctx.Err() != nil {
@@ -154,13 +176,13 @@ func (c *Client) connect(to route) (*grpc.ClientConn, error) {
 		grpc.WithDefaultCallOptions(grpc.ForceCodec(vtcodec.Codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 	)
 	if err == nil {
-		c.conns[to] = conn
+		c.conns[to] = &connection{ClientConn: conn}
 	}
-	return conn, err
+	return c.conns[to], err
 }
 
 // disconnect drops a connection that TCP might take minutes to find dead.
-func (c *Client) disconnect(to route, conn *grpc.ClientConn) {
+func (c *Client) disconnect(to route, conn *connection) {
 	c.mu.Lock()
 	if c.conns[to] == conn {
 		delete(c.conns, to)

@@ -65,7 +65,12 @@ func (r read[T]) from(ctx context.Context, c *Client, node string, patience time
 	untaken := time.AfterFunc(patience, giveUp)
 	defer untaken.Stop()
 	retry = true
-	err = c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+	to := route{node, narrow}
+	if c.reads.Add(1) > narrowReads {
+		to.window = tight
+	}
+	defer c.reads.Add(-1)
+	err = c.call(ctx, to, func(ctx context.Context, stub bulkpb.BulkClient) error {
 		stream, err := r.open(ctx, stub)
 		if err != nil {
 			return err

@@ -10,9 +10,11 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/sys/unix"
 
 	"quorate/internal/api"
 	"quorate/internal/auth"
@@ -113,11 +115,21 @@ func limitMemory(limits *config.Limits) {
 }
 
 func listen(address string, limits *config.Limits) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	options := net.ListenConfig{Control: boundUnsent}
+	options.SetMultipathTCP(false) // With it, connections do not inherit the bound.
+	listener, err := options.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	return netutil.LimitListener(listener, limits.MaxConnections), nil
+}
+
+// boundUnsent keeps the kernel from taking megabytes for each client that does not read.
+func boundUnsent(_, _ string, socket syscall.RawConn) error {
+	const unsentBytes = 256 << 10
+	return socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) // It only saves memory.
+	})
 }
 
 func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*http.Server, error) {
