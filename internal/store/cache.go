@@ -115,7 +115,7 @@ func (c *repoCache) evict(r *repo, applied uint64) bool {
 	return true
 }
 
-// forgetIdle evicts the repositories that were not used since the last call.
+// forgetIdle evicts the repositories and objects that were not used since the last call.
 func (s *Store) forgetIdle() error {
 	c := &s.repos
 	c.mu.Lock()
@@ -126,8 +126,6 @@ func (s *Store) forgetIdle() error {
 		}
 		r.used = false
 	}
-	if len(c.byName) == 0 {
-		s.objects.Clear()
-	}
+	s.objects.Age()
 	return nil
 }

@@ -49,12 +49,12 @@ func NewCache(bytes int) *Cache {
 	return c
 }
 
-// Clear forgets every object.
-func (c *Cache) Clear() {
+// Age forgets the objects that were not used since the last call.
+func (c *Cache) Age() {
 	for i := range cacheShards {
 		for _, shard := range []*cacheShard{&c.blobs[i], &c.others[i]} {
 			shard.Lock()
-			shard.young, shard.old = nil, nil
+			shard.young, shard.old = nil, shard.young
 			shard.Unlock()
 		}
 	}
@@ -114,7 +114,9 @@ func (c *Cache) lock(key cacheKey, kind git.Kind) *cacheShard {
 
 func (s *cacheShard) add(key cacheKey, object git.Object) {
 	size := cap(object.Data) + cachedOverheadBytes
-	if s.young == nil || s.youngBytes+size > s.limitBytes {
+	if s.young == nil {
+		s.young, s.youngBytes = map[cacheKey]git.Object{}, 0
+	} else if s.youngBytes+size > s.limitBytes {
 		if clear(s.old); s.old == nil {
 			s.old = map[cacheKey]git.Object{}
 		}
