@@ -94,7 +94,7 @@ func (s *Server) retireKey(c *call) error {
 }
 
 func (s *Server) listSSHKeys(c *call) error {
-	limit, err := c.limit()
+	limit, err := c.limit(MaxPage)
 	if err != nil {
 		return err
 	}

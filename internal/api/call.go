@@ -22,6 +22,8 @@ const (
 	defaultPage  = 100
 	// MaxPage is the largest limit that a listing takes.
 	MaxPage = 1000
+	// MaxRepoPage is that for repositories, of which every page asks every node.
+	MaxRepoPage = 20_000
 )
 
 // call is one authenticated request.
@@ -147,10 +149,10 @@ func (c *call) flag(name string) (bool, error) {
 	return on, nil
 }
 
-func (c *call) limit() (int, error) {
+func (c *call) limit(most int) (int, error) {
 	n, err := strconv.Atoi(cmp.Or(c.query("limit"), strconv.Itoa(defaultPage)))
-	if err != nil || n < 1 || n > MaxPage {
-		return 0, invalid("limit must be from 1 to %d", MaxPage)
+	if err != nil || n < 1 || n > most {
+		return 0, invalid("limit must be from 1 to %d", most)
 	}
 	return n, nil
 }

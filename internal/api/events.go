@@ -60,7 +60,7 @@ func (s *Server) events(c *call) error {
 	after, afterErr := c.number("after")
 	generation, generationErr := c.number("generation")
 	all, allErr := c.flag("all")
-	limit, err := c.limit()
+	limit, err := c.limit(MaxPage)
 	if err := cmp.Or(afterErr, generationErr, allErr, err); err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type RepoPage struct {
 // listRepos merges the nodes' listings, since control has no row for a repository.
 func (s *Server) listRepos(c *call) error {
 	deleted, flagErr := c.flag("deleted")
-	limit, err := c.limit()
+	limit, err := c.limit(MaxRepoPage)
 	if err := cmp.Or(flagErr, err); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/after"
-        - $ref: "#/components/parameters/limit"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 100}}
         - {name: deleted, in: query, description: List deleted repositories instead., schema: {type: boolean}}
       responses:
         "200": {description: A page. It may be short or empty and still have a next., content: {application/json: {schema: {$ref: "#/components/schemas/RepoPage"}}}}

@@ -56,7 +56,7 @@ func (c *call) readable(state *protocol.State) error {
 }
 
 func (s *Server) listRefs(c *call) error {
-	limit, err := c.limit()
+	limit, err := c.limit(MaxPage)
 	if err != nil {
 		return err
 	}

@@ -96,14 +96,16 @@ func (c *Client) Refs(ctx context.Context, repo, prefix string) iter.Seq2[api.Re
 
 // Repos yields the repositories, or the deleted ones, whose names start with prefix.
 func (c *Client) Repos(ctx context.Context, prefix string, deleted bool) iter.Seq2[api.Summary, error] {
-	return pages(ctx, c, "repos", url.Values{"prefix": {prefix}, "deleted": {strconv.FormatBool(deleted)}},
+	return pages(ctx, c, "repos", url.Values{"prefix": {prefix}, "deleted": {strconv.FormatBool(deleted)}, "limit": {strconv.Itoa(api.MaxRepoPage)}},
 		func(p api.RepoPage) ([]api.Summary, string) { return p.Repos, p.Next })
 }
 
 // pages yields every item of a listing, or ends with an error.
 func pages[P, T any](ctx context.Context, c *Client, path string, query url.Values, open func(P) ([]T, string)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		query.Set("limit", strconv.Itoa(api.MaxPage))
+		if !query.Has("limit") {
+			query.Set("limit", strconv.Itoa(api.MaxPage))
+		}
 		for query.Del("after"); ; {
 			page, err := fetch[P](ctx, c, http.MethodGet, path+"?"+query.Encode(), nil)
 			if err != nil {
