@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -43,6 +44,17 @@ var features = map[string]func(*forge, *stage){
 		said := s.fails(loser, "-c", "core.hooksPath="+hooks, "push", "origin", "main", "main:other")
 		require.Contains(s, said, "main (stale info: now at "+winner.String()+")")
 		require.Contains(s, said, "other (atomic push failed)")
+	},
+	"of a name and its folder, one wins the race": func(f *forge, s *stage) {
+		s.publish(1)
+		var racers sync.WaitGroup
+		for i := range 8 {
+			racers.Go(func() {
+				_, _ = s.work.Try(nil, "push", f.Remote(i%2, s.name), fmt.Sprint("main:refs/heads/", i/2, strings.Repeat("/below", i%2)))
+			})
+		}
+		racers.Wait()
+		require.Regexp(s, `^\S+\trefs/heads/0\S*\n\S+\trefs/heads/1\S*\n\S+\trefs/heads/2\S*\n\S+\trefs/heads/3\S*\n\S+\trefs/heads/main$`, s.work.Git("ls-remote", "--heads"))
 	},
 	"a landing prints the new id and no error": func(f *forge, s *stage) {
 		s.publish(1)
