@@ -35,7 +35,13 @@ func (r *run) narrow(repo *repository, prefixes ...string) *history.View {
 }
 
 func (o *operation) begin() *smart.Session {
-	return o.client.Begin(o.zero.Add(o.sample.Due + o.Timeout))
+	deadline := o.zero.Add(o.sample.Due + o.Timeout)
+	// Work that is nearly out of time fails unsent. Each timeout costs a
+	// connection, so a backlog of such work would never be worked off.
+	if time.Until(deadline) < o.Timeout/4 {
+		deadline = o.zero.Add(o.sample.Due)
+	}
+	return o.client.Begin(deadline)
 }
 
 // particulars matches the ids, ports and counts that would make each error's text unique.
