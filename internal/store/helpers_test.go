@@ -183,8 +183,11 @@ func (n *node) runHead(repo string, client *gittest.Repo) proposal {
 
 // stageHead is runHead for a large push.
 func (n *node) stageHead(repo string, client *gittest.Repo) proposal {
-	data := n.packFor(repo, client)
-	push := n.pushOf(repo, main, client.ID("HEAD"), data)
+	return n.stage(repo, client.ID("HEAD"), n.packFor(repo, client))
+}
+
+func (n *node) stage(repo string, tip git.ID, data []byte) proposal {
+	push := n.pushOf(repo, main, tip, data)
 	push.Pack.Staged = true
 	require.NoError(n.t, n.Stage(n.t.Context(), repo, push, bytes.NewReader(data)))
 	p, err := n.check(repo, push, nil)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 	"quorate/internal/replica"
 )
@@ -119,7 +121,70 @@ func TestAPruneKeepsWhatHistoryNames(t *testing.T) {
 	n.requireSound(demo)
 }
 
-func (n *node) askForPurge() { n.alter(demo, func(m *protocol.Meta) { m.PurgedMs++ }) }
+func (n *node) askForPurge() {
+	meta := n.row(demo).State.Meta.CloneVT()
+	meta.PurgedMs++
+	n.propose(demo, &protocol.Push{Op: protocol.Op_OP_PRUNE}, &protocol.Outcome{Meta: meta}, nil).commit()
+}
+
+func TestAPurgeSparesWhatIsForcedAwayAfterIt(t *testing.T) {
+	n, client := started(t, Options{})
+	before := n.forceAway(client, "before", n.runHead)
+	n.askForPurge()
+	after := n.forceAway(client, "after", n.runHead)
+	require.NoError(t, n.purge())
+	require.False(t, n.has(before))
+	require.True(t, n.has(after))
+
+	// A new replica cannot know whether its source had pruned, so it does too.
+	copied, v := newNode(t, Options{}), n.view(demo)
+	var objects bytes.Buffer
+	require.NoError(t, v.WritePack(t.Context(), &objects, [][]byte{after.Bytes()}, nil))
+	require.NoError(t, copied.Import(t.Context(), demo, v.h.shelf(), protocol.ObjectFormat_SHA1, &objects))
+	snapshot, err := v.Snapshot(0)
+	require.NoError(t, err)
+	require.NoError(t, copied.Install(demo, snapshot))
+	require.NoError(t, copied.purge())
+	require.True(t, copied.has(after))
+}
+
+// stageOnGarbage stages a push whose tree is a delta to an unreachable one, which staging copies into the pack.
+func (n *node) stageOnGarbage(client *gittest.Repo) proposal {
+	base := client.ID(n.forceAway(client, "unreachable", n.runHead).String() + "^{tree}")
+	tip := client.Commit("renamed", "copy", string(client.Pipe(nil, "show", "HEAD:file")))
+	tree := client.ID("HEAD^{tree}")
+	content := func(kind string, id git.ID) []byte { return client.Pipe(nil, "cat-file", kind, id.String()) }
+
+	var data bytes.Buffer
+	w := pack.NewWriter(&data, git.SHA1, 2)
+	w.Object(tip, git.Commit, content("commit", tip))
+	w.Delta(tree, base, pack.Diff(content("tree", base), content("tree", tree), 1<<10))
+	_, err := w.Close()
+	require.NoError(n.t, err)
+	return n.stage(demo, tip, data.Bytes())
+}
+
+// Or the pack would bring back a tree without its files, and a later push could name it.
+func TestAStagedPackReliesOnTheBasesOfItsDeltas(t *testing.T) {
+	t.Run("published after a prune", func(t *testing.T) {
+		n, client := started(t, Options{})
+		p := n.stageOnGarbage(client)
+		n.askForPurge()
+		require.NoError(t, n.repack(demo, n.purgeOf(demo)))
+		p = n.propose(demo, p.push(), &protocol.Outcome{}, p.checks[0])
+		require.ErrorIs(t, p.record(), replica.ErrRecheck)
+	})
+	t.Run("published during one", func(t *testing.T) {
+		n, client := started(t, Options{})
+		p := n.stageOnGarbage(client)
+		n.askForPurge()
+		v, folded, err := n.beginPrune(n.view(demo).r, true)
+		require.NoError(t, err)
+		n.propose(demo, p.push(), &protocol.Outcome{}, p.checks[0]).commit()
+		require.ErrorIs(t, n.completePrune(v, n.purgeOf(demo), folded), errOvertaken)
+		n.requireSound(demo)
+	})
+}
 
 func TestAPruneVoidsEarlierChecksAndSparesWhatIsRecorded(t *testing.T) {
 	n, client := started(t, Options{})

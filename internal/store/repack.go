@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
+	"quorate/internal/protocol"
 )
 
 const (
@@ -106,7 +107,7 @@ func (h *head) borrowing() bool {
 }
 
 // repack has stock Git rewrite a repository as one pack, which leaves out what
-// neither a reference nor a kept entry reaches. For a purge, entries keep nothing.
+// neither a reference nor a kept entry reaches. Entries from before the last purge keep nothing.
 //
 // Pushes go on meanwhile. The result is used only if it has all that they rely on.
 func (s *Store) repack(name string, purge *StoredPurge) error {
@@ -122,10 +123,15 @@ func (s *Store) repack(name string, purge *StoredPurge) error {
 	if err != nil {
 		return err
 	}
-	inputs := v.h.packsOn(v.h.shelf())
+	return s.completePrune(v, purge, folded)
+}
+
+// completePrune replaces the packs of the view that beginPrune gave.
+func (s *Store) completePrune(v *View, purge *StoredPurge, folded uint64) error {
+	r, name := v.r, v.r.name
 	var result []packFile
-	if len(inputs) > 0 {
-		p, err := s.newPack(r, v.h.shelf(), v.h.format(), func(base string) error { return v.writeReachable(base, purge == nil) })
+	if len(v.h.packsOn(v.h.shelf())) > 0 {
+		p, err := s.newPack(r, v.h.shelf(), v.h.format(), v.writeReachable)
 		if err != nil {
 			return err
 		}
@@ -138,8 +144,10 @@ func (s *Store) repack(name string, purge *StoredPurge) error {
 	return s.update(name, lazily, func(c *change) error {
 		c.replacePacks(among(v.h.packs), result...) // Those of other shelves were never installed.
 		c.era = s.eras.Add(1)
+		// A later pack may have a copy of such an object, as a delta's base, without what it refers to.
+		kept := head{row: v.h.row, packs: result, recents: newRecents(0)}
 		for id := range r.pruning.relied {
-			if !c.holds(c.shelf(), id) {
+			if !kept.holds(kept.shelf(), id) {
 				return errOvertaken
 			}
 		}
@@ -189,8 +197,8 @@ func (s *Store) endPrune(r *repo) {
 	s.keeper.merges.add(r.name)
 }
 
-// writeReachable writes a pack of what the references reach, and if withHistory what kept entries do.
-func (v *View) writeReachable(base string, withHistory bool) error {
+// writeReachable writes a pack of what the references and the history reach.
+func (v *View) writeReachable(base string) error {
 	objects, size := v.h.size()
 	if err := v.s.space.above(v.s.space.reserve.Load()/2 + int64(size)); err != nil {
 		return err
@@ -205,7 +213,7 @@ func (v *View) writeReachable(base string, withHistory bool) error {
 	if large {
 		args = append(args, "--write-bitmap-index")
 	}
-	name, err := v.walk(ctx, dir, withHistory, append(args, filepath.Join(dir.Path, "new"))...)
+	name, err := v.walk(ctx, dir, append(args, filepath.Join(dir.Path, "new"))...)
 	if err != nil {
 		return errors.Join(err, v.verifyObjects(ctx, v.h.tips())) // Which tells whether damage is the cause.
 	}
@@ -219,16 +227,10 @@ func (v *View) writeReachable(base string, withHistory bool) error {
 	return linkPack(made, base, os.Link)
 }
 
-// walk runs a Git command whose input is, if withHistory, the objects that kept entries name, and returns its output.
-func (v *View) walk(ctx context.Context, dir *GitDir, withHistory bool, args ...string) (string, error) {
+// walk runs a Git command whose input is the objects that the history names, and returns its output.
+func (v *View) walk(ctx context.Context, dir *GitDir, args ...string) (string, error) {
 	path := filepath.Join(dir.Path, "roots")
-	err := writeFile(path, func(file io.Writer) error {
-		if !withHistory {
-			return nil
-		}
-		return v.writeNamed(bufio.NewWriter(file))
-	})
-	if err != nil {
+	if err := writeFile(path, v.writeNamed); err != nil {
 		return "", err
 	}
 	roots, err := os.Open(path)
@@ -243,10 +245,15 @@ func (v *View) walk(ctx context.Context, dir *GitDir, withHistory bool, args ...
 	return strings.TrimSpace(output.String()), err
 }
 
-// writeNamed lists the stored objects that references held in kept entries.
-// Each new value is a later old one, or a reference's still.
-func (v *View) writeNamed(w *bufio.Writer) error {
-	err := v.kept(0, func(stored *StoredEntry) bool {
+// writeNamed lists the stored objects that references held in the kept entries
+// since the last purge. Each new value is a later old one, or a reference's still.
+func (v *View) writeNamed(file io.Writer) error {
+	purged, err := v.lastPurge()
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(file)
+	err = v.kept(purged, func(stored *StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
 			for _, u := range voted.Applied() {
 				if id := git.IDOf(u.Old); !id.IsZero() && v.h.holds(v.h.shelf(), id) {
@@ -257,4 +264,20 @@ func (v *View) writeNamed(w *bufio.Writer) error {
 		return v.s.ctx.Err() == nil
 	})
 	return errors.Join(err, w.Flush(), v.s.ctx.Err())
+}
+
+// lastPurge returns the position of the last kept entry that purged unreachable objects, or zero.
+func (v *View) lastPurge() (position uint64, err error) {
+	if v.h.meta().GetPurgedMs() == 0 {
+		return 0, nil
+	}
+	err = v.kept(0, func(stored *StoredEntry) bool {
+		for _, voted := range stored.Entry.Pushes {
+			if voted.Push.Op == protocol.Op_OP_PRUNE && voted.Outcome.Verdict == protocol.Verdict_ACCEPTED {
+				position = stored.Entry.Position
+			}
+		}
+		return v.s.ctx.Err() == nil
+	})
+	return position, err
 }

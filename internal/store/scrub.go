@@ -95,7 +95,7 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 		return false, err
 	}
 	defer dir.Close()
-	output, err := v.walk(s.ctx, dir, true, "rev-list", "--objects", "--count", "--all", "--stdin")
+	output, err := v.walk(s.ctx, dir, "rev-list", "--objects", "--count", "--all", "--stdin")
 	if err != nil {
 		return false, err
 	}

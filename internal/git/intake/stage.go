@@ -157,10 +157,8 @@ func (r Repo) CheckStaged(push *protocol.Push, file *pack.File, earlier *Checked
 	if c, err = r.begin(push, earlier); err != nil {
 		return nil, err
 	}
-	c.staged = file
-	c.all.Files = slices.Concat(c.before.Files, []*pack.File{file})
 	err = readEdge(file, func(_ origin, edge []byte) error {
-		c, err = c.checkEdge(func(yield func(git.ID, git.Kind) bool) {
+		_, err := c.checkEdge(func(yield func(git.ID, git.Kind) bool) {
 			for record := range slices.Chunk(edge, 1+r.Source.ObjectFormat.Size()) {
 				if !yield(git.IDOf(record[1:]), git.Kind(record[0])) {
 					return
@@ -169,7 +167,12 @@ func (r Repo) CheckStaged(push *protocol.Push, file *pack.File, earlier *Checked
 		})
 		return err
 	})
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	// Only now, or the bases that Stage appended would pass for the push's own, and not be relied on.
+	c.staged, c.all.Files = file, slices.Concat(c.before.Files, []*pack.File{file})
+	return c, nil
 }
 
 // Original writes a staged pack as it was before Stage.
