@@ -37,9 +37,9 @@ type mending struct {
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
 	pulling      bool
-	// attempts counts the fruitless ones in a row, and tried is the source of the last.
-	attempts int
-	tried    string
+	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
+	attempts  int
+	unhelpful string
 	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
 	wantedAt, wantedSince time.Time
 	checkedAt             time.Time
@@ -106,7 +106,7 @@ func (p *repo) mend() {
 	case p.busy || !p.stale() || !p.group.member():
 		p.repairs.Remove(p.name)
 	case len(sources) == 0:
-		p.fruitless(1)
+		p.fruitless("", 1)
 		p.repairs.Remove(p.name)
 	case p.row.Wrong || p.needSnapshot:
 		p.snapshot(p.nextSource(sources), len(sources))
@@ -117,15 +117,14 @@ func (p *repo) mend() {
 
 // nextSource moves on from one that did not help, however the list has changed since.
 func (p *repo) nextSource(sources []string) string {
-	next := 0
-	if p.attempts > 0 {
-		next = (slices.Index(sources, p.tried) + 1) % len(sources)
+	if p.attempts == 0 {
+		return sources[0]
 	}
-	p.tried = sources[next]
-	return p.tried
+	return sources[(slices.Index(sources, p.unhelpful)+1)%len(sources)]
 }
 
-func (p *repo) fruitless(sources int) {
+func (p *repo) fruitless(source string, sources int) {
+	p.unhelpful = source
 	if p.Env.Now().Sub(p.knownAt) > seekFor {
 		p.known = nil
 	}
@@ -159,7 +158,7 @@ func (p *repo) pull(source string, sources int) {
 		case answer.GetRefusal().GetWhy() == protocol.Why_TRIMMED:
 			p.needSnapshot = p.published() == after
 		default:
-			p.fruitless(sources)
+			p.fruitless(source, sources)
 		}
 		p.advance()
 	})
@@ -235,7 +234,7 @@ func (p *repo) snapshot(source string, sources int) {
 	}, func(err error) {
 		if p.needSnapshot = false; err != nil {
 			p.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
-			p.fruitless(sources)
+			p.fruitless(source, sources)
 			return
 		}
 		repairs.WithLabelValues("snapshot").Inc()
@@ -243,7 +242,7 @@ func (p *repo) snapshot(source string, sources int) {
 		row := &protocol.Row{State: state, Wrong: p.unflagged}
 		if state.GetPosition() == mine.State.GetPosition() {
 			row.Recorded = mine.Recorded
-			p.fruitless(sources)
+			p.fruitless(source, sources)
 		} else {
 			p.attempts = 0
 		}
