@@ -82,10 +82,12 @@ func (b *ballot) heard(from protocol.Peer, m *protocol.Message) bool {
 		}
 		return true
 	}
+	// An abstention withdraws a vote too, or a replica that has found itself wrong would keep the ballot split.
+	b.cast = slices.DeleteFunc(b.cast, func(v castVote) bool { return v.by == from })
 	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
 		return false
 	}
-	b.cast = append(slices.DeleteFunc(b.cast, func(v castVote) bool { return v.by == from }), vote)
+	b.cast = append(b.cast, vote)
 	if b.config.Majority(func(member *protocol.Member) bool {
 		return slices.ContainsFunc(b.cast, func(v castVote) bool { return v.by.Is(member) && bytes.Equal(v.Hash, vote.Hash) })
 	}) {
