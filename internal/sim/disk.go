@@ -144,6 +144,8 @@ func (d *disk) crash() {
 	}
 }
 
+func (d *disk) erase() { d.images, d.synced = []*image{blankImage()}, 0 }
+
 // putBack undoes writes that were durable.
 func (d *disk) putBack(writes int) {
 	d.synced = max(d.synced-writes, 0)

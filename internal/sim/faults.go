@@ -293,7 +293,7 @@ func (b blow) rollBack() {
 func (b blow) wipe() {
 	if b = b.onNode(); b.mayLoseDisk() {
 		b.crash()
-		b.disk.images, b.disk.synced = []*image{blankImage()}, 0
+		b.disk.erase()
 	}
 }
 

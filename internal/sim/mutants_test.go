@@ -46,7 +46,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 12 serves an old map", "replica/read.go", "probe.MapVersion < p.group.promised.GetVersion()", "false"},
 	{"rule 12 does not check the digest", "replica/read.go", "err == nil && !v.Row().State.Holds(refs)", "false"},
 	{"rule 13 leaves a recorded entry for ever", "replica/repo.go", "p.Advance(p.name, p.published()+1)", ""},
-	{"rule 13 takes no snapshot when behind", "replica/mend.go", "p.needSnapshot = p.published() == after", "p.fruitless(sources)"},
+	{"rule 13 takes no snapshot when behind", "replica/mend.go", "p.needSnapshot = p.published() == after", "p.fruitless(source, sources)"},
 	{"rule 14 makes no routine comparison", "repair/finder.go", "%uint64(compareGap)), f.routine)", "%uint64(compareGap)), func() {})"},
 	{"rule 15 does not wait for durably", "replica/promise.go", "p.write(p.Store.Sync,", "p.write(func() error { return nil },"},
 	{"rule 15 lists without raising the promise", "replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
@@ -63,6 +63,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"nobody steps aside", "coordinator/poll.go", "p.resend > stuckAfter", "false"},
 	{"nobody abdicates", "coordinator/reign.go", "c.abdicate(config, req.Epoch)", ""},
 	{"a refusal does not wait for its probe", "client/locate.go", " && p.env.Now().Sub(p.began) >= probeGap", ""},
+	{"a snapshot is sought from the next source", "replica/mend.go", "p.needSnapshot = p.published() == after", "p.needSnapshot, p.unhelpful = p.published() == after, source"},
 	{"any loyalty counts", "coordinator/reign.go", "refused && m.Epoch.Compare(highest) == 0:", "refused:"},
 }
 

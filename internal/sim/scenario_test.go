@@ -35,6 +35,7 @@ func TestScenarios(t *testing.T) {
 		{"an entry is adopted with objects that only its last lender has", (*scene).lastLender},
 		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
+		{"two stale replicas do not keep taking snapshots of each other", (*scene).staleTogether},
 		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
 	} {
@@ -222,6 +223,19 @@ func (s *scene) cutOffInMove() {
 	s.tell(s.machines...)
 	s.cutOff(s.a, s.b, s.c)
 	s.takesPush()
+}
+
+func (s *scene) staleTogether() {
+	s.jam(traffic{to: s.c})
+	s.create(s.a)
+	s.a.disk.alter(s.r, func(held *stored) { held.entries = nil })
+	s.b.process.kill()
+	s.b.disk.erase()
+	s.b.start()
+	s.wait(time.Second)
+	s.jams = nil
+	s.jam(traffic{from: s.a, kind: kind[*protocol.Message_Refusal]()})
+	s.wait(time.Minute) // Both have tried in vain.
 }
 
 func (s *scene) laggingDetector() {
