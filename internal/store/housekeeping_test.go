@@ -302,6 +302,9 @@ func commitMany(client *gittest.Repo, name string, files int) {
 func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 	n, client := started(t, Options{ScrubEvery: time.Hour})
 	commitMany(client, "large", bitmapObjects)
+	const atTheEndOfTime = "tree %s\nparent %s\nauthor A <a> 1 +0000\ncommitter A <a> 18446744073709551615 +0000\n\nlast\n"
+	odd := client.Pipe(fmt.Appendf(nil, atTheEndOfTime, client.ID("HEAD^{tree}"), client.ID("HEAD")), "hash-object", "-w", "--literally", "-t", "commit", "--stdin")
+	client.Git("update-ref", "HEAD", client.Git("commit-tree", "-m", "later", "-p", string(bytes.TrimSpace(odd)), "HEAD^{tree}"))
 	n.stageHead(demo, client).commit()
 	require.Eventually(t, func() bool { return n.view(demo).h.packs[0].Bitmap }, patience, 20*time.Millisecond)
 

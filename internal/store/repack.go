@@ -219,7 +219,9 @@ func (v *View) writeReachable(base string) error {
 	}
 	made := filepath.Join(dir.Path, "new-"+name)
 	if large {
-		if err := stock.RunNice(dir.git().Command(ctx, "commit-graph", "write", "--reachable", "--no-progress")); err != nil {
+		// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
+		graph := stock.Git{Dir: dir.Path, Config: []string{"commitGraph.generationVersion=1"}}
+		if err := stock.RunNice(graph.Command(ctx, "commit-graph", "write", "--reachable", "--no-progress")); err != nil {
 			return err
 		}
 		_ = os.Rename(filepath.Join(dir.Path, "objects", "info", "commit-graph"), made+graphExt) // There is none without commits.

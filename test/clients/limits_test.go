@@ -133,6 +133,7 @@ func stackTrees(_ *forge, s *stage) {
 		require.Contains(s, s.post(fmt.Sprint("refs/tags/", 99-push), top, gittest.Pack(s.format, objects...)), "ok ")
 		objects = nil
 	}
+	s.work.Git("fetch", "--no-tags", "origin", "refs/tags/96")
 }
 
 func TestEachLimitIsSetAtTheGatewayAndNamedToTheClient(t *testing.T) {
