@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"iter"
 	"slices"
 
@@ -38,6 +39,8 @@ type Checked struct {
 	objects []object
 	index   map[git.ID]int
 	edge    []git.ID
+	// peeled has the tags that other tags lead through, so that naming each of a chain is not quadratic.
+	peeled map[git.ID]git.ID
 
 	bytes, rewrittenBytes int
 }
@@ -190,10 +193,36 @@ func (c *Checked) need(raw []byte) (git.ID, git.Kind, error) {
 func (c *Checked) Target(raw []byte) (isCommit bool, peeled []byte, err error) {
 	id, kind, err := c.need(raw)
 	if kind == git.Tag {
-		id, _, err = git.Peel(&c.all, id, kind, nil)
+		id, err = c.peel(id)
 		return false, id.Append(nil), err
 	}
 	return kind == git.Commit, nil, err
+}
+
+var errPeeled = errors.New("the tag was peeled before")
+
+func (c *Checked) peel(tag git.ID) (git.ID, error) {
+	var way []git.ID
+	var known git.ID
+	end, _, err := git.Peel(&c.all, tag, git.Tag, func(id git.ID) error {
+		if known = c.peeled[id]; !known.IsZero() {
+			return errPeeled
+		}
+		way = append(way, id)
+		return nil
+	})
+	if errors.Is(err, errPeeled) {
+		end, err = known, nil
+	}
+	if err == nil && len(way) > 1 {
+		if c.peeled == nil {
+			c.peeled = map[git.ID]git.ID{}
+		}
+		for _, id := range way {
+			c.peeled[id] = end
+		}
+	}
+	return end, err
 }
 
 // Reaches reports whether ancestor is the commit tip or one of its ancestors.

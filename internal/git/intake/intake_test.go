@@ -346,3 +346,23 @@ func BenchmarkCheckSmallPush(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(data)), "pack-bytes")
 }
+
+func TestNamingEachTagOfAChainCostsFewLookups(t *testing.T) {
+	const length = 500
+	s := emptyServer(t)
+	end := s.Add(version(0))
+	tags, kind := []git.ID{end}, git.Blob
+	for range length {
+		text := fmt.Appendf(nil, "object %s\ntype %s\ntag nested\n\n", tags[len(tags)-1], kind)
+		tags, kind = append(tags, s.Add(git.Object{Kind: git.Tag, Data: text})), git.Tag
+	}
+	checked := s.accept(gittest.Pack(git.SHA1))
+	s.Lookups = 0
+	for _, tag := range tags[1:] {
+		_, peeled, err := checked.Target(tag.Bytes())
+		require.NoError(t, err)
+		require.Equal(t, end.Bytes(), peeled)
+	}
+	require.Positive(t, s.Lookups)
+	require.Less(t, s.Lookups, 10*length)
+}
