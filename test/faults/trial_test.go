@@ -3,7 +3,6 @@
 package faults_test
 
 import (
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,11 +22,7 @@ import (
 	"quorate/test/harness"
 )
 
-func TestMain(m *testing.M) {
-	// The tests mostly wait for timeouts, so how many run at once need not follow the cores.
-	_ = flag.Set("test.parallel", "4")
-	harness.Main(m)
-}
+func TestMain(m *testing.M) { harness.Main(m) }
 
 var (
 	nodes    = []string{"node1", "node2", "node3"}
