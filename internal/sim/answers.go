@@ -151,21 +151,17 @@ func (m *machine) healthy() bool {
 	return m.troubles == 0 && !m.process.dead && (m.disk == nil || m.process.serving)
 }
 
-// quorate reports whether an op's gateway and a majority of its replicas are in good order: by
-// control's map, and by the newest that any of them has, since nobody can act on one that has not come.
+// quorate reports whether an op's gateway and a majority of its replicas are in good
+// order, by every map from the gateway's to control's: any of them may be the one in use.
 func (w *world) quorate(o *op) bool {
-	known := o.gateway.cluster.Config(o.group)
-	for _, node := range w.nodes {
-		if node.healthy() && node.process.cluster.Config(o.group).Version > known.Version {
-			known = node.process.cluster.Config(o.group)
-		}
-	}
+	maps := w.control.versions[o.group][o.gateway.cluster.Config(o.group).Version-1:]
 	sound := func(member *protocol.Member) bool {
 		m := w.named[member.Node]
 		s := m.disk.current().copies[o.index]
 		return m.healthy() && m.mark().Disk == member.Disk && !s.damaged && !s.row.Wrong
 	}
-	return w.turmoil == 0 && o.gateway.healthy() && o.packAtHand() && w.control.config(o.group).Majority(sound) && known.Majority(sound)
+	return w.turmoil == 0 && o.gateway.healthy() && o.packAtHand() &&
+		!slices.ContainsFunc(maps, func(c *protocol.Config) bool { return !c.Majority(sound) })
 }
 
 // packAtHand is false if a move has left the op's staged pack behind.
