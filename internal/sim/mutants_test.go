@@ -26,7 +26,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 2 does not wait for records in progress", "replica/promise.go", "g.promising || g.recording > 0", "g.promising"},
 	{"rule 4 has no epoch in a submission", "coordinator/push.go", "req.Epoch.Compare(g.epoch) != 0 || ", ""},
 	{"rule 4 has a since that is too late", "client/push.go", "s.id, Since: s.since}", "s.id, Since: position - 1}"},
-	{"rule 5 lets a pass a/b", "protocol/conflict.go", "needs = append(needs, Need{Name: folder, Shared: true})", "_ = folder"},
+	{"rule 5 ignores prefixes", "protocol/conflict.go", "needs = append(needs, Need{Name: folder, Shared: true})", "_ = folder"},
 	{"rule 5 lets a delete pass pushes", "protocol/conflict.go", "return []Need{{}}", `return append(needs, Need{Name: "whole"})`},
 	{"rule 6 votes from ahead", "replica/vote.go", "touched || errors.Is(err, ErrTrimmed)", "errors.Is(err, ErrTrimmed)"},
 	{"rule 6 votes from behind", "replica/vote.go", "p.learn(asked.Position, asked.Id, req.from.Node)",
@@ -64,6 +64,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"nobody abdicates", "coordinator/reign.go", "c.abdicate(config, req.Epoch)", ""},
 	{"a refusal does not wait for its probe", "client/locate.go", " && p.env.Now().Sub(p.began) >= probeGap", ""},
 	{"a snapshot is sought from the next source", "replica/mend.go", "p.needSnapshot = p.published() == after", "p.needSnapshot, p.unhelpful = p.published() == after, source"},
+	{"an abstention withdraws nothing", "coordinator/ballot.go", "return v.by == from })", "return v.by == from && vote.Vote != nil })"},
 	{"any loyalty counts", "coordinator/reign.go", "refused && m.Epoch.Compare(highest) == 0:", "refused:"},
 }
 

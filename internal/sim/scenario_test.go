@@ -34,6 +34,7 @@ func TestScenarios(t *testing.T) {
 		{"failed claims do not block each other", (*scene).failedClaims},
 		{"an entry is adopted with objects that only its last lender has", (*scene).lastLender},
 		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
+		{"so does one whose replica is wrong and cannot be repaired", (*scene).wrongAndFull},
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
 		{"two stale replicas do not keep taking snapshots of each other", (*scene).staleTogether},
 		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
@@ -213,6 +214,15 @@ func (s *scene) lastLender() {
 func (s *scene) halfBroken() {
 	s.create(s.a)
 	s.a.disk.stalledUntil = s.now + 10*time.Second
+	s.cutOff(s.a, s.c)
+	s.takesPush()
+}
+
+func (s *scene) wrongAndFull() {
+	s.create(s.a)
+	s.a.disk.everDamaged[0] = true
+	s.a.disk.alter(s.r, func(held *stored) { held.refs[refX], held.damaged = s.r.child(nil), true })
+	s.during(10*time.Second, nil, &s.a.disk.full)
 	s.cutOff(s.a, s.c)
 	s.takesPush()
 }
