@@ -134,7 +134,7 @@ func (n *testNode) start() {
 	n.stop = n.cluster.background(func(ctx context.Context) {
 		defer c.Close()
 		for wait := time.Duration(0); pause(ctx, wait); {
-			if wait = time.Second; c.Report(ctx, n.info, mark, &Usage{}) != nil {
+			if wait = time.Second; c.Report(ctx, n.info, mark, &Usage{Reopenings: c.View().Reopenings()}) != nil {
 				wait = 20 * time.Millisecond
 			}
 		}

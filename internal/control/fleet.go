@@ -40,11 +40,12 @@ type fleet struct {
 	conditions []condition
 	index      map[string]int
 	// held counts each node's groups, old and new.
-	held []int
+	held       []int
+	reopenings uint64
 }
 
 func newFleet(view *View, conditionOf func(node string) condition) *fleet {
-	f := &fleet{view: view, nodes: view.allNodes(), index: map[string]int{}}
+	f := &fleet{view: view, nodes: view.allNodes(), index: map[string]int{}, reopenings: view.Reopenings()}
 	for i, n := range f.nodes {
 		f.index[n.Info.Name] = i
 		c := conditionOf(n.Info.Name)
@@ -155,7 +156,7 @@ func (f *fleet) steps() (steps []step) {
 			steps = append(steps, f.toward(f.view.groups[g], target))
 		}
 	}
-	steps = slices.DeleteFunc(steps, func(s step) bool { return f.hopeless(s.to) })
+	steps = slices.DeleteFunc(steps, func(s step) bool { return f.hopeless(s.to) || f.premature(s.to) })
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.urgency, b.urgency) })
 	return steps
 }

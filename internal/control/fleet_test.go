@@ -156,6 +156,21 @@ func TestTwoNewDisksCloseAGroup(t *testing.T) {
 	require.Equal(t, Groups{Total: 60, Short: 60, Closed: 60}, p.fleet().count(nil))
 }
 
+func TestAReopenedGroupTakesOnlyNodesThatHaveLeftIt(t *testing.T) {
+	p := newPaper(t, 3, 60)
+	p.edit(t, "node1", func(n *Node) { n.Disk++ })
+	p.edit(t, "node2", func(n *Node) { n.Disk++ })
+	rows, err := p.fleet().reopen()
+	require.NoError(t, err)
+	p.write(rows...)
+	p.conditions["node1"] = condition{up: true, usage: &Usage{Reopenings: 60}}
+	p.conditions["node2"] = condition{up: true, usage: &Usage{Reopenings: 59}}
+	require.Empty(t, p.plan())
+	p.conditions["node2"] = p.conditions["node1"]
+	p.settle()
+	require.Equal(t, 60, p.held("node2"))
+}
+
 func TestTheRulesWaitForTheOldestNode(t *testing.T) {
 	p := newPaper(t, 4, 60)
 	p.edit(t, "node1", func(n *Node) { n.Info.Rules-- })

@@ -158,14 +158,19 @@ type situation struct {
 	nodes []standing
 }
 
-type standing struct{ up, quiet, expired, full, readOnly bool }
+type standing struct {
+	up, quiet, expired, full, readOnly bool
+	reopenings                         uint64
+}
 
 func (p *planner) situation() situation {
 	s := situation{view: p.View()}
 	grace := time.Duration(s.view.Cluster().GetGraceSeconds()) * time.Second
 	for _, n := range s.view.Nodes() {
 		c := p.condition(n.Info.Name)
-		s.nodes = append(s.nodes, standing{c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly()})
+		s.nodes = append(s.nodes, standing{
+			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.usage.GetReopenings(),
+		})
 	}
 	return s
 }

@@ -23,6 +23,32 @@ type Reopening struct {
 	Done    bool          `json:"done"`
 }
 
+// Reopened returns the groups that have ever been reopened.
+func (v *View) Reopened() (configs []*protocol.Config) {
+	for _, c := range v.groups {
+		if c.GetLineage() > 0 {
+			configs = append(configs, c)
+		}
+	}
+	return configs
+}
+
+// Reopenings rises whenever a group is reopened.
+func (v *View) Reopenings() (n uint64) {
+	for _, c := range v.Reopened() {
+		n += c.Lineage
+	}
+	return n
+}
+
+// premature reports whether a move adds a node that may still hold the group
+// in an earlier lineage. That copy could be ahead of the survivor's, and would be believed.
+func (f *fleet) premature(c *protocol.Config) bool {
+	return c.Lineage > 0 && slices.ContainsFunc(c.Next, func(m *protocol.Member) bool {
+		return !slices.ContainsFunc(c.Members, m.EqualVT) && f.conditions[f.index[m.Node]].usage.GetReopenings() < f.reopenings
+	})
+}
+
 func (f *fleet) closedGroups() []*protocol.Config {
 	return slices.DeleteFunc(slices.Clone(f.view.groups), func(c *protocol.Config) bool { return !f.closed(c) })
 }

@@ -626,11 +626,13 @@ func (x *Snapshot) GetRows() []*Row {
 }
 
 type Usage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repositories  uint64                 `protobuf:"varint,1,opt,name=repositories,proto3" json:"repositories,omitempty"`
-	FreeBytes     uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	TotalBytes    uint64                 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	ReadOnly      bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Repositories uint64                 `protobuf:"varint,1,opt,name=repositories,proto3" json:"repositories,omitempty"`
+	FreeBytes    uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	TotalBytes   uint64                 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	ReadOnly     bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// View.Reopenings of a view whose reopened groups the node has left, where it had to.
+	Reopenings    uint64 `protobuf:"varint,5,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *Usage) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+func (x *Usage) GetReopenings() uint64 {
+	if x != nil {
+		return x.Reopenings
+	}
+	return 0
 }
 
 // Report is a node's latest word. Only the planner watches these.
@@ -801,14 +810,17 @@ const file_internal_control_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\x88\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xa8\x01\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12\x1b\n" +
-	"\tread_only\x18\x04 \x01(\bR\breadOnly\"x\n" +
+	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x1e\n" +
+	"\n" +
+	"reopenings\x18\x05 \x01(\x04R\n" +
+	"reopenings\"x\n" +
 	"\x06Report\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.quorate.protocol.MarkR\x04mark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x14\n" +

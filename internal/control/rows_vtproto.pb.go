@@ -202,6 +202,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.FreeBytes = m.FreeBytes
 	r.TotalBytes = m.TotalBytes
 	r.ReadOnly = m.ReadOnly
+	r.Reopenings = m.Reopenings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -501,6 +502,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.ReadOnly != that.ReadOnly {
+		return false
+	}
+	if this.Reopenings != that.Reopenings {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1062,6 +1066,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reopenings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reopenings))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ReadOnly {
 		i--
 		if m.ReadOnly {
@@ -1379,6 +1388,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.ReadOnly {
 		n += 2
+	}
+	if m.Reopenings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reopenings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2780,6 +2792,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadOnly = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopenings", wireType)
+			}
+			m.Reopenings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reopenings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

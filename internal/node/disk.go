@@ -21,7 +21,7 @@ const (
 	retryGap        = 100 * time.Millisecond
 )
 
-var errLost = errors.New("this node's groups were reopened without it")
+var errLost = errors.New("this disk may be from before its groups were reopened")
 
 func newDiskID() uint64 { return rand.Uint64N(1<<53-1) + 1 } // Exact as a JSON number.
 
@@ -82,14 +82,15 @@ func (n *node) examine(ctx context.Context) error {
 		finding, err := loop.Await(ctx, n.witnessLoop, func(done func(witness.Finding, error)) {
 			n.witness.Examine(own, peers, func(f witness.Finding) { done(f, nil) })
 		})
-		switch controlErr := <-recorded; {
+		controlErr := <-recorded
+		switch keeps := witness.Keeps(own, record.Mark, record.Dead, finding); {
 		case err != nil:
 			return err
 		case record.Removed:
 			return control.ErrRemoved
-		case record.SetAside && own.Disk != 0:
+		case own.Disk != 0 && (record.SetAside || !keeps && len(n.control.View().Reopened()) > 0):
 			return errLost
-		case !witness.Keeps(own, record.Mark, record.Dead, finding):
+		case !keeps:
 			n.log.Warn("the disk is empty or old, so the node joins as a new member", "found", own.String(), "recorded", record.Mark.String())
 			return n.store.Start(newDiskID())
 		case controlErr == nil || finding == witness.Sound:
@@ -116,7 +117,16 @@ func (n *node) report(ctx context.Context) error {
 	usage := n.store.Usage()
 	return n.control.Report(ctx, n.info(), n.store.Mark(), &control.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
+		Reopenings: n.reopeningsHeeded(),
 	})
+}
+
+// reopeningsHeeded lets control add the node to reopened groups only once it holds nothing of their earlier lineages.
+func (n *node) reopeningsHeeded() uint64 {
+	if view := n.control.View(); view.Reopenings() > n.heeded.Load() && n.roles.Load().Left(view.Reopened()) {
+		n.heeded.Store(view.Reopenings())
+	}
+	return n.heeded.Load()
 }
 
 // final reports whether control's answer to a report ends the node's run.

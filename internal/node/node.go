@@ -62,6 +62,8 @@ type node struct {
 	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
 	roles   atomic.Pointer[roles.Set]
 	streams atomic.Pointer[bulk.Server]
+	// heeded is the last result of reopeningsHeeded.
+	heeded atomic.Uint64
 }
 
 // Run runs a node until ctx ends.

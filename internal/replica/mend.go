@@ -101,6 +101,7 @@ func (p *repo) others() []string {
 
 // mend makes one attempt at repair. The queue calls it when the budget allows.
 func (p *repo) mend() {
+	p.followLineage()
 	sources := p.others()
 	switch {
 	case p.busy || !p.stale() || !p.group.member():
@@ -176,7 +177,10 @@ func pushesLeft(pulled *protocol.Pulled) uint64 {
 // servePull sends a peer the entries that it lacks. They prove themselves, and
 // the peer runs each one, so even a wrong replica cannot pass on its fault.
 func (p *repo) servePull(req request, pull *protocol.Pull) {
-	p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
+	// A node that has not heard of a reopening speaks of another lineage.
+	if p.lineage == 0 || slices.Contains(p.Map.Config(p.group.id).Nodes(), req.from.Node) {
+		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
+	}
 	send := func() {
 		if !pull.Urgent && p.pulls >= p.Gauge.Budget(p.Env.Now()) {
 			p.refuse(req, protocol.Why_BUSY)

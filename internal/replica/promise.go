@@ -137,16 +137,17 @@ func (g *group) member() bool {
 // Leave deletes a group's data if the node is no longer a member. It first
 // promises the version that removed it, so that it never tells anyone with an
 // older map that the repositories do not exist. Holds says whether the store
-// has published anything of the group.
-func (r *Replica) Leave(id uint32, holds bool) {
+// has published anything of the group. It reports whether nothing is left.
+func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
 	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && g.loaded == 0) {
-		return
+		return g == nil || !g.leaving
 	}
 	if g := r.group(id); !g.leaving && !g.member() {
 		g.leaving = true
 		g.promised = protocol.MaxEpoch(g.promised, &protocol.Epoch{Version: r.Map.Config(id).Version})
 		g.proceed()
 	}
+	return false
 }
 
 func (g *group) drop() {

@@ -39,6 +39,8 @@ type repo struct {
 	known   *protocol.Publish
 	source  string
 	knownAt time.Time
+	// lineage is the one in which known, offers and runs were heard of.
+	lineage uint64
 	// offers holds entries past the published position, by position.
 	offers map[uint64]*offer
 	// runs holds runs by the id of each of their pushes.
@@ -77,7 +79,16 @@ func (r *Replica) repo(name string) *repo {
 	}
 	r.recent.MoveToFront(p.place)
 	p.usedAt = r.Env.Now()
+	p.followLineage()
 	return p
+}
+
+// followLineage has the survivor of a reopened group forget the commits that were lost with the others.
+func (p *repo) followLineage() {
+	if lineage := p.Map.Config(p.group.id).GetLineage(); lineage != p.lineage {
+		p.lineage, p.known = lineage, nil
+		p.discardAll()
+	}
 }
 
 func (p *repo) load() {

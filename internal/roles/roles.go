@@ -4,6 +4,7 @@ package roles
 
 import (
 	"log/slog"
+	"slices"
 
 	"quorate/internal/client"
 	"quorate/internal/coordinator"
@@ -124,4 +125,17 @@ func (s *Set) MapChanged(groups []uint32) {
 			s.Replica.Leave(group, s.Disk.GroupDigest(group) != 0)
 		}
 	})
+}
+
+// Left reports whether the node holds nothing of those groups that it is not in. If it does, it leaves them.
+func (s *Set) Left(configs []*protocol.Config) bool {
+	left := true
+	s.ReplicaLoop.Do(func() {
+		for _, c := range configs {
+			if !slices.Contains(c.Nodes(), s.Self) {
+				left = s.Replica.Leave(c.Group, s.Disk.GroupDigest(c.Group) != 0) && left
+			}
+		}
+	})
+	return left
 }

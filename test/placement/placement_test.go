@@ -2,9 +2,11 @@
 package placement_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,6 +97,78 @@ func TestTwoLostDisksCloseGroupsUntilTheOperatorReopensThem(t *testing.T) {
 	f.requireWhole()
 }
 
+// leaveBehind has node1 miss two pushes. It ends with node1 paused and the others killed, and returns a copy of node2's disk.
+func (f *forge) leaveBehind() (ahead string) {
+	f.requireWhole()
+	f.Kill("node1")
+	f.push()
+	f.push()
+	f.Pause("node2", "node3")
+	f.TryUp("--timeout=1ms")
+	f.Pause("node1")
+	f.Kill("node2", "node3")
+	ahead = filepath.Join(f.t.TempDir(), "ahead")
+	require.NoError(f.t, os.CopyFS(ahead, os.DirFS(f.Process("node2").Data)))
+	return ahead
+}
+
+func (f *forge) awaitQuorum() {
+	harness.Eventually(f.t, func() error {
+		_, err := f.work.Try(nil, "ls-remote", f.Remote(0, "repo0"))
+		return err
+	})
+}
+
+func (f *forge) putBack(name, disk string) {
+	f.empty(name)
+	require.NoError(f.t, os.Rename(disk, f.Process(name).Data))
+}
+
+// reopenOnNode1 accepts the loss of the pushes that node1 missed, and makes another in their place.
+func (f *forge) reopenOnNode1(lost ...string) {
+	f.Resume("node1")
+	f.Quorate(append([]string{"control", "reopen", "--accept-loss"}, lost...)...)
+	f.awaitQuorum()
+	f.work.Git("reset", "--hard", "HEAD~2")
+	f.work.Env = []string{"GIT_AUTHOR_NAME=Another"}
+	f.push()
+}
+
+func TestANodeThatSleptThroughAReopeningRejoinsWithoutItsOwnHistory(t *testing.T) {
+	f := newForge(t)
+	ahead := f.leaveBehind()
+	f.TryUp("--timeout=1ms")
+	f.awaitQuorum()
+	f.push()
+	f.Stop("node2", "node3")
+	f.putBack("node2", ahead)
+	f.empty("node3")
+	f.TryUp("--timeout=1ms")
+	harness.Eventually(t, func() error {
+		if !strings.Contains(f.Try("status").Stdout, "closed groups") {
+			return errors.New("the new disks have not been reported")
+		}
+		return nil
+	})
+	f.Kill("node2", "node3")
+	f.work.Git("reset", "--hard", "HEAD~")
+	f.reopenOnNode1()
+	f.Up()
+	f.requireWhole()
+}
+
+func TestADiskFromBeforeAReopeningIsNoHeadStart(t *testing.T) {
+	f := newForge(t)
+	ahead := f.leaveBehind()
+	f.reopenOnNode1("node2", "node3")
+	f.Up()
+	f.requireWhole()
+	f.Stop("node2")
+	f.putBack("node2", ahead)
+	f.Up()
+	f.requireWhole()
+}
+
 func TestControlRecoversFromAnOldFolderAndFromLosingAll(t *testing.T) {
 	f := newForge(t, "--controls=3")
 	data, old := f.Process("control1").Data, filepath.Join(t.TempDir(), "old")
@@ -103,8 +177,7 @@ func TestControlRecoversFromAnOldFolderAndFromLosingAll(t *testing.T) {
 	f.Up("--nodes=4")
 	f.requireWhole()
 	f.Kill("control1")
-	f.empty("control1")
-	require.NoError(t, os.Rename(old, data))
+	f.putBack("control1", old)
 	f.Up()
 	f.requireWhole()
 
