@@ -49,6 +49,8 @@ type Client struct {
 	view    atomic.Pointer[View]
 	groups  atomic.Pointer[protocol.Map]
 	changed broadcast
+	// ready is set once the subscribers have heard of the placement.
+	ready atomic.Bool
 	// publishing is held while a view is saved and its subscribers are told.
 	publishing  sync.Mutex
 	file        savedFile
@@ -120,7 +122,7 @@ func (c *Client) Close() {
 // Ready waits until the placement is known, from the saved file or from
 // control. In a new cluster that is once the first nodes have called Report.
 func (c *Client) Ready(ctx context.Context) error {
-	if err := c.await(ctx, func(v *View) bool { return v.Cluster() != nil }); err != nil {
+	if err := c.await(ctx, func(*View) bool { return c.ready.Load() }); err != nil {
 		return fmt.Errorf("waiting for the first placement: %w", err)
 	}
 	return nil
@@ -197,6 +199,7 @@ func (c *Client) install(view *View, taken []*Row) {
 	for _, fn := range c.subscribers {
 		fn(change)
 	}
+	c.ready.Store(groups != nil)
 	c.changed.fire()
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -169,6 +170,16 @@ func TestAReopenedGroupTakesOnlyNodesThatHaveLeftIt(t *testing.T) {
 	p.conditions["node2"] = p.conditions["node1"]
 	p.settle()
 	require.Equal(t, 60, p.held("node2"))
+}
+
+// Or a gateway could serve before its table of revoked tokens is filled.
+func TestAClientIsReadyOnlyOnceItsSubscribersHaveHeard(t *testing.T) {
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	c, view := &Client{}, newPaper(t, 3, 6).view
+	c.subscribers = append(c.subscribers, func(Change) { require.Error(t, c.Ready(impatient)) })
+	c.install(view, view.all())
+	require.NoError(t, c.Ready(impatient))
 }
 
 func TestTheRulesWaitForTheOldestNode(t *testing.T) {
