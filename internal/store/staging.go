@@ -134,12 +134,6 @@ func (s *Store) dropStaged(doomed func(*stagedPack) bool) error {
 		}
 	}
 	g.mu.Unlock()
-	// Until its publication is durable, a crash could make an entry need its pack again.
-	if len(owners) > 0 && s.log.End() > s.log.Applied().Address {
-		if err := s.Sync(); err != nil {
-			return err
-		}
-	}
 	for p, owner := range owners {
 		if err := s.dropOneStaged(p, owner, doomed); err != nil {
 			return err
@@ -161,7 +155,11 @@ func (s *Store) dropOneStaged(p *stagedPack, owner string, doomed func(*stagedPa
 		return nil
 	}
 	r.writing.Lock()
-	needed := slices.ContainsFunc(r.head.Load().row.Recorded.GetEntry().GetPushes(), func(v *protocol.Voted) bool {
+	// Until its publication is durable, a crash could make an entry need its pack again.
+	if r.written.Load() > s.log.Applied().Address {
+		err = s.Sync()
+	}
+	needed := err != nil || slices.ContainsFunc(r.head.Load().row.Recorded.GetEntry().GetPushes(), func(v *protocol.Voted) bool {
 		return stagedKey(owner, v.Push.Pack) == p.key
 	})
 	s.staging.mu.Lock()
@@ -174,5 +172,5 @@ func (s *Store) dropOneStaged(p *stagedPack, owner string, doomed func(*stagedPa
 	if expired {
 		p.discard()
 	}
-	return nil
+	return err
 }
