@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/api"
 	"quorate/internal/control"
+	"quorate/internal/wake"
 )
 
 type nodesCommand struct {
@@ -124,10 +125,8 @@ func (c *nodesDrain) follow(s *session) error {
 		if left != last {
 			last, changed = left, time.Now()
 		}
-		select {
-		case <-s.ctx.Done():
+		if wake.After(s.ctx, time.Second) != nil {
 			return errors.New("interrupted; the drain goes on")
-		case <-time.After(time.Second):
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/wake"
 )
 
 const (
@@ -129,10 +130,8 @@ func watch(ctx context.Context, ping pinger, timeout time.Duration, silent func(
 	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		for missed := 0; missed < missedPings; {
-			select {
-			case <-ctx.Done():
+			if wake.After(ctx, timeout/4) != nil {
 				return
-			case <-time.After(timeout / 4):
 			}
 			attempt, cancel := context.WithTimeout(ctx, timeout)
 			_, err := ping(attempt, &bulkpb.Empty{})

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/client"
 	"quorate/internal/config"
 	"quorate/internal/protocol"
+	"quorate/internal/wake"
 )
 
 const patience = time.Minute
@@ -133,7 +134,7 @@ func (n *testNode) start() {
 	n.Client = c
 	n.stop = n.cluster.background(func(ctx context.Context) {
 		defer c.Close()
-		for wait := time.Duration(0); pause(ctx, wait); {
+		for wait := time.Duration(0); wake.After(ctx, wait) == nil; {
 			if wait = time.Second; c.Report(ctx, n.info, mark, &Usage{Reopenings: c.View().Reopenings()}) != nil {
 				wait = 20 * time.Millisecond
 			}

@@ -287,13 +287,3 @@ func (l *link) load(ctx context.Context) (loaded, error) {
 	reign, _ := first(found[0])
 	return loaded{view, revision, string(reign)}, checkFormat(view.Cluster().GetFormat())
 }
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -10,6 +10,8 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/wake"
 )
 
 const (
@@ -46,7 +48,7 @@ func (c *Client) follow(ctx context.Context) {
 		} else if !errors.Is(err, errReload) {
 			spread += 100 * time.Millisecond
 		}
-		if !pause(ctx, rand.N(min(spread, 3*time.Second))) {
+		if wake.After(ctx, rand.N(min(spread, 3*time.Second))) != nil {
 			return
 		}
 	}
@@ -96,7 +98,7 @@ func (l *link) reconcile(ctx context.Context, known *View) (loaded, error) {
 			return at, err
 		}
 		// Others are offering the same rows, and a fleet must not all do so at once.
-		if !complete && !pause(ctx, rand.N(time.Duration(50+2*len(known.rows))*time.Millisecond)) {
+		if !complete && wake.After(ctx, rand.N(time.Duration(50+2*len(known.rows))*time.Millisecond)) != nil {
 			return at, ctx.Err()
 		}
 	}
@@ -139,7 +141,7 @@ func (c *Client) watch(ctx context.Context, at *loaded) error {
 	}
 	tasks.Go(func() error {
 		// A watch is silent both on a member that is cut off and on one that went back in time.
-		for pause(ctx, checkEvery) {
+		for wake.After(ctx, checkEvery) == nil {
 			found, revision, err := c.link.get(ctx, etcd.OpGet(reignKey))
 			if err != nil {
 				return err
@@ -164,10 +166,7 @@ func (c *Client) receive(batch entries) error {
 	c.incoming.rows = append(c.incoming.rows, rows...)
 	backlog := len(c.incoming.rows)
 	c.incoming.Unlock()
-	select {
-	case c.incoming.wake <- struct{}{}:
-	default:
-	}
+	wake.Signal(c.incoming.wake)
 	if backlog > 4*len(c.View().groups)+1000 {
 		return errReload // The saved file's disk is stalled; reloading waits for it.
 	}
@@ -175,7 +174,7 @@ func (c *Client) receive(batch entries) error {
 }
 
 func (c *Client) publishIncoming(ctx context.Context) {
-	for pause(ctx, publishGap) {
+	for wake.After(ctx, publishGap) == nil {
 		select {
 		case <-c.incoming.wake:
 		case <-ctx.Done():

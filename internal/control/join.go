@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"quorate/internal/config"
+	"quorate/internal/wake"
 )
 
 // join returns how etcd should start. A member with no data must not vote under
@@ -53,7 +54,7 @@ func join(ctx context.Context, cfg *config.Control, dir string) (state string, e
 			slog.Warn("this control has no data, and is waiting to join the others", "reason", err)
 			warnAt = time.Now().Add(time.Minute)
 		}
-		if !pause(ctx, wait) {
+		if wake.After(ctx, wait) != nil {
 			return "", ctx.Err()
 		}
 	}

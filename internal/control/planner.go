@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/config"
+	"quorate/internal/wake"
 )
 
 const (
@@ -66,7 +67,7 @@ type heard struct {
 func (c *Client) campaign(ctx context.Context, cfg *config.Control) {
 	var seen int64
 	var seenAt time.Time
-	for wait := time.Duration(0); pause(ctx, wait); {
+	for wait := time.Duration(0); wake.After(ctx, wait) == nil; {
 		wait = 100 * time.Millisecond
 		found, _, err := c.link.get(ctx, etcd.OpGet(planKey))
 		if err != nil {
@@ -107,7 +108,7 @@ func (p *planner) reigning() etcd.Cmp { return etcd.Compare(etcd.Value(reignKey)
 
 // beat ends the reign if another has begun, or etcd has gone back in time.
 func (p *planner) beat(ctx context.Context, revision int64) error {
-	for pause(ctx, beatEvery) {
+	for wake.After(ctx, beatEvery) == nil {
 		h := heartbeat{Planner: p.config.Name, Silent: map[string]int{}}
 		for _, n := range p.View().Nodes() {
 			if c := p.condition(n.Info.Name); !c.up {
@@ -199,7 +200,7 @@ func (p *planner) plan(ctx context.Context) error {
 		case <-news:
 		case <-time.After(beatEvery):
 		}
-		if !pause(ctx, planGap) {
+		if wake.After(ctx, planGap) != nil {
 			return ctx.Err()
 		}
 	}
@@ -236,7 +237,7 @@ func (p *planner) move(ctx context.Context, view *View) error {
 // keepCheckpoint writes a checkpoint whenever the rows have changed and come to rest.
 func (p *planner) keepCheckpoint(ctx context.Context) error {
 	var before, tried int64
-	for pause(ctx, beatEvery) {
+	for wake.After(ctx, beatEvery) == nil {
 		found, _, err := p.link.get(ctx, etcd.OpGet(headKey), etcd.OpGet(checkpointKey, etcd.WithKeysOnly()))
 		if err != nil {
 			return err

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/wake"
 )
 
 // Process is a gateway or a member of control.
@@ -36,7 +38,7 @@ func (c *Client) answerRollCalls(ctx context.Context) {
 				return err
 			})
 		}
-		if !pause(ctx, 200*time.Millisecond) {
+		if wake.After(ctx, 200*time.Millisecond) != nil {
 			return
 		}
 	}

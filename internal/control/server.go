@@ -19,6 +19,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
+	"quorate/internal/wake"
 )
 
 // Connect opens the client that a process's configuration describes. A node
@@ -135,7 +136,7 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 		}
 		server, err := embed.StartEtcd(e)
 		// Another member may have started between the question and the start.
-		if err == nil || e.ClusterState != embed.ClusterStateFlagExisting || !pause(ctx, 200*time.Millisecond) {
+		if err == nil || e.ClusterState != embed.ClusterStateFlagExisting || wake.After(ctx, 200*time.Millisecond) != nil {
 			return server, err
 		}
 		slog.Warn("cannot join the other controls yet", "error", err)

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/process"
 	"quorate/internal/provision"
+	"quorate/internal/wake"
 )
 
 const (
@@ -164,10 +165,8 @@ func poll(ctx context.Context, timeout time.Duration, check func() error) error 
 		if err == nil || time.Since(began) > timeout {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(min(pollInterval+time.Since(began)/20, 250*time.Millisecond)):
+		if err := wake.After(ctx, min(pollInterval+time.Since(began)/20, 250*time.Millisecond)); err != nil {
+			return err
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/client"
 	"quorate/internal/protocol"
 	"quorate/internal/roles"
+	"quorate/internal/wake"
 )
 
 const (
@@ -30,7 +31,7 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*proto
 	chores.Go(func() { n.keepReporting(ctx) })
 	chores.Go(func() { n.courier.Run(ctx, cluster) })
 	chores.Go(func() {
-		for sleep(ctx, expireGap) == nil {
+		for wake.After(ctx, expireGap) == nil {
 			n.expireTombstones(ctx, cluster)
 		}
 	})
@@ -45,7 +46,7 @@ func (n *node) keepReporting(ctx context.Context) {
 		} else if err != nil {
 			gap = controlPatience
 		}
-		if sleep(ctx, gap) != nil {
+		if wake.After(ctx, gap) != nil {
 			return
 		}
 	}
@@ -115,8 +116,8 @@ func newBatch[T any]() *batch[T] { return &batch[T]{ready: make(chan struct{}, 1
 func (b *batch[T]) add(items ...T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.items = append(b.items, items...); len(b.items) > 0 && len(b.ready) == 0 {
-		b.ready <- struct{}{}
+	if b.items = append(b.items, items...); len(b.items) > 0 {
+		wake.Signal(b.ready)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/loop"
 	"quorate/internal/protocol"
 	"quorate/internal/store"
+	"quorate/internal/wake"
 	"quorate/internal/witness"
 )
 
@@ -52,7 +53,7 @@ func (p *process) join(ctx context.Context) error {
 		if final(err) {
 			return err
 		}
-		if err := sleep(ctx, retryGap); err != nil {
+		if err := wake.After(ctx, retryGap); err != nil {
 			return err
 		}
 	}
@@ -98,7 +99,7 @@ func (n *node) examine(ctx context.Context) error {
 		case !warned:
 			n.log.Warn("waiting for control or a peer to vouch for the disk", "error", controlErr)
 		}
-		if err := sleep(ctx, retryGap); err != nil {
+		if err := wake.After(ctx, retryGap); err != nil {
 			return err
 		}
 	}
@@ -132,13 +133,4 @@ func (n *node) reopeningsHeeded() uint64 {
 // final reports whether control's answer to a report ends the node's run.
 func final(err error) bool {
 	return errors.Is(err, control.ErrDiskDead) || errors.Is(err, control.ErrRemoved) || errors.Is(err, control.ErrUnfit)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/wake"
 )
 
 const (
@@ -72,7 +73,7 @@ func (q *queue) add(name string) {
 	if !q.waiting[name] && len(q.order) < maxWaiting {
 		q.waiting[name], q.order = true, append(q.order, name)
 		choresWaiting.WithLabelValues(q.chore).Inc()
-		signal(q.wake)
+		wake.Signal(q.wake)
 	}
 }
 
@@ -96,13 +97,6 @@ func (q *queue) next(ctx context.Context) (name string, behind int, ok bool) {
 		}
 	}
 	return "", 0, false
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // plan queues the chores that a head calls for.
@@ -171,13 +165,7 @@ func (s *Store) run(chore, repo string, work func() error) time.Duration {
 }
 
 // sleep returns an error if the store closes.
-func (s *Store) sleep(d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-s.ctx.Done():
-	}
-	return s.ctx.Err()
-}
+func (s *Store) sleep(d time.Duration) error { return wake.After(s.ctx, d) }
 
 // yield waits while live work is slow, up to a limit.
 func (s *Store) yield(limit time.Duration) error {

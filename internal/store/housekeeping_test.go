@@ -20,6 +20,7 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 	"quorate/internal/replica"
+	"quorate/internal/wake"
 )
 
 const patience = 25 * time.Second
@@ -324,7 +325,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 
 func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
 	unsound := make(chan struct{}, 1)
-	n, client := started(t, Options{ScrubEvery: time.Millisecond, Unsound: func(string) { signal(unsound) }})
+	n, client := started(t, Options{ScrubEvery: time.Millisecond, Unsound: func(string) { wake.Signal(unsound) }})
 	for i := range 2 * maxLoosePacks {
 		commitMany(client, fmt.Sprint("round", i), foldObjects/2)
 		n.runHead(demo, client).commit()

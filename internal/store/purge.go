@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/protocol"
 	"quorate/internal/store/wal"
+	"quorate/internal/wake"
 )
 
 func (s *Store) loadPurges() error {
@@ -30,7 +31,7 @@ func (s *Store) notePurge(name string, purge *StoredPurge) {
 	defer s.keeper.mu.Unlock()
 	s.keeper.purges[name] = purge
 	s.countPurges()
-	signal(s.keeper.purgeDue)
+	wake.Signal(s.keeper.purgeDue)
 }
 
 // countPurges needs the keeper's lock.

@@ -22,6 +22,7 @@ import (
 
 	"quorate/internal/api/apiclient"
 	"quorate/internal/protocol"
+	"quorate/internal/wake"
 )
 
 const (
@@ -140,10 +141,8 @@ func persist(ctx context.Context, name string, do job) (changed bool, err error)
 		if changed = changed || more; !transient(err) || attempt == maxAttempts-1 {
 			break
 		}
-		select {
-		case <-time.After(firstRetry << attempt):
-		case <-ctx.Done():
-			return changed, ctx.Err()
+		if err := wake.After(ctx, firstRetry<<attempt); err != nil {
+			return changed, err
 		}
 	}
 	return changed, err

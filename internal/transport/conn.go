@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quorate/internal/protocol"
+	"quorate/internal/wake"
 )
 
 const (
@@ -45,7 +46,7 @@ type conn struct {
 func (c *conn) run() {
 	defer context.AfterFunc(c.peer.t.ctx, func() {
 		_ = c.socket.SetDeadline(time.Now().Add(lingerFor)) // Fails only if it is closed already.
-		signal(c.wake)
+		wake.Signal(c.wake)
 	})()
 	written := make(chan struct{})
 	go func() {
@@ -64,7 +65,7 @@ func (c *conn) fail(err error) {
 	defer p.mu.Unlock()
 	if slices.Contains(p.conns, c) {
 		p.giveUp(err)
-		signal(p.t.rouse)
+		wake.Signal(p.t.rouse)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/protocol"
+	"quorate/internal/wake"
 )
 
 const (
@@ -80,7 +81,7 @@ func (p *peer) use() {
 	if p.used.Load() || p.used.Swap(true) || p == p.t.self {
 		return
 	}
-	signal(p.t.rouse)
+	wake.Signal(p.t.rouse)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.conns) == 0 {
@@ -110,7 +111,7 @@ func (p *peer) enqueue(m *protocol.Message) {
 	}
 	p.queue = append(p.queue, queued{m, size})
 	if p == p.t.self {
-		signal(p.loop)
+		wake.Signal(p.loop)
 	} else {
 		p.flush(false)
 	}
@@ -122,7 +123,7 @@ func (p *peer) enqueue(m *protocol.Message) {
 func (p *peer) flush(ping bool) {
 	if len(p.conns) > 0 {
 		p.due, p.ping = true, p.ping || ping
-		signal(p.conns[0].wake)
+		wake.Signal(p.conns[0].wake)
 	}
 }
 
@@ -150,7 +151,7 @@ func (p *peer) judge() {
 		downs.Inc()
 	}
 	p.flips.Add(1)
-	signal(p.t.news)
+	wake.Signal(p.t.news)
 }
 
 var errReplaced = errors.New("the peer connected anew")

@@ -197,10 +197,3 @@ func (t *Transport) wait(c <-chan struct{}) bool {
 		return false
 	}
 }
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/api"
 	"quorate/internal/control"
+	"quorate/internal/wake"
 )
 
 const (
@@ -28,10 +29,8 @@ func (c *Client) Status(ctx context.Context, wait time.Duration) (control.Status
 			return status, err
 		}
 		// Each answer makes every node compare itself with its peers, so let them rest in proportion.
-		select {
-		case <-ctx.Done():
-			return status, ctx.Err()
-		case <-time.After(min(max(statusGap, time.Since(began)/2), time.Until(end))):
+		if err := wake.After(ctx, min(max(statusGap, time.Since(began)/2), time.Until(end))); err != nil {
+			return status, err
 		}
 	}
 }

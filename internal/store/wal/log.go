@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/wake"
 )
 
 const (
@@ -160,18 +162,11 @@ func (l *Log) enqueue(k kind, owner string, body []byte) (uint64, *outcome, erro
 		l.waiting = &outcome{done: make(chan struct{})}
 	}
 	if k == durableBatch || len(l.queue.data) > maxSpareBytes/2 && l.failure == nil {
-		signal(l.urgent)
+		wake.Signal(l.urgent)
 	} else {
-		signal(l.lazy)
+		wake.Signal(l.lazy)
 	}
 	return end, l.waiting, nil
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // Unapplied returns the owners of the batches that are not in the database yet, with repeats.
@@ -291,7 +286,7 @@ func (l *Log) requeue(flight span) {
 	}
 	l.queue = span{flight.start, append(flight.data, l.queue.data...)}
 	l.room.Broadcast()
-	signal(l.lazy)
+	wake.Signal(l.lazy)
 }
 
 func (l *Log) write(flight span) error {
