@@ -50,13 +50,6 @@ func milestones(ctx context.Context, view *store.View, wants, haves [][]byte) (i
 		return nil, err
 	}
 	defer dir.Close()
-	var revisions []byte
-	for _, id := range wants {
-		revisions = fmt.Appendf(revisions, "%x\n", id)
-	}
-	for _, id := range haves {
-		revisions = fmt.Appendf(revisions, "^%x\n", id)
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	run := func(stdin io.Reader, args ...string) io.Reader {
 		r, w := io.Pipe()
@@ -69,7 +62,7 @@ func milestones(ctx context.Context, view *store.View, wants, haves [][]byte) (i
 		})
 		return r
 	}
-	ids := run(bytes.NewReader(revisions), "rev-list", "--objects", "--no-object-names", "--in-commit-order", "--topo-order", "--reverse", "--stdin")
+	ids := run(stock.Revisions(wants, haves), "rev-list", "--objects", "--no-object-names", "--in-commit-order", "--topo-order", "--reverse", "--stdin")
 	objects := run(ids, "cat-file", "--buffer", "--batch-check=%(objectname) %(objecttype) %(objectsize:disk)")
 	group.Go(func() (err error) {
 		items, err = pickMilestones(objects)

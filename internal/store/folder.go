@@ -10,8 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,8 +33,6 @@ const (
 const (
 	versionLine = "quorate store %d\n"
 	stampLines  = versionLine + "groups %d\n"
-	// asideDisk stands for a repository in the name of a whole disk that was set aside.
-	asideDisk = "disk"
 )
 
 func (s *Store) path(parts ...string) string {
@@ -120,29 +116,6 @@ func (s *Store) makeFolders() error {
 	}
 	return errors.Join(err, syncPath(s.path()))
 }
-
-// SetAside moves the contents of a closed store to a subfolder, which leaves an empty disk.
-func SetAside(dir string) error {
-	to := asidePath(dir, asideDisk)
-	if err := os.MkdirAll(to, 0o700); err != nil {
-		return err
-	}
-	// The log goes first: if this is cut short, what remains is empty or plainly damaged.
-	for _, name := range []string{logDir, databaseDir, packsDir, stagedDir, stampFile} {
-		err := os.Rename(filepath.Join(dir, name), filepath.Join(to, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return errors.Join(syncPath(to), syncPath(filepath.Dir(to)), syncPath(dir))
-}
-
-// asidePath returns a new name under which to set something aside.
-func asidePath(dir, what string) string {
-	return filepath.Join(dir, asideDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+uniqueName()[:6])
-}
-
-func isAsideDisk(child fs.DirEntry) bool { return strings.HasPrefix(child.Name(), asideDisk+"-") }
 
 func uniqueName() string {
 	var b [16]byte

@@ -113,47 +113,6 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 	}
 	defer dir.Close()
 	cmd := dir.git().Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
-	cmd.Stdin, cmd.Stdout = revisions(wants, haves), w
+	cmd.Stdin, cmd.Stdout = stock.Revisions(wants, haves), w
 	return stock.Run(cmd)
-}
-
-// SetAsideDamaged checks the published shelf's objects and, unless they are
-// sound, sets them all aside so that a fresh copy can replace them. The
-// replica is then wrong.
-func (s *Store) SetAsideDamaged(ctx context.Context, repo string) error {
-	v, err := s.Read(repo)
-	if err != nil {
-		return err
-	}
-	defer v.Close()
-	err = v.verifyObjects(ctx, v.h.held(v.h.tips()))
-	for _, p := range v.h.packs {
-		err = errors.Join(err, p.damage)
-	}
-	if !errors.Is(err, git.ErrDamaged) {
-		return err
-	}
-	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
-	return s.update(repo, durably, func(c *change) error {
-		c.dropObjects(0)
-		c.markWrong()
-		return s.setAside(c.r, c.was)
-	})
-}
-
-// setAside keeps what can be read of a head for the operator, as a bare repository.
-func (s *Store) setAside(r *repo, h *head) error {
-	dir := asidePath(s.path(), fileName(r.name))
-	err := (&View{s: s, r: r, h: h}).layOut(dir, os.Link)
-	if errors.Is(err, git.ErrDamaged) {
-		err = nil
-	}
-	if err == nil {
-		err = errors.Join(os.WriteFile(dir+"/description", []byte(r.name+"\n"), 0o600), syncTree(dir))
-	}
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(dir))
-	}
-	s.options.Log.Warn("set a replica's contents aside", "repo", r.name, "path", dir)
-	return nil
 }

@@ -50,11 +50,6 @@ func destroyedAShelf(state *protocol.State) bool {
 	return state.Born > 1 || state.Born == 1 && state.Meta.Shelf == 0
 }
 
-func (s *Store) hasAsideDisk() bool {
-	asides, err := os.ReadDir(s.path(asideDir))
-	return err != nil || slices.ContainsFunc(asides, isAsideDisk)
-}
-
 // purge finishes all the destruction that is due and possible. The database
 // holds no object's bytes, so it is the files and the log that matter.
 func (s *Store) purge() error {

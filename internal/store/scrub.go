@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"strconv"
 	"time"
 
@@ -101,12 +100,4 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 	}
 	needed, err := strconv.ParseUint(output, 10, 64)
 	return err == nil && needed < stored, err
-}
-
-// expireAside deletes the repositories that were set aside before a time. Whole disks are the operator's to delete.
-func (s *Store) expireAside(before time.Time) error {
-	return removeIn(s.path(asideDir), func(child fs.DirEntry) bool {
-		info, err := child.Info()
-		return err == nil && !isAsideDisk(child) && info.ModTime().Before(before)
-	})
 }

@@ -65,7 +65,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 		return err
 	}
 	cmd := dir.git().Command(ctx, "rev-list", "--objects", "--quiet", "--stdin")
-	cmd.Stdin = revisions(tips, nil)
+	cmd.Stdin = stock.Revisions(tips, nil)
 	return judge(ctx, stock.RunNice(cmd))
 }
 

@@ -5,7 +5,9 @@ package stock
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,6 +108,18 @@ func (g Git) Output(ctx context.Context, input []byte, args ...string) ([]byte, 
 	cmd.Stdin, cmd.Stdout = bytes.NewReader(input), &stdout
 	err := Run(cmd)
 	return stdout.Bytes(), err
+}
+
+// Revisions returns the input of a Git command that walks from wants, short of haves.
+func Revisions(wants, haves [][]byte) io.Reader {
+	var text []byte
+	for _, id := range wants {
+		text = append(hex.AppendEncode(text, id), '\n')
+	}
+	for _, id := range haves {
+		text = append(hex.AppendEncode(append(text, '^'), id), '\n')
+	}
+	return bytes.NewReader(text)
 }
 
 // Init makes dir an empty bare repository whose HEAD points to head, without starting a process.

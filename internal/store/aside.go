@@ -1,0 +1,94 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/git"
+)
+
+// asideDisk stands for a repository in the name of a whole disk that was set aside.
+const asideDisk = "disk"
+
+// SetAside moves the contents of a closed store to a subfolder, which leaves an empty disk.
+func SetAside(dir string) error {
+	to := asidePath(dir, asideDisk)
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	// The log goes first: if this is cut short, what remains is empty or plainly damaged.
+	for _, name := range []string{logDir, databaseDir, packsDir, stagedDir, stampFile} {
+		err := os.Rename(filepath.Join(dir, name), filepath.Join(to, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errors.Join(syncPath(to), syncPath(filepath.Dir(to)), syncPath(dir))
+}
+
+// asidePath returns a new name under which to set something aside.
+func asidePath(dir, what string) string {
+	return filepath.Join(dir, asideDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+uniqueName()[:6])
+}
+
+func isAsideDisk(child fs.DirEntry) bool { return strings.HasPrefix(child.Name(), asideDisk+"-") }
+
+func (s *Store) hasAsideDisk() bool {
+	asides, err := os.ReadDir(s.path(asideDir))
+	return err != nil || slices.ContainsFunc(asides, isAsideDisk)
+}
+
+// SetAsideDamaged checks the published shelf's objects and, unless they are
+// sound, sets them all aside so that a fresh copy can replace them. The
+// replica is then wrong.
+func (s *Store) SetAsideDamaged(ctx context.Context, repo string) error {
+	v, err := s.Read(repo)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	err = v.verifyObjects(ctx, v.h.held(v.h.tips()))
+	for _, p := range v.h.packs {
+		err = errors.Join(err, p.damage)
+	}
+	if !errors.Is(err, git.ErrDamaged) {
+		return err
+	}
+	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
+	return s.update(repo, durably, func(c *change) error {
+		c.dropObjects(0)
+		c.markWrong()
+		return s.setAside(c.r, c.was)
+	})
+}
+
+// setAside keeps what can be read of a head for the operator, as a bare repository.
+func (s *Store) setAside(r *repo, h *head) error {
+	dir := asidePath(s.path(), fileName(r.name))
+	err := (&View{s: s, r: r, h: h}).layOut(dir, os.Link)
+	if errors.Is(err, git.ErrDamaged) {
+		err = nil
+	}
+	if err == nil {
+		err = errors.Join(os.WriteFile(dir+"/description", []byte(r.name+"\n"), 0o600), syncTree(dir))
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	s.options.Log.Warn("set a replica's contents aside", "repo", r.name, "path", dir)
+	return nil
+}
+
+// expireAside deletes the repositories that were set aside before a time. Whole disks are the operator's to delete.
+func (s *Store) expireAside(before time.Time) error {
+	return removeIn(s.path(asideDir), func(child fs.DirEntry) bool {
+		info, err := child.Info()
+		return err == nil && !isAsideDisk(child) && info.ModTime().Before(before)
+	})
+}
