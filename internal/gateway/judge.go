@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"quorate/internal/gateway/refs"
@@ -32,7 +31,7 @@ func (g *Gateway) validate(push *protocol.Push) *protocol.Outcome {
 			return reject(protocol.Verdict_INVALID, u.Ref, reason)
 		}
 	}
-	if name := repeated(push.Updates); name != "" {
+	if name := push.NamedTwice(); name != "" {
 		return reject(protocol.Verdict_INVALID, name, "multiple updates for one reference are not allowed")
 	}
 	if len(push.Updates) == 1 {
@@ -55,24 +54,6 @@ func (g *Gateway) fault(push *protocol.Push, u *protocol.Update) string {
 		return "funny refname"
 	case strings.HasPrefix(u.Ref, landings) && (!byGit || len(push.Updates) > 1 || len(u.Old) > 0 || len(u.New) == 0):
 		return "refs/land/ is never stored: to land, git push one commit to it and nothing else"
-	}
-	return ""
-}
-
-// repeated returns a name that two updates share, if there is one.
-func repeated(updates []*protocol.Update) string {
-	if len(updates) < 2 {
-		return ""
-	}
-	names := make([]string, len(updates))
-	for i, u := range updates {
-		names[i] = u.Ref
-	}
-	slices.Sort(names)
-	for i, name := range names[1:] {
-		if name == names[i] {
-			return name
-		}
 	}
 	return ""
 }

@@ -95,3 +95,18 @@ func (p *Push) Patience() time.Duration {
 	const base, perUpdate, perMiB = 4 * time.Second, 500 * time.Microsecond, 200 * time.Millisecond
 	return base + time.Duration(len(p.Updates))*perUpdate + time.Duration(p.Pack.GetSize()>>20)*perMiB
 }
+
+// NamedTwice returns the first reference that the push names for a second time, if there is one.
+func (p *Push) NamedTwice() string {
+	if len(p.Updates) < 2 {
+		return ""
+	}
+	named := make(map[string]bool, len(p.Updates))
+	for _, u := range p.Updates {
+		if named[u.Ref] {
+			return u.Ref
+		}
+		named[u.Ref] = true
+	}
+	return ""
+}

@@ -152,15 +152,8 @@ func malformed(push *protocol.Push) *protocol.Outcome {
 	if len(push.Updates) == 0 || push.Op == protocol.Op_OP_LAND && (len(push.Updates) > 1 || len(push.Updates[0].New) == 0) {
 		return reject(protocol.Verdict_INVALID, "", "a push names at least one reference, and a landing exactly one commit")
 	}
-	if len(push.Updates) == 1 {
-		return nil
-	}
-	named := make(map[string]bool, len(push.Updates))
-	for _, u := range push.Updates {
-		if named[u.Ref] {
-			return reject(protocol.Verdict_INVALID, u.Ref, "the push names this reference twice")
-		}
-		named[u.Ref] = true
+	if name := push.NamedTwice(); name != "" {
+		return reject(protocol.Verdict_INVALID, name, "the push names this reference twice")
 	}
 	return nil
 }
