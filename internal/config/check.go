@@ -18,14 +18,6 @@ var processName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 const nameRule = "must be up to 63 lower-case letters, digits and inner hyphens, starting with a letter"
 
-// ValidName says what is wrong with the name of a process, or returns nil.
-func ValidName(name string) error {
-	if !processName.MatchString(name) {
-		return fmt.Errorf("process name %q %s", name, nameRule)
-	}
-	return nil
-}
-
 func (p *Process) check(c *checker) {
 	c.require(processName.MatchString(p.Name), "name", nameRule)
 	c.path("state", &p.State)
