@@ -2,7 +2,7 @@
 
 We used the product with Git 2.39 and 2.56, beside a stock server, and looked for wrong answers first,
 then failures, then time. Times are single runs on 8 cores of a shared virtual machine whose 32 cores had
-a load of 35 to 70, clients included. Read them as sizes; `scripts/real-git` repeats most of them.
+a load of 35 or more, clients included. Read them as sizes; `scripts/real-git` repeats most of them.
 
 ## What we accept, stock Git must be able to handle
 
@@ -54,6 +54,10 @@ cluster had to produce, and each stream pinged its node twice a second.
 Sockets now hold 256 KB unsent (`TCP_NOTSENT_LOWAT`), streams share their pings, and a gateway's reads beyond
 the first 128 get a window of 64 KB. The socket option did nothing at first: Go listens with Multipath TCP, whose
 connections did not inherit it.
+
+**A storm on one repository is not solved.** 700 clients that push without pause saturated the five cores that
+the servers had, and other repositories' p99 was 299 ms for pushes and 129 ms for reads. The gateway shares out
+memory between repositories, but nothing shares out the processor.
 
 ## Round trips
 
