@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 const (
@@ -87,7 +87,7 @@ func trusted(row *protocol.Row) error {
 		return errors.New("the replica is wrong, and awaits repair")
 	}
 	if !row.GetState().Sealed() {
-		return fmt.Errorf("%w: its state does not match its id", replica.ErrDamaged)
+		return fmt.Errorf("%w: its state does not match its id", git.ErrDamaged)
 	}
 	return nil
 }

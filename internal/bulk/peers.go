@@ -218,7 +218,7 @@ func (c *copying) tips() (ids [][]byte, err error) {
 		ids = append(ids, ref.Id)
 		return true
 	})
-	if errors.Is(err, replica.ErrDamaged) {
+	if errors.Is(err, git.ErrDamaged) {
 		err = nil // They only save bytes, and this copy is what mends them.
 	}
 	return ids, err

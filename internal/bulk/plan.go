@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
 	"quorate/internal/git/stock"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -32,7 +32,7 @@ func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bu
 	})
 	if err == nil {
 		err = s.budget.spend(ctx, len(plan.Pack))
-	} else if errors.Is(err, replica.ErrLarge) {
+	} else if errors.Is(err, git.ErrLarge) {
 		err = s.budget.do(ctx, request.Repo, func() error {
 			return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) (err error) {
 				plan.Items, err = milestones(ctx, view, wants, haves)

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -132,7 +132,7 @@ func (s *service) Refs(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer
 func soundSnapshot(view *store.View, after uint64) (*protocol.Snapshot, error) {
 	snapshot, err := view.Snapshot(after)
 	if err == nil && !snapshot.State.Holds(snapshot.Refs) {
-		return nil, fmt.Errorf("%w: its references do not match their digest", replica.ErrDamaged)
+		return nil, fmt.Errorf("%w: its references do not match their digest", git.ErrDamaged)
 	}
 	return snapshot, err
 }

@@ -20,8 +20,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -191,7 +191,7 @@ func (s *service) with(at *bulkpb.ReadRequest, use func(*store.View) error) (err
 
 // report tells the replica if err shows that repo is damaged.
 func (s *service) report(repo string, err error) {
-	if errors.Is(err, replica.ErrDamaged) {
+	if errors.Is(err, git.ErrDamaged) {
 		s.Log.Error("found damage", "repo", repo, "error", err)
 		s.forget(repo)
 		s.Replica.Damaged(repo)

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -74,7 +74,7 @@ func (s *service) lend(ctx context.Context, request *bulkpb.ObjectsRequest, use 
 		if err != nil || len(wants) == 0 {
 			return err
 		}
-		if err = use(view, wants, haves); err != nil && ctx.Err() == nil && !errors.Is(err, replica.ErrLarge) {
+		if err = use(view, wants, haves); err != nil && ctx.Err() == nil && !errors.Is(err, git.ErrLarge) {
 			s.suspect(request.Repo, err)
 		}
 		return err

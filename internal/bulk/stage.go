@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -41,7 +41,7 @@ type staging struct {
 // Stage streams the pack that push.Pack describes to all of a group's nodes,
 // and returns once a majority has checked and staged it under push.Rules. The
 // rest go on for a while, so Stage itself closes pack, whatever the outcome.
-// If a majority finds the pack invalid the error is a *replica.Rejection.
+// If a majority finds the pack invalid the error is a *git.Rejection.
 func (c *Client) Stage(ctx context.Context, config *protocol.Config, repo string, least uint64, push *protocol.Push, pack Spool) error {
 	// The caller may go on to change its push while stragglers are still sending.
 	first := &bulkpb.StageRequest{At: &bulkpb.ReadRequest{Repo: repo, Min: least}, Push: push.CloneVT()}
@@ -104,7 +104,7 @@ func tally(ctx context.Context, config *protocol.Config, results <-chan staging)
 			}
 		default:
 			if rejected = append(rejected, peer); config.Quorum(rejected) {
-				return &replica.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
+				return &git.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
 			}
 		}
 	}
@@ -146,7 +146,7 @@ func (s *service) Stage(stream grpc.ClientStreamingServer[bulkpb.StageRequest, b
 	}}
 	err = s.stages.do(ctx, repo, func() error { return stage(ctx, s.Store, repo, first.Push, pack) })
 	staged := &bulkpb.Staged{Disk: s.Store.Mark().GetDisk()}
-	if rejection, ok := errors.AsType[*replica.Rejection](err); ok {
+	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		staged.Verdict, staged.Reason = rejection.Verdict, rejection.Reason
 	} else if err != nil {
 		s.report(repo, err)
@@ -158,7 +158,7 @@ func (s *service) Stage(stream grpc.ClientStreamingServer[bulkpb.StageRequest, b
 // stage counts a pack whose edge is missing as staged. The replica borrows what it lacks before it votes.
 func stage(ctx context.Context, into *store.Store, repo string, push *protocol.Push, pack *chunkReader) error {
 	err := into.Stage(ctx, repo, push, pack)
-	if _, missing := errors.AsType[*replica.Missing](err); missing {
+	if _, missing := errors.AsType[*git.Missing](err); missing {
 		return nil
 	}
 	return pack.explain(err)

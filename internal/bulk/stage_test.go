@@ -11,7 +11,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 type spool struct {
@@ -82,7 +81,7 @@ func TestInvalidPackIsRejected(t *testing.T) {
 	c.commit(1 << 20)
 	pack := c.work.Pack("main")
 	pack[len(pack)/2] ^= 1
-	var rejection *replica.Rejection
+	var rejection *git.Rejection
 	require.ErrorAs(t, c.stage(pack), &rejection)
 	require.Equal(t, protocol.Verdict_INVALID, rejection.Verdict)
 }

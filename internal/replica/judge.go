@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
@@ -42,8 +43,8 @@ func judgeAll(view View, repo string, pushes []*protocol.Push, packs [][]byte) (
 	for i, push := range pushes {
 		v := &verdicts[i]
 		outcome, err := j.decide(push, packs[i], v)
-		var rejection *Rejection
-		var missing *Missing
+		var rejection *git.Rejection
+		var missing *git.Missing
 		switch {
 		case errors.As(err, &rejection):
 			outcome = &protocol.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}

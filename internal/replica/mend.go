@@ -12,8 +12,6 @@ import (
 
 const (
 	pullPatience = 2 * time.Second
-	// maxPulledEntries bounds one answer to a pull, as maxPageBytes does.
-	maxPulledEntries = 512
 	// maxReplayedPushes is how far behind a replica may be and catch up by entries.
 	// It runs them one at a time, so it might never gain on a storm.
 	maxReplayedPushes = 2048
@@ -21,8 +19,6 @@ const (
 	wantedFor = time.Second
 	// stuckAfter is how long pushes may ask at one position before the replica takes it that they wait for it.
 	stuckAfter = 100 * time.Millisecond
-	// recheckGap spaces a replica's checks of itself while a vote stays split.
-	recheckGap = time.Second
 	// seekFor is how long a replica seeks a position that no peer can supply. It
 	// may be gone with a lost majority; if not, the next comparison names it again.
 	seekFor = time.Minute
@@ -174,53 +170,6 @@ func pushesLeft(pulled *protocol.Pulled) uint64 {
 	return (pulled.Published.Position - last) * pushes / uint64(len(pulled.Parcels))
 }
 
-// servePull sends a peer the entries that it lacks. They prove themselves, and
-// the peer runs each one, so even a wrong replica cannot pass on its fault.
-func (p *repo) servePull(req request, pull *protocol.Pull) {
-	// A node that has not heard of a reopening speaks of another lineage.
-	if p.lineage == 0 || slices.Contains(p.Map.Config(p.group.id).Nodes(), req.from.Node) {
-		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
-	}
-	send := func() {
-		if !pull.Urgent && p.pulls >= p.Gauge.Budget(p.Env.Now()) {
-			p.refuse(req, protocol.Why_BUSY)
-			return
-		}
-		p.pulls++
-		look(p, func(v View) (*protocol.Pulled, error) { return parcelsAfter(v, pull.After) }, func(pulled *protocol.Pulled, err error) {
-			switch p.pulls--; {
-			case errors.Is(err, ErrTrimmed) || errors.Is(err, ErrNoPack):
-				p.refuse(req, protocol.Why_TRIMMED)
-			case err != nil:
-				p.abstain(req)
-			default:
-				p.answer(req, &protocol.Message_Pulled{Pulled: pulled})
-			}
-		})
-	}
-	switch {
-	case p.published() > pull.After:
-		send()
-	case p.stale() || p.known.GetPosition() <= pull.After:
-		p.abstain(req)
-	default:
-		p.awaitFor(req, pull.After+1, send)
-	}
-}
-
-func parcelsAfter(v View, after uint64) (*protocol.Pulled, error) {
-	state := v.Row().State
-	pulled := &protocol.Pulled{Published: &protocol.Publish{Position: state.GetPosition(), Id: state.GetId()}}
-	entries, err := page(v, after, maxPulledEntries)
-	for i, size := 0, 0; err == nil && i < len(entries) && size < maxPageBytes; i++ {
-		parcel := &protocol.Parcel{Entry: entries[i]}
-		if parcel.Packs, err = packsOf(v, entries[i], nil); err == nil {
-			pulled.Parcels, size = append(pulled.Parcels, parcel), size+parcel.SizeVT()
-		}
-	}
-	return pulled, err
-}
-
 var errUnsound = errors.New("the snapshot does not match its digest, or is behind")
 
 func (p *repo) snapshot(source string, sources int) {
@@ -260,64 +209,6 @@ func (p *repo) snapshot(source string, sources int) {
 		p.setRow(row)
 		p.expireOffers(p.changedAt)
 	})
-}
-
-// markWrong takes the replica out of votes and reads until it has a snapshot.
-func (p *repo) markWrong(reason string) {
-	if p.row == nil || p.row.Wrong || p.place == nil {
-		return
-	}
-	wrong.Inc()
-	p.Log.Warn("replica is wrong", "repo", p.name, "position", p.published(), "reason", reason)
-	p.row = &protocol.Row{State: p.row.State, Recorded: p.row.Recorded, Wrong: true}
-	p.unflagged = true
-	for _, n := range p.runs {
-		p.dropRun(n)
-	}
-	p.release(false, func(waiter) bool { return true })
-	p.watch()
-}
-
-func (p *repo) flag() {
-	p.exclusively(func() error { return p.Store.MarkWrong(p.name) }, func(err error) {
-		if p.unflagged = err != nil; err != nil {
-			p.failed("flag", p.name, err)
-			p.pause(failurePause)
-		}
-	})
-}
-
-// dissent deals with a vote that differed from others'. With no majority to
-// say who is wrong, the digest does.
-func (p *repo) dissent(d *protocol.Dissent) {
-	if !p.group.member() { // The flag would outlive the group's data.
-		return
-	}
-	if d.Outvoted {
-		p.markWrong("outvoted")
-		return
-	}
-	if now := p.Env.Now(); now.Sub(p.checkedAt) >= recheckGap {
-		p.checkedAt = now
-		look(p, func(v View) (protocol.Digest, error) {
-			var digest protocol.Digest
-			err := v.Refs("", func(ref *protocol.Ref) bool {
-				digest.Change(ref.Name, nil, ref.Id)
-				return true
-			})
-			if err == nil && digest != protocol.ParseDigest(v.Row().State.GetDigest()) {
-				err = errDigest
-			}
-			return digest, err
-		}, func(protocol.Digest, error) { p.advance() })
-	}
-}
-
-// Suspect marks a repository wrong, as something outside the replica found it damaged.
-func (r *Replica) Suspect(name string) {
-	r.repo(name).receive(request{Message: &protocol.Message{
-		Repo: name, Body: &protocol.Message_Dissent{Dissent: &protocol.Dissent{Outvoted: true}},
-	}})
 }
 
 // Learn implements repair.Replica.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
@@ -86,7 +87,7 @@ func serve(v View, read *protocol.Read) (*protocol.Reading, error) {
 		r.Ancestors, err = v.Ancestors(what.Ancestors.Branch)
 	case *protocol.Read_Fetch:
 		if generation := what.Fetch.Generation; r.State.Exists() && (generation == 0 || generation == r.State.Meta.Generation) {
-			if r.Fetched, err = v.Fetch(what.Fetch); errors.Is(err, ErrLarge) {
+			if r.Fetched, err = v.Fetch(what.Fetch); errors.Is(err, git.ErrLarge) {
 				r.Large, err = true, nil
 			}
 		}
@@ -129,7 +130,7 @@ func listing(v View) (refs []*protocol.Ref, large bool, err error) {
 	return refs, false, err
 }
 
-var errDigest = fmt.Errorf("%w: the references do not match their digest", ErrDamaged)
+var errDigest = fmt.Errorf("%w: the references do not match their digest", git.ErrDamaged)
 
 func page(v View, after uint64, limit int) (entries []*protocol.Entry, err error) {
 	if after >= v.Row().State.GetPosition() {

@@ -8,6 +8,8 @@
 //	stream.go   entries, recorded and published in order (rules 8, 9)
 //	read.go     positions and reads                     (rule 12)
 //	mend.go     catching up, and snapshots              (rules 13, 14)
+//	source.go   serving a peer that catches up          (rule 13)
+//	wrong.go    being outvoted or found damaged         (rules 7, 13)
 //
 // The rules are those of docs/protocol.md.
 package replica

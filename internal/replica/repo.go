@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
@@ -181,7 +182,7 @@ func look[T any](p *repo, fn func(View) (T, error), done func(T, error)) {
 		defer view.Close()
 		return fn(view)
 	}, func(value T, err error) {
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, git.ErrDamaged) {
 			p.markWrong(err.Error())
 		}
 		done(value, err)

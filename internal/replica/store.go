@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 
-	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
@@ -15,7 +14,8 @@ import (
 // Each write is atomic, and a crash keeps a prefix of the writes in the order
 // in which they returned. A durable write is on disk when it returns, with
 // all that returned before it began, and has raised the disk's write count.
-// A write that returns an error has not happened.
+// A write that returns an error has not happened, though a crash may yet bring a durable one about.
+// An error that wraps git.ErrDamaged shows that one repository's data is unsound.
 type Store interface {
 	// Promise durably sets a group's promise.
 	Promise(group uint32, epoch *protocol.Epoch) error
@@ -68,7 +68,7 @@ type View interface {
 	// the pack, or in earlier: the accepted push before this one in the run or
 	// entry, and so on back. Nil if there is none.
 	Check(push *protocol.Push, pack []byte, earlier Checked) (Checked, error)
-	// Fetch answers a small fetch from published objects, or returns ErrLarge.
+	// Fetch answers a small fetch from published objects, or returns git.ErrLarge.
 	Fetch(*protocol.Fetch) (*protocol.Fetched, error)
 	// Ancestors returns commits at growing distances behind a branch's tip, if it has one.
 	Ancestors(branch string) ([][]byte, error)
@@ -77,7 +77,7 @@ type View interface {
 
 // Checked is a push's objects, on top of what they may refer to. Its methods
 // work until the view closes; Record and Publish accept it later too. It needs
-// no release. Errors are a *Rejection, a *Missing or a fault of this replica.
+// no release. Errors are a *git.Rejection, a *git.Missing or a fault of this replica.
 type Checked interface {
 	// Target describes an object that a reference is to name.
 	Target(id []byte) (isCommit bool, peeled []byte, err error)
@@ -108,16 +108,6 @@ var (
 	ErrTrimmed = errors.New("history does not reach that position")
 	// ErrNoPack says that the store does not have a push's pack.
 	ErrNoPack = errors.New("pack is not here")
-	// ErrLarge says that a fetch is work for stock Git.
-	ErrLarge = git.ErrLarge
 	// ErrRecheck says that Record or Publish found objects pruned since the check.
 	ErrRecheck = errors.New("objects changed since the check")
-	// ErrDamaged is wrapped by any error which shows that one repository's data is unsound.
-	ErrDamaged = git.ErrDamaged
 )
-
-// Rejection is a fault of the push, which every sound replica finds alike.
-type Rejection = git.Rejection
-
-// Missing lists objects that a push needs and this replica lacks.
-type Missing = git.Missing

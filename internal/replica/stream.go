@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
@@ -327,7 +328,7 @@ func (p *repo) entryFailed(step string, o *offer, err error) {
 		o.checked = nil
 		p.dropRunsOf(o.Entry)
 		return
-	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, ErrDamaged):
+	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, git.ErrDamaged):
 		p.markWrong(err.Error())
 	case !errors.Is(err, errWrong):
 		p.failed(step, p.name, err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
@@ -78,7 +79,7 @@ func (t *trial) borrow(shelf uint64, ids [][]byte) (answered bool) {
 // trialFailed deals with a trial that gave no verdict.
 func (p *repo) trialFailed(err error) {
 	switch {
-	case errors.Is(err, ErrDamaged):
+	case errors.Is(err, git.ErrDamaged):
 		p.markWrong(err.Error())
 	case err != nil && !errors.Is(err, errTouched) && !errors.Is(err, errWrong) && !errors.Is(err, ErrNoPack):
 		p.failed("run", p.name, err)

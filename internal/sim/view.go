@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/replica"
 )
@@ -129,7 +130,7 @@ func (v view) Fetch(fetch *protocol.Fetch) (*protocol.Fetched, error) {
 		wanted = wanted.plus(c.history)
 	}
 	if !v.objects().covers(wanted) {
-		return nil, replica.ErrDamaged
+		return nil, git.ErrDamaged
 	}
 	return &protocol.Fetched{Pack: packOf(slices.Collect(v.w.objects.each(wanted)))}, nil
 }
@@ -163,7 +164,7 @@ func (v view) Check(push *protocol.Push, pack []byte, earlier replica.Checked) (
 		}
 	}
 	if string(pack) == badPack {
-		return nil, &replica.Rejection{Verdict: protocol.Verdict_INVALID, Reason: "a bad pack"}
+		return nil, &git.Rejection{Verdict: protocol.Verdict_INVALID, Reason: "a bad pack"}
 	}
 	c := &checked{w: v.w, pack: pack, pushed: v.w.objects.find(push.Updates[0].New), brought: v.w.objects.unpack(pack), below: v.objects()}
 	if before, ok := earlier.(*checked); ok {
@@ -183,7 +184,7 @@ func (c *checked) need(object *commit) error {
 	case c.below.has(object):
 		c.relied = c.relied.with(object)
 	default:
-		return &replica.Missing{IDs: [][]byte{object.id}}
+		return &git.Missing{IDs: [][]byte{object.id}}
 	}
 	return nil
 }
@@ -200,10 +201,10 @@ func (c *checked) Land(id []byte) ([]byte, error) {
 	objects := &c.w.objects
 	tip := objects.find(id)
 	if !c.below.covers(tip.history) {
-		return nil, replica.ErrDamaged
+		return nil, git.ErrDamaged
 	}
 	if objects.conflict(tip, c.pushed) {
-		return nil, &replica.Rejection{Verdict: protocol.Verdict_CONFLICT, Reason: "a path has changed"}
+		return nil, &git.Rejection{Verdict: protocol.Verdict_CONFLICT, Reason: "a path has changed"}
 	}
 	landed := objects.replay(tip, c.pushed)
 	c.relied, c.brought = c.relied.with(tip), c.brought.plus(landed.history.minus(tip.history))

@@ -303,9 +303,9 @@ func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
 			require.NoError(t, n.view(demo).Verify(t.Context()))
 
 			damage(n)
-			require.ErrorIs(t, n.view(demo).Verify(t.Context()), replica.ErrDamaged)
+			require.ErrorIs(t, n.view(demo).Verify(t.Context()), git.ErrDamaged)
 			n.restart()
-			require.ErrorIs(t, n.scrub(demo), replica.ErrDamaged)
+			require.ErrorIs(t, n.scrub(demo), git.ErrDamaged)
 			n.requireSound("other")
 
 			require.NoError(t, n.SetAsideDamaged(t.Context(), demo))
@@ -347,7 +347,7 @@ func TestImportRefusesAPackThatIsNotConnected(t *testing.T) {
 	client.Commit("skipped", "a", "skipped")
 	tip := client.Commit("sent", "b", "sent")
 	err := n.Import(t.Context(), demo, 1, protocol.ObjectFormat_SHA1, strings.NewReader(string(client.Pack("HEAD", "^HEAD~"))))
-	require.ErrorAs(t, err, new(*replica.Missing))
+	require.ErrorAs(t, err, new(*git.Missing))
 	require.False(t, n.has(tip))
 }
 

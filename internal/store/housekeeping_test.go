@@ -320,7 +320,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 	require.NoError(t, peer.view(demo).Verify(t.Context()))
 
 	flip(t, n.glob("packs/*/*.bitmap")[0], middle)
-	require.ErrorIs(t, v.Verify(t.Context()), replica.ErrDamaged)
+	require.ErrorIs(t, v.Verify(t.Context()), git.ErrDamaged)
 }
 
 func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
@@ -379,7 +379,7 @@ func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
 				err = p.publish()
 			}
 		}
-		if next > now && data == nil && errors.As(err, new(*replica.Missing)) ||
+		if next > now && data == nil && errors.As(err, new(*git.Missing)) ||
 			errors.Is(err, replica.ErrRecheck) || errors.Is(err, errOutdated) {
 			continue
 		}

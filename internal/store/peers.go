@@ -88,7 +88,7 @@ func (h *head) held(ids [][]byte) [][]byte {
 }
 
 // WritePack writes a thin pack of what wants reach and haves do not. Haves
-// that are not here are ignored; wants that are not give a *replica.Missing.
+// that are not here are ignored; wants that are not give a *git.Missing.
 func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte) error {
 	source, err := v.source()
 	if err != nil {
@@ -96,7 +96,7 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 	}
 	for _, id := range wants {
 		if !v.h.holds(v.h.shelf(), git.IDOf(id)) {
-			return &replica.Missing{IDs: [][]byte{id}}
+			return &git.Missing{IDs: [][]byte{id}}
 		}
 	}
 	haves = v.h.held(haves)

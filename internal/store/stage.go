@@ -21,8 +21,8 @@ const spoolStepBytes = 8 << 20
 
 // Stage takes in the pack that push.Pack describes, verifies its hash, checks
 // it by push.Rules and makes it durable. If the same pack is staged or being
-// staged, it waits for that and may leave data unread. A *replica.Rejection is
-// the push's fault. After a *replica.Missing the pack is kept, though not
+// staged, it waits for that and may leave data unread. A *git.Rejection is
+// the push's fault. After a *git.Missing the pack is kept, though not
 // durably, and View.Check tries again.
 func (s *Store) Stage(ctx context.Context, repo string, push *protocol.Push, data io.Reader) error {
 	if len(push.Pack.GetHash()) != sha256.Size {
@@ -51,7 +51,7 @@ func (s *Store) Stage(ctx context.Context, repo string, push *protocol.Push, dat
 	}
 	defer v.Close()
 	if v.h.shelf() == 0 { // This replica is behind, and does not know the object format.
-		return &replica.Missing{IDs: [][]byte{push.Pack.Hash}}
+		return &git.Missing{IDs: [][]byte{push.Pack.Hash}}
 	}
 	source, err := v.source()
 	if err != nil {
@@ -102,7 +102,7 @@ func (s *Store) spool(data io.Reader) (base string, size uint64, err error) {
 // finishStaging checks a raw pack. It goes on if the sender leaves, as the run will want the result.
 func (v *View) finishStaging(repo intake.Repo, push *protocol.Push, p *stagedPack) error {
 	err := repo.Stage(v.s.ctx, push.Rules, p.raw+packExt)
-	if missing := (*replica.Missing)(nil); errors.As(err, &missing) {
+	if missing := (*git.Missing)(nil); errors.As(err, &missing) {
 		_, _ = os.Remove(p.raw+indexExt), os.Remove(p.raw+edgeExt)
 		return err
 	}

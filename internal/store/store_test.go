@@ -79,7 +79,7 @@ func TestRecordedObjectsAreInvisibleUntilPublished(t *testing.T) {
 			require.NoError(t, p.record())
 
 			_, err := n.check(demo, n.pushOf(demo, "refs/heads/other", tip, nil), nil)
-			require.ErrorAs(t, err, new(*replica.Missing))
+			require.ErrorAs(t, err, new(*git.Missing))
 			dir, err := n.view(demo).GitDir()
 			require.NoError(t, err)
 			_, err = dir.git().Output(t.Context(), nil, "cat-file", "-e", tip.String())
@@ -154,7 +154,7 @@ func TestNothingShowsAcrossRepositoriesOrShelves(t *testing.T) {
 		for _, repo := range []string{demo, demo + "~fork"} {
 			require.Zero(t, n.ref(repo, main))
 			_, err := n.check(repo, n.pushOf(repo, main, tip, nil), nil)
-			require.ErrorAs(t, err, new(*replica.Missing))
+			require.ErrorAs(t, err, new(*git.Missing))
 		}
 		n.restart()
 	}
@@ -277,10 +277,10 @@ func TestAPackStagedTooEarlyIsFinishedByItsCheck(t *testing.T) {
 	data := client.Pack("HEAD", "^HEAD~")
 	push := n.pushOf(demo, "refs/heads/other", second, data)
 	push.Pack.Staged = true
-	require.ErrorAs(t, n.Stage(t.Context(), demo, push, bytes.NewReader(data)), new(*replica.Missing))
+	require.ErrorAs(t, n.Stage(t.Context(), demo, push, bytes.NewReader(data)), new(*git.Missing))
 	n.create(demo, git.SHA1)
 	_, err := n.check(demo, push, nil)
-	require.ErrorAs(t, err, new(*replica.Missing))
+	require.ErrorAs(t, err, new(*git.Missing))
 
 	n.run(demo, main, first, client.Pack("HEAD~")).commit()
 	p, err := n.check(demo, push, nil)
@@ -318,7 +318,7 @@ func TestStageKeepsNothingOfABadPack(t *testing.T) {
 	junk := []byte("PACK and then nothing like one, for as long as a pack must be")
 	push := &protocol.Push{Pack: protocol.InlinePack(junk), Rules: &protocol.Rules{Version: 1}}
 	require.ErrorContains(t, n.Stage(t.Context(), demo, push, bytes.NewReader(junk[1:])), "not the one")
-	require.ErrorAs(t, n.Stage(t.Context(), demo, push, bytes.NewReader(junk)), new(*replica.Rejection))
+	require.ErrorAs(t, n.Stage(t.Context(), demo, push, bytes.NewReader(junk)), new(*git.Rejection))
 	require.Empty(t, append(n.glob("tmp/*"), n.glob("staged/*")...))
 }
 

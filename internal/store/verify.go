@@ -20,7 +20,7 @@ import (
 )
 
 // Verify recomputes the digest from the references, and checks every object's
-// hash and connectivity. What it finds wraps replica.ErrDamaged.
+// hash and connectivity. What it finds wraps git.ErrDamaged.
 func (v *View) Verify(ctx context.Context) error {
 	if err := v.verifyRefs(); err != nil {
 		return err

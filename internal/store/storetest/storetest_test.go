@@ -9,7 +9,6 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -35,5 +34,5 @@ func TestAnAlteredReferenceIsReadAndFailsVerify(t *testing.T) {
 	id, err := v.Ref("refs/heads/main")
 	require.NoError(t, err)
 	require.Equal(t, first, id)
-	require.ErrorIs(t, v.Verify(t.Context()), replica.ErrDamaged)
+	require.ErrorIs(t, v.Verify(t.Context()), git.ErrDamaged)
 }

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"quorate/internal/protocol"
+)
+
+// maxPulledEntries bounds one answer to a pull, as maxPageBytes does.
+const maxPulledEntries = 512
+
+// servePull sends a peer the entries that it lacks. They prove themselves, and
+// the peer runs each one, so even a wrong replica cannot pass on its fault.
+func (p *repo) servePull(req request, pull *protocol.Pull) {
+	// A node that has not heard of a reopening speaks of another lineage.
+	if p.lineage == 0 || slices.Contains(p.Map.Config(p.group.id).Nodes(), req.from.Node) {
+		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
+	}
+	send := func() {
+		if !pull.Urgent && p.pulls >= p.Gauge.Budget(p.Env.Now()) {
+			p.refuse(req, protocol.Why_BUSY)
+			return
+		}
+		p.pulls++
+		look(p, func(v View) (*protocol.Pulled, error) { return parcelsAfter(v, pull.After) }, func(pulled *protocol.Pulled, err error) {
+			switch p.pulls--; {
+			case errors.Is(err, ErrTrimmed) || errors.Is(err, ErrNoPack):
+				p.refuse(req, protocol.Why_TRIMMED)
+			case err != nil:
+				p.abstain(req)
+			default:
+				p.answer(req, &protocol.Message_Pulled{Pulled: pulled})
+			}
+		})
+	}
+	switch {
+	case p.published() > pull.After:
+		send()
+	case p.stale() || p.known.GetPosition() <= pull.After:
+		p.abstain(req)
+	default:
+		p.awaitFor(req, pull.After+1, send)
+	}
+}
+
+func parcelsAfter(v View, after uint64) (*protocol.Pulled, error) {
+	state := v.Row().State
+	pulled := &protocol.Pulled{Published: &protocol.Publish{Position: state.GetPosition(), Id: state.GetId()}}
+	entries, err := page(v, after, maxPulledEntries)
+	for i, size := 0, 0; err == nil && i < len(entries) && size < maxPageBytes; i++ {
+		parcel := &protocol.Parcel{Entry: entries[i]}
+		if parcel.Packs, err = packsOf(v, entries[i], nil); err == nil {
+			pulled.Parcels, size = append(pulled.Parcels, parcel), size+parcel.SizeVT()
+		}
+	}
+	return pulled, err
+}
