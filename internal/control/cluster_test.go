@@ -35,10 +35,16 @@ type testCluster struct {
 	nodes    []*testNode
 }
 
+// chosen holds the addresses given out, since the system may offer one twice before it is used.
+var chosen sync.Map
+
 func freeAddress(t testing.TB) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer l.Close()
+	if _, again := chosen.LoadOrStore(l.Addr().String(), true); again {
+		return freeAddress(t)
+	}
 	return l.Addr().String()
 }
 

@@ -38,6 +38,9 @@ const (
 const (
 	// attemptTimeout is how long one member of etcd has to answer before the next is tried.
 	attemptTimeout = 2 * time.Second
+	// maxSlowRounds bounds how often that doubles while every member is too slow. Each
+	// try costs control a handshake, so a fleet in a hurry would keep it from catching up.
+	maxSlowRounds = 3
 	// batchRows keeps a transaction within etcd's default limit of 128 operations.
 	batchRows = 120
 )
@@ -51,6 +54,8 @@ var ErrUnavailable = errors.New("control is not answering")
 type link struct {
 	endpoints []string
 	tls       *tls.Config
+	// timeouts counts the tries that ran out of time since one was quick.
+	timeouts atomic.Int64
 
 	mu     sync.Mutex
 	at     int
@@ -112,9 +117,15 @@ func (l *link) txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (
 		if conn, err = l.current(); err != nil {
 			return nil, err
 		}
-		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		began, patience := time.Now(), attemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds)
+		attempt, cancel := context.WithTimeout(ctx, patience)
 		reply, err = kv(conn).Txn(attempt).If(conditions...).Then(ops...).Commit()
 		cancel()
+		if took := time.Since(began); took >= patience {
+			l.timeouts.Add(1)
+		} else if err == nil && took < attemptTimeout/4 {
+			l.timeouts.Store(0)
+		}
 		if err == nil {
 			return reply, nil
 		}

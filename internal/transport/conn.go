@@ -65,7 +65,7 @@ func (c *conn) fail(err error) {
 	defer p.mu.Unlock()
 	if slices.Contains(p.conns, c) {
 		p.giveUp(err)
-		wake.Signal(p.t.rouse)
+		p.watch()
 	}
 }
 

@@ -18,9 +18,10 @@ const (
 	// alpn tells connections for messages from those for bulk streams.
 	alpn = "quorate-messages"
 
-	redialAfter      = 50 * time.Millisecond
-	maxRedialGap     = time.Second
-	handshakeTimeout = 5 * time.Second
+	redialAfter  = 50 * time.Millisecond
+	maxRedialGap = time.Second
+	// When a whole fleet starts at once, handshakes queue for the processor. Giving up on them would only add more.
+	handshakeTimeout = 30 * time.Second
 	// TCP sends a lost SYN again only after a second, so a redial gives up and
 	// starts again sooner. Now and then one waits, in case the path has become slow.
 	quickConnectTimeout = 100 * time.Millisecond
@@ -41,8 +42,8 @@ type dialer struct {
 	complaint string
 }
 
-// tickUnconnected redials, and reports whether the pair needs the next tick. It needs mu.
-func (p *peer) tickUnconnected(r *round) bool {
+// beatUnconnected redials, and reports whether the pair needs the next tick. It needs mu.
+func (p *peer) beatUnconnected(r *round) bool {
 	if r.now-p.usedAt < idleBeat {
 		r.absent++
 		p.dialAfter(p.t.redialGap())

@@ -5,14 +5,14 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"quorate/internal/wake"
 )
 
 // Silence is counted in ticks that this process has lived through, never by
 // the clock, so that its own pause is not taken for a peer's.
 const (
-	tick = 20 * time.Millisecond
-	// A peer is pinged every other tick, unless traffic already shows that round trips work.
-	pingTicks = 2
+	tick      = 20 * time.Millisecond
 	downTicks = 8
 	// A fresh connection recovers sooner than one whose TCP has backed off.
 	closeTicks = 50
@@ -24,8 +24,6 @@ const (
 	busyTicks   = 6
 	// idleBeat is the time between pings, or dials, for a pair that is not in use.
 	idleBeat = 8 * time.Second
-	// rollCallGap spaces the pings to all peers that follow the silence of one.
-	rollCallGap = 2 * time.Second
 )
 
 var errSilent = errors.New("no answer to heartbeats")
@@ -41,6 +39,8 @@ type pulse struct {
 	answeredAt time.Duration
 	// unanswered counts the ticks since the first ping that has no answer.
 	unanswered int
+	// heldUp counts the ticks in a row in which the silence was this process's fault.
+	heldUp int
 }
 
 // usage is how a pair has been used lately. It outlasts connections.
@@ -61,60 +61,83 @@ func (u *usage) busy() bool   { return bits.OnesCount32(u.usedIn) >= busyTicks }
 
 // round is what one tick finds.
 type round struct {
-	now   time.Duration
-	again bool
+	now time.Duration
 	// absent counts the peers being redialled, and silenced says that one has just stopped answering.
 	absent   int64
 	silenced bool
 }
 
-// heartbeat ticks for all pairs, and sleeps while none is in use.
+// heartbeat ticks for the pairs that need it, and sleeps while none does. It looks at the rest twice in an idleBeat.
 func (t *Transport) heartbeat() {
-	timer := time.NewTimer(tick)
+	timer, sweep := time.NewTimer(tick), time.NewTicker(idleBeat/2)
 	defer timer.Stop()
+	defer sweep.Stop()
+	var watched []*peer
 	var calledAt time.Duration
 	for {
-		timer.Reset(tick)
+		var next <-chan time.Time
+		rouse := t.rouse
+		if watched = append(watched, t.takeRoused()...); len(watched) > 0 {
+			next, rouse = timer.C, nil
+			timer.Reset(tick)
+		}
 		select {
-		case <-timer.C:
 		case <-t.ctx.Done():
 			return
-		}
-		r := round{now: t.now()}
-		for p := range t.others {
-			r.again = p.tick(&r) || r.again
-		}
-		t.absent.Store(r.absent)
-		// Machines and zones fail whole. Finding out about the rest now spares each of their groups the wait.
-		if r.silenced && r.now-calledAt > rollCallGap {
-			calledAt = r.now
+		case <-rouse:
+		case <-sweep.C:
 			for p := range t.others {
-				p.doubted.Store(true)
+				p.watch()
 			}
-		}
-		if r.again {
-			continue
-		}
-		timer.Reset(idleBeat / 2)
-		select {
-		case <-timer.C:
-		case <-t.rouse:
-		case <-t.ctx.Done():
-			return
+		case <-next:
+			r := round{now: t.now()}
+			watched = slices.DeleteFunc(append(watched, t.takeRoused()...), func(p *peer) bool { return !p.tick(&r) })
+			t.absent.Store(r.absent)
+			// Machines and zones fail whole. Finding out about the rest now spares each of their groups the wait.
+			if r.silenced && r.now-calledAt > idleBeat {
+				calledAt = r.now
+				for p := range t.others {
+					p.doubted.Store(true)
+					p.watch()
+				}
+			}
 		}
 	}
 }
 
-// tick reports whether the pair needs the next tick too.
+func (t *Transport) takeRoused() (roused []*peer) {
+	t.rousing.Lock()
+	defer t.rousing.Unlock()
+	roused, t.roused = t.roused, nil
+	return roused
+}
+
+// watch has the heartbeat tick for the pair until it has no more need.
+func (p *peer) watch() {
+	if t := p.t; !p.watched.Swap(true) {
+		t.rousing.Lock()
+		defer t.rousing.Unlock()
+		t.roused = append(t.roused, p)
+		wake.Signal(t.rouse)
+	}
+}
+
+// tick reports whether the pair is still watched.
 func (p *peer) tick(r *round) bool {
+	p.watched.Store(false) // First, so that a use from here on is not missed.
+	return p.beat(r) && !p.watched.Swap(true)
+}
+
+// beat pings or dials if that is due, and reports whether the pair needs the next tick too.
+func (p *peer) beat(r *round) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.note(r.now, p.used.Swap(false))
 	if len(p.conns) == 0 {
-		return p.tickUnconnected(r)
+		return p.beatUnconnected(r)
 	}
 	if p.echoed {
-		p.echoed, p.answeredAt = false, r.now
+		p.echoed, p.answeredAt, p.heldUp = false, r.now, 0
 		return p.active() || p.doubted.Load()
 	}
 	// Nobody waits to learn that a gateway is down.
@@ -127,16 +150,21 @@ func (p *peer) tick(r *round) bool {
 		p.unanswered = 0
 	}
 	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || due && p.behind() {
-		// The answer may be behind that batch, or waiting here. Show the peer, too, that it is being heard.
-		p.heard.Add(1)
-		p.used.Store(true)
-		p.flush(true)
+		// The answer may be behind that batch, or waiting here. If that lasts, show the peer that it is being heard.
+		if p.heldUp++; arriving || p.heldUp%2 == 0 {
+			p.heard.Add(1)
+			p.flush(false)
+		}
+		if !p.busy() {
+			p.usedIn = 1 // It stays active. Were waiting to make it busy, pings would feed on themselves.
+		}
 		return true
 	}
-	if !due {
+	if p.heldUp = 0; !due {
 		return true
 	}
-	if p.unanswered%pingTicks == 0 {
+	// Further pings only help TCP to notice a loss, and a peer that is short of time must answer each.
+	if n := p.unanswered; n != 1 && n&(n-1) == 0 {
 		p.flush(true)
 	}
 	p.unanswered++

@@ -105,7 +105,7 @@ func TestOneExchangeIsNotFollowedByAStreamOfPings(t *testing.T) {
 	gateway.Send("node", numbered(1))
 	node.Send("gateway", node.next().message)
 	gateway.next()
-	require.Less(t, gateway.awaitIdle("node")-before, uint64(activeTicks/pingTicks))
+	require.Less(t, gateway.awaitIdle("node")-before, uint64(activeTicks/2))
 }
 
 func TestOneSilentNodeHasTheOthersChecked(t *testing.T) {

@@ -34,6 +34,8 @@ type peer struct {
 
 	// Send and UpFor set both. The next tick clears used, and the next proof of a round trip doubted.
 	used, doubted atomic.Bool
+	// watched says that the heartbeat has the pair on its list.
+	watched atomic.Bool
 	// upSince is zero while the peer is down. Flips counts its changes, so is odd while it is up.
 	upSince atomic.Int64
 	flips   atomic.Uint64
@@ -81,7 +83,7 @@ func (p *peer) use() {
 	if p.used.Load() || p.used.Swap(true) || p == p.t.self {
 		return
 	}
-	wake.Signal(p.t.rouse)
+	p.watch()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.conns) == 0 {

@@ -46,6 +46,9 @@ type Transport struct {
 	self    *peer
 	// rouse wakes the heartbeat from an idle sleep, and news wakes announce.
 	rouse, news chan struct{}
+	// roused holds the pairs that the heartbeat has yet to take up.
+	rousing sync.Mutex
+	roused  []*peer
 	// absent is how many peers the last tick was redialling.
 	absent atomic.Int64
 
