@@ -65,10 +65,12 @@ func (c *Client) UploadPack(ctx context.Context, from Source, upload Upload, w i
 type upload struct {
 	*bulkpb.UploadRequest
 	wants [][]byte
+	// plain is the request if it is a fetch that may need no process.
+	plain *wire.Request
 }
 
 func (s *service) UploadPack(request *bulkpb.UploadRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
-	u := upload{request, wantsOf(request)}
+	u := parseUpload(request)
 	var key cacheKey
 	if err := s.takeUp(stream, u.At, func(view *store.View) (err error) {
 		key, err = s.keyOf(u, view)
@@ -86,17 +88,20 @@ func (s *service) UploadPack(request *bulkpb.UploadRequest, stream grpc.ServerSt
 	return r.sendTo(stream.Context(), func(data []byte) error { return stream.Send(&bulkpb.Chunk{Data: data}) })
 }
 
-// wantsOf returns nothing for a malformed request, which Git will refuse in its own words.
-func wantsOf(request *bulkpb.UploadRequest) [][]byte {
-	read := wire.ReadWants
+// parseUpload makes nothing of a malformed request, which Git will refuse in its own words.
+func parseUpload(request *bulkpb.UploadRequest) upload {
+	u, read, in := upload{UploadRequest: request}, wire.ReadWants, wire.NewReader(bytes.NewReader(request.Body))
 	if request.Version == 2 {
 		read = wire.ReadCommand
 	}
-	parsed, err := read(wire.NewReader(bytes.NewReader(request.Body)))
+	parsed, err := read(in)
 	if err != nil {
-		return nil
+		return u
 	}
-	return parsed.Fetch.Wants
+	if u.wants = parsed.Fetch.Wants; len(u.wants) > 0 && !parsed.General && (parsed.V2 || parsed.ReadHaves(in) == nil) {
+		u.plain = parsed
+	}
+	return u
 }
 
 func (u upload) suits(state *protocol.State) error {
@@ -142,13 +147,41 @@ func (s *service) keyOf(u upload, view *store.View) (cacheKey, error) {
 
 // answer writes and ends a, in its turn.
 func (s *service) answer(u upload, a *answer) {
-	err := s.uploads.do(a.ctx, u.At.Repo, func() error { return s.runGit(u, a) })
+	err := s.uploads.do(a.ctx, u.At.Repo, func() error {
+		if done, err := s.inProcess(u, a); done {
+			return err
+		}
+		return s.runGit(u, a)
+	})
 	refused, ok := errors.AsType[refusal](err)
 	if ok {
 		// Git does not always tell the client. If it did, the client reads no further.
 		_, err = a.Write(wire.AppendError(nil, string(refused)))
 	}
 	a.end(err, !ok)
+}
+
+// inProcess answers an incremental fetch that was only too many bytes for a message.
+// Laying a busy repository out for Git would cost far more than the pack.
+func (s *service) inProcess(u upload, a *answer) (done bool, _ error) {
+	if u.plain == nil || len(u.plain.Fetch.Haves) == 0 {
+		return false, nil
+	}
+	var fetched *protocol.Fetched
+	err := s.with(u.At, func(view *store.View) (err error) {
+		if err = u.suits(view.Row().GetState()); err == nil {
+			fetched, err = view.FetchLarger(&u.plain.Fetch)
+		}
+		return err
+	})
+	if err != nil || len(fetched.Pack) == 0 {
+		return false, nil //nolint:nilerr // Git tries, and its failures are judged in one place.
+	}
+	last, err := u.plain.StreamFetched(make([]byte, 0, 1<<16), fetched, a)
+	if err == nil {
+		_, err = a.Write(last)
+	}
+	return true, err
 }
 
 // refusal is what Git found wrong with a request.

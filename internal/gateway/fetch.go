@@ -80,14 +80,14 @@ func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer
 		return err
 	}
 	if !q.General && !reading.Large {
-		size := len(reading.Fetched.GetPack())
-		if err := s.memory.take(2 * int64(size)); err != nil {
-			return err
-		}
 		fetchesInProcess.Inc()
 		buffer := writeBuffers.Get().(*[writeBytes]byte)
 		defer writeBuffers.Put(buffer)
-		return s.answer(q.AppendFetched(slices.Grow(buffer[:0], size+size/1000+512), reading.Fetched))
+		last, err := q.StreamFetched(buffer[:0], reading.Fetched, s)
+		if err != nil {
+			return err
+		}
+		return s.answer(last)
 	}
 	upload := bulk.Upload{Generation: reading.State.Meta.Generation, Request: raw}
 	if s.v2 {
@@ -106,7 +106,7 @@ func (g *Gateway) read(s *session, place client.Place, q *wire.Request, fetch *p
 	case fetch == nil:
 		reading, err = g.Cluster.Read(s.ctx, place, &protocol.Read{})
 	default:
-		reading, err = g.fetchSmall(s.ctx, place, fetch)
+		reading, err = g.fetchSmall(s, place, fetch)
 	}
 	if err == nil {
 		err = s.served(reading.State)

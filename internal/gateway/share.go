@@ -80,16 +80,24 @@ func (s *shares) age() {
 }
 
 // fetchSmall has a replica answer a plain fetch, unless one has just answered the same.
-func (g *Gateway) fetchSmall(ctx context.Context, place client.Place, fetch *protocol.Fetch) (reading *protocol.Reading, err error) {
+// Only the session that brings a pack counts it as its memory.
+func (g *Gateway) fetchSmall(s *session, place client.Place, fetch *protocol.Fetch) (*protocol.Reading, error) {
 	shared, isNew := g.shares.claim(place, fetch)
-	if isNew {
-		defer func() { g.shares.fill(shared, reading) }()
-	} else if reading := g.reuse(ctx, place, shared); reading != nil {
-		fetchesShared.Inc()
-		return reading, nil
+	if !isNew {
+		if reading := g.reuse(s.ctx, place, shared); reading != nil {
+			fetchesShared.Inc()
+			return reading, nil
+		}
 	}
 	// A copy, as the request may be sent after this returns and its owner changes it between rounds.
-	return g.Cluster.Read(ctx, place, &protocol.Read{What: &protocol.Read_Fetch{Fetch: fetch.CloneVT()}})
+	reading, err := g.Cluster.Read(s.ctx, place, &protocol.Read{What: &protocol.Read_Fetch{Fetch: fetch.CloneVT()}})
+	if isNew {
+		g.shares.fill(shared, reading)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reading, s.memory.take(int64(len(reading.Fetched.GetPack())))
 }
 
 // reuse returns a share's pack with a state that is current for place, or nil.

@@ -15,6 +15,8 @@ const (
 	headroomBytesPerCore = 64 << 20
 	maxNodeHeadroom      = 448 << 20
 	maxGatewayHeadroom   = 224 << 20
+	// The headroom shrinks as the heap nears this, which leaves a node room under 1 GB for Pebble's own memory.
+	heapCeilingBytes = 640 << 20
 	// A heap that is large anyway gets headroom in proportion, or collecting would never end.
 	minGCPercent = 50
 	// The runtime scales its least heap, of this size, by the percentage too.
@@ -44,7 +46,8 @@ func Tune(role auth.Role) {
 // would collect a small, busy heap many times a second, or multiply full caches.
 func keepHeadroom(bytes uint64) {
 	scanned := total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
-	debug.SetGCPercent(max(minGCPercent, int(100*bytes/max(scanned, leastHeapBytes))))
+	room := min(bytes, heapCeilingBytes-min(scanned, heapCeilingBytes))
+	debug.SetGCPercent(max(minGCPercent, int(100*room/max(scanned, leastHeapBytes))))
 	runtime.AddCleanup(new([32]byte), keepHeadroom, bytes)
 }
 

@@ -250,7 +250,7 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 		case errors.Is(err, ErrNoPack) && !o.committed && o.asker.Message != nil:
 			p.refuse(o.takeAsker(), protocol.Why_NEED_PACKS)
 		case errors.Is(err, ErrNoPack) || errors.Is(err, errLacking):
-			p.needSnapshot = o.committed && hadPacks
+			p.needSnapshot = p.needSnapshot || o.committed && hadPacks
 			p.acknowledge(o.takeAsker(), false)
 			p.discard(o)
 		default:

@@ -125,11 +125,20 @@ func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) 
 
 // Fetch implements replica.View.
 func (v *View) Fetch(request *protocol.Fetch) (*protocol.Fetched, error) {
+	return v.fetch(request, fetch.Small)
+}
+
+// FetchLarger is Fetch for an answer that need not fit a message.
+func (v *View) FetchLarger(request *protocol.Fetch) (*protocol.Fetched, error) {
+	return v.fetch(request, inProcess)
+}
+
+func (v *View) fetch(request *protocol.Fetch, budget fetch.Budget) (*protocol.Fetched, error) {
 	source, err := v.source()
 	if err != nil {
 		return nil, err
 	}
-	return fetch.Answer(source, request, v.tags, fetch.Small)
+	return fetch.Answer(source, request, v.tags, budget)
 }
 
 // Ancestors implements replica.View.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 
 	"quorate/internal/protocol"
@@ -229,8 +231,14 @@ func (q *Request) Check(idBytes int) error {
 
 // AppendFetched adds the answer to one round of a fetch that is not General.
 func (q *Request) AppendFetched(dst []byte, f *protocol.Fetched) []byte {
+	dst, _ = q.StreamFetched(dst, f, nil) // Only writing can fail.
+	return dst
+}
+
+// StreamFetched is AppendFetched, but if dst would have to grow for a packet of the pack, it first empties it into w.
+func (q *Request) StreamFetched(dst []byte, f *protocol.Fetched, w io.Writer) ([]byte, error) {
 	if len(f.Unknown) > 0 {
-		return AppendError(dst, fmt.Sprintf("upload-pack: not our ref %x", f.Unknown))
+		return AppendError(dst, fmt.Sprintf("upload-pack: not our ref %x", f.Unknown)), nil
 	}
 	acknowledge := q.acknowledgeV0
 	if q.V2 {
@@ -238,9 +246,18 @@ func (q *Request) AppendFetched(dst []byte, f *protocol.Fetched) []byte {
 	}
 	dst, packFollows := acknowledge(dst, f.Common, len(f.Pack) > 0 && len(f.Common) > 0)
 	if !packFollows {
-		return dst
+		return dst, nil
 	}
-	return append(AppendBand(dst, BandData, f.Pack), FlushPacket...)
+	for piece := range slices.Chunk(f.Pack, MaxPayloadBytes-1) {
+		if w != nil && len(dst)+len(piece)+2*len(FlushPacket) >= cap(dst) {
+			if _, err := w.Write(dst); err != nil {
+				return nil, err
+			}
+			dst = dst[:0]
+		}
+		dst = AppendBand(dst, BandData, piece)
+	}
+	return append(dst, FlushPacket...), nil
 }
 
 func (q *Request) acknowledgeV2(dst []byte, common [][]byte, ready bool) (_ []byte, packFollows bool) {
