@@ -12,7 +12,7 @@ import (
 
 const (
 	calmBytesPerSecond = 512 << 20
-	busyBytesPerSecond = 16 << 20
+	busyBytesPerSecond = 64 << 20
 	// leastChargeBytes stands for the work that even the smallest answer takes.
 	leastChargeBytes = 16 << 10
 	// maxCopies is how many packs are made for peers at once.

@@ -111,6 +111,9 @@ func (c *copying) bringSnapshot(ctx context.Context, snapshot *protocol.Snapshot
 	if c.shelf == 0 {
 		return nil
 	}
+	if err := c.bringSteps(ctx, snapshot.Entries); err != nil {
+		return err
+	}
 	tips := idSet{}
 	for _, ref := range snapshot.Refs {
 		tips.add(ref.Id)

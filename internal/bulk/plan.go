@@ -26,11 +26,15 @@ func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bu
 	plan := &bulkpb.Milestones{}
 	// A small copy takes no turn, as a push may be waiting for it.
 	err := s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
-		small, err := view.Fetch(&protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, OfsDelta: true})
+		fetch := view.Fetch
+		if request.Step {
+			fetch = view.FetchLarger
+		}
+		small, err := fetch(&protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, OfsDelta: true})
 		plan.Pack = small.GetPack()
 		return err
 	})
-	if err == nil {
+	if err == nil || request.Step && errors.Is(err, git.ErrLarge) {
 		err = s.budget.spend(ctx, len(plan.Pack))
 	} else if errors.Is(err, git.ErrLarge) {
 		err = s.budget.do(ctx, request.Repo, func() error {

@@ -2,11 +2,15 @@ package store
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
+
+	"quorate/internal/git/pack"
 )
 
 const (
@@ -141,14 +145,30 @@ func (s *Store) writeMerged(base string, r *repo, h *head, inputs []packFile) er
 		return err
 	}
 	defer dir.Close()
-	var names []byte
-	for _, p := range inputs {
-		names = append(append(names, p.Name...), packExt+"\n"...)
+	// Given the packs' names instead, Git would walk every tree in them.
+	ids, err := v.packedIDs()
+	if err != nil {
+		return err
 	}
 	made := filepath.Join(dir.Path, "new")
-	sum, err := dir.git().Output(s.ctx, names, "pack-objects", "--quiet", "--stdin-packs", "--delta-base-offset", "--window=0", made)
+	sum, err := dir.git().Output(s.ctx, ids, "pack-objects", "--quiet", "--delta-base-offset", "--window=0", made)
 	if err != nil {
 		return errors.Join(err, v.verifyObjects(s.ctx, nil)) // Which tells whether damage is the cause.
 	}
 	return linkPack(made+"-"+strings.TrimSpace(string(sum)), base, os.Link)
+}
+
+// packedIDs lists the objects of the view's packs, one to a line.
+func (v *View) packedIDs() (lines []byte, err error) {
+	defer pack.Guard(debug.SetPanicOnFault(true), &err)
+	source, err := v.source()
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range source.Files {
+		for id := range file.IDs() {
+			lines = append(hex.AppendEncode(lines, id.Bytes()), '\n')
+		}
+	}
+	return lines, nil
 }

@@ -399,11 +399,13 @@ func (x *CopyRequest) GetPack() *protocol.Pack {
 }
 
 type ObjectsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Shelf         uint64                 `protobuf:"varint,2,opt,name=shelf,proto3" json:"shelf,omitempty"`
-	Wants         [][]byte               `protobuf:"bytes,3,rep,name=wants,proto3" json:"wants,omitempty"`
-	Haves         [][]byte               `protobuf:"bytes,4,rep,name=haves,proto3" json:"haves,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Shelf uint64                 `protobuf:"varint,2,opt,name=shelf,proto3" json:"shelf,omitempty"`
+	Wants [][]byte               `protobuf:"bytes,3,rep,name=wants,proto3" json:"wants,omitempty"`
+	Haves [][]byte               `protobuf:"bytes,4,rep,name=haves,proto3" json:"haves,omitempty"`
+	// Asks Plan for a pack even of several megabytes, or else for nothing.
+	Step          bool `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *ObjectsRequest) GetHaves() [][]byte {
 		return x.Haves
 	}
 	return nil
+}
+
+func (x *ObjectsRequest) GetStep() bool {
+	if x != nil {
+		return x.Step
+	}
+	return false
 }
 
 type Milestone struct {
@@ -816,12 +825,13 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\"M\n" +
 	"\vCopyRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12*\n" +
-	"\x04pack\x18\x02 \x01(\v2\x16.quorate.protocol.PackR\x04pack\"f\n" +
+	"\x04pack\x18\x02 \x01(\v2\x16.quorate.protocol.PackR\x04pack\"z\n" +
 	"\x0eObjectsRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05shelf\x18\x02 \x01(\x04R\x05shelf\x12\x14\n" +
 	"\x05wants\x18\x03 \x03(\fR\x05wants\x12\x14\n" +
-	"\x05haves\x18\x04 \x03(\fR\x05haves\"1\n" +
+	"\x05haves\x18\x04 \x03(\fR\x05haves\x12\x12\n" +
+	"\x04step\x18\x05 \x01(\bR\x04step\"1\n" +
 	"\tMilestone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"O\n" +

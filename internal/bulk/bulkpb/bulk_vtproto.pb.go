@@ -178,6 +178,7 @@ func (m *ObjectsRequest) CloneVT() *ObjectsRequest {
 	r := new(ObjectsRequest)
 	r.Repo = m.Repo
 	r.Shelf = m.Shelf
+	r.Step = m.Step
 	if rhs := m.Wants; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -540,6 +541,9 @@ func (this *ObjectsRequest) EqualVT(that *ObjectsRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Step != that.Step {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1116,6 +1120,16 @@ func (m *ObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Step {
+		i--
+		if m.Step {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Haves) > 0 {
 		for iNdEx := len(m.Haves) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Haves[iNdEx])
@@ -1625,6 +1639,9 @@ func (m *ObjectsRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Step {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2705,6 +2722,26 @@ func (m *ObjectsRequest) UnmarshalVT(dAtA []byte) error {
 			m.Haves = append(m.Haves, make([]byte, postIndex-iNdEx))
 			copy(m.Haves[len(m.Haves)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Step", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Step = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -112,11 +112,11 @@ func (f *File) entryAt(offset int) (id git.ID, entry []byte, err error) {
 	return git.IDOf(f.index.id(int(order[at]))), f.data.Data[offset:end], nil
 }
 
-// IDs yields the objects' ids in order.
+// IDs yields the objects' ids in the order of the pack.
 func (f *File) IDs() iter.Seq[git.ID] {
 	return func(yield func(git.ID) bool) {
-		for i := range f.index.count {
-			if !yield(git.IDOf(f.index.id(i))) {
+		for _, i := range f.index.byOffset() {
+			if !yield(git.IDOf(f.index.id(int(i)))) {
 				return
 			}
 		}

@@ -1,0 +1,100 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/protocol"
+)
+
+const (
+	// A step through missed entries ends at this many updates, or bytes pushed.
+	stepUpdates, stepBytes = 512, 4 << 20
+	// stepsAhead is how many steps the source packs while one is stored.
+	stepsAhead = 2
+)
+
+// bringSteps brings what missed entries added to the references that are here.
+// Each step is small enough for the source to pack in process, following only
+// the paths that changed, so the copy outruns a storm of pushes. What it leaves is for bring.
+func (c *copying) bringSteps(ctx context.Context, entries []*protocol.Entry) error {
+	tips, err := c.tips()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(1 + stepsAhead)
+	// Each step says whether it was stored, and the next, which rests on it, waits for that.
+	before := make(chan bool, 1)
+	before <- true
+	for _, step := range c.steps(entries, tips) {
+		stored, earlier := make(chan bool, 1), before
+		before = stored
+		group.Go(func() error {
+			defer close(stored)
+			return c.bringStep(ctx, step, earlier, stored)
+		})
+	}
+	return group.Wait()
+}
+
+func (c *copying) bringStep(ctx context.Context, step *bulkpb.ObjectsRequest, earlier <-chan bool, stored chan<- bool) (err error) {
+	var plan *bulkpb.Milestones
+	if step.Wants, err = c.lacks(step.Wants); err == nil && len(step.Wants) > 0 {
+		plan, err = c.stub.Plan(ctx, step)
+	}
+	if !<-earlier || err != nil {
+		return err
+	}
+	if len(plan.GetPack()) > 0 {
+		err = c.store.Import(ctx, c.repo, c.shelf, c.format, bytes.NewReader(plan.Pack))
+	}
+	if err == nil {
+		err = c.bring(ctx, step.Wants) // Nothing, unless the step was too large.
+	}
+	if err == nil {
+		step.Wants, err = c.lacks(step.Wants) // Nothing, unless the source has pruned them.
+	}
+	stored <- err == nil && len(step.Wants) == 0
+	return err
+}
+
+// steps cuts the entries' updates into requests, each of which rests only on tips and the ones before it.
+func (c *copying) steps(entries []*protocol.Entry, tips [][]byte) (steps []*bulkpb.ObjectsRequest) {
+	reached := setOf(tips)
+	if len(tips) > stepUpdates { // Too many to name in each step.
+		tips = nil
+	}
+	wants, haves, packBytes := idSet{}, idSet{}, uint64(0)
+	cut := func() {
+		if len(wants) > 0 {
+			steps = append(steps, &bulkpb.ObjectsRequest{
+				Repo: c.repo, Shelf: c.shelf, Step: true, Wants: wants.list(), Haves: slices.Concat(tips, haves.list()),
+			})
+		}
+		wants, haves, packBytes = idSet{}, idSet{}, 0
+	}
+	for _, entry := range entries {
+		for _, voted := range entry.Pushes {
+			for _, update := range voted.Applied() {
+				if !reached.has(update.Old) || reached.has(update.New) {
+					continue
+				}
+				if !wants.has(update.Old) {
+					haves.add(update.Old)
+				}
+				wants.add(update.New)
+				reached.add(update.New)
+			}
+			if packBytes += voted.Push.Pack.GetSize(); len(wants) >= stepUpdates || packBytes >= stepBytes {
+				cut()
+			}
+		}
+	}
+	cut()
+	return steps
+}
