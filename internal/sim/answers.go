@@ -22,6 +22,7 @@ func (o *op) checkAnswer(a client.Answer) {
 	case a.Status == client.Refused && o.entered != 0:
 		o.w.failf("promise 5: %s was refused, but is in entry %d", o.name, o.entered)
 	case a.Status == client.Refused:
+		o.excused = o.excused || o.stranded
 		o.failed("pushes refused", a.Reason)
 	case !o.truthful(a):
 		o.w.failf("promise 2: %s was told %s, which was true at no moment from position %d to %d", o.name, answerText{&a}, o.floor, o.head().Position)
@@ -160,7 +161,7 @@ func (w *world) quorate(o *op) bool {
 		s := m.disk.current().copies[o.index]
 		return m.healthy() && m.mark().Disk == member.Disk && !s.damaged && !s.row.Wrong
 	}
-	return w.turmoil == 0 && o.gateway.healthy() && o.packAtHand() &&
+	return w.turmoil == 0 && o.gateway.healthy() &&
 		!slices.ContainsFunc(maps, func(c *protocol.Config) bool { return !c.Majority(sound) })
 }
 
@@ -177,6 +178,11 @@ func (o *op) packAtHand() bool {
 // excuse lets those ops fail that have no quorum just now.
 func (w *world) excuse() {
 	for _, o := range w.open {
-		o.excused = o.excused || !w.quorate(o)
+		o.excuse()
 	}
+}
+
+func (o *op) excuse() {
+	o.excused = o.excused || !o.w.quorate(o)
+	o.stranded = o.stranded || !o.packAtHand()
 }

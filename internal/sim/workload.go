@@ -20,6 +20,8 @@ type op struct {
 	began time.Duration
 	// excused is set if a quorum was lost meanwhile, so that the op may fail.
 	excused bool
+	// stranded is set if its staged pack was out of reach meanwhile. It may be refused, but not end as unknown.
+	stranded bool
 
 	// push is nil in a read.
 	push *protocol.Push
@@ -239,7 +241,7 @@ func (r *repo) stage(gateway *process, pack *protocol.Pack, data []byte) bool {
 
 func (r *repo) begin(gateway *process, push *protocol.Push) *op {
 	o := &op{repo: r, name: fmt.Sprintf("op%d", len(r.w.ops)), gateway: gateway, push: push, began: r.w.now, floor: r.head().GetPosition()}
-	o.excused = !r.w.quorate(o)
+	o.excuse()
 	r.w.ops[o.name], r.w.open = o, append(r.w.open, o)
 	return o
 }
