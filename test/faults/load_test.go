@@ -74,7 +74,8 @@ func (l *load) coordinator() string {
 // The failures that a test may excuse. The checker judges only answers, so any other
 // failure, such as a repository or an acknowledged commit that is not found, is caught here.
 var (
-	noQuorum    = regexp.MustCompile(`no quorum|the quorum was lost|waited too long for its turn`)
+	refused     = regexp.MustCompile(`no quorum|waited too long for its turn`)
+	noQuorum    = regexp.MustCompile(refused.String() + `|outcome unknown: the quorum was lost`)
 	gatewayGone = regexp.MustCompile(`connection refused|connection reset|broken pipe|EOF`)
 )
 

@@ -100,12 +100,16 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	for {
 		tip := work.Commit("more").String()
 		if _, err := work.Try(nil, "push", "origin", "main"); err != nil {
+			require.Regexp(t, noQuorum, err.Error())
 			break
 		}
 		acknowledged = tip
 	}
 	_, err := work.Try(nil, "push", c.Remote(0, "idle"), "main")
 	require.ErrorContains(t, err, "no quorum")
+	_, err = work.Try(nil, "push", "origin", "main:refs/heads/later")
+	require.Error(t, err)
+	require.Regexp(t, refused, err.Error())
 	c.Kill(nodes...)
 	// Whatever was acknowledged must be on a full disk too.
 	c.replaceDisk("node3", t.TempDir())
@@ -115,6 +119,7 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	c.Up()
 	l.finish(noQuorum)
 	require.Empty(t, work.Git("ls-remote", c.Remote(0, "idle")))
+	require.Empty(t, work.Git("ls-remote", "origin", "later"))
 	work.Git("fetch", "origin")
 	work.Git("merge-base", "--is-ancestor", acknowledged, "origin/main")
 	c.requireIdenticalDisks(append(l.repos, "quiet")...)
