@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,9 @@ const (
 	// stepsAhead is how many steps the source packs while one is stored.
 	stepsAhead = 2
 )
+
+// errLongStep ends the steps at one that was too large, or whose objects the source has pruned.
+var errLongStep = errors.New("a step did not bring all its objects")
 
 // bringSteps brings what missed entries added to the references that are here.
 // Each step is small enough for the source to pack in process, following only
@@ -39,7 +43,10 @@ func (c *copying) bringSteps(ctx context.Context, entries []*protocol.Entry) err
 			return c.bringStep(ctx, step, earlier, stored)
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); !errors.Is(err, errLongStep) {
+		return err
+	}
+	return nil
 }
 
 func (c *copying) bringStep(ctx context.Context, step *bulkpb.ObjectsRequest, earlier <-chan bool, stored chan<- bool) (err error) {
@@ -54,12 +61,12 @@ func (c *copying) bringStep(ctx context.Context, step *bulkpb.ObjectsRequest, ea
 		err = c.store.Import(ctx, c.repo, c.shelf, c.format, bytes.NewReader(plan.Pack))
 	}
 	if err == nil {
-		err = c.bring(ctx, step.Wants) // Nothing, unless the step was too large.
+		step.Wants, err = c.lacks(step.Wants)
 	}
-	if err == nil {
-		step.Wants, err = c.lacks(step.Wants) // Nothing, unless the source has pruned them.
+	if err == nil && len(step.Wants) > 0 {
+		err = errLongStep
 	}
-	stored <- err == nil && len(step.Wants) == 0
+	stored <- err == nil
 	return err
 }
 

@@ -24,6 +24,8 @@ type proposal struct {
 	// ownAck waits here until another node has heard of the write. Were the
 	// disk put back to before it, nobody could otherwise tell (rule 16).
 	ownAck []protocol.Peer
+	// asked lists the nodes that are being asked to witness it.
+	asked []string
 	// needPacks lists the nodes that missed a run.
 	needPacks []string
 }
@@ -87,35 +89,50 @@ func (e *proposal) heard(from protocol.Peer, m *protocol.Message) bool {
 	default:
 		e.acked = append(e.acked, from)
 	}
+	e.tally()
+	return true
+}
+
+// tally commits on a majority. It asks for a witness only when the own
+// acknowledgement would complete one, or will have to as a member is down.
+func (e *proposal) tally() {
+	down := func(node string) bool { return e.Env.UpFor(node) == 0 }
 	switch {
+	case e.proposal != e || e.ended:
 	case e.config.Quorum(e.acked):
 		e.commit()
-	case from.Node != e.Self:
-		e.askWitness(from.Node)
-	default:
+	case e.ownAck == nil:
+	case slices.ContainsFunc(e.nodes, down):
+		for _, node := range e.nodes {
+			if node != e.Self && !down(node) {
+				e.askWitness(node)
+			}
+		}
+	case e.config.Quorum(slices.Concat(e.acked, e.ownAck)):
 		for _, p := range e.acked {
 			e.askWitness(p.Node)
 		}
 	}
-	return true
 }
 
-// askWitness commits on the own acknowledgement, if that completes a majority,
-// once node has heard the disk's write count. Any message carries the count.
+// askWitness counts the own acknowledgement once node has heard the disk's write count. Any message carries the count.
 func (e *proposal) askWitness(node string) {
-	if e.proposal != e || e.ended || !e.config.Quorum(slices.Concat(e.acked, e.ownAck)) {
+	if slices.Contains(e.asked, node) {
 		return
 	}
+	e.asked = append(e.asked, node)
 	recall := &protocol.Message{
 		To: protocol.Role_WITNESS, From: protocol.Role_COORDINATOR,
 		Body: &protocol.Message_Recall{Recall: &protocol.Recall{Disk: e.ownAck[0].Disk}},
 	}
 	e.calls.Ask(node, recall, firstResend, func(answer *protocol.Message) {
 		if answer == nil {
-			e.Env.After(firstRetry, func() { e.askWitness(node) })
-		} else if e.proposal == e && !e.ended {
-			e.commit()
+			e.asked = without(e.asked, node)
+			e.Env.After(firstRetry, e.tally)
+			return
 		}
+		e.acked, e.ownAck = append(e.acked, e.ownAck...), nil
+		e.tally()
 	})
 }
 

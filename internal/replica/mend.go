@@ -12,9 +12,9 @@ import (
 
 const (
 	pullPatience = 2 * time.Second
-	// maxReplayedPushes is how far behind a replica may be and catch up by entries.
-	// It runs them one at a time, so it might never gain on a storm.
-	maxReplayedPushes = 2048
+	// How far behind a replica may be and catch up by entries. It has to run
+	// landings one at a time, so it would never gain on a storm of them.
+	maxReplayedPushes, maxReplayedLandings = 200_000, 2048
 	// wantedFor is how long a repository counts as busy after a push.
 	wantedFor = time.Second
 	// stuckAfter is how long pushes may ask at one position before the replica takes it that they wait for it.
@@ -33,6 +33,7 @@ type mending struct {
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
 	pulling      bool
+	nextPage     *nextPage
 	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
 	attempts  int
 	unhelpful string
@@ -47,6 +48,12 @@ func (p *repo) want() {
 	}
 }
 
+// nextPage is a pull that starts once due is published, so that it travels while the page before it is run.
+type nextPage struct {
+	source     string
+	after, due uint64
+}
+
 // stale reports whether the replica needs a peer's help. One that is an entry
 // or two behind on the live stream does not.
 func (p *repo) stale() bool {
@@ -57,6 +64,11 @@ func (p *repo) stale() bool {
 // review keeps the repository in the repair queue for as long as it is stale,
 // and holds its place in the budget until what was fetched has been applied.
 func (p *repo) review() {
+	if next := p.nextPage; next != nil && p.published() >= next.due {
+		if p.nextPage = nil; !p.pulling && !p.row.Wrong && p.published() < next.after {
+			p.pull(next.source, next.after, 1)
+		}
+	}
 	stale := p.stale()
 	switch {
 	case !stale && !p.repairs.Has(p.name), p.pulling, p.busy && p.repairs.Running(p.name):
@@ -108,7 +120,7 @@ func (p *repo) mend() {
 	case p.row.Wrong || p.needSnapshot:
 		p.snapshot(p.nextSource(sources), len(sources))
 	default:
-		p.pull(p.nextSource(sources), len(sources))
+		p.pull(p.nextSource(sources), p.published(), len(sources))
 	}
 }
 
@@ -130,9 +142,8 @@ func (p *repo) fruitless(source string, sources int) {
 	}
 }
 
-func (p *repo) pull(source string, sources int) {
+func (p *repo) pull(source string, after uint64, sources int) {
 	p.pulling = true
-	after := p.published()
 	m := &protocol.Message{
 		To: protocol.Role_REPLICA, From: protocol.Role_REPLICA, Group: p.group.id, Repo: p.name,
 		Body: &protocol.Message_Pull{Pull: &protocol.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited}},
@@ -144,13 +155,16 @@ func (p *repo) pull(source string, sources int) {
 		switch pulled := answer.GetPulled(); {
 		case len(pulled.GetParcels()) > 0:
 			repairs.WithLabelValues("entries").Inc()
-			p.attempts, p.needSnapshot = 0, pushesLeft(pulled) > maxReplayedPushes
+			p.attempts, p.needSnapshot = 0, tooFarBehind(pulled)
 			p.learn(pulled.Published.Position, pulled.Published.Id, source)
 			for _, parcel := range pulled.Parcels {
 				p.heard(&protocol.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
 				if o := p.accept(parcel); o != nil {
 					o.committed = true
 				}
+			}
+			if last := after + uint64(len(pulled.Parcels)); last < pulled.Published.Position && !p.needSnapshot {
+				p.nextPage = &nextPage{source: source, after: last, due: after}
 			}
 		case answer.GetRefusal().GetWhy() == protocol.Why_TRIMMED:
 			p.needSnapshot = p.published() == after
@@ -161,13 +175,19 @@ func (p *repo) pull(source string, sources int) {
 	})
 }
 
-// pushesLeft estimates how many pushes follow the ones pulled.
-func pushesLeft(pulled *protocol.Pulled) uint64 {
-	var pushes, last uint64
+// tooFarBehind estimates from the entries pulled whether a snapshot would be the quicker way through the rest.
+func tooFarBehind(pulled *protocol.Pulled) bool {
+	var pushes, landings, last uint64
 	for _, parcel := range pulled.Parcels {
-		pushes, last = pushes+uint64(len(parcel.Entry.Pushes)), parcel.Entry.Position
+		for _, v := range parcel.Entry.Pushes {
+			if pushes++; v.Push.Op == protocol.Op_OP_LAND {
+				landings++
+			}
+		}
+		last = parcel.Entry.Position
 	}
-	return (pulled.Published.Position - last) * pushes / uint64(len(pulled.Parcels))
+	pagesLeft := (pulled.Published.Position - last) / uint64(len(pulled.Parcels))
+	return pagesLeft*landings > maxReplayedLandings || pagesLeft*pushes > maxReplayedPushes
 }
 
 var errUnsound = errors.New("the snapshot does not match its digest, or is behind")

@@ -6,6 +6,7 @@
 //	vote.go     a run, and the vote on it               (rule 6)
 //	judge.go    what a run decides
 //	stream.go   entries, recorded and published in order (rules 8, 9)
+//	replay.go   entries whose runs it missed
 //	read.go     positions and reads                     (rule 12)
 //	mend.go     catching up, and snapshots              (rules 13, 14)
 //	source.go   serving a peer that catches up          (rule 13)

@@ -45,8 +45,9 @@ type repo struct {
 	// offers holds entries past the published position, by position.
 	offers map[uint64]*offer
 	// runs holds runs by the id of each of their pushes.
-	runs    map[string]*run
-	waiters []waiter
+	runs     map[string]*run
+	runBytes int
+	waiters  []waiter
 	// busy is set while the one write, replay or copy is in progress.
 	busy bool
 	// pausedUntil holds back the next of those after a failure.

@@ -17,11 +17,7 @@ import (
 // keepOfferFor is how long an entry waits for its turn. After that it is pulled.
 const keepOfferFor = 30 * time.Second
 
-var (
-	errDiverged = errors.New("an entry does not follow from this replica's state")
-	errOutvoted = errors.New("this replica's run of an entry differs from the majority's")
-	errLacking  = errors.New("no peer lent the objects that an entry needs")
-)
+var errDiverged = errors.New("an entry does not follow from this replica's state")
 
 // offer is an entry that the replica has been given but has not published.
 type offer struct {
@@ -182,81 +178,25 @@ func (p *repo) step() {
 	}
 }
 
-// ran reports whether the replica's own runs gave the entry's votes. If it has yet to run them, it does.
-func (p *repo) ran(o *offer) bool {
-	if o.checked == nil {
-		packs, checked, running := p.recall(o.Entry)
-		if o.checked = checked; checked == nil && !running {
-			p.replay(o, packs)
-		}
-	}
-	return o.checked != nil
-}
-
 func (o *offer) takeAsker() (req request) {
 	req, o.asker = o.asker, request{}
 	return req
 }
 
 // exclusively runs the repository's one write, replay or copy.
-func (p *repo) exclusively(fn func() error, done func(error)) {
+func (p *repo) exclusively(fn func() error, done func(error)) { p.write(fn, p.occupy(done)) }
+
+// occupy makes the repository busy until the function that it returns is called.
+func (p *repo) occupy(done func(error)) func(error) {
 	p.busy = true
 	p.group.writes++
-	p.write(fn, func(err error) {
+	return func(err error) {
 		p.busy = false
 		p.group.writes--
 		done(err)
 		p.group.proceed()
 		p.advance()
-	})
-}
-
-// replay runs an entry's pushes now, as the replica missed their ballots or has forgotten them.
-func (p *repo) replay(o *offer, packs [][]byte) {
-	replays.Inc()
-	e := o.Entry
-	accepted := &protocol.Entry{Position: e.Position}
-	var pushes []*protocol.Push
-	var have [][]byte
-	var places []int
-	for i, won := range e.Pushes {
-		if i < len(o.Packs) && len(o.Packs[i]) > 0 {
-			packs[i] = o.Packs[i]
-		}
-		// A rejection that is kept for its key changes nothing, and nobody keeps its pack.
-		if won.Outcome.Verdict == protocol.Verdict_ACCEPTED {
-			accepted.Pushes, pushes = append(accepted.Pushes, won), append(pushes, won.Push)
-			have, places = append(have, packs[i]), append(places, i)
-		}
 	}
-	t := p.trial(pushes)
-	t.lenders = p.others()
-	checked, hadPacks := make([]Checked, len(e.Pushes)), len(o.Packs) > 0
-	p.exclusively(func() error {
-		verdicts, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, accepted, have) })
-		for i, v := range verdicts {
-			if checked[places[i]] = v.checked; v.missing != nil {
-				return errLacking
-			} else if !bytes.Equal(v.Vote, accepted.Pushes[i].Vote) {
-				return errOutvoted
-			}
-		}
-		return err
-	}, func(err error) {
-		switch {
-		case err == nil:
-			o.checked = checked
-		case !hadPacks && len(o.Packs) > 0: // They came meanwhile.
-		case errors.Is(err, ErrNoPack) && !o.committed && o.asker.Message != nil:
-			p.refuse(o.takeAsker(), protocol.Why_NEED_PACKS)
-		case errors.Is(err, ErrNoPack) || errors.Is(err, errLacking):
-			p.needSnapshot = p.needSnapshot || o.committed && hadPacks
-			p.acknowledge(o.takeAsker(), false)
-			p.discard(o)
-		default:
-			p.entryFailed("run", o, err)
-		}
-	})
 }
 
 // follow works out the state that o leads to, away from the events.

@@ -8,8 +8,12 @@ import (
 	"quorate/internal/protocol"
 )
 
-// keepRunFor is how long a run waits for its entry. After that the entry runs it again.
-const keepRunFor = 10 * time.Second
+const (
+	// keepRunFor is how long a run waits for its entry. After that the entry runs it again.
+	keepRunFor = 10 * time.Second
+	// maxWaitingRunBytes keeps a replica that lags a storm from taking the memory of its neighbours.
+	maxWaitingRunBytes = maxHeldBytes / 3
+)
 
 var errTouched = errors.New("a later entry touched the same references")
 
@@ -33,7 +37,7 @@ func (p *repo) vote(req request, asked *protocol.Run) {
 		same.asker = req
 		return
 	}
-	if p.heldBytes >= maxHeldBytes {
+	if p.heldBytes >= maxHeldBytes || p.runBytes >= maxWaitingRunBytes && asked.Position > p.published()+1 {
 		p.abstain(req)
 		return
 	}
@@ -47,7 +51,7 @@ func (p *repo) vote(req request, asked *protocol.Run) {
 	for _, push := range asked.Pushes {
 		p.runs[string(push.Id)] = n
 	}
-	p.heldBytes += n.bytes
+	p.holdRun(n.bytes)
 	p.watch()
 	p.await(waiter{position: asked.Position, done: func(reached bool) {
 		if reached {
@@ -126,7 +130,7 @@ func (p *repo) keep(n *run, verdicts []verdict) {
 	}
 	n.verdicts, n.at = verdicts, p.Env.Now()
 	n.bytes += size
-	p.heldBytes += size
+	p.holdRun(size)
 }
 
 func (p *repo) dropRun(n *run) {
@@ -136,7 +140,12 @@ func (p *repo) dropRun(n *run) {
 	for _, push := range n.Pushes {
 		delete(p.runs, string(push.Id))
 	}
-	p.heldBytes -= n.bytes
+	p.holdRun(-n.bytes)
+}
+
+func (p *repo) holdRun(bytes int) {
+	p.runBytes += bytes
+	p.heldBytes += bytes
 }
 
 func (p *repo) expireRuns(now time.Time) {

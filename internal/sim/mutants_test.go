@@ -36,7 +36,7 @@ var mutants = []struct{ name, file, from, to string }{
 		p.write(func() error { return p.Store.Sync() }, func(error) { p.acknowledge(req, true) })
 	} else if o := p.accept(parcel); o == nil {`},
 	{"rule 6 does not check the objects", "replica/judge.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
-	{"rule 8 records without the objects", "replica/stream.go", "return errLacking", "continue"},
+	{"rule 8 records without the objects", "replica/replay.go", "return errLacking", "continue"},
 	{"rule 9 needs no witness", "coordinator/entry.go", "from.Node == e.Self && len(e.nodes) > 1", "false"},
 	{"rule 10 rejects later arrivals", "coordinator/ballot.go", "p.arrival > b.before", "false"},
 	{"rule 11 commits no entry of its own", "coordinator/resolve.go", "sameEpoch || r.fenced", "true"},
@@ -56,7 +56,7 @@ var mutants = []struct{ name, file, from, to string }{
 
 	// These bring back what the simulator found.
 	{"a vote after the data is gone", "replica/vote.go", "at < position {", "false {"},
-	{"a replay runs rejections", "replica/stream.go", "won.Outcome.Verdict == protocol.Verdict_ACCEPTED {", "true {"},
+	{"a replay runs rejections", "replica/replay.go", "won.Outcome.Verdict == protocol.Verdict_ACCEPTED {", "true {"},
 	{"a failed leave is not tried again", "replica/promise.go", "g.leaving && err != nil", "false"},
 	{"only the first lender is asked", "replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
 	{"a claim carries no map", "replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
