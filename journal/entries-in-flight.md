@@ -145,7 +145,7 @@ so a commit takes two round trips. The patch asks at once if a member is down. A
 | Swap | Pushes/s | 8.0 (7.7–8.0) | 8.0 (8.0–8.0) | 10.7 (9.7–11.0) |
 
 These 33 lines get most of the pipeline's gain or more, and send nothing extra while all members are up.
-The simulator's default seeds pass with them on `2511360`. Recommended.
+The simulator's default seeds pass with them on `2511360`. The product now does this, in `proposal.tally`.
 
 ## Wrong guesses
 

@@ -30,4 +30,4 @@ Wall times of the default cluster, on a 32-core machine that was busy with other
 With `bench fleet --repos 200 --rate 500 --duration 5s` and the servers on six cores, the ballast in
 `internal/process` cut collections from 118 to 24, and raised the eight processes' resident memory from
 943 MB to 1,335 MB. Its effect on CPU time, and that of `GOMAXPROCS` 3 against 6, was lost in the noise:
-one setting ranged from 16 to 32 s. Both need measuring on a quiet machine.
+one setting ranged from 16 to 32 s. [speed.md](speed.md) has what came of both.

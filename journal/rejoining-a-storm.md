@@ -1,0 +1,24 @@
+# Rejoining a storm
+
+**Problem.** On separate machines, a replica that returned during a storm of 700 landing bots stayed stale until the storm ended.
+We had assumed that skipping fsyncs would let a lagging replica gain. But a chain of landings is bound by one core, not by the disk,
+and replaying it costs what it cost live.
+
+Each row is one run on a shared machine: a node is killed for 6 s under `bench monorepo --land`, about 2,000 landings a second.
+
+| Tried | Result |
+|---|---|
+| Replay the entries | 3.5 entries a second against the storm's 5. |
+| Take a snapshot when over 2,048 landings behind | The first took 11 s, and no second was tried: a failed replay cleared the flag that asked for it. |
+| Fix that | Snapshots ran no faster than the storm. Stock Git walked every wide tree three times: `rev-list`, `pack-objects`, and the merge of packs beside them. |
+| Copy the missed entries' objects in steps of 512, packed in process | Still level. Source and target took turns, and the busy budget of 16 MB/s was below the storm's 20. |
+| Fetch two steps ahead, and allow 64 MB/s | **Kept.** The gap went 100, 53, 28, 12 entries, and it was on the live stream after 15 s. |
+
+The merge was a find of its own. `pack-objects --stdin-packs` walks trees to name the objects, and took over 8 s where a list of ids takes 1 to 2.
+
+**The same steps failed for `bench contend`** (700 branches). To prove that a step is small, the walk has to pass all that the other branches
+hold, so each step fell back to stock Git. But those pushes are independent, so an entry of them is now replayed in eight lanes while the next page
+is fetched. With 64 clients the replica is current 4 s after its return. With 700, on cores that the storm saturates, it only keeps pace.
+
+**Not built:** having the coordinator slow a storm while a member catches up. It would end the remaining case, but it lets the third replica set
+the pace, which is what the design is there to avoid.
