@@ -7,6 +7,7 @@ package harness
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ func Main(m *testing.M) {
 	dir, err := os.MkdirTemp("", "quorate-test-")
 	if err == nil {
 		Binary = filepath.Join(dir, "quorate")
-		err = build()
+		err = errors.Join(awaitTurn(), build())
 	}
 	code := 1
 	if err != nil {
@@ -44,6 +46,21 @@ func Main(m *testing.M) {
 	}
 	_ = os.RemoveAll(dir)
 	os.Exit(code)
+}
+
+// awaitTurn has the packages of one `go test` run their clusters one after another
+// on a small machine. To its peers, a node that gets no processor is cut off.
+func awaitTurn() error {
+	const coresToShare = 4
+	if runtime.GOMAXPROCS(0) >= coresToShare {
+		return nil
+	}
+	// Each package's binary is in a folder of its own, within the run's. The lock ends with this process.
+	run, err := syscall.Open(filepath.Dir(filepath.Dir(os.Args[0])), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("opening the folder of this test run: %w", err)
+	}
+	return syscall.Flock(run, syscall.LOCK_EX)
 }
 
 func build() error {
