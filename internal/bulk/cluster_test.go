@@ -47,6 +47,7 @@ type node struct {
 	name, dir, address string
 	store              *store.Store
 	server             *Server
+	port               net.Listener
 	peers              *peers
 	damaged            atomic.Bool
 	// stalled keeps Await waiting.
@@ -120,7 +121,7 @@ func newCluster(t *testing.T, format git.Format, adjust ...func(*ServerOptions))
 		require.NoError(t, err)
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		n.address = l.Addr().String()
+		n.port, n.address = l, l.Addr().String()
 		addresses.Store(name, n.address)
 		messages := transport.New(transport.Options{Name: name, TLS: ca.TLS(name, auth.Node), Log: quiet})
 		streams := messages.Listen(meteredListener{l, n})

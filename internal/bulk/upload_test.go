@@ -146,7 +146,7 @@ func TestReadMovesToAnotherNode(t *testing.T) {
 		harm    func(*cluster)
 		reports bool
 	}{
-		"down":              {func(c *cluster) { c.b.server.Close() }, false},
+		"down":              {func(c *cluster) { require.NoError(c.t, c.b.port.Close()) }, false},
 		"silent":            {func(c *cluster) { c.b.allowance.Store(0) }, false},
 		"stalled":           {func(c *cluster) { c.b.stalled.Store(true) }, false},
 		"behind":            {func(c *cluster) { c.commit(1); c.push(main, c.a) }, false},
