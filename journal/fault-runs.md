@@ -72,5 +72,7 @@ The first is [still open](#still-open).
   `MinoritySide`, which needs a refusal, showed it. The nodes now leave those ports.
 - The proxy runs in the test's process. With four such clusters on two slow cores, four tests failed with `no quorum`, most likely because
   it delayed heartbeats past their 160 ms. They pass two at a time, which is the default there.
+- On two cores shared with `test/clients` and with builds, `OldDisk` and `EmptyDisk` failed because their load generator fell over 22 s behind.
+  On under four cores, the packages that start clusters now take turns.
 - Three expectations were corrected after a failure, each to what the promises say. A push being recorded as disks fill may be unknown.
   A push queued behind one without a quorum may be told `busy`. And `StalledDisk` got larger images, after its storm filled a second disk.

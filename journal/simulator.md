@@ -21,7 +21,7 @@ latest at some moment of its operation. That proves the history linearizable wit
 A push or read may fail only if, at some moment of it, its gateway or a majority was under a fault. Faults that no
 quorum can mask excuse every failure while they last and for a few seconds after: loss or delay that the failure detector
 misses, a lying detector, a clock jump, and objects, packs or history that vanish under a push. Two excuses were added after
-seeds failed on them: a move that leaves a staged pack behind, and a gateway whose late map has no majority.
+seeds failed on them: a move that leaves a staged pack behind, which excuses a refusal but not an unknown outcome, and a gateway whose late map has no majority.
 
 Then the faults end. Within two simulated minutes, with no client's help, every move must finish, all members must be equal
 and former members empty. Each repository must take a push and a read, and every coordinator and replica must come to rest.
