@@ -44,7 +44,8 @@ Neither showed above the noise, at any depth, so neither was kept.
 
 Each batch says how much its sender has heard from the receiver. When that count rises, both
 directions work, so ordinary traffic is its own heartbeat and a one-way cut takes both sides down.
-A pair in use that has been quiet for 40 ms pings. An idle pair pings every 8 to 12 s.
+A busy pair that has been quiet for 40 ms pings, and so does one whose last message has had no answer.
+An idle pair pings every 8 to 12 s. [fleet.md](fleet.md) says why the first two are told apart.
 
 A plain deadline would blame the peer in three cases where it is not at fault:
 
