@@ -1,0 +1,177 @@
+package store
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
+	"quorate/internal/replica"
+)
+
+// Each folder under testdata was written by the first version with that format,
+// and is never changed. Beside it is a description of what it held.
+var freeze = flag.Bool("freeze", false, "add a data folder in the present format to testdata")
+
+func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
+	frozen := func(version int) string { return filepath.Join("testdata", fmt.Sprint("format", version)) }
+	if *freeze {
+		writeFrozen(t, frozen(formatVersion))
+	}
+	for version := 1; version <= formatVersion; version++ {
+		dir := t.TempDir()
+		require.NoError(t, os.CopyFS(dir, os.DirFS(frozen(version))))
+		held, err := os.ReadFile(frozen(version) + ".txt")
+		require.NoError(t, err)
+		n := newNode(t, Options{Dir: dir})
+		require.Equal(t, string(held), n.describe())
+
+		require.NotEmpty(t, n.Unfinished())
+		for _, name := range n.Unfinished() {
+			n.publishRecorded(name)
+		}
+		require.NoError(t, n.purge())
+		n.restart()
+		for _, name := range n.names() {
+			n.requireSound(name)
+		}
+	}
+}
+
+func (n *node) names() (names []string) {
+	require.NoError(n.t, n.Repos("", "", func(name string, _ *protocol.Row) bool {
+		names = append(names, name)
+		return true
+	}))
+	return names
+}
+
+// publishRecorded runs a recorded entry from what the disk has kept of it, if there is one.
+func (n *node) publishRecorded(name string) {
+	v := n.view(name)
+	entry := v.Row().Recorded.GetEntry()
+	if entry == nil {
+		return
+	}
+	push := entry.Pushes[0].Push
+	var data []byte
+	var err error
+	if push.Pack.Inline() {
+		data, err = v.Pack(entry.Position, push)
+		require.NoError(n.t, err)
+	}
+	check, err := v.Check(push, data, nil)
+	require.NoError(n.t, err)
+	state, follows := v.Row().State.Apply(entry)
+	require.True(n.t, follows)
+	require.NoError(n.t, n.Publish(name, state, entry, []replica.Checked{check}))
+}
+
+// describe reads everything, and checks the hashes that the protocol stores.
+func (n *node) describe() string {
+	var out strings.Builder
+	mark := n.Mark()
+	fmt.Fprintf(&out, "disk %d starts %d writes %d\n", mark.Disk, mark.Starts, mark.Writes)
+	for group := range uint32(testGroups) {
+		promise := n.Promises()[group]
+		fmt.Fprintf(&out, "group %d digest %x promise %d %d %q\n", group, n.GroupDigest(group), promise.GetVersion(), promise.GetRound(), promise.GetNode())
+	}
+	for _, name := range n.names() {
+		n.describeRepo(&out, name)
+	}
+	return out.String()
+}
+
+func (n *node) describeRepo(out io.Writer, name string) {
+	v := n.view(name)
+	defer v.Close()
+	row := v.Row()
+	fmt.Fprintf(out, "\n%s: group %d exists %t wrong %t purging %t packs %d recent %d\n",
+		name, n.group(name), row.State.Exists(), row.Wrong, n.purgeOf(name) != nil, len(v.h.packs), len(v.h.recents.objects))
+	for _, ref := range v.h.allRefs() {
+		fmt.Fprintf(out, "ref %s %x^%x\n", ref.Name, ref.Id, ref.Peeled)
+	}
+	var state *protocol.State
+	follow := func(what string, e *protocol.Entry) {
+		var follows bool
+		state, follows = state.Apply(e)
+		require.True(n.t, follows)
+		voted := e.Pushes[0]
+		require.Equal(n.t, voted.Vote, protocol.VoteOn(name, 0, voted.Push, voted.Outcome))
+		_, keyedAt, err := v.Keyed(voted.Push.Key)
+		require.NoError(n.t, err)
+		fmt.Fprintf(out, "%s %d %x keyed %d\n", what, e.Position, e.Id, keyedAt)
+	}
+	require.NoError(n.t, v.Entries(0, func(e *protocol.Entry) bool {
+		follow("entry", e)
+		return true
+	}))
+	require.True(n.t, state.EqualVT(row.State))
+	if row.Recorded != nil {
+		follow("recorded", row.Recorded.Entry)
+	}
+
+	require.NoError(n.t, v.Verify(n.t.Context()))
+	dir, err := v.GitDir()
+	require.NoError(n.t, err)
+	defer dir.Close()
+	objects, err := dir.git().Output(n.t.Context(), nil, "cat-file", "--batch-all-objects", "--batch-check")
+	require.NoError(n.t, err)
+	fmt.Fprintf(out, "%s", objects)
+}
+
+// writeFrozen leaves a folder as a crash would, with a part of its log not yet in the database's files.
+func writeFrozen(t *testing.T, to string) {
+	require.NoDirExists(t, to, "raise formatVersion first")
+	n := newNode(t, Options{})
+	require.NoError(t, n.Start(7))
+	require.NoError(t, n.Promise(1, epoch))
+	clients := map[string]*gittest.Repo{}
+	begin := func(name string, format git.Format) *gittest.Repo {
+		clients[name] = gittest.New(t, format)
+		n.create(name, format)
+		n.grow(name, clients[name], 2)
+		return clients[name]
+	}
+	for _, format := range []git.Format{git.SHA1, git.SHA256} {
+		name := "team/" + format.String()
+		client := begin(name, format)
+		n.foldNow(name)
+		client.Commit("large", "large", "staged")
+		n.stageHead(name, client).commit()
+		client.Git("tag", "--message=release", "v1")
+		n.run(name, "refs/tags/v1", client.ID("v1"), client.Pack("v1", "^HEAD")).commit()
+		keyed := n.pushOf(name, "refs/heads/old", client.ID("HEAD~"), nil)
+		keyed.Key = "once"
+		p, err := n.check(name, keyed, nil)
+		require.NoError(t, err)
+		p.commit()
+	}
+	begin("deleted", git.SHA1)
+	n.alter("deleted", func(m *protocol.Meta) { m.DeletedMs = time.Now().UnixMilli() })
+	begin("wrong", git.SHA1)
+	require.NoError(t, n.MarkWrong("wrong"))
+	n.restart()
+
+	for _, name := range []string{"team/sha1", "team/sha256"} {
+		n.grow(name, clients[name], 2)
+		clients[name].Commit("pending", "pending", name)
+	}
+	require.NoError(t, n.runHead("team/sha1", clients["team/sha1"]).record())
+	require.NoError(t, n.stageHead("team/sha256", clients["team/sha256"]).record())
+	begin("purged", git.SHA1)
+	n.alter("purged", func(m *protocol.Meta) { m.Shelf, m.DeletedMs = 0, time.Now().UnixMilli() })
+	require.NoError(t, n.Sync())
+
+	require.NoError(t, os.CopyFS(to, os.DirFS(n.path())))
+	require.NoError(t, os.WriteFile(to+".txt", []byte(n.describe()), 0o600))
+}
