@@ -58,6 +58,13 @@ func Run(ctx context.Context, cfg *config.Control) error {
 	live, disown := context.WithCancelCause(ctx)
 	defer disown(nil)
 	dir := filepath.Join(cfg.Data, "etcd")
+	// The folder is set aside by the next run, since etcd ends the process if it misses its files.
+	disowned := filepath.Join(dir, "disowned")
+	if _, err := os.Stat(disowned); err == nil {
+		if err := errors.Join(os.RemoveAll(dir+".old"), os.Rename(dir, dir+".old")); err != nil {
+			return err
+		}
+	}
 	server, err := startEtcd(ctx, cfg, dir, func() { disown(ErrStartAgain) })
 	if err != nil {
 		if errors.Is(err, context.Canceled) {
@@ -75,7 +82,7 @@ func Run(ctx context.Context, cfg *config.Control) error {
 		server.Close()
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(dir+".old"), os.Rename(dir, dir+".old")); err != nil {
+	if err := os.WriteFile(disowned, nil, 0o600); err != nil {
 		return err
 	}
 	return ErrStartAgain
