@@ -12,9 +12,9 @@ Each row is one run on a shared machine: a node is killed for 6 s under `bench m
 | Take a snapshot when over 2,048 landings behind | The first took 11 s, and no second was tried: a failed replay cleared the flag that asked for it. |
 | Fix that | Snapshots ran no faster than the storm. Stock Git walked every wide tree three times: `rev-list`, `pack-objects`, and the merge of packs beside them. |
 | Copy the missed entries' objects in steps of 512, packed in process | Still level. Source and target took turns, and the busy budget of 16 MB/s was below the storm's 20. |
-| Fetch two steps ahead, and allow 64 MB/s | **Kept.** The gap went 100, 53, 28, 12 entries, and it was on the live stream after 15 s. |
+| Fetch two steps ahead, and allow 64 MB/s | **Kept.** The gap went 102, 53, 28, 42, 12 entries, and it was on the live stream after 15 s. |
 
-The merge was a find of its own. `pack-objects --stdin-packs` walks trees to name the objects, and took over 8 s where a list of ids takes 1 to 2.
+The merge was a find of its own. `pack-objects --stdin-packs` walks trees to name the objects, and ran for over 8 s. Given a list of ids instead, none that we saw had run for more than 1 s.
 
 **The same steps failed for `bench contend`** (700 branches). To prove that a step is small, the walk has to pass all that the other branches
 hold, so each step fell back to stock Git. But those pushes are independent, so an entry of them is now replayed in eight lanes while the next page

@@ -40,7 +40,7 @@ hedges and resolves added load; calls now sit in a heap, and waits stretch with 
 
 **Result: no gain that we could measure on the fleet workload.** At 5,000/s the p99 was 135, 189 and 533 ms, and saturated throughput
 stayed near 9,000. We had expected a quarter off the nodes. After round 1 a fetch was already cheap (7% of a node), so half of it was little.
-The changes stay for what they do elsewhere: 700 bots that fetch one commit now cost one pack, where they had been refused for memory.
+The changes stay for what they do elsewhere: 700 bots that fetch one commit now cost one pack.
 
 ## 4. Log segments written beforehand
 

@@ -13,7 +13,7 @@ const agent = "quorate"
 
 // advertise opens a conversation with either service.
 func (g *Gateway) advertise(s *session, service string) error {
-	if err := s.memory.take(sessionBytes); err != nil {
+	if err := g.begin(s); err != nil {
 		return err
 	}
 	if service == receivePack && len(s.prefixes) == 0 {

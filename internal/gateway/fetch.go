@@ -38,7 +38,7 @@ func (r *recorder) Read(p []byte) (int, error) {
 
 // upload answers one request of a reader.
 func (g *Gateway) upload(s *session) error {
-	if err := s.memory.take(sessionBytes); err != nil {
+	if err := g.begin(s); err != nil {
 		return err
 	}
 	request := &recorder{session: s, limit: g.limits.MaxFetchRequestBytes, raw: make([]byte, 0, 512)}
@@ -67,7 +67,7 @@ func (g *Gateway) upload(s *session) error {
 
 // fetch answers one stateless round. What stock Git says goes to relay.
 func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer) error {
-	place, err := g.Cluster.Locate(s.ctx, s.repo)
+	place, err := g.locate(s.ctx, s.repo)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (g *Gateway) acknowledge(s *session, q *wire.Request) ([][]byte, error) {
 		// An older client is told of nothing in common until it is done.
 		return q.Fetch.Haves, s.answer(q.AppendFetched(nil, &protocol.Fetched{}))
 	}
-	place, err := g.Cluster.Locate(s.ctx, s.repo)
+	place, err := g.locate(s.ctx, s.repo)
 	if err != nil {
 		return nil, err
 	}

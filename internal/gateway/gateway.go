@@ -20,6 +20,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/storm"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 	"quorate/internal/webhook"
@@ -74,6 +75,7 @@ type Gateway struct {
 
 	limits        *config.Limits
 	refs          *refs.Cache
+	brake         storm.Brake
 	shares        shares
 	memory, spool *gate
 }
@@ -145,9 +147,26 @@ func (g *Gateway) converse(s *session, service string) error {
 	return g.upload(s)
 }
 
+func (g *Gateway) locate(ctx context.Context, repo string) (client.Place, error) {
+	began := time.Now()
+	place, err := g.Cluster.Locate(ctx, repo)
+	if err == nil {
+		g.brake.Observe(repo, time.Since(began))
+	}
+	return place, err
+}
+
+// begin admits a session that starts by reading.
+func (g *Gateway) begin(s *session) error {
+	if err := s.memory.take(sessionBytes); err != nil {
+		return err
+	}
+	return g.brake.Admit(s.ctx, s.repo)
+}
+
 // current returns a view that includes every push acknowledged before the call.
 func (g *Gateway) current(ctx context.Context, repo string) (client.Place, *refs.View, error) {
-	place, err := g.Cluster.Locate(ctx, repo)
+	place, err := g.locate(ctx, repo)
 	if err != nil {
 		return place, nil, err
 	}

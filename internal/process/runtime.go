@@ -13,10 +13,10 @@ import (
 const (
 	// The collector starts once this much garbage has gathered.
 	headroomBytesPerCore = 64 << 20
-	maxNodeHeadroom      = 448 << 20
+	maxNodeHeadroom      = 352 << 20
 	maxGatewayHeadroom   = 224 << 20
 	// The headroom shrinks as the heap nears this, which leaves a node room under 1 GB for Pebble's own memory.
-	heapCeilingBytes = 640 << 20
+	heapCeilingBytes = 544 << 20
 	// A heap that is large anyway gets headroom in proportion, or collecting would never end.
 	minGCPercent = 50
 	// The runtime scales its least heap, of this size, by the percentage too.
