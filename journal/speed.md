@@ -59,6 +59,19 @@ It won each pair, but by less than the runs differ, and it writes every byte twi
 Saturated: 7,568, 8,486 and 8,371 pushes/s without, and 8,232, 8,503 and 9,258 with. The median gain is inside the noise, and a cold build
 takes 20 s longer. Not taken.
 
+## 6. A storm's neighbours
+
+A light fleet (200 pushes/s) beside `bench contend`, on a shared machine. Calm, its push p50 was 4 ms and its p99 7 to 15.
+
+| | Neighbours' p50, ms | Their p99, ms | The storm's pushes/s |
+|---|---|---|---|
+| Bounded queues and memory only | 25 | 186 | 5,600 |
+| The gateway holds the storm to a rate at which others' probes stay fast | 6.4 to 6.7 | 80, 85, 131 | 3,050 to 3,300 |
+| And new packs go to the disk a megabyte at a time | 6.4, 6.9 | 20, 20 | 3,400, 2,300 |
+
+We had blamed the CPU for all of it. With the brake on, reads were fast again and pushes were not, which pointed at the disk:
+each merge ended in one fsync of tens of megabytes, and the log's fsyncs queued behind it.
+
 ## What is left
 
 At saturation 0.7 of 16 cores are idle, and the profile is flat. No item below is a fifth of the whole, so we stopped.

@@ -37,7 +37,8 @@ func (v *View) uncheckedGitDir() (*GitDir, error) {
 // Close removes it.
 func (d *GitDir) Close() error { return os.RemoveAll(d.Path) }
 
-func (d *GitDir) git() stock.Git { return stock.Git{Dir: d.Path} }
+// git syncs nothing. The store syncs what it keeps, and more gently.
+func (d *GitDir) git() stock.Git { return stock.Git{Dir: d.Path, Config: []string{"core.fsync=none"}} }
 
 // Touch returns once the disk has taken or refused a write such as GitDir's.
 func (s *Store) Touch() {

@@ -160,7 +160,7 @@ func (s *Store) newPack(r *repo, shelf uint64, format git.Format, write func(bas
 		info, err := os.Stat(base + ext)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
-		} else if err := errors.Join(err, syncPath(base+ext)); err != nil {
+		} else if err := errors.Join(err, writeBack(base+ext), syncPath(base+ext)); err != nil {
 			return p, err
 		}
 		p.Bytes, p.Bitmap = p.Bytes+uint64(info.Size()), p.Bitmap || ext == bitmapExt

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package store
+
+// writeBack leaves it all to the fsync.
+func writeBack(string) error { return nil }
