@@ -24,7 +24,7 @@ The patches in `experiments/pipeline/` are against `5147e91`.
 Votes, majority and the witness rule are unchanged. A push keeps its turn until it commits, so entries in flight never conflict.
 
 ```sh
-git worktree add /tmp/flight 5147e91 && patches=$PWD/journal/experiments/pipeline && cd /tmp/flight
+git worktree add ../flight 5147e91 && patches=$PWD/journal/experiments/pipeline && cd ../flight
 git apply $patches/delay.patch && go build -o one ./cmd/quorate
 git apply $patches/pipeline.patch && go generate . && go build -o pipeline ./cmd/quorate
 taskset -c 0-3 $patches/measure.py ./one ./pipeline --round-trip 30ms
