@@ -72,6 +72,14 @@ A light fleet (200 pushes/s) beside `bench contend`, on a shared machine. Calm, 
 We had blamed the CPU for all of it. With the brake on, reads were fast again and pushes were not, which pointed at the disk:
 each merge ended in one fsync of tens of megabytes, and the log's fsyncs queued behind it.
 
+## 7. A silent node
+
+The slowest push took 577 to 629 ms, though silence should show in 200. **Guess:** under load the heartbeat blames its own busy writer and
+does not count ticks. **Wrong:** every process marked the node down after 190 to 250 ms, with or without a change for that.
+
+The rest was a race in the canvass. A member that had not yet noticed said that it was loyal, was never asked again, and the claimant waited out
+its 300 ms for the silent node's own answer. Loyal members are now asked again. On a shared machine the slowest push went from 506 and 519 ms to 249 and 298.
+
 ## What is left
 
 At saturation 0.7 of 16 cores are idle, and the profile is flat. No item below is a fifth of the whole, so we stopped.

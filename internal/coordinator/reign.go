@@ -118,6 +118,7 @@ func (g *reign) canvass(highest *protocol.Epoch) {
 	var willing, loyal []protocol.Peer
 	p := g.reignPoll(&protocol.Message_Canvass{Canvass: &protocol.Canvass{}})
 	p.heard = func(from protocol.Peer, m *protocol.Message) bool {
+		loyal = slices.DeleteFunc(loyal, func(earlier protocol.Peer) bool { return earlier == from })
 		// Loyalty to any epoch but the highest is void, or two failed claims could block each other for ever.
 		if m.Epoch.Compare(highest) > 0 {
 			highest, willing, loyal = m.Epoch, append(willing, loyal...), nil
@@ -139,7 +140,8 @@ func (g *reign) canvass(highest *protocol.Epoch) {
 		} else if len(loyal) > 0 && !g.config.Majority(mayAgree) {
 			p.expired()
 		}
-		return true
+		// A loyal member is asked again. It may be about to notice that the coordinator has gone silent.
+		return !slices.Contains(loyal, from)
 	}
 	p.expired = func() {
 		if len(loyal) == 0 {
