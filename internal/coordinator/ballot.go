@@ -14,6 +14,8 @@ const (
 	maxChainBytes  = 4 << 20
 	// lateVotesFor is how long a decided ballot still listens for a dissenter.
 	lateVotesFor = time.Second
+	// seekPackFor is how long a ballot goes on once a majority is known to lack its pack.
+	seekPackFor = 1500 * time.Millisecond
 )
 
 // ballot is one vote of the replicas: on a push, or on a chain of landings.
@@ -26,6 +28,8 @@ type ballot struct {
 	cast   []castVote
 	// lender is a node that has objects which others found missing.
 	lender string
+	// packless lists the replicas that could not get a staged pack.
+	packless []protocol.Peer
 	// winner is set once a majority agrees.
 	winner *protocol.Vote
 }
@@ -84,6 +88,9 @@ func (b *ballot) heard(from protocol.Peer, m *protocol.Message) bool {
 	}
 	// An abstention withdraws a vote too, or a replica that has found itself wrong would keep the ballot split.
 	b.cast = slices.DeleteFunc(b.cast, func(v castVote) bool { return v.by == from })
+	if m.GetRefusal().GetWhy() == protocol.Why_NEED_PACKS {
+		b.lacksPack(from)
+	}
 	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
 		return false
 	}
@@ -99,6 +106,18 @@ func (b *ballot) heard(from protocol.Peer, m *protocol.Message) bool {
 		return false
 	}
 	return true
+}
+
+// lacksPack cuts the ballot short if too few can find its staged pack, as when a move
+// has left that behind. A large push's patience would keep the turn for minutes.
+func (b *ballot) lacksPack(replica protocol.Peer) {
+	if !slices.Contains(b.packless, replica) {
+		b.packless = append(b.packless, replica)
+	}
+	soon := b.Env.Now().Add(seekPackFor)
+	if soon.Before(b.poll.deadline) && !b.config.Majority(func(m *protocol.Member) bool { return !m.Among(b.packless) }) {
+		b.poll.deadline = soon
+	}
 }
 
 // split has replicas that disagree, with no majority yet, mend themselves and vote again.

@@ -92,7 +92,7 @@ const (
 	Why_BUSY            Why = 4
 	// The replica is stale, or cannot do this now.
 	Why_ABSTAIN Why = 5
-	// The replica missed the run, and needs the entry's packs.
+	// The replica lacks a pack: an entry's, as it missed the run, or a staged one.
 	Why_NEED_PACKS Why = 6
 	// The coordinator gave up on an entry that holds the push, which may yet apply.
 	Why_UNCERTAIN Why = 7

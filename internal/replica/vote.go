@@ -75,8 +75,11 @@ func (p *repo) start(n *run) {
 		defer p.advance()
 		if err != nil {
 			p.dropRun(n)
-			p.trialFailed(err)
-			p.abstain(n.asker)
+			if p.trialFailed(err); errors.Is(err, ErrNoPack) {
+				p.refuse(n.asker, protocol.Why_NEED_PACKS)
+			} else {
+				p.abstain(n.asker)
+			}
 			return
 		}
 		p.answer(n.asker, &protocol.Message_Vote{Vote: voteOf(verdicts)})
