@@ -102,15 +102,15 @@ func (e *proposal) tally() {
 	case e.config.Quorum(e.acked):
 		e.commit()
 	case e.ownAck == nil:
+	case e.config.Quorum(slices.Concat(e.acked, e.ownAck)):
+		for _, p := range e.acked {
+			e.askWitness(p.Node)
+		}
 	case slices.ContainsFunc(e.nodes, down):
 		for _, node := range e.nodes {
 			if node != e.Self && !down(node) {
 				e.askWitness(node)
 			}
-		}
-	case e.config.Quorum(slices.Concat(e.acked, e.ownAck)):
-		for _, p := range e.acked {
-			e.askWitness(p.Node)
 		}
 	}
 }
