@@ -5,7 +5,7 @@ too rarely, and cannot repeat them. `internal/sim` runs the shipped coordinator,
 thread, under a seeded clock, network and disk.
 
 ```sh
-go test ./internal/sim                                   # 18 scenarios and 8,000 seeds
+go test ./internal/sim                                   # the scenarios and 8,000 seeds
 go test ./internal/sim -run Seeds -seed 17               # replay one seed, with its trace
 go test ./internal/sim -run Seeds -v -timeout 0 -from 1 -seeds 1000000
 go test ./internal/sim -run Mutants -v -timeout 0 -tags mutants

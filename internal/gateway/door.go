@@ -14,7 +14,33 @@ import (
 )
 
 // door routes a gateway's requests. It opens before there is anything inside, to say that the gateway is starting.
-type door struct{ inside atomic.Pointer[inside] }
+type door struct {
+	inside atomic.Pointer[inside]
+	// ready is closed once inside is set.
+	ready chan struct{}
+}
+
+// startPatience is how long a request waits for a gateway that is starting. One with a saved map needs only a moment.
+const startPatience = 5 * time.Second
+
+func newDoor() *door { return &door{ready: make(chan struct{})} }
+
+func (d *door) open(in *inside) {
+	d.inside.Store(in)
+	close(d.ready)
+}
+
+// await returns what is inside, or nil if there is nothing yet. Probes get their answer at once.
+func (d *door) await(r *http.Request) *inside {
+	if d.inside.Load() == nil && r.URL.Path != "/healthz" && r.URL.Path != "/readyz" {
+		select {
+		case <-d.ready:
+		case <-r.Context().Done():
+		case <-time.After(startPatience):
+		}
+	}
+	return d.inside.Load()
+}
 
 type inside struct {
 	git, api, page http.Handler
@@ -23,7 +49,7 @@ type inside struct {
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch in := d.inside.Load(); {
+	switch in := d.await(r); {
 	case r.URL.Path == "/healthz":
 		_, _ = io.WriteString(w, "ok\n")
 	case in == nil:

@@ -43,7 +43,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 
-	door := &door{}
+	door := newDoor()
 	server, err := serveHTTP(cfg, door, fail)
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		return err
 	}
 	rest := api.New(api.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
-	door.inside.Store(&inside{
+	door.open(&inside{
 		git: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.
 		api:    http.NewCrossOriginProtection().Handler(rest),

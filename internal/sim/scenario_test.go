@@ -38,6 +38,7 @@ func TestScenarios(t *testing.T) {
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
 		{"two stale replicas do not keep taking snapshots of each other", (*scene).staleTogether},
 		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
+		{"a member that seems down can still be the witness", (*scene).doubtedWitness},
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -246,6 +247,18 @@ func (s *scene) staleTogether() {
 	s.jams = nil
 	s.jam(traffic{from: s.a, kind: kind[*protocol.Message_Refusal]()})
 	s.wait(time.Minute) // Both have tried in vain.
+}
+
+func (s *scene) doubtedWitness() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.c})
+	lie := &s.lies[s.a.index][s.b.index]
+	*lie = -1
+	s.a.process.notice(s.b)
+	s.wait(moment)
+	s.accepted(s.pushX(s.g1, nil))
+	*lie = 0
+	s.a.process.notice(s.b)
 }
 
 func (s *scene) laggingDetector() {

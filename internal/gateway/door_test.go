@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestARequestWaitsForAGatewayThatIsStarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDoor()
+		get := func(path string) int {
+			w := httptest.NewRecorder()
+			d.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+			return w.Code
+		}
+		require.Equal(t, http.StatusServiceUnavailable, get("/p17.git/info/refs"), "but not for ever")
+
+		early := make(chan int)
+		go func() { early <- get("/p17.git/info/refs") }()
+		synctest.Wait()
+		require.Equal(t, http.StatusServiceUnavailable, get("/readyz"))
+		d.open(&inside{git: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })})
+		require.Equal(t, http.StatusTeapot, <-early)
+	})
+}
