@@ -58,7 +58,11 @@ All are fixed. Only the first two could give a wrong answer or lose a push. Thos
 ## The million
 
 The first full run failed on 4 seeds of 1,000,000, none with a wrong answer: two were the snapshots, one the split ballot and one the late map.
-The second, seeds 1 to 1,000,000 after those were dealt with, **failed on none**. Later changes have had only shorter runs. It took 79 minutes of CPU on a shared machine.
+The second, seeds 1 to 1,000,000 after those were dealt with, **failed on none**. It took 79 minutes of CPU on a shared machine, and the table counts it.
+
+After the later work on catching up and failover, the million failed again, and neither seed that we traced gave a wrong answer. One was a staged pack that a move
+had left behind: its push kept the turn for all its patience, so the ballot now ends early. The other we had just written ourselves: asking the witness early skipped
+a member that had acknowledged but seemed down. The 8,000 seeds of `go test` had passed with both. **With those fixed, at `94c470d`, seeds 1 to 1,000,000 all pass.**
 
 | | Count |
 |---|---|
