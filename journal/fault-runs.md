@@ -33,7 +33,45 @@ Two more runs of 115 s had eight faults on five nodes, one at a time and 8 to 12
 a slow disk, a full disk, a restart, and an empty disk. Neither gave a wrong answer. In the second no request failed.
 The first is [still open](#still-open).
 
-## What was found
+## The repeat, after the last changes
+
+Repair, catching up, the witness, the store's writing and the gateway changed after those runs. So they were repeated on fresh
+seeds, with the same machines and load, and each machine's own faults a little closer together.
+
+| Run | Commit | Seeds: load, faults | Faults | Pushes checked | Listings checked | Wrong answers | `verify` | 132 exports |
+|---|---|---|---|---|---|---|---|---|
+| 6, with old disks | 199bcee | 24283, 2347 | 121 | 498,731 | 961,479 | 0 | 3,010 equal, at the second try | identical |
+| 7, with empty disks | 731997a | 6496, 17921 | 135 | 542,147 | 1,063,163 | 0 | 3,010 equal | identical |
+
+The 256 faults were 23 power losses, 21 partitions (11 one-way), 6 slow and 10 full disks, 3 old and 6 empty disks, a stop to copy
+a disk, 10 drains, 2 added nodes, and 174 kills, stops, pauses and clock jumps.
+
+The faults overlap, so many requests failed: 29% of the fleet's in run 6 and 15% in run 7. These runs show safety, not availability.
+
+| Run | `busy` | No quorum | Timed out | Connection lost or refused | `starting` | Text not kept |
+|---|---|---|---|---|---|---|
+| 6 | 105,100 | 19,637 | 63,439 | 29,256 | 479 | 221,981 |
+| 7 | 192,729 | 34,953 | 6,964 | 7,116 | 0 | 362 |
+
+The report keeps a limited number of distinct texts, so half of run 6's failures could not be read.
+
+A second client ran beside the load. It made 2,828 swaps of two references through the API, retried each doubtful one with its
+`Idempotency-Key` (66 needed that), and read each back. The feeds held every swap once, in order. Its 128 acknowledged pushes by
+stock `git` were all in a final clone. Webhooks, SSH, backup, five replicas and `reopen` were not part of these runs.
+
+`RandomFaults` also ran on one machine, for 7 minutes a run:
+
+| Commit | Seed | Faults | Result |
+|---|---|---|---|
+| a29ef5f | 6231 | 451 | **Failed:** 5 requests were told `starting`. The fleet's history was sound; the storm's and the disks were not checked |
+| 199bcee | 33576 | 387 | **Failed:** 43 were told `starting`. No wrong answer in 150,355 pushes and 301,464 listings, and identical disks |
+| 731997a | 6231 again | 434 | Passed, with 176,024 pushes acknowledged. 4,771 were refused and 611 unknown, for a lost quorum or gateway |
+
+- **A gateway that had just restarted refused requests** with `starting`. Since 731997a they wait.
+- **A node does not start on a full disk.** It exits and says so. In run 6 nothing restarted one, so `status` and `verify` failed
+  until it was started, three minutes later. The systemd unit would have kept trying.
+
+## What the first runs found
 
 1. **A power loss made sound disks look old.** Housekeeping began as the store opened, and its writes raised the mark that
    messages carry. A peer then recalled a later mark than the one being examined. Two nodes gave up their disks, which closed
