@@ -55,7 +55,7 @@ Sockets now hold 256 KB unsent (`TCP_NOTSENT_LOWAT`), streams share their pings,
 the first 128 get a window of 64 KB. The socket option did nothing at first: Go listens with Multipath TCP, whose
 connections did not inherit it.
 
-**A storm on one repository is not solved.** 700 clients that push without pause saturated the five cores that
+**A storm on one repository was not solved here (see [speed.md](speed.md)).** 700 clients that push without pause saturated the five cores that
 the servers had, and other repositories' p99 was 299 ms for pushes and 129 ms for reads. The gateway shares out
 memory between repositories, but nothing shares out the processor.
 

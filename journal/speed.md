@@ -80,6 +80,17 @@ does not count ticks. **Wrong:** every process marked the node down after 190 to
 The rest was a race in the canvass. A member that had not yet noticed said that it was loyal, was never asked again, and the claimant waited out
 its 300 ms for the silent node's own answer. Loyal members are now asked again. On a shared machine the slowest push went from 506 and 519 ms to 249 and 298.
 
+## 8. Live pushes during repair
+
+While a returning node mends 5,000 repositories, the live p99 is over twice calm. **Guess:** 16 repairs at once double the nodes' work. **Not shown.**
+
+| Repairs at once beside live pushes | Current in, s | Live p99, ms | Calm p99, ms |
+|---|---|---|---|
+| 16 (kept) | 4.8, 2.9, 3.0 | 30, 21, 24 | 13, 11, 10 |
+| 4 | 5.4, 4.7, 4.4 | 26, 18, 28 | 9, 9, 9 |
+
+Next to look at: a third of the groups are handed back, each with a claim, five seconds after the node returns, which is inside the window.
+
 ## What is left
 
 At saturation 0.7 of 16 cores are idle, and the profile is flat. No item below is a fifth of the whole, so we stopped.

@@ -67,8 +67,10 @@ func (c *Client) rollCall(ctx context.Context, patience time.Duration) (map[stri
 		}
 		return errAllUp
 	}
-	wait, cancel := context.WithTimeout(ctx, patience)
+	// Not a deadline: gRPC would pass that to etcd, whose refusal can come before wait has ended.
+	wait, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer time.AfterFunc(patience, cancel).Stop()
 	if err = note(reply.Responses[1].GetResponseRange()); err == nil {
 		err = c.link.watch(wait, processKeys, reply.Header.Revision, note)
 	}
