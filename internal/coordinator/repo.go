@@ -87,7 +87,8 @@ func (r *repo) settle() {
 			if published, orphan := newest(answers); orphan != nil {
 				r.adopt(published, orphan)
 			} else {
-				r.reached(published)
+				r.state = published
+				r.proceed()
 			}
 		}
 		return true
@@ -120,12 +121,6 @@ func newest(answers []*protocol.Settled) (published *protocol.State, orphan *pro
 		}
 	}
 	return published, orphan
-}
-
-// reached takes a new committed state, and starts whatever that allows.
-func (r *repo) reached(state *protocol.State) {
-	r.state = state
-	r.proceed()
 }
 
 // proceed starts the ballots whose turn has come, and the next entry.

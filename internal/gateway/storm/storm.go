@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
+
+	"quorate/internal/wake"
 )
 
 const (
@@ -69,12 +71,7 @@ func (b *Brake) Admit(ctx context.Context, repo string) error {
 	if wait == 0 {
 		return nil
 	}
-	select {
-	case <-time.After(wait):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return wake.After(ctx, wait)
 }
 
 func (b *Brake) reserve(now time.Time, repo string) time.Duration {
