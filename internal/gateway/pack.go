@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 
 	"quorate/internal/bulk"
 	"quorate/internal/git"
@@ -21,29 +22,47 @@ const (
 
 var errSpool = errors.New("busy: this gateway cannot store a large pack now, try again shortly")
 
-// pack is a push's pack: none, inline, or in a spool until it is staged.
+// pack is a push's pack: none, inline, or in a spool.
 type pack struct {
 	about  *protocol.Pack
 	inline []byte
 	spool  bulk.Spool
+	// stagedFor is the configuration whose nodes were last sent the spool.
+	stagedFor *protocol.Config
+	// senders may read the spool after the push has ended.
+	senders sync.WaitGroup
 }
 
 // demote turns an inline pack into one that is staged.
 func (p *pack) demote() {
-	p.discard()
-	*p = pack{
-		about: &protocol.Pack{Hash: p.about.Hash, Size: p.about.Size, Staged: true},
-		spool: memorySpool{bytes.NewReader(p.inline)},
+	if p.spool == nil {
+		p.spool = loan{bytes.NewReader(p.inline), func() {}}
 	}
+	p.about, p.inline = &protocol.Pack{Hash: p.about.Hash, Size: p.about.Size, Staged: true}, nil
 }
 
-type memorySpool struct{ *bytes.Reader }
+// lend returns the spool, which stays open at least until the result is closed.
+func (p *pack) lend() bulk.Spool {
+	p.senders.Add(1)
+	return loan{p.spool, p.senders.Done}
+}
 
-func (memorySpool) Close() error { return nil }
+type loan struct {
+	io.ReaderAt
+	end func()
+}
+
+func (l loan) Close() error {
+	l.end()
+	return nil
+}
 
 func (p *pack) discard() {
 	if p.spool != nil {
-		p.spool.Close()
+		go func() {
+			p.senders.Wait()
+			p.spool.Close()
+		}()
 	}
 }
 

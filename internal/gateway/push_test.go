@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth"
+	"quorate/internal/bulk"
 	"quorate/internal/client"
 	"quorate/internal/config"
 	"quorate/internal/git"
@@ -283,3 +285,35 @@ func (n nowhere) Header() http.Header            { return http.Header(n) }
 func (nowhere) Write(p []byte) (int, error)      { return len(p), nil }
 func (nowhere) WriteHeader(status int)           { panic(status) }
 func (nowhere) SetWriteDeadline(time.Time) error { return nil }
+
+func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
+	refused, unknown := &client.Answer{Status: client.Refused, Reason: "no quorum"}, &client.Answer{Status: client.Unknown}
+	for name, scenario := range map[string]struct {
+		moves   bool
+		staging error
+		answer  *client.Answer
+		report  string
+		stages  int
+	}{
+		"while it is sent":             {true, bulk.ErrUnavailable, nil, "ok ", 2},
+		"before the vote":              {true, nil, refused, "ok ", 2},
+		"but not if it may apply":      {true, nil, unknown, "outcome unknown", 1},
+		"and not if nothing has moved": {false, nil, refused, "no quorum", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, large := newRig(t), packOf(1, protocol.MaxInlinePackBytes)
+			r.onStage = func(group *protocol.Config) error {
+				if r.answer = nil; group.Version > 1 {
+					return nil
+				}
+				if r.answer = scenario.answer; scenario.moves {
+					r.gateway.Map.Learn(&protocol.Config{Version: 2})
+				}
+				return scenario.staging
+			}
+			require.Contains(t, r.push(large, create(trunk)), scenario.report)
+			require.Equal(t, slices.Repeat([][]byte{large}, scenario.stages), r.staged)
+			r.requireNothingHeld()
+		})
+	}
+}

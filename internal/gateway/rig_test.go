@@ -38,6 +38,8 @@ type cluster struct {
 	refs     map[string][]byte
 	// answer, if set, is given to every push.
 	answer *client.Answer
+	// onStage, if set, is called as a pack is staged, and says how that ends.
+	onStage func(*protocol.Config) error
 	// locates counts what it says, and pushes and staged hold what arrived.
 	locates int
 	pushes  []*protocol.Push
@@ -100,12 +102,14 @@ func (c *cluster) Push(_ string, push *protocol.Push, _ []byte) client.Answer {
 	return decided(&protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED}, c.position)
 }
 
-func (c *cluster) Stage(_ context.Context, _ *protocol.Config, _ string, _ uint64, push *protocol.Push, pack bulk.Spool) error {
+func (c *cluster) Stage(_ context.Context, group *protocol.Config, _ string, _ uint64, push *protocol.Push, pack bulk.Spool) error {
 	defer pack.Close()
 	data, err := io.ReadAll(io.NewSectionReader(pack, 0, int64(push.Pack.Size)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.staged = append(c.staged, data)
+	if c.staged = append(c.staged, data); err == nil && c.onStage != nil {
+		return c.onStage(group)
+	}
 	return err
 }
 
@@ -134,6 +138,7 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access,
 		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
 	})
+	g.Map.Learn(&protocol.Config{Version: 1})
 	server := httptest.NewServer(g)
 	t.Cleanup(server.Close)
 	return &rig{c, t, g, server, admin.Secret, http.Header{}}

@@ -7,13 +7,14 @@ import (
 	"math"
 	"time"
 
+	"quorate/internal/bulk"
 	"quorate/internal/client"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
 const (
-	// maxAttempts bounds how often a push is submitted again because the repository's settings changed under it.
+	// maxAttempts bounds how often a push is submitted again because the repository's settings or members changed under it.
 	maxAttempts = 4
 	// An inline pack is checked in its turn, where one that expanded to more would hold up others.
 	maxInlineExpandedBytes = 32 << 20
@@ -78,18 +79,20 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 		if err := g.approve(ctx, w, view); err != nil {
 			return failed(err)
 		}
-		if err := g.stage(ctx, w, place); err != nil {
+		if err := g.stage(ctx, w, place); errors.Is(err, bulk.ErrUnavailable) && g.stranded(w) {
+			continue
+		} else if err != nil {
 			return failed(err)
 		}
 		if answer, final := g.submit(w, view.State.Meta); final {
 			return answer
 		}
 	}
-	return failed(errors.New("busy: the repository's settings keep changing, try again shortly"))
+	return failed(errors.New("busy: the repository's settings or members keep changing, try again shortly"))
 }
 
 // submit has the replicas vote on w. The answer is not final if meta, by which
-// w was let through, no longer holds, or if the pack may fare better staged.
+// w was let through, no longer holds, or if the pack may fare better staged, or staged anew.
 func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, final bool) {
 	push := g.submission(w)
 	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
@@ -105,7 +108,7 @@ func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, f
 			return answer, false
 		}
 	}
-	return answer, true
+	return answer, answer.Status != client.Refused || !g.stranded(w)
 }
 
 func (g *Gateway) submission(w *write) *protocol.Push {
@@ -132,14 +135,18 @@ func (g *Gateway) rules(pack *protocol.Pack) *protocol.Rules {
 
 var noSettings = &protocol.Settings{}
 
-// stage hands a spooled pack to the replicas, once.
+// stage hands a spooled pack to the replicas, once for each configuration of their group.
 func (g *Gateway) stage(ctx context.Context, w *write, place client.Place) error {
-	if !w.pack.about.GetStaged() || w.pack.spool == nil {
+	if !w.pack.about.GetStaged() || w.pack.stagedFor != nil && !g.stranded(w) {
 		return nil
 	}
-	spool := w.pack.spool
-	w.pack.spool = nil // Stage closes it.
-	return g.Bulk.Stage(ctx, g.Map.Config(g.Map.Group(w.repo)), w.repo, place.Position, g.submission(w), spool)
+	w.pack.stagedFor = g.Map.Config(g.Map.Group(w.repo))
+	return g.Bulk.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, g.submission(w), w.pack.lend())
+}
+
+// stranded reports whether the group has moved since w's pack was sent to it.
+func (g *Gateway) stranded(w *write) bool {
+	return w.pack.stagedFor != nil && w.pack.stagedFor != g.Map.Config(w.pack.stagedFor.Group)
 }
 
 func decided(outcome *protocol.Outcome, position uint64) client.Answer {
