@@ -56,7 +56,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 		case err != nil || file.IsDir() || ext == indexExt:
 			return err
 		case ext == packExt:
-			return judge(ctx, stock.RunNice(dir.git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
+			return dir.judge(ctx, stock.RunNice(dir.git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
 		default:
 			return verifyTrailer(path, v.h.format())
 		}
@@ -66,7 +66,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	}
 	cmd := dir.git().Command(ctx, "rev-list", "--objects", "--quiet", "--stdin")
 	cmd.Stdin = stock.Revisions(tips, nil)
-	return judge(ctx, stock.RunNice(cmd))
+	return dir.judge(ctx, stock.RunNice(cmd))
 }
 
 // verifyRecents is verifyObjects for a repository without packs, with no process.
@@ -98,12 +98,16 @@ func (v *View) verifyRecents(tips [][]byte) error {
 // starved matches how Git says that the machine ran short. That may befall every replica at once.
 var starved = regexp.MustCompile(`(?i)out of memory|cannot allocate memory|no space left|too many open files|temporarily unavailable`)
 
-// judge takes Git's own refusal for damage, but not its being stopped or starved.
-func judge(ctx context.Context, err error) error {
-	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.Exited() && ctx.Err() == nil && !starved.MatchString(err.Error()) {
-		return fmt.Errorf("%w: %w", git.ErrDamaged, err)
+// judge takes Git's own refusal for damage, but not its being stopped, starved or broken.
+func (d *GitDir) judge(ctx context.Context, err error) error {
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || !exit.Exited() || starved.MatchString(err.Error()) {
+		return err
 	}
-	return err
+	// Git exits alike for every fault, so see whether it can do what needs no object.
+	if stock.Run(d.git().Command(ctx, "rev-parse", "--git-dir")) != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", git.ErrDamaged, err)
 }
 
 // verifyTrailer checks a file that ends in its own checksum, as Git's indexes do.

@@ -56,6 +56,9 @@ func (g Git) Command(ctx context.Context, args ...string) *exec.Cmd {
 	raiseStackLimit()
 	cmd := exec.CommandContext(ctx, "git", args...)
 	cmd.Env = g.environment()
+	if filepath.IsAbs(g.Dir) {
+		cmd.Dir = "/" // Git dies in a working folder that has been removed.
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = pipeGrace

@@ -53,3 +53,12 @@ func TestCancellingEndsGitsChildrenToo(t *testing.T) {
 	require.NoError(t, err)
 	require.Error(t, cmd.Wait())
 }
+
+func TestGitRunsAfterTheWorkingFolderIsRemoved(t *testing.T) {
+	g, gone := stock.Git{Dir: t.TempDir()}, t.TempDir()
+	require.NoError(t, stock.Init(g.Dir, git.SHA1, "refs/heads/main"))
+	t.Chdir(gone)
+	require.NoError(t, os.Remove(gone))
+	_, err := g.Output(t.Context(), nil, "rev-list", "--all")
+	require.NoError(t, err)
+}

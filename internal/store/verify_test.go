@@ -1,0 +1,23 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+)
+
+func TestAGitThatCannotRunShowsNoDamage(t *testing.T) {
+	n, client := started(t, Options{})
+	client.Commit("large", "new", "content")
+	n.stageHead(demo, client).commit()
+	broken := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(broken, "git"), []byte("#!/bin/sh\nexit 127\n"), 0o700))
+	t.Setenv("PATH", broken)
+	err := n.view(demo).Verify(t.Context())
+	require.Error(t, err)
+	require.NotErrorIs(t, err, git.ErrDamaged)
+}
