@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/git/gittest"
 )
 
 func TestAGitThatCannotRunShowsNoDamage(t *testing.T) {
-	n, client := started(t, Options{})
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	n.create(demo, git.SHA1)
 	client.Commit("large", "new", "content")
 	n.stageHead(demo, client).commit()
 	broken := t.TempDir()
