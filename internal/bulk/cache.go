@@ -84,6 +84,12 @@ func newCache(dir string, maxBytes int64, freeBytes func() int64) *cache {
 	return c
 }
 
+func (c *cache) has(key cacheKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.answers.Contains(key)
+}
+
 // open returns a reader, which must be closed. If the answer is fresh, the caller must write and end it.
 func (c *cache) open(repo string, key cacheKey) (r *reader, fresh bool) {
 	c.mu.Lock()

@@ -80,13 +80,24 @@ func (g *gate) leave(w *waiter) {
 	g.admit()
 }
 
+// hasRoom reports whether work for repo would start at once.
+func (g *gate) hasRoom(repo string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.fits(repo)
+}
+
+func (g *gate) fits(repo string) bool {
+	return g.taken < g.slots && g.holding[repo] < g.slots-g.slots/4
+}
+
 // admit fills at most one slot, which is all that one join or leave can allow.
 func (g *gate) admit() {
-	if g.taken == g.slots || len(g.waiters) == 0 {
+	if len(g.waiters) == 0 {
 		return
 	}
 	w := slices.MinFunc(g.waiters, func(a, b *waiter) int { return g.holding[a.repo] - g.holding[b.repo] })
-	if g.holding[w.repo] < g.slots-g.slots/4 {
+	if g.fits(w.repo) {
 		g.waiters = slices.DeleteFunc(g.waiters, func(other *waiter) bool { return other == w })
 		g.taken++
 		g.holding[w.repo]++

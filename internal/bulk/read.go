@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// get secondPatience, once the others have failed too.
 	firstPatience  = 250 * time.Millisecond
 	secondPatience = awaitFor + 2*time.Second
+	// A node that says it is busy after this long has had the read wait for a turn.
+	waitedAfter = time.Second
 
 	refsPerPart    = 2048
 	entriesPerPart = 16
@@ -30,26 +33,34 @@ var errSlow = errors.New("slow to take up the read")
 
 // read is a stream that any of a repository's replicas could give.
 type read[T any] struct {
-	open func(context.Context, bulkpb.BulkClient) (grpc.ServerStreamingClient[T], error)
+	// open is told whether the node is asked for the second time.
+	open func(_ context.Context, _ bulkpb.BulkClient, again bool) (grpc.ServerStreamingClient[T], error)
 	// consume reports whether another node could start over if it fails.
 	consume func(next func() (*T, error)) (retry bool, err error)
 }
 
-// fromAny asks one node after another until one succeeds, or it is too late to start over.
+// fromAny asks one node after another until one succeeds, or it is too late to
+// start over. It then returns to those that were slow or busy, and waits for a turn at one.
 func (r read[T]) fromAny(ctx context.Context, c *Client, nodes []string) error {
 	var failures []error
 	queue := slices.Clone(nodes)
 	for i := 0; i < len(queue); i++ {
-		patience := firstPatience
-		if i >= len(nodes) || i == len(queue)-1 {
+		again, patience, began := i >= len(nodes), firstPatience, time.Now()
+		if again { // At random, so that a burst waits at all of them.
+			other := i + rand.IntN(len(queue)-i)
+			queue[i], queue[other] = queue[other], queue[i]
+		}
+		if again || i == len(queue)-1 {
 			patience = secondPatience
 		}
-		switch retry, err := r.from(ctx, c, queue[i], patience); {
+		switch retry, err := r.from(ctx, c, queue[i], again, patience); {
 		case err == nil || !retry || ctx.Err() != nil:
 			return err
 		case errors.Is(err, ErrGeneration):
 			return ErrGeneration
-		case errors.Is(err, errSlow) && patience == firstPatience:
+		case errors.Is(err, ErrBusy) && time.Since(began) >= waitedAfter:
+			return ErrBusy
+		case errors.Is(err, ErrBusy) && !again, errors.Is(err, errSlow) && patience == firstPatience:
 			queue = append(queue, queue[i])
 		default:
 			failures = append(failures, err)
@@ -58,7 +69,7 @@ func (r read[T]) fromAny(ctx context.Context, c *Client, nodes []string) error {
 	return unavailable(failures)
 }
 
-func (r read[T]) from(ctx context.Context, c *Client, node string, patience time.Duration) (retry bool, err error) {
+func (r read[T]) from(ctx context.Context, c *Client, node string, again bool, patience time.Duration) (retry bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	giveUp := func() { cancel(errSlow) }
@@ -71,7 +82,7 @@ func (r read[T]) from(ctx context.Context, c *Client, node string, patience time
 	}
 	defer c.reads.Add(-1)
 	err = c.call(ctx, to, func(ctx context.Context, stub bulkpb.BulkClient) error {
-		stream, err := r.open(ctx, stub)
+		stream, err := r.open(ctx, stub, again)
 		if err != nil {
 			return err
 		}
@@ -107,7 +118,7 @@ func (s Source) request() *bulkpb.ReadRequest { return &bulkpb.ReadRequest{Repo:
 func (c *Client) Refs(ctx context.Context, from Source) (*protocol.State, []*protocol.Ref, error) {
 	var snapshot *protocol.Snapshot
 	err := read[protocol.Snapshot]{
-		open: func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
+		open: func(ctx context.Context, stub bulkpb.BulkClient, _ bool) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
 			return stub.Refs(ctx, from.request())
 		},
 		consume: func(next func() (*protocol.Snapshot, error)) (retry bool, err error) {

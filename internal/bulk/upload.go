@@ -42,12 +42,13 @@ var clientsFault = regexp.MustCompile(`fatal: ((?:git upload-pack: (not our ref|
 	`no commits selected|mismatched object format|multiple filter|the remote end hung up).*)`)
 
 // UploadPack writes stock Git's answer to w, which may be Git's refusal. If it
-// fails before the first byte, every node was tried.
+// fails before the first byte, no other node would do.
 func (c *Client) UploadPack(ctx context.Context, from Source, upload Upload, w io.Writer) error {
-	request := &bulkpb.UploadRequest{At: from.request(), Generation: upload.Generation, Version: uint32(upload.Version), Body: upload.Request}
 	return read[bulkpb.Chunk]{
-		open: func(ctx context.Context, stub bulkpb.BulkClient) (grpc.ServerStreamingClient[bulkpb.Chunk], error) {
-			return stub.UploadPack(ctx, request)
+		open: func(ctx context.Context, stub bulkpb.BulkClient, again bool) (grpc.ServerStreamingClient[bulkpb.Chunk], error) {
+			return stub.UploadPack(ctx, &bulkpb.UploadRequest{
+				At: from.request(), Generation: upload.Generation, Version: uint32(upload.Version), Body: upload.Request, Impatient: !again,
+			})
 		},
 		consume: func(next func() (*bulkpb.Chunk, error)) (retry bool, err error) {
 			retry = true
@@ -77,6 +78,9 @@ func (s *service) UploadPack(request *bulkpb.UploadRequest, stream grpc.ServerSt
 		return err
 	}); err != nil {
 		return err
+	}
+	if u.Impatient && !s.cache.has(key) && !s.uploads.hasRoom(u.At.Repo) {
+		return ErrBusy
 	}
 	r, fresh := s.cache.open(u.At.Repo, key)
 	defer r.close()

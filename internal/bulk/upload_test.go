@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -253,20 +253,77 @@ func TestLongListingWithNamesThatAreNotUTF8(t *testing.T) {
 	require.True(t, state.Holds(refs))
 }
 
-func TestReadLeavesANodeThatGoesSilentBeforeItsFirstByte(t *testing.T) {
+// fill takes all of a node's turns, for which a read then waits so long.
+func (n *node) fill(wait time.Duration) {
+	uploads := n.server.service.uploads
+	uploads.mu.Lock()
+	defer uploads.mu.Unlock()
+	uploads.taken, uploads.wait = uploads.slots, wait
+}
+
+func (n *node) hasWaiter() bool {
+	uploads := n.server.service.uploads
+	uploads.mu.Lock()
+	defer uploads.mu.Unlock()
+	return len(uploads.waiters) > 0
+}
+
+func TestReadTakesAFreeTurnRatherThanWait(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, git.SHA1)
 	tip := c.commit(100)
 	c.push(main, c.a, c.b)
-	uploads := c.b.server.service.uploads
-	uploads.taken = uploads.slots
-	go func() {
-		assert.Eventually(t, func() bool {
-			uploads.mu.Lock()
-			defer uploads.mu.Unlock()
-			return len(uploads.waiters) > 0
-		}, patience, time.Millisecond)
-		c.b.allowance.Store(0)
-	}()
+	c.b.fill(time.Hour)
 	require.EqualValues(t, 3, c.objectsIn(fetchOf(tip), "b", "a"))
+}
+
+func TestReadWaitsAtOnlyOneOfTheBusyNodes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	tip := c.commit(100)
+	c.push(main, c.nodes...)
+	for _, n := range c.nodes {
+		n.fill(waitedAfter)
+	}
+	var read errgroup.Group
+	read.Go(func() error {
+		return c.gateway.UploadPack(t.Context(), c.source("a", "b", "c"), fetchOf(tip), io.Discard)
+	})
+	first := c.awaitWaiter()
+	for _, n := range c.nodes {
+		if n != first {
+			n.fill(time.Hour)
+		}
+	}
+	require.ErrorIs(t, read.Wait(), ErrBusy)
+}
+
+func (c *cluster) awaitWaiter() *node {
+	i := -1
+	require.Eventually(c.t, func() bool {
+		i = slices.IndexFunc(c.nodes, (*node).hasWaiter)
+		return i >= 0
+	}, patience, time.Millisecond)
+	return c.nodes[i]
+}
+
+func TestReadLeavesANodeThatGoesSilentWhileItWaits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	tip := c.commit(100)
+	c.push(main, c.a, c.b)
+	c.a.fill(time.Hour)
+	c.b.fill(time.Hour)
+	var read errgroup.Group
+	read.Go(func() error { return c.gateway.UploadPack(t.Context(), c.source("a", "b"), fetchOf(tip), io.Discard) })
+	first := c.awaitWaiter()
+	first.allowance.Store(0)
+	for _, n := range c.nodes {
+		if uploads := n.server.service.uploads; n != first {
+			uploads.mu.Lock()
+			uploads.taken = 0
+			uploads.mu.Unlock()
+		}
+	}
+	require.NoError(t, read.Wait())
 }

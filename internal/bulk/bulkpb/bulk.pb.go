@@ -61,8 +61,10 @@ func (*Empty) Descriptor() ([]byte, []int) {
 }
 
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Where in a copied pack the data starts. An older node says nothing, and sends the whole pack.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *Chunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Chunk) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
 }
 
 // The first request has no data, and the others nothing else.
@@ -279,11 +288,13 @@ func (x *ReadRequest) GetMin() uint64 {
 }
 
 type UploadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *ReadRequest           `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Version       uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Body          []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	At         *ReadRequest           `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Version    uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Body       []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// Asks to be told at once, rather than to wait, if no turn is free.
+	Impatient     bool `protobuf:"varint,5,opt,name=impatient,proto3" json:"impatient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,10 +357,19 @@ func (x *UploadRequest) GetBody() []byte {
 	return nil
 }
 
+func (x *UploadRequest) GetImpatient() bool {
+	if x != nil {
+		return x.Impatient
+	}
+	return false
+}
+
 type CopyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Pack          *protocol.Pack         `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Pack  *protocol.Pack         `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	// How much of the pack the caller has.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +416,13 @@ func (x *CopyRequest) GetPack() *protocol.Pack {
 		return x.Pack
 	}
 	return nil
+}
+
+func (x *CopyRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
 }
 
 type ObjectsRequest struct {
@@ -802,9 +829,10 @@ var File_internal_bulk_bulkpb_bulk_proto protoreflect.FileDescriptor
 const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/bulk/bulkpb/bulk.proto\x12\fquorate.bulk\x1a\x1dinternal/protocol/state.proto\"\a\n" +
-	"\x05Empty\"\x1b\n" +
+	"\x05Empty\"3\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"y\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"y\n" +
 	"\fStageRequest\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.quorate.bulk.ReadRequestR\x02at\x12*\n" +
 	"\x04push\x18\x02 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
@@ -815,17 +843,19 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"3\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x10\n" +
-	"\x03min\x18\x02 \x01(\x04R\x03min\"\x88\x01\n" +
+	"\x03min\x18\x02 \x01(\x04R\x03min\"\xa6\x01\n" +
 	"\rUploadRequest\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.quorate.bulk.ReadRequestR\x02at\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\"M\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12\x1c\n" +
+	"\timpatient\x18\x05 \x01(\bR\timpatient\"e\n" +
 	"\vCopyRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12*\n" +
-	"\x04pack\x18\x02 \x01(\v2\x16.quorate.protocol.PackR\x04pack\"z\n" +
+	"\x04pack\x18\x02 \x01(\v2\x16.quorate.protocol.PackR\x04pack\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"z\n" +
 	"\x0eObjectsRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05shelf\x18\x02 \x01(\x04R\x05shelf\x12\x14\n" +

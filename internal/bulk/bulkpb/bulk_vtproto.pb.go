@@ -41,6 +41,7 @@ func (m *Chunk) CloneVT() *Chunk {
 		return (*Chunk)(nil)
 	}
 	r := new(Chunk)
+	r.Offset = m.Offset
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -131,6 +132,7 @@ func (m *UploadRequest) CloneVT() *UploadRequest {
 	r.At = m.At.CloneVT()
 	r.Generation = m.Generation
 	r.Version = m.Version
+	r.Impatient = m.Impatient
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -153,6 +155,7 @@ func (m *CopyRequest) CloneVT() *CopyRequest {
 	}
 	r := new(CopyRequest)
 	r.Repo = m.Repo
+	r.Offset = m.Offset
 	if rhs := m.Pack; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Pack }); ok {
 			r.Pack = vtpb.CloneVT()
@@ -372,6 +375,9 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 	if string(this.Data) != string(that.Data) {
 		return false
 	}
+	if this.Offset != that.Offset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -476,6 +482,9 @@ func (this *UploadRequest) EqualVT(that *UploadRequest) bool {
 	if string(this.Body) != string(that.Body) {
 		return false
 	}
+	if this.Impatient != that.Impatient {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -500,6 +509,9 @@ func (this *CopyRequest) EqualVT(that *CopyRequest) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Pack, that.Pack) {
+		return false
+	}
+	if this.Offset != that.Offset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -791,6 +803,11 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Offset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
 		copy(dAtA[i:], m.Data)
@@ -998,6 +1015,16 @@ func (m *UploadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Impatient {
+		i--
+		if m.Impatient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Body) > 0 {
 		i -= len(m.Body)
 		copy(dAtA[i:], m.Body)
@@ -1057,6 +1084,11 @@ func (m *CopyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Offset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Pack != nil {
 		if vtmsg, ok := interface{}(m.Pack).(interface {
@@ -1498,6 +1530,9 @@ func (m *Chunk) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Offset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1587,6 +1622,9 @@ func (m *UploadRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Impatient {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1610,6 +1648,9 @@ func (m *CopyRequest) SizeVT() (n int) {
 			l = proto.Size(m.Pack)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Offset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1882,6 +1923,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2429,6 +2489,26 @@ func (m *UploadRequest) UnmarshalVT(dAtA []byte) error {
 				m.Body = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Impatient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Impatient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2556,6 +2636,25 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
