@@ -34,7 +34,7 @@ annotated tags for include-tag, and all of them for `deepen-not` and `deepen-rel
 ## Resuming a long copy
 
 Resuming by byte offset needs the same source to keep the same bytes, so it fails when the cut was
-that source's crash, and it leaves a partial file on the target. It was not built.
+that source's crash, and it leaves a partial file on the target. It was not built for snapshots.
 
 Instead the source lists milestones, oldest first: commits, and blobs of over 1 MB so that one huge
 commit can be cut too. The target asks for about 64 MB of them at a time, and stores each pack before
@@ -45,5 +45,8 @@ the next. Whatever it holds is left out of any later copy, from any node, after 
 | In one pack | 24 s | 293 MB |
 | In 64 MB slices | 34 s | 293 MB |
 
-Slices cost time, and no bytes. That is the price of never losing more than one of them. A single
-commit of very many small files is still one slice.
+Slices cost time, and no bytes. That is the price of never losing more than one of them. Past a
+commit's first 4 MB its small blobs are milestones too, up to two million in a copy.
+
+A staged pack is the exception. Every node holds it byte for byte as the client sent it, and the push names
+its hash, so that copy does resume by offset, from any node, until the target restarts.

@@ -49,12 +49,14 @@ func (b *budget) spend(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// pace returns a writer to stream that keeps within the budget.
-func (b *budget) pace(stream grpc.ServerStreamingServer[bulkpb.Chunk]) chunkWriter {
+// pace returns a writer to stream that keeps within the budget, for data that starts at offset.
+func (b *budget) pace(stream grpc.ServerStreamingServer[bulkpb.Chunk], offset uint64) chunkWriter {
 	return func(data []byte) error {
 		if err := b.spend(stream.Context(), len(data)); err != nil {
 			return err
 		}
-		return stream.Send(&bulkpb.Chunk{Data: data})
+		chunk := &bulkpb.Chunk{Data: data, Offset: offset}
+		offset += uint64(len(data))
+		return stream.Send(chunk)
 	}
 }

@@ -204,10 +204,12 @@ func pushOf(pack []byte) *protocol.Push {
 }
 
 // commit adds a file of so many bytes that do not compress.
-func (c *cluster) commit(size int) git.ID {
+func (c *cluster) commit(size int) git.ID { return c.work.Commit("add", rand.Text(), noise(size)) }
+
+func noise(size int) string {
 	data := make([]byte, size)
 	_, _ = rand.Read(data)
-	return c.work.Commit("add", rand.Text(), string(data))
+	return string(data)
 }
 
 func (c *cluster) source(nodes ...string) Source {

@@ -28,18 +28,25 @@ type peers struct {
 // Peers returns the means to copy into a node's store. Close ends its copies.
 func (c *Client) Peers(into *store.Store) replica.Peers { return &peers{c, into, sliceBytes} }
 
+// CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
 func (p *peers) CopyPack(node, repo string, push *protocol.Push) error {
+	received, err := p.store.Received(p.ctx, repo, push.Pack)
+	if err != nil {
+		return err
+	}
 	return p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
-		stream, err := stub.CopyPack(ctx, &bulkpb.CopyRequest{Repo: repo, Pack: push.Pack})
+		stream, err := stub.CopyPack(ctx, &bulkpb.CopyRequest{Repo: repo, Pack: push.Pack, Offset: received})
 		if err != nil {
 			return err
 		}
 		// The source may be waiting for a Stage, and ours would hold up the gateway's.
-		pack := readChunks(stream)
-		if err := pack.fill(); err != nil {
+		first, err := stream.Recv()
+		if err != nil {
 			return err
 		}
-		return stage(ctx, p.store, repo, push, pack)
+		pack := readChunks(stream)
+		pack.data = first.Data
+		return stagedBy(pack, p.store.Resume(ctx, repo, push, first.Offset, pack))
 	})
 }
 

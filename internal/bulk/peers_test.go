@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -36,6 +37,21 @@ func TestCopyPack(t *testing.T) {
 	require.ErrorIs(t, c.b.peers.CopyPack("a", repo, pushOf(pack)), replica.ErrNoPack)
 	require.NoError(t, c.a.store.Stage(t.Context(), repo, pushOf(pack), bytes.NewReader(pack)))
 	require.NoError(t, c.b.peers.CopyPack("a", repo, pushOf(pack)))
+	require.True(t, c.hasStaged(c.b, pack))
+}
+
+func TestCopyPackThatIsCutOffResumes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	c.commit(4 << 20)
+	pack := c.work.Pack("main")
+	for _, n := range []*node{c.a, c.c} {
+		require.NoError(t, n.store.Stage(t.Context(), repo, pushOf(pack), bytes.NewReader(pack)))
+	}
+	c.c.allowance.Store(3 << 20)
+	require.ErrorIs(t, c.b.peers.CopyPack("c", repo, pushOf(pack)), errSilent)
+	require.NoError(t, c.b.peers.CopyPack("a", repo, pushOf(pack)))
+	require.Less(t, c.a.sent.Load(), int64(2<<20))
 	require.True(t, c.hasStaged(c.b, pack))
 }
 
@@ -87,7 +103,7 @@ func TestSnapshotOfAnotherGenerationOrATombstone(t *testing.T) {
 }
 
 func TestSnapshotThatIsCutOffResumes(t *testing.T) {
-	const total = 12 << 20
+	const total = 18 << 20
 	for name, build := range map[string]func(*cluster){
 		"many commits": func(c *cluster) {
 			for range 24 {
@@ -99,6 +115,13 @@ func TestSnapshotThatIsCutOffResumes(t *testing.T) {
 				c.commit(total / 6)
 			}
 			c.work.Git("reset", c.work.Git("commit-tree", "-m", "all", "main^{tree}"))
+		},
+		"one commit of small files": func(c *cluster) {
+			var files []string
+			for range 200 {
+				files = append(files, rand.Text(), noise(total/200))
+			}
+			c.work.Commit("all", files...)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,8 +19,14 @@ import (
 	"quorate/internal/store"
 )
 
-// milestoneBytes is the least that a milestone adds.
-const milestoneBytes = 1 << 20
+const (
+	// milestoneBytes is the least that a milestone adds, outside a huge commit.
+	milestoneBytes = 1 << 20
+	// Once a commit has brought hugeCommitBytes, each of its further blobs is a
+	// milestone, for as long as the list and the haves that it becomes fit a message.
+	hugeCommitBytes = 4 << 20
+	maxMilestones   = 1 << 21
+)
 
 func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bulkpb.Milestones, error) {
 	plan := &bulkpb.Milestones{}
@@ -77,7 +83,7 @@ func milestones(ctx context.Context, view *store.View, wants, haves [][]byte) (i
 }
 
 // pickMilestones reads a list in which each commit is followed by the objects
-// that it brings. A large blob is a milestone of its own, so that even one huge commit can be cut.
+// that it brings. Blobs can be milestones too, so that even one huge commit can be cut.
 func pickMilestones(objects io.Reader) (items []*bulkpb.Milestone, err error) {
 	var commit []byte
 	var pending uint64
@@ -93,7 +99,7 @@ func pickMilestones(objects io.Reader) (items []*bulkpb.Milestone, err error) {
 			return nil, err
 		}
 		switch kind := string(fields[1]); {
-		case kind == "blob" && size >= milestoneBytes:
+		case kind == "blob" && (size >= milestoneBytes || pending >= hugeCommitBytes && len(items) < maxMilestones):
 			items = append(items, &bulkpb.Milestone{Id: id, Bytes: size})
 			continue
 		case kind == "commit":

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"google.golang.org/grpc"
 
@@ -25,7 +26,10 @@ func (s *service) CopyPack(request *bulkpb.CopyRequest, stream grpc.ServerStream
 		return err
 	}
 	defer pack.Close()
-	return s.budget.pace(stream).copyFrom(pack)
+	if _, err := io.CopyN(io.Discard, pack, int64(request.Offset)); err != nil {
+		return err
+	}
+	return s.budget.pace(stream, request.Offset).copyFrom(pack)
 }
 
 // Snapshot does not wait for the replica to be current: a published state is true, however old.
@@ -49,7 +53,7 @@ func (s *service) Objects(request *bulkpb.ObjectsRequest, stream grpc.ServerStre
 	ctx := stream.Context()
 	return s.budget.do(ctx, request.Repo, func() error {
 		return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
-			w := bufio.NewWriterSize(s.budget.pace(stream), chunkBytes)
+			w := bufio.NewWriterSize(s.budget.pace(stream, 0), chunkBytes)
 			if err := view.WritePack(ctx, w, wants, haves); err != nil {
 				return err
 			}

@@ -13,7 +13,6 @@ import (
 	"quorate/internal/bulk/bulkpb"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/store"
 )
 
 const (
@@ -144,7 +143,7 @@ func (s *service) Stage(stream grpc.ClientStreamingServer[bulkpb.StageRequest, b
 		request, err := stream.Recv()
 		return request.GetData(), err
 	}}
-	err = s.stages.do(ctx, repo, func() error { return stage(ctx, s.Store, repo, first.Push, pack) })
+	err = s.stages.do(ctx, repo, func() error { return stagedBy(pack, s.Store.Stage(ctx, repo, first.Push, pack)) })
 	staged := &bulkpb.Staged{Disk: s.Store.Mark().GetDisk()}
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		staged.Verdict, staged.Reason = rejection.Verdict, rejection.Reason
@@ -155,9 +154,9 @@ func (s *service) Stage(stream grpc.ClientStreamingServer[bulkpb.StageRequest, b
 	return stream.SendAndClose(staged)
 }
 
-// stage counts a pack whose edge is missing as staged. The replica borrows what it lacks before it votes.
-func stage(ctx context.Context, into *store.Store, repo string, push *protocol.Push, pack *chunkReader) error {
-	err := into.Stage(ctx, repo, push, pack)
+// stagedBy returns the outcome of staging. It counts a pack whose edge is missing
+// as staged: the replica borrows what it lacks before it votes.
+func stagedBy(pack *chunkReader, err error) error {
 	if _, missing := errors.AsType[*git.Missing](err); missing {
 		return nil
 	}

@@ -22,11 +22,16 @@ var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 // Import durably adds a peer's pack, which may be thin, to a shelf, which need
 // not be the published one. It fails unless all that the pack refers to is in it or on that shelf.
 func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format protocol.ObjectFormat, data io.Reader) error {
-	raw, _, err := s.spool(data)
+	raw := s.path(tempDir, uniqueName())
+	spooled, err := os.OpenFile(raw+packExt, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	defer removePack(raw)
+	_, err = s.spool(spooled, data)
+	if err := errors.Join(err, spooled.Close()); err != nil {
+		return err
+	}
 	v, err := s.Read(repo)
 	if err != nil {
 		return err

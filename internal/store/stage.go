@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -25,6 +26,34 @@ const spoolStepBytes = 8 << 20
 // the push's fault. After a *git.Missing the pack is kept, though not
 // durably, and View.Check tries again.
 func (s *Store) Stage(ctx context.Context, repo string, push *protocol.Push, data io.Reader) error {
+	return s.stage(ctx, repo, push, func(p *stagedPack) error {
+		defer p.dropPartial()
+		return s.receive(p, push.Pack, 0, data)
+	})
+}
+
+// Resume is Stage for a copy whose data starts at an offset, which is at most
+// what Received says. If the copy is cut off, what arrived stays for the next.
+func (s *Store) Resume(ctx context.Context, repo string, push *protocol.Push, offset uint64, data io.Reader) error {
+	return s.stage(ctx, repo, push, func(p *stagedPack) error { return s.receive(p, push.Pack, offset, data) })
+}
+
+// Received returns how many bytes of a pack Resume can do without. That is never all.
+func (s *Store) Received(ctx context.Context, repo string, pack *protocol.Pack) (uint64, error) {
+	p, err := s.staging.take(ctx, repo, pack)
+	if err != nil {
+		return 0, err
+	}
+	defer p.release()
+	if p.partial != "" {
+		if info, err := os.Stat(p.partial + packExt); err == nil {
+			return min(uint64(info.Size()), pack.Size-1), nil
+		}
+	}
+	return 0, nil
+}
+
+func (s *Store) stage(ctx context.Context, repo string, push *protocol.Push, receive func(*stagedPack) error) error {
 	if len(push.Pack.GetHash()) != sha256.Size {
 		return errors.New("the push describes no pack")
 	}
@@ -41,7 +70,7 @@ func (s *Store) Stage(ctx context.Context, repo string, push *protocol.Push, dat
 		p.discard()
 	}
 	if p.raw == "" {
-		if p.raw, err = s.receive(push.Pack, data); err != nil {
+		if err := receive(p); err != nil {
 			return err
 		}
 	}
@@ -60,43 +89,50 @@ func (s *Store) Stage(ctx context.Context, repo string, push *protocol.Push, dat
 	return v.finishStaging(s.intake(repo, source), push, p)
 }
 
-// receive writes a pack to the scratch folder, and returns its name.
-func (s *Store) receive(pack *protocol.Pack, data io.Reader) (string, error) {
-	if err := s.space.admit(pack.Size); err != nil {
-		return "", err
+// receive adds data to the first offset bytes of p's partial file, and makes that its raw one.
+func (s *Store) receive(p *stagedPack, pack *protocol.Pack, offset uint64, data io.Reader) error {
+	if err := s.space.admit(pack.Size - offset); err != nil {
+		p.dropPartial()
+		return err
 	}
+	p.partial = cmp.Or(p.partial, s.path(tempDir, uniqueName()))
+	file, err := os.OpenFile(p.partial+packExt, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	hash := sha256.New()
-	base, size, err := s.spool(io.TeeReader(io.LimitReader(data, int64(pack.Size)+1), hash))
-	if err == nil && (size != pack.Size || !bytes.Equal(hash.Sum(nil), pack.Hash)) {
-		removePack(base)
-		return "", errors.New("the pack that arrived is not the one that the push describes")
+	if _, err := io.CopyN(hash, file, int64(offset)); err != nil {
+		p.dropPartial()
+		return fmt.Errorf("the start of the pack is gone: %w", err)
 	}
-	return base, err
+	size, err := s.spool(file, io.TeeReader(io.LimitReader(data, int64(pack.Size-offset)+1), hash))
+	if err != nil {
+		return err
+	}
+	if offset+size != pack.Size || !bytes.Equal(hash.Sum(nil), pack.Hash) {
+		p.dropPartial()
+		return errors.New("the pack that arrived is not the one that the push describes")
+	}
+	p.raw, p.partial = p.partial, ""
+	return file.Truncate(int64(pack.Size)) // An earlier source may have sent too much.
 }
 
-// spool copies a pack to the scratch folder for as long as there is space.
-func (s *Store) spool(data io.Reader) (base string, size uint64, err error) {
-	base = s.path(tempDir, uniqueName())
-	err = writeFile(base+packExt, func(file io.Writer) error {
-		for {
-			n, err := io.CopyN(file, data, spoolStepBytes)
-			if err == nil {
-				err = syncPath(base + packExt)
-			}
-			size += uint64(n)
-			s.space.free.Add(-n)
-			if err == io.EOF { //nolint:errorlint // Only the bare error is the stream's end.
-				return nil
-			} else if err := errors.Join(err, s.space.admit(0)); err != nil {
-				return err
-			}
+// spool copies a pack to a scratch file for as long as there is space.
+func (s *Store) spool(file *os.File, data io.Reader) (size uint64, _ error) {
+	for {
+		n, err := io.CopyN(file, data, spoolStepBytes)
+		if err == nil {
+			err = file.Sync()
 		}
-	})
-	if err != nil {
-		removePack(base)
-		return "", 0, err
+		size += uint64(n)
+		s.space.free.Add(-n)
+		if err == io.EOF { //nolint:errorlint // Only the bare error is the stream's end.
+			return size, nil
+		} else if err := errors.Join(err, s.space.admit(0)); err != nil {
+			return size, err
+		}
 	}
-	return base, size, nil
 }
 
 // finishStaging checks a raw pack. It goes on if the sender leaves, as the run will want the result.

@@ -26,11 +26,13 @@ type stagedPack struct {
 	// key is the repository's file name and the pack's hash.
 	key     string
 	arrived time.Time
-	// turn is held by whoever works on it, and guards the next four fields.
+	// turn is held by whoever works on it, and guards the next five fields.
 	turn chan struct{}
 	// raw is the name of a pack in the scratch folder that arrived whole, but
 	// lacks a delta's base. Ready is that of one that is checked and durable.
 	raw, ready string
+	// partial is the name of what a copy brought to the scratch folder before it was cut off.
+	partial string
 	// A thin pack was completed from one shelf, and is good only for that.
 	shelf  uint64
 	format git.Format
@@ -43,12 +45,19 @@ type stagedPack struct {
 func (p *stagedPack) release() { <-p.turn }
 
 func (p *stagedPack) discard() {
-	for _, base := range []string{p.raw, p.ready} {
+	for _, base := range []string{p.partial, p.raw, p.ready} {
 		if base != "" {
 			removePack(base)
 		}
 	}
-	p.raw, p.ready = "", ""
+	p.partial, p.raw, p.ready = "", "", ""
+}
+
+func (p *stagedPack) dropPartial() {
+	if p.partial != "" {
+		removePack(p.partial)
+	}
+	p.partial = ""
 }
 
 type staging struct {
