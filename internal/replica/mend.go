@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	pullPatience = 2 * time.Second
+	// A pull goes to a second source as well after pullHedge, as the first may have a stalled disk.
+	pullHedge, pullPatience = 200 * time.Millisecond, 2 * time.Second
 	// How far behind a replica may be and catch up by entries. It has to run
 	// landings one at a time, so it would never gain on a storm of them.
 	maxReplayedPushes, maxReplayedLandings = 200_000, 2048
@@ -144,11 +145,8 @@ func (p *repo) fruitless(source string, sources int) {
 
 func (p *repo) pull(source string, after uint64, sources int) {
 	p.pulling = true
-	m := &protocol.Message{
-		To: protocol.Role_REPLICA, From: protocol.Role_REPLICA, Group: p.group.id, Repo: p.name,
-		Body: &protocol.Message_Pull{Pull: &protocol.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited}},
-	}
-	p.calls.Ask(source, m, pullPatience, func(answer *protocol.Message) {
+	pull := &protocol.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited}
+	p.askSources(source, pull, func(source string, answer *protocol.Message) {
 		if p.pulling = false; p.place == nil {
 			return
 		}
@@ -173,6 +171,39 @@ func (p *repo) pull(source string, after uint64, sources int) {
 		}
 		p.advance()
 	})
+}
+
+// askSources calls done once: with the first entries to come, or else with what the first source said.
+func (p *repo) askSources(first string, pull *protocol.Pull, done func(source string, answer *protocol.Message)) {
+	var refusal *protocol.Message
+	awaited := 0
+	ask := func(source string) {
+		awaited++
+		m := &protocol.Message{
+			To: protocol.Role_REPLICA, From: protocol.Role_REPLICA, Group: p.group.id, Repo: p.name, Body: &protocol.Message_Pull{Pull: pull},
+		}
+		p.calls.Ask(source, m, pullPatience, func(answer *protocol.Message) {
+			if source == first {
+				refusal = answer
+			}
+			switch awaited--; {
+			case awaited < 0:
+			case len(answer.GetPulled().GetParcels()) > 0:
+				awaited = 0
+				done(source, answer)
+			case awaited == 0:
+				done(first, refusal)
+			}
+		})
+	}
+	ask(first)
+	if others := slices.DeleteFunc(p.others(), func(node string) bool { return node == first }); len(others) > 0 {
+		p.Env.After(pullHedge, func() {
+			if awaited > 0 {
+				ask(others[0])
+			}
+		})
+	}
 }
 
 // tooFarBehind estimates from the entries pulled whether a snapshot would be the quicker way through the rest.

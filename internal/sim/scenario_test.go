@@ -40,6 +40,7 @@ func TestScenarios(t *testing.T) {
 		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
 		{"a member that seems down can still be the witness", (*scene).doubtedWitness},
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
+		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			s := newScene(t)
@@ -247,6 +248,17 @@ func (s *scene) staleTogether() {
 	s.jams = nil
 	s.jam(traffic{from: s.a, kind: kind[*protocol.Message_Refusal]()})
 	s.wait(time.Minute) // Both have tried in vain.
+}
+
+func (s *scene) stalledSource() {
+	s.create(s.a)
+	s.jam(traffic{to: s.c})
+	s.accepted(s.pushX(s.g1, nil))
+	s.jams = nil
+	s.jam(traffic{from: s.a, kind: kind[*protocol.Message_Pulled]()})
+	answer := s.pushX(s.g1, s.r.head().refs[refX])
+	s.wait(time.Second)
+	s.c.disk.alter(s.r, func(held *stored) { require.Equal(s.t, answer.Position, held.row.State.Position) })
 }
 
 func (s *scene) doubtedWitness() {
