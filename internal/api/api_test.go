@@ -102,7 +102,7 @@ func (w *world) put(repo string, h *history) {
 func (w *world) Push(string, *protocol.Push, []byte) client.Answer           { return w.answer }
 func (w *world) Write(context.Context, string, *protocol.Push) client.Answer { return w.answer }
 
-func (w *world) Locate(_ context.Context, repo string) (client.Place, error) {
+func (w *world) Locate(_ context.Context, repo string, _ *protocol.Read) (client.Place, error) {
 	return client.Place{Repo: repo, Position: uint64(len(w.repos[repo].entries)) - w.hidden, Nodes: w.nodes(repo)}, nil
 }
 

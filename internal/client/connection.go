@@ -32,8 +32,8 @@ func (b *Blocking) Push(repo string, push *protocol.Push, pack []byte) Answer {
 }
 
 // Locate implements Cluster.
-func (b *Blocking) Locate(ctx context.Context, repo string) (Place, error) {
-	return loop.Await(ctx, b.loop, func(done func(Place, error)) { b.client.Locate(repo, done) })
+func (b *Blocking) Locate(ctx context.Context, repo string, next *protocol.Read) (Place, error) {
+	return loop.Await(ctx, b.loop, func(done func(Place, error)) { b.client.Locate(repo, next, done) })
 }
 
 // Read implements Cluster.

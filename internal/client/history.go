@@ -10,7 +10,7 @@ import (
 
 // Current returns a state that includes every write acknowledged before the call, and where to read more.
 func Current(ctx context.Context, c Cluster, repo string) (*protocol.State, Place, error) {
-	place, err := c.Locate(ctx, repo)
+	place, err := c.Locate(ctx, repo, &protocol.Read{})
 	if err != nil || place.Position == 0 {
 		return nil, place, err
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// probeGap is the wait before silent replicas are asked again.
 	probeGap = 100 * time.Millisecond
+	// widenAfter is how long a bare majority gets before the other replicas are asked too.
+	widenAfter = 2 * time.Millisecond
 	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
 	advanceAfter = 25 * time.Millisecond
 	// freshFor is how long a located position spares a push its own probe. It
@@ -33,6 +35,10 @@ type probe struct {
 	// waiting is in order of arrival.
 	waiting []locator
 
+	// spared lists the nodes that have not been asked, as the others may be enough.
+	spared []string
+	// early is the rider, and its answer once that has come.
+	early     Early
 	standings []standing
 	// quorate is set once a majority has answered, and the next probe may start.
 	quorate bool
@@ -56,38 +62,95 @@ type standing struct {
 }
 
 // Locate finds a position that includes every push acknowledged before the call.
-func (c *Client) Locate(repo string, done func(Place, error)) {
+// Next, if not nil, is the read that the caller expects to make there.
+func (c *Client) Locate(repo string, next *protocol.Read, done func(Place, error)) {
 	// A probe that is already on its way may miss a push acknowledged since.
+	now := c.env.Now()
 	later, busy := c.locating[repo]
-	if c.locating[repo] = append(later, locator{done, c.env.Now().Add(readPatience)}); !busy {
-		c.probe(repo)
+	if c.locating[repo] = append(later, locator{done, now.Add(readPatience)}); busy {
+		return
+	}
+	// A busy repository's reads share probes and cached answers, and often meet an entry in flight.
+	p := c.newProbe(repo)
+	if _, lately := c.located.get(now, repo); lately {
+		p.start()
+	} else {
+		p.startLean(next)
 	}
 }
 
-func (c *Client) probe(repo string) {
+func (c *Client) newProbe(repo string) *probe {
 	p := &probe{Client: c, repo: repo, began: c.env.Now(), waiting: c.locating[repo]}
 	c.locating[repo] = nil
 	p.Answer, p.Late = p.heard, p.late
-	p.start()
+	return p
+}
+
+func (p *probe) open(wait time.Duration) {
+	p.calls.Close(&p.Call)
+	p.config, p.standings, p.awaited, p.early = p.cluster.Config(p.cluster.Group(p.repo)), nil, 0, Early{}
+	p.sentAt = p.env.Now()
+	p.calls.Open(&p.Call, p.slowAfter(wait))
 }
 
 func (p *probe) start() {
-	p.calls.Close(&p.Call)
-	p.config, p.standings, p.awaited = p.cluster.Config(p.cluster.Group(p.repo)), nil, 0
-	p.sentAt = p.env.Now()
-	p.calls.Open(&p.Call, p.slowAfter(probeGap))
+	p.open(probeGap)
 	p.ask(0)
+}
+
+// startLean asks a bare majority, and has the first of them serve rider as it
+// answers. A quiet repository's read then takes one round trip and four messages.
+func (p *probe) startLean(rider *protocol.Read) {
+	if rider == nil {
+		p.open(widenAfter)
+	} else {
+		p.open(hedgeAfter)
+	}
+	nodes := p.config.Nodes()
+	need, turn := len(nodes)/2+1, int(p.env.Random()>>33)
+	var chosen []string
+	for i := range nodes {
+		if node := nodes[(turn+i)%len(nodes)]; len(chosen) < need && p.env.UpFor(node) > 0 {
+			chosen = append(chosen, node)
+		} else {
+			p.spared = append(p.spared, node)
+		}
+	}
+	if len(chosen) < need || p.config.Joint() {
+		p.start()
+		return
+	}
+	p.early.Read = rider
+	p.env.Send(chosen[0], p.question(0, rider))
+	plain := p.question(0, nil)
+	for _, node := range chosen[1:] {
+		p.env.Send(node, plain)
+	}
+}
+
+// widen asks those that were spared.
+func (p *probe) widen() {
+	for _, node := range p.spared {
+		p.env.Send(node, p.question(0, nil))
+	}
+	p.spared = nil
 }
 
 // ask probes the replicas that have not answered or, given a position to wait for, all.
 func (p *probe) ask(position uint64) {
-	m := p.message(protocol.Role_REPLICA, p.repo, &protocol.Message_Probe{Probe: &protocol.Probe{MapVersion: p.config.GetVersion(), Min: position}})
-	m.Id = p.ID()
+	m := p.question(position, nil)
 	for _, node := range p.config.Nodes() {
 		if position > 0 || !slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node }) {
 			p.env.Send(node, m)
 		}
 	}
+	p.spared = nil
+}
+
+func (p *probe) question(position uint64, rider *protocol.Read) *protocol.Message {
+	m := p.message(protocol.Role_REPLICA, p.repo, &protocol.Message_Probe{Probe: &protocol.Probe{MapVersion: p.config.GetVersion(), Min: position, Rider: rider}})
+	m.Id = p.ID()
+	return m
 }
 
 func (p *probe) heard(from protocol.Peer, m *protocol.Message) {
@@ -95,8 +158,13 @@ func (p *probe) heard(from protocol.Peer, m *protocol.Message) {
 	if answer == nil || !p.config.Has(from) {
 		if p.outdated() {
 			p.start()
+		} else {
+			p.widen()
 		}
 		return
+	}
+	if answer.Reading != nil {
+		p.early.Reading = answer.Reading
 	}
 	i := slices.IndexFunc(p.standings, func(s standing) bool { return s.Peer == from })
 	if i < 0 {
@@ -119,6 +187,7 @@ func (p *probe) heard(from protocol.Peer, m *protocol.Message) {
 		p.found(published)
 	case p.awaited == 0 && p.covered(reach):
 		p.awaited = reach
+		p.widen() // They may show that no majority has that entry.
 		p.ask(reach)
 		p.calls.Wait(&p.Call, p.slowAfter(advanceAfter))
 		p.makeWay()
@@ -163,7 +232,7 @@ func (p *probe) makeWay() {
 	switch {
 	case p.quorate:
 	case len(p.locating[p.repo]) > 0:
-		p.probe(p.repo)
+		p.newProbe(p.repo).start()
 	default:
 		delete(p.locating, p.repo)
 	}
@@ -171,7 +240,7 @@ func (p *probe) makeWay() {
 }
 
 func (p *probe) found(position uint64) {
-	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: p.config.Nodes()}
+	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: p.config.Nodes(), Early: p.early}
 	first := 0
 	for _, s := range p.standings {
 		if s.published == position && !s.stale {

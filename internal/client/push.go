@@ -59,7 +59,7 @@ func (c *Client) Push(repo string, push *protocol.Push, pack []byte, done func(A
 		p.attempt()
 		return
 	}
-	c.Locate(repo, func(place Place, err error) {
+	c.Locate(repo, nil, func(place Place, err error) {
 		if err != nil {
 			p.refuse(noQuorum)
 			return

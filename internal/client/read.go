@@ -31,6 +31,10 @@ type reading struct {
 
 // Read has a replica at the place's position or later serve read.
 func (c *Client) Read(place Place, read *protocol.Read, done func(*protocol.Reading, error)) {
+	if place.answers(read) {
+		done(place.Early.Reading, nil)
+		return
+	}
 	r := &reading{
 		Client: c, done: done, deadline: c.env.Now().Add(readPatience), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
 		request: c.message(protocol.Role_REPLICA, place.Repo, &protocol.Message_Read{Read: &protocol.Read{Min: place.Position, What: read.What}}),

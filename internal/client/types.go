@@ -15,8 +15,10 @@ type Cluster interface {
 	// that push.Pack describes. A push cannot be cancelled; the wait is bounded.
 	Push(repo string, push *protocol.Push, pack []byte) Answer
 	// Locate finds a position that includes every push acknowledged before the
-	// call. Concurrent calls for one repository share their messages.
-	Locate(ctx context.Context, repo string) (Place, error)
+	// call. Concurrent calls for one repository share their messages. Next, if
+	// not nil, is the Read that the caller expects to make, which may then need
+	// no messages of its own. It must not change afterwards.
+	Locate(ctx context.Context, repo string, next *protocol.Read) (Place, error)
 	// Read asks one of the place's replicas, or another if that is slow or
 	// fails. It sets read.Min. With no read.What it returns the state alone.
 	Read(ctx context.Context, place Place, read *protocol.Read) (*protocol.Reading, error)
@@ -57,6 +59,19 @@ type Place struct {
 	Lineage  uint64
 	// Nodes lists the group's nodes, those known to be at Position first.
 	Nodes []string
+	Early Early
+}
+
+// Early is a read that was served while the place was being located, perhaps at too low a position.
+type Early struct {
+	Read    *protocol.Read
+	Reading *protocol.Reading
+}
+
+// answers reports whether the early reading will do for read at place.
+func (place Place) answers(read *protocol.Read) bool {
+	early := place.Early
+	return early.Reading != nil && early.Reading.State.GetPosition() >= place.Position && early.Read.EqualVT(read)
 }
 
 // Inspection describes each replica of a repository.

@@ -75,7 +75,7 @@ func (r *repo) Push(_ string, push *protocol.Push, _ []byte) client.Answer {
 	return client.Answer{Status: client.Decided}
 }
 
-func (r *repo) Locate(_ context.Context, name string) (client.Place, error) {
+func (r *repo) Locate(_ context.Context, name string, _ *protocol.Read) (client.Place, error) {
 	return client.Place{Repo: name, Position: r.current().Position}, nil
 }
 

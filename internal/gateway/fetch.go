@@ -67,15 +67,11 @@ func (g *Gateway) upload(s *session) error {
 
 // fetch answers one stateless round. What stock Git says goes to relay.
 func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer) error {
-	place, err := g.locate(s.ctx, s.repo)
-	if err != nil {
-		return err
-	}
 	small := &q.Fetch
 	if q.General {
 		small = nil
 	}
-	reading, err := g.read(s, place, q, small)
+	place, reading, err := g.read(s, q, small)
 	if err != nil {
 		return err
 	}
@@ -99,14 +95,20 @@ func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer
 
 // read gets the repository's state and the answer to fetch, unless that is nil,
 // and checks that the repository may answer q.
-func (g *Gateway) read(s *session, place client.Place, q *wire.Request, fetch *protocol.Fetch) (reading *protocol.Reading, err error) {
-	switch {
+func (g *Gateway) read(s *session, q *wire.Request, fetch *protocol.Fetch) (place client.Place, reading *protocol.Reading, err error) {
+	read := &protocol.Read{}
+	if fetch != nil {
+		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
+		read.What = &protocol.Read_Fetch{Fetch: fetch.CloneVT()}
+	}
+	switch place, err = g.locate(s.ctx, s.repo, read); {
+	case err != nil:
 	case place.Position == 0:
 		err = errNoRepository
 	case fetch == nil:
-		reading, err = g.Cluster.Read(s.ctx, place, &protocol.Read{})
+		reading, err = g.Cluster.Read(s.ctx, place, read)
 	default:
-		reading, err = g.fetchSmall(s, place, fetch)
+		reading, err = g.fetchSmall(s, place, read)
 	}
 	if err == nil {
 		err = s.served(reading.State)
@@ -114,7 +116,7 @@ func (g *Gateway) read(s *session, place client.Place, q *wire.Request, fetch *p
 	if err == nil {
 		err = q.Check(git.Format(reading.State.Meta.Format).Size())
 	}
-	return reading, err
+	return place, reading, err
 }
 
 // negotiate serves a fetch in protocol 0 on one stream. Replicas keep no state
@@ -152,11 +154,7 @@ func (g *Gateway) acknowledge(s *session, q *wire.Request) ([][]byte, error) {
 		// An older client is told of nothing in common until it is done.
 		return q.Fetch.Haves, s.answer(q.AppendFetched(nil, &protocol.Fetched{}))
 	}
-	place, err := g.locate(s.ctx, s.repo)
-	if err != nil {
-		return nil, err
-	}
-	reading, err := g.read(s, place, q, &protocol.Fetch{Haves: q.Fetch.Haves})
+	_, reading, err := g.read(s, q, &protocol.Fetch{Haves: q.Fetch.Haves})
 	if err != nil {
 		return nil, err
 	}

@@ -147,10 +147,10 @@ func (g *Gateway) converse(s *session, service string) error {
 	return g.upload(s)
 }
 
-func (g *Gateway) locate(ctx context.Context, repo string) (client.Place, error) {
+func (g *Gateway) locate(ctx context.Context, repo string, next *protocol.Read) (client.Place, error) {
 	began := time.Now()
-	place, err := g.Cluster.Locate(ctx, repo)
-	if err == nil {
+	place, err := g.Cluster.Locate(ctx, repo, next)
+	if err == nil && place.Early.Reading == nil { // A long read is no sign of a storm.
 		g.brake.Observe(repo, time.Since(began))
 	}
 	return place, err
@@ -166,7 +166,7 @@ func (g *Gateway) begin(s *session) error {
 
 // current returns a view that includes every push acknowledged before the call.
 func (g *Gateway) current(ctx context.Context, repo string) (client.Place, *refs.View, error) {
-	place, err := g.locate(ctx, repo)
+	place, err := g.locate(ctx, repo, g.refs.NextRead(repo))
 	if err != nil {
 		return place, nil, err
 	}

@@ -63,7 +63,7 @@ func (c *cluster) configure(settings *protocol.Settings) {
 	c.change(func(meta *protocol.Meta, _ map[string][]byte) { meta.Settings = settings })
 }
 
-func (c *cluster) Locate(_ context.Context, repo string) (client.Place, error) {
+func (c *cluster) Locate(_ context.Context, repo string, _ *protocol.Read) (client.Place, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.locates++

@@ -81,16 +81,15 @@ func (s *shares) age() {
 
 // fetchSmall has a replica answer a plain fetch, unless one has just answered the same.
 // Only the session that brings a pack counts it as its memory.
-func (g *Gateway) fetchSmall(s *session, place client.Place, fetch *protocol.Fetch) (*protocol.Reading, error) {
-	shared, isNew := g.shares.claim(place, fetch)
+func (g *Gateway) fetchSmall(s *session, place client.Place, read *protocol.Read) (*protocol.Reading, error) {
+	shared, isNew := g.shares.claim(place, read.GetFetch())
 	if !isNew {
 		if reading := g.reuse(s.ctx, place, shared); reading != nil {
 			fetchesShared.Inc()
 			return reading, nil
 		}
 	}
-	// A copy, as the request may be sent after this returns and its owner changes it between rounds.
-	reading, err := g.Cluster.Read(s.ctx, place, &protocol.Read{What: &protocol.Read_Fetch{Fetch: fetch.CloneVT()}})
+	reading, err := g.Cluster.Read(s.ctx, place, read)
 	if isNew {
 		g.shares.fill(shared, reading)
 	}

@@ -874,9 +874,11 @@ func (*Done) Descriptor() ([]byte, []int) {
 
 // Probe asks for a replica's position, once it has published at least min.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	Min           uint64                 `protobuf:"varint,2,opt,name=min,proto3" json:"min,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MapVersion uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Min        uint64                 `protobuf:"varint,2,opt,name=min,proto3" json:"min,omitempty"`
+	// A read that the replica may serve along with its answer, at whatever position it has.
+	Rider         *Read `protobuf:"bytes,3,opt,name=rider,proto3" json:"rider,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,12 +927,21 @@ func (x *Probe) GetMin() uint64 {
 	return 0
 }
 
+func (x *Probe) GetRider() *Read {
+	if x != nil {
+		return x.Rider
+	}
+	return nil
+}
+
 type Standing struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// It has recorded position+1.
-	Recorded      bool `protobuf:"varint,2,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Recorded bool `protobuf:"varint,2,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Stale    bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The answer to the rider, if it was served. Nothing says yet that it is current.
+	Reading       *Reading `protobuf:"bytes,4,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +995,13 @@ func (x *Standing) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *Standing) GetReading() *Reading {
+	if x != nil {
+		return x.Reading
+	}
+	return nil
 }
 
 type Submit struct {
@@ -3064,15 +3082,17 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
 	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\x06\n" +
-	"\x04Done\":\n" +
+	"\x04Done\"h\n" +
 	"\x05Probe\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x10\n" +
-	"\x03min\x18\x02 \x01(\x04R\x03min\"X\n" +
+	"\x03min\x18\x02 \x01(\x04R\x03min\x12,\n" +
+	"\x05rider\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\x05rider\"\x8d\x01\n" +
 	"\bStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\brecorded\x18\x02 \x01(\bR\brecorded\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"i\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x123\n" +
+	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\"i\n" +
 	"\x06Submit\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1f\n" +
@@ -3325,37 +3345,39 @@ var file_internal_protocol_message_proto_depIdxs = []int32{
 	39, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	1,  // 35: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
 	44, // 36: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	45, // 37: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	46, // 38: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	45, // 39: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	47, // 40: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	48, // 41: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 42: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 43: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	16, // 44: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	18, // 45: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	19, // 46: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 47: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	17, // 48: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
-	49, // 49: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	50, // 50: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	48, // 51: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 52: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	20, // 53: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	44, // 54: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	42, // 55: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	44, // 56: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	51, // 57: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	32, // 58: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 59: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 60: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 61: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	2,  // 62: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	14, // 37: quorate.protocol.Probe.rider:type_name -> quorate.protocol.Read
+	21, // 38: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	45, // 39: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	46, // 40: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	45, // 41: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	47, // 42: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	48, // 43: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 44: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 45: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	16, // 46: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	18, // 47: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	19, // 48: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 49: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	17, // 50: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
+	49, // 51: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	50, // 52: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	48, // 53: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 54: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	20, // 55: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	44, // 56: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	42, // 57: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	44, // 58: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	51, // 59: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	32, // 60: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 61: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 62: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 63: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	2,  // 64: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_message_proto_init() }

@@ -18,57 +18,76 @@ const (
 	maxPageBytes    = 4 << 20
 )
 
-// probe says how far the replica has published and recorded. It answers from
-// memory, so a stale replica and one with a stalled or full disk can too.
+// probe says how far the replica has published and recorded. Without a rider it
+// answers from memory, so a stale replica and one with a stalled or full disk can too.
 func (p *repo) probe(req request, probe *protocol.Probe) {
-	answer := func(bool) {
+	answer := func(reading *protocol.Reading) {
 		if probe.MapVersion < p.group.promised.GetVersion() {
 			p.refuse(req, protocol.Why_OUTDATED)
 			return
 		}
 		p.answer(req, &protocol.Message_Standing{Standing: &protocol.Standing{
-			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(),
+			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(), Reading: reading,
 		}})
 	}
-	if probe.Min == 0 {
-		answer(true)
-	} else {
-		p.await(waiter{position: probe.Min, done: answer})
+	switch {
+	case probe.Min > 0:
+		p.await(waiter{position: probe.Min, done: func(bool) { answer(nil) }})
+	case probe.Rider == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
+		answer(nil)
+	default:
+		p.serve(probe.Rider, func(reading *protocol.Reading, _ protocol.Why) {
+			if p.place == nil { // The node has left the group meanwhile, and row says nothing.
+				p.abstain(req)
+			} else {
+				answer(reading)
+			}
+		})
 	}
 }
 
 func (p *repo) read(req request, read *protocol.Read) {
-	answer := func(reading *protocol.Reading) { p.answer(req, &protocol.Message_Reading{Reading: reading}) }
+	answer := func(reading *protocol.Reading, why protocol.Why) {
+		if reading == nil {
+			p.refuse(req, why)
+		} else {
+			p.answer(req, &protocol.Message_Reading{Reading: reading})
+		}
+	}
 	if read.GetInspect() != nil {
-		answer(&protocol.Reading{State: p.row.State, Stale: p.stale()})
+		answer(&protocol.Reading{State: p.row.State, Stale: p.stale()}, protocol.Why_WHY_NONE)
 		return
 	}
-	p.awaitFor(req, read.Min, func() {
-		if read.What == nil {
-			answer(&protocol.Reading{State: p.row.State})
-			return
+	p.awaitFor(req, read.Min, func() { p.serve(read, answer) })
+}
+
+// serve gives done a sound replica's answer to read, or why there is none.
+func (p *repo) serve(read *protocol.Read, done func(*protocol.Reading, protocol.Why)) {
+	unchanged := read.GetRefs() != nil && p.row.State.Exists() && read.GetRefs().Have == p.published()
+	switch {
+	case read.What == nil || unchanged:
+		done(&protocol.Reading{State: p.row.State, Delta: unchanged}, protocol.Why_WHY_NONE)
+		return
+	case p.reads >= maxReads:
+		done(nil, protocol.Why_BUSY)
+		return
+	}
+	p.reads++
+	look(p, func(v View) (*protocol.Reading, error) { return serveFrom(v, read) }, func(reading *protocol.Reading, err error) {
+		switch p.reads--; {
+		case errors.Is(err, ErrTrimmed):
+			done(nil, protocol.Why_TRIMMED)
+		case err != nil || p.row.Wrong:
+			p.trialFailed(err)
+			done(nil, protocol.Why_ABSTAIN)
+		default:
+			done(reading, protocol.Why_WHY_NONE)
 		}
-		if p.reads >= maxReads {
-			p.refuse(req, protocol.Why_BUSY)
-			return
-		}
-		p.reads++
-		look(p, func(v View) (*protocol.Reading, error) { return serve(v, read) }, func(reading *protocol.Reading, err error) {
-			switch p.reads--; {
-			case errors.Is(err, ErrTrimmed):
-				p.refuse(req, protocol.Why_TRIMMED)
-			case err != nil || p.row.Wrong:
-				p.trialFailed(err)
-				p.abstain(req)
-			default:
-				answer(reading)
-			}
-		})
 	})
 }
 
-// serve answers a read from one snapshot.
-func serve(v View, read *protocol.Read) (*protocol.Reading, error) {
+// serveFrom answers a read from one snapshot.
+func serveFrom(v View, read *protocol.Read) (*protocol.Reading, error) {
 	r := &protocol.Reading{State: v.Row().State}
 	if v.Row().Wrong || r.State.GetPosition() < read.Min {
 		return nil, errWrong

@@ -43,6 +43,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 11 bans nothing", "coordinator/resolve.go", "g.banned[string(asked.Id)] = true", ""},
 	{"rule 12 does not wait for n+1", "client/locate.go", "p.standings[i].reach++", ""},
 	{"rule 12 names no least position", "client/read.go", "Min: place.Position, ", ""},
+	{"rule 12 trusts an early reading", "client/types.go", " && early.Reading.State.GetPosition() >= place.Position", ""},
 	{"rule 12 serves an old map", "replica/read.go", "probe.MapVersion < p.group.promised.GetVersion()", "false"},
 	{"rule 12 does not check the digest", "replica/read.go", "err == nil && !v.Row().State.Holds(refs)", "false"},
 	{"rule 13 leaves a recorded entry for ever", "replica/repo.go", "p.Advance(p.name, p.published()+1)", ""},

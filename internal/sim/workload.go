@@ -301,7 +301,7 @@ func (r *repo) locateAndRead(gateway *process, read *protocol.Read, done func())
 		gateway.after(0, done)
 	}
 	gateway.clientLoop.Do(func() {
-		gateway.client.Locate(r.name, func(place client.Place, err error) {
+		gateway.client.Locate(r.name, read, func(place client.Place, err error) {
 			if err != nil {
 				finish(nil, err)
 				return

@@ -4,6 +4,7 @@
 package refs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -86,6 +87,15 @@ func (c *Cache) Peek(repo string) *View {
 	return nil
 }
 
+// NextRead returns the read that At would make to bring the cached view up to date.
+func (c *Cache) NextRead(repo string) *protocol.Read {
+	return changesSince(cmp.Or(c.Peek(repo), unused))
+}
+
+func changesSince(old *View) *protocol.Read {
+	return &protocol.Read{What: &protocol.Read_Refs{Refs: &protocol.ReadRefs{Have: old.State.Position}}}
+}
+
 // At returns a view at the place's position or later.
 func (c *Cache) At(ctx context.Context, place client.Place) (*View, error) {
 	for place.Position > 0 {
@@ -126,8 +136,7 @@ func (c *Cache) read(ctx context.Context, place client.Place, old *View) (*View,
 	if old.lineage != place.Lineage {
 		old = unused
 	}
-	what := &protocol.Read_Refs{Refs: &protocol.ReadRefs{Have: old.State.Position}}
-	reading, err := c.cluster.Read(ctx, place, &protocol.Read{What: what})
+	reading, err := c.cluster.Read(ctx, place, changesSince(old))
 	if err != nil {
 		return nil, nil, err
 	}
