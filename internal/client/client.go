@@ -25,6 +25,8 @@ type Client struct {
 	// locating holds, for each repository being probed, those who came too late for that probe.
 	locating map[string][]locator
 	located  recentPositions
+	// stranded counts the calls of Locate whose groups have no majority up.
+	stranded int
 	// roundTrip is a running mean of the time that a majority takes to answer a probe.
 	roundTrip time.Duration
 }

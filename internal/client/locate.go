@@ -18,6 +18,9 @@ const (
 	// freshFor is how long a located position spares a push its own probe. It
 	// is short, so that a push is not sent into a quorum lost long before.
 	freshFor = 250 * time.Millisecond
+	// maxStranded bounds the calls that wait for a majority to come up. In a wide
+	// outage they would fill the gateway, and leave no room for sound repositories.
+	maxStranded = 2048
 )
 
 // probe is one round of asking a repository's replicas how far they are.
@@ -34,6 +37,8 @@ type probe struct {
 	began  time.Time
 	// waiting is in order of arrival.
 	waiting []locator
+	// strands is the probe's part of Client.stranded.
+	strands int
 
 	// spared lists the nodes that have not been asked, as the others may be enough.
 	spared []string
@@ -206,7 +211,8 @@ func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo
 func (p *probe) late() {
 	g, reachable := p.group(p.cluster.Group(p.repo)), p.config.Reachable(p.env)
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
-	hopeless := g.lost && !reachable && !p.quorate && p.env.Now().Sub(p.began) >= probeGap
+	p.strand(!reachable)
+	hopeless := (g.lost || p.stranded > maxStranded) && !reachable && !p.quorate && p.env.Now().Sub(p.began) >= probeGap
 	for ; len(p.waiting) > 0 && (hopeless || p.env.Now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
 		g.lost = !reachable
 		p.waiting[0].done(Place{}, ErrNoQuorum)
@@ -225,6 +231,15 @@ func (p *probe) late() {
 	}
 	p.ask(0)
 	p.calls.Wait(&p.Call, p.slowAfter(probeGap))
+}
+
+// strand says whether the probe's callers are waiting for a majority to come up.
+func (p *probe) strand(is bool) {
+	p.stranded -= p.strands
+	if p.strands = 0; is {
+		p.strands = len(p.waiting)
+	}
+	p.stranded += p.strands
 }
 
 // makeWay starts the next probe, if anyone waits for one.
@@ -256,6 +271,7 @@ func (p *probe) found(position uint64) {
 
 func (p *probe) end(place Place) {
 	p.calls.Close(&p.Call)
+	p.strand(false)
 	p.makeWay()
 	for _, l := range p.waiting {
 		l.done(place, nil)

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/protocol"
+)
+
+// stage is an Env whose clock the test moves, with three nodes in every group.
+type stage struct {
+	*Client
+	now    time.Time
+	timers []timer
+	down   bool
+	sent   []sent
+}
+
+type timer struct {
+	at time.Time
+	fn func()
+}
+
+type sent struct {
+	to string
+	*protocol.Message
+}
+
+func newStage(groups uint32) *stage {
+	s, cluster := &stage{now: time.Unix(1e9, 0)}, protocol.NewMap(groups)
+	for group := range groups {
+		cluster.Learn(&protocol.Config{Group: group, Version: 1, Members: []*protocol.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 1}, {Node: "c", Disk: 1}}})
+	}
+	s.Client = New(s, cluster)
+	return s
+}
+
+func (s *stage) Now() time.Time { return s.now }
+func (*stage) Random() uint64   { return 0 }
+func (s *stage) After(d time.Duration, fn func()) {
+	s.timers = append(s.timers, timer{s.now.Add(d), fn})
+}
+func (*stage) Go(work, done func())                  { work(); done() }
+func (s *stage) Send(to string, m *protocol.Message) { s.sent = append(s.sent, sent{to, m}) }
+
+func (s *stage) UpFor(string) time.Duration {
+	if s.down {
+		return 0
+	}
+	return time.Hour
+}
+
+func (s *stage) pass(d time.Duration) {
+	for end := s.now.Add(d); s.now.Before(end); {
+		s.now = s.now.Add(time.Millisecond)
+		due := func(t timer) bool { return !t.at.After(s.now) }
+		for i := slices.IndexFunc(s.timers, due); i >= 0; i = slices.IndexFunc(s.timers, due) {
+			fn := s.timers[i].fn
+			s.timers = slices.Delete(s.timers, i, i+1)
+			fn()
+		}
+	}
+}
+
+// stand answers the nth probe that was sent, and its rider if it has one.
+func (s *stage) stand(n int, position uint64) {
+	standing := &protocol.Standing{Position: position}
+	if s.sent[n].GetProbe().Rider != nil {
+		standing.Reading = &protocol.Reading{State: &protocol.State{Position: position}}
+	}
+	s.Receive(protocol.Peer{Node: s.sent[n].to, Disk: 1}, s.sent[n].Answer(&protocol.Message_Standing{Standing: standing}))
+}
+
+// read starts a read, whose position the returned slice gets.
+func (s *stage) read(t *testing.T, repo string) *[]uint64 {
+	var served []uint64
+	s.Locate(repo, &protocol.Read{}, func(place Place, err error) {
+		require.NoError(t, err)
+		s.Read(place, &protocol.Read{}, func(reading *protocol.Reading, err error) {
+			require.NoError(t, err)
+			served = append(served, reading.State.Position)
+		})
+	})
+	return &served
+}
+
+func TestAQuietRepositoryIsReadWithTwoQuestions(t *testing.T) {
+	s := newStage(1)
+	served := s.read(t, "r")
+	s.stand(0, 7)
+	require.Empty(t, *served, "one replica cannot prove that it is current")
+	s.stand(1, 7)
+	require.Equal(t, []uint64{7}, *served)
+	require.Len(t, s.sent, 2)
+}
+
+func TestAnEarlyReadingThatIsBehindIsReadAgain(t *testing.T) {
+	s := newStage(1)
+	served := s.read(t, "r")
+	s.stand(0, 6)
+	s.stand(1, 7)
+	require.Empty(t, *served)
+	require.Equal(t, s.sent[1].to, s.sent[2].to)
+	require.EqualValues(t, 7, s.sent[2].GetRead().GetMin())
+}
+
+func TestTheSparedReplicaIsAskedWhenAnotherIsLate(t *testing.T) {
+	s := newStage(1)
+	served := s.read(t, "r")
+	s.stand(0, 7)
+	s.pass(hedgeAfter)
+	s.stand(slices.IndexFunc(s.sent, func(m sent) bool { return m.to == "c" }), 7)
+	require.Equal(t, []uint64{7}, *served)
+}
+
+func TestAWideOutageKeepsOnlySoManyReadsWaiting(t *testing.T) {
+	s := newStage(1 << 14)
+	s.down = true
+	waiting := 0
+	for i := range 3 * maxStranded {
+		waiting++
+		s.Locate(fmt.Sprint("r", i), nil, func(_ Place, err error) {
+			require.ErrorIs(t, err, ErrNoQuorum)
+			waiting--
+		})
+	}
+	s.pass(probeGap)
+	require.Equal(t, maxStranded, waiting)
+	s.pass(readPatience + probeGap)
+	require.Zero(t, waiting)
+	require.Zero(t, s.stranded)
+}
