@@ -42,20 +42,28 @@ func (f *Finder) survey(answer func(protocol.Body)) {
 	}
 	f.Env.After(surveyPatience, end)
 	for _, peer := range peers {
-		f.compare(peer, func(c *comparison) {
+		// A survey of a whole fleet is a burst of work, in which a sound peer can seem silent for a moment.
+		mayRetry := f.Env.UpFor(peer) > 0
+		var compared func(*comparison)
+		compared = func(c *comparison) {
 			if ended {
 				return
-			}
-			if c.complete {
-				unchecked = slices.DeleteFunc(unchecked, func(p string) bool { return p == peer })
 			}
 			for repo, position := range c.ahead {
 				targets[repo] = max(targets[repo], position)
 			}
+			if c.complete {
+				unchecked = slices.DeleteFunc(unchecked, func(p string) bool { return p == peer })
+			} else if mayRetry {
+				mayRetry = false
+				f.Env.After(retryGap, func() { f.compare(peer, compared) })
+				return
+			}
 			if left--; left == 0 {
 				end()
 			}
-		})
+		}
+		f.compare(peer, compared)
 	}
 	if left == 0 {
 		end()
