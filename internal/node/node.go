@@ -23,6 +23,7 @@ import (
 	"quorate/internal/roles"
 	"quorate/internal/store"
 	"quorate/internal/transport"
+	"quorate/internal/wake"
 	"quorate/internal/webhook"
 	"quorate/internal/witness"
 )
@@ -33,7 +34,11 @@ const (
 	handoverFor = 150 * time.Millisecond
 	// drainFor is the most.
 	drainFor = 2 * time.Second
+	// roomGap is how often a node that needs a new disk id tries a full disk again.
+	roomGap = 3 * time.Second
 )
+
+var errRoomy = errors.New("the disk has room again")
 
 // process is what lasts as long as the process.
 type process struct {
@@ -83,8 +88,11 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 		case errors.Is(err, store.ErrDiskDamaged), errors.Is(err, errLost):
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
 			err = store.SetAside(cfg.Data)
-		case errors.Is(err, control.ErrDiskDead):
+		case errors.Is(err, control.ErrDiskDead), errors.Is(err, errRoomy):
 			err = nil
+		case errors.Is(err, store.ErrFull):
+			p.log.Error("the node has no copies to serve, and waits for room", "error", err)
+			err = wake.After(ctx, roomGap)
 		}
 	}
 	if errors.Is(err, context.Canceled) {
@@ -120,6 +128,7 @@ func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
+		Roomy:   func() { n.stop(errRoomy) },
 		Damaged: n.diskDamaged, Unsound: n.Damaged, Busy: n.busy, Turn: n.turn, Purged: n.purged, Undelivered: n.courier.Note,
 	})
 	return err

@@ -42,6 +42,8 @@ type record interface {
 // database is Pebble without a log of its own. Only the committer writes to it.
 type database struct {
 	pebble *pebble.DB
+	// reader is pebble, or an overlay if that is read-only.
+	reader pebble.Reader
 	// inUse is locked for good at close, as Pebble panics if it is used after.
 	inUse sync.RWMutex
 	// serving is set once Open has succeeded; before that, Open returns the damage.
@@ -53,9 +55,44 @@ type database struct {
 	flushedAt uint64
 }
 
-func openDatabase(o Options) (*database, error) {
+// overlay holds in memory what a read-only database has replayed. Opening a read
+// of a batch fills in its cache of range deletions, so only one may do that at a time.
+type overlay struct {
+	mu sync.Mutex
+	*pebble.Batch
+}
+
+func (o *overlay) Get(key []byte) ([]byte, io.Closer, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.Batch.Get(key)
+}
+
+func (o *overlay) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.Batch.NewIter(options)
+}
+
+// lockFolder takes the database's lock, which stands for the whole data folder.
+func lockFolder(o Options) (*pebble.Lock, error) {
+	lock, err := pebble.LockDirectory(filepath.Join(o.Dir, databaseDir), o.fs)
+	switch {
+	case err == nil:
+		return lock, nil
+	case errors.Is(err, syscall.EAGAIN), err.Error() == "lock held by current process":
+		return nil, fmt.Errorf("a running node has it open: %w", err)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %w", ErrDiskDamaged, err)
+	default:
+		return nil, err
+	}
+}
+
+func openDatabase(o Options, lock *pebble.Lock) (*database, error) {
 	d := &database{report: o.Damaged}
 	options := &pebble.Options{
+		Lock: lock, ReadOnly: o.readOnly,
 		FS: o.fs, FormatMajorVersion: pebbleFormat, DisableWAL: true, Merger: sumMerger, Logger: pebbleLog{o.Log},
 		// Memtables count against the cache.
 		CacheSize: 128 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
@@ -65,7 +102,7 @@ func openDatabase(o Options) (*database, error) {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.damaged(info.Details) },
 			BackgroundError: func(err error) {
 				o.Log.Warn("the database's background work failed", "error", err)
-				time.Sleep(100 * time.Millisecond) // Pebble tries again at once.
+				time.Sleep(100 * time.Millisecond) // Pebble tries again at once. It holds its mutex, which reads seldom need.
 			},
 		},
 	}
@@ -75,11 +112,15 @@ func openDatabase(o Options) (*database, error) {
 	// Pebble does not mark all the ways in which its files can be wrong. What the system did not refuse is damage.
 	var refusal syscall.Errno
 	switch {
-	case err == nil:
-		d.applying = d.pebble.NewBatch()
+	case err == nil && o.readOnly:
+		d.applying = d.pebble.NewIndexedBatch()
+		d.reader = &overlay{Batch: d.applying}
 		return d, nil
-	case errors.Is(err, syscall.EAGAIN), err.Error() == "lock held by current process":
-		return nil, fmt.Errorf("a running node has it open: %w", err)
+	case err == nil:
+		d.reader, d.applying = d.pebble, d.pebble.NewBatch()
+		return d, nil
+	case errors.Is(err, pebble.ErrDBDoesNotExist):
+		return nil, fmt.Errorf("%w: there is no database yet, and no room for one", ErrFull)
 	case errors.As(err, &refusal) && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	default:
@@ -115,7 +156,7 @@ func (d *database) get(key []byte, into record) (found bool, err error) {
 		return false, wal.ErrClosed
 	}
 	defer d.inUse.RUnlock()
-	value, closer, err := d.pebble.Get(key)
+	value, closer, err := d.reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
@@ -136,7 +177,7 @@ func (d *database) between(lower, upper []byte, each func(key, value []byte) err
 		return wal.ErrClosed
 	}
 	defer d.inUse.RUnlock()
-	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	it, err := d.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}
@@ -166,13 +207,16 @@ func (d *database) point() (p wal.Point, err error) {
 
 func (d *database) apply(batches [][]byte, to wal.Point) error {
 	all := d.applying
-	defer all.Reset()
 	var one pebble.Batch
 	for _, changes := range batches {
 		if err := errors.Join(one.SetRepr(changes), all.Apply(&one, nil)); err != nil {
 			return d.damaged(err)
 		}
 	}
+	if all.Indexed() {
+		return nil // It is the overlay.
+	}
+	defer all.Reset()
 	point := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, to.Address), to.Writes)
 	if err := errors.Join(all.Set([]byte{pointKey}, point, nil), all.Commit(pebble.NoSync)); err != nil {
 		return d.damaged(err)

@@ -362,3 +362,49 @@ func TestNothingRunsThatCouldRaiseTheMarkBeforeStart(t *testing.T) {
 	}()
 	require.Eventually(t, idle.Load, patience, time.Millisecond)
 }
+
+func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T) {
+	told := make(chan struct{})
+	n, client, disk := onFaultyDisk(t, Options{Roomy: func() { close(told) }})
+	require.NoError(t, n.Start(7))
+	n.create("dropped", git.SHA1)
+	require.NotEqual(t, n.group(demo), n.group("dropped"))
+	require.NoError(t, n.db.flush(t.Context())) // What follows is only in the log.
+	require.NoError(t, n.Drop(n.group("dropped")))
+	require.NoError(t, n.Promise(1, epoch))
+	tip := n.grow(demo, client, 2)
+	client.Commit("recorded", "new", "recorded")
+	require.NoError(t, n.runHead(demo, client).record())
+	mark := n.Mark()
+
+	disk = newFaultyDisk(disk.CrashClone(vfs.CrashCloneCfg{}))
+	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: roomy.TotalBytes})
+	refuse := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	disk.fault.Store(&refuse)
+	n.options.fs = disk.fs()
+	n.open()
+	require.ErrorIs(t, n.Start(8), ErrFull, "a new id must be written")
+	require.NoError(t, n.Start(7))
+	require.Equal(t, mark, n.Mark())
+	require.Len(t, n.Promises(), 1)
+	require.Equal(t, []string{demo}, n.Unfinished())
+	require.Zero(t, n.row("dropped").State.Position)
+	require.Equal(t, tip, n.ref(demo, main))
+	require.Equal(t, []uint64{1, 2, 3, 4}, positions(t, n.view(demo), 0))
+	require.NoError(t, n.view(demo).Verify(t.Context()))
+	require.ErrorIs(t, n.Promise(2, epoch), ErrFull)
+	require.ErrorIs(t, n.MarkWrong(demo), ErrFull)
+	require.False(t, n.Usage().Writable)
+
+	disk.fault.Store(nil)
+	disk.TestingSetDiskUsage(roomy)
+	<-told
+	n.restart()
+	n.grow(demo, client, 1)
+	n.requireSound(demo)
+}

@@ -109,8 +109,9 @@ func (s *Store) writeStamp() error {
 	return wal.SyncPath(disk, s.path())
 }
 
+// makeFolders empties the scratch folder but keeps it, as a full disk might not give it back.
 func (s *Store) makeFolders() error {
-	err := os.RemoveAll(s.TempDir())
+	err := removeIn(s.TempDir(), func(fs.DirEntry) bool { return true })
 	for _, dir := range []string{packsDir, stagedDir, tempDir, asideDir} {
 		err = errors.Join(err, os.MkdirAll(s.path(dir), 0o700))
 	}

@@ -2,14 +2,24 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 // space refuses writes before the disk is really full, as the database cannot
 // work there. Free is measured every second, and lowered by writes in between.
-type space struct{ free, total, reserve atomic.Int64 }
+type space struct {
+	free, total, reserve atomic.Int64
+	// refusal is set if the store is read-only.
+	refusal error
+}
+
+// minOpenBytes is for the files that the database writes as it opens. It ends the process if it cannot.
+const minOpenBytes = 1 << 20
 
 // admit allows a write of that many bytes.
 func (p *space) admit(bytes uint64) error {
@@ -20,7 +30,9 @@ func (p *space) admit(bytes uint64) error {
 // that a full node can still promise, publish, delete and tidy up.
 func (p *space) admitSmall() error { return p.above(p.reserve.Load() / 4) }
 
-func (p *space) above(need int64) error {
+func (p *space) above(need int64) error { return cmp.Or(p.refusal, p.has(need)) }
+
+func (p *space) has(need int64) error {
 	if free := p.free.Load(); free < need {
 		return fmt.Errorf("%w: %d bytes are free, and this needs %d", ErrFull, max(free, 0), need)
 	}
@@ -29,7 +41,7 @@ func (p *space) above(need int64) error {
 
 // cutoff returns the time before which something with that lifetime is over. On a tight disk it lasts a tenth as long.
 func (p *space) cutoff(lifetime time.Duration) time.Time {
-	if p.above(max(2*p.reserve.Load(), p.total.Load()/10)) != nil {
+	if p.has(max(2*p.reserve.Load(), p.total.Load()/10)) != nil {
 		lifetime /= 10
 	}
 	return time.Now().Add(-lifetime)
@@ -45,6 +57,35 @@ func (s *Store) measureSpace() error {
 	s.space.reserve.Store(int64(cmp.Or(s.options.ReserveBytes, min(1<<30, usage.TotalBytes/20))))
 	freeBytes.Set(float64(usage.AvailBytes))
 	return nil
+}
+
+// room returns an error unless the store could be opened for writing.
+func (s *Store) room() error {
+	if err := s.space.has(max(s.space.reserve.Load()/4, minOpenBytes)); err != nil {
+		return err
+	}
+	// Free bytes say nothing of inodes and quotas.
+	probe := s.path(tempDir, uniqueName())
+	defer os.Remove(probe)
+	if err := os.WriteFile(probe, make([]byte, 4<<10), 0o600); outOfRoom(err) {
+		return err
+	}
+	return nil
+}
+
+func outOfRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// awaitRoom is all the housekeeping of a read-only store.
+func (s *Store) awaitRoom() {
+	for s.sleep(time.Second/2) == nil {
+		s.run("expire", "", func() error { return errors.Join(s.expireStaged(s.space.cutoff(stagedLifetime)), s.measureSpace()) })
+		if s.room() == nil {
+			s.options.Roomy()
+			return
+		}
+	}
 }
 
 // synced hears of each attempt to write the log.

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/git/graph"
@@ -35,6 +36,8 @@ var (
 	ErrDiskDamaged = errors.New("the data folder is damaged")
 	// ErrFull is wrapped by a write that was refused for lack of space.
 	ErrFull = errors.New("the disk is full")
+
+	errReadOnly = fmt.Errorf("%w: the store is read-only until there is room", ErrFull)
 )
 
 const (
@@ -51,6 +54,8 @@ type Options struct {
 	Log    *slog.Logger
 	// Damaged is told, once, that the disk as a whole is unsound.
 	Damaged func(error)
+	// Roomy is told, once, that a store which was opened read-only on a full disk should be opened again.
+	Roomy func()
 	// Unsound is told that housekeeping or the scrub found one repository damaged.
 	Unsound func(repo string)
 	// Purged is told that a repository's destroyed objects have left the store's files.
@@ -77,6 +82,8 @@ type Options struct {
 	zoneBytes, cacheBytes uint64
 	// still turns background work off.
 	still bool
+	// readOnly leaves the log and the database as they are. Open sets it on a full disk.
+	readOnly bool
 }
 
 func (o Options) withDefaults() Options {
@@ -88,6 +95,9 @@ func (o Options) withDefaults() Options {
 	o.cacheBytes = cmp.Or(o.cacheBytes, 96<<20)
 	if o.Damaged == nil {
 		o.Damaged = func(error) {}
+	}
+	if o.Roomy == nil {
+		o.Roomy = func() {}
 	}
 	if o.Unsound == nil {
 		o.Unsound = func(string) {}
@@ -108,6 +118,7 @@ func (o Options) withDefaults() Options {
 type Store struct {
 	options Options
 	temp    string
+	lock    *pebble.Lock
 	db      *database
 	log     *wal.Log
 	space   space
@@ -137,7 +148,8 @@ type Store struct {
 
 var _ replica.Store = (*Store)(nil)
 
-// Open opens or creates the store in a folder.
+// Open opens or creates the store in a folder. On a full disk the store is
+// read-only until it is closed, and every write fails with ErrFull.
 func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options.withDefaults(), promises: map[uint32]*protocol.Epoch{},
@@ -152,6 +164,8 @@ func Open(options Options) (*Store, error) {
 		_ = s.Close() // The first error says more.
 		if errors.Is(err, wal.ErrDamaged) {
 			err = fmt.Errorf("%w: %w", ErrDiskDamaged, err)
+		} else if outOfRoom(err) {
+			err = fmt.Errorf("%w: %w", ErrFull, err)
 		}
 		return nil, fmt.Errorf("opening %s: %w", options.Dir, err)
 	}
@@ -162,8 +176,20 @@ func (s *Store) open() (err error) {
 	if err := s.checkStamp(); err != nil {
 		return err
 	}
-	// The database's lock is the folder's, so this comes before any other change.
-	if s.db, err = openDatabase(s.options); err != nil {
+	if s.lock, err = lockFolder(s.options); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.makeFolders(), s.measureSpace()); err != nil {
+		return err
+	}
+	if err := s.room(); err != nil && !s.options.readOnly {
+		s.options.Log.Error("serving only reads until there is room", "error", err)
+		s.options.readOnly = true
+	}
+	if s.options.readOnly {
+		s.space.refusal = errReadOnly
+	}
+	if s.db, err = openDatabase(s.options, s.lock); err != nil {
 		return err
 	}
 	from, err := s.db.point()
@@ -172,11 +198,12 @@ func (s *Store) open() (err error) {
 	}
 	s.log, err = wal.Open(wal.Options{
 		FS: s.options.fs, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.apply, Synced: s.synced,
+		Refusal: s.space.refusal,
 	}, from)
 	if err != nil {
 		return err
 	}
-	for _, step := range []func() error{s.makeFolders, s.measureSpace, s.loadNode, s.loadRows, s.loadPurges, s.loadStaged} {
+	for _, step := range []func() error{s.loadNode, s.loadRows, s.loadPurges, s.loadStaged} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -232,7 +259,13 @@ func (s *Store) Mark() *protocol.Mark {
 // Start durably sets the disk id and raises the start counter. Only then does
 // housekeeping begin: its writes raise the mark, which must stand still while
 // the disk is examined, or peers would hear of a later one and call the disk old.
+//
+// A read-only store can only keep its id. It writes nothing, so its mark stays true.
 func (s *Store) Start(disk uint64) error {
+	if s.options.readOnly && disk == s.boot.Load().Disk {
+		s.workers.Go(s.awaitRoom)
+		return nil
+	}
 	boot := &protocol.Mark{Disk: disk, Starts: s.boot.Load().Starts + 1}
 	if err := s.setDurably([]byte{bootKey}, boot); err != nil {
 		return err
@@ -302,6 +335,9 @@ func (s *Store) shutDown() (err error) {
 	}
 	if s.db != nil {
 		err = errors.Join(err, s.db.close())
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
 	}
 	return err
 }

@@ -124,3 +124,33 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	work.Git("merge-base", "--is-ancestor", acknowledged, "origin/main")
 	c.requireIdenticalDisks(append(l.repos, "quiet")...)
 }
+
+func TestNodesStartOnFullDisksServeReadsAndRecover(t *testing.T) {
+	c := newTrial(t)
+	c.mountImages("256M")
+	work := c.NewRepo("app")
+	tip := work.Commit("first").String()
+	work.Git("push", "origin", "main")
+	c.Converge("app")
+	c.Stop(nodes...)
+	var frees []func()
+	for _, node := range nodes {
+		frees = append(frees, c.fill(node))
+	}
+	c.Up()
+	require.Contains(t, work.Git("ls-remote", "origin", "main"), tip)
+	c.git.Git("fetch", c.Remote(0, "app"), "main")
+	work.Commit("second")
+	_, err := work.Try(nil, "push", "origin", "main")
+	require.ErrorContains(t, err, "no quorum")
+
+	for _, free := range frees {
+		free()
+	}
+	c.awaitHealth()
+	work.Git("push", "origin", "main")
+	for _, node := range nodes {
+		require.Zero(t, c.rejoins(node))
+	}
+	c.requireIdenticalDisks("app")
+}

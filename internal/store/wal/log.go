@@ -55,6 +55,8 @@ type Options struct {
 	Apply func(batches [][]byte, to Point) error
 	// Synced is told how long each write and fsync took, and how it ended.
 	Synced func(bytes int, took time.Duration, err error)
+	// Refusal, if set, makes the log read-only, and is the answer to every write.
+	Refusal error
 }
 
 // Log is safe for concurrent use.
@@ -142,6 +144,9 @@ func (l *Log) Commit(owner string, changes []byte) (uint64, error) {
 }
 
 func (l *Log) enqueue(k kind, owner string, body []byte) (uint64, *outcome, error) {
+	if l.Refusal != nil {
+		return 0, nil, l.Refusal
+	}
 	if len(owner) > math.MaxUint16 || len(body) > math.MaxUint32 {
 		return 0, nil, errors.New("too large for the log")
 	}
