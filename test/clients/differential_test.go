@@ -74,6 +74,27 @@ var scenarios = map[string]func(*stage){
 		shallow.Git("fetch", "--depth=3")
 		s.see(shallow)
 	},
+	"an old branch is not sent again for a newer one in common": func(s *stage) {
+		s.publish(1)
+		s.work.Git("checkout", "--quiet", "-b", "old")
+		s.commit(s.work, 5)
+		s.work.Git("push", "origin", "old")
+		s.work.Git("checkout", "--quiet", "main")
+		s.commits = 500
+		s.publish(2)
+		reader := s.clone()
+		emptyCommits(reader, "local", 20)
+		s.work.Git("push", "origin", s.work.Git("commit-tree", "-m", "more", "-p", "old", "old^{tree}")+":refs/heads/old")
+		packed := func() (count int) {
+			_, after, _ := strings.Cut(reader.Git("count-objects", "--verbose"), "in-pack:")
+			_, err := fmt.Sscan(after, &count)
+			require.NoError(s, err)
+			return count
+		}
+		before := packed()
+		reader.Git("-c", "fetch.unpackLimit=1", "fetch")
+		require.Equal(s, before+1, packed())
+	},
 	"shallow fetches": func(s *stage) {
 		s.publish(8)
 		s.work.Git("push", "origin", "main~6:refs/heads/base")

@@ -59,7 +59,12 @@ func Answer(stored *pack.Source, request *protocol.Fetch, tags Tags, budget Budg
 	if !request.Done && len(answer.Common) == 0 {
 		return answer, nil
 	}
-	// More haves could only shrink a pack that is within the budget already.
+	if err := s.walkAll(); err != nil {
+		return nil, err
+	}
+	if !request.Done && !s.ready() {
+		return answer, nil
+	}
 	if err := s.selectAll(); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,8 @@ type selector struct {
 	// commits and trees are the wanted ones.
 	commits, trees []git.ID
 	chosen         map[git.ID]bool
+	// common is the commits among the haves.
+	common []git.ID
 	// held is the blobs among the haves, which a copy that resumes names.
 	held      map[git.ID]bool
 	treeBytes int
@@ -63,6 +65,7 @@ func (s *selector) have(id git.ID) (known bool, err error) {
 	kind, err := s.kind(id)
 	switch kind {
 	case git.Commit:
+		s.common = append(s.common, id)
 		err = s.walk.Add(id, true)
 	case git.Blob:
 		s.held[id] = true
@@ -77,7 +80,8 @@ func (s *selector) kind(id git.ID) (git.Kind, error) {
 	return s.source.Kind(id)
 }
 
-func (s *selector) selectAll() error {
+// walkAll finds the commits that the wants reach and the haves do not.
+func (s *selector) walkAll() error {
 	for limit := s.walk.Len() + s.budget.Objects/3; !s.walk.Done(); {
 		if s.walk.Len() > limit {
 			return git.ErrLarge
@@ -86,6 +90,35 @@ func (s *selector) selectAll() error {
 			return err
 		}
 	}
+	return nil
+}
+
+// ready reports whether to stop negotiating. As in Git, each want must lead to
+// a have or a have's parent. Otherwise the reader, who names its newest
+// commits first, may have yet to name most of the wanted branch.
+func (s *selector) ready() bool {
+	leads := map[git.ID]bool{}
+	for _, id := range s.common {
+		leads[id] = true
+		for parent := range s.walk.Node(id).Parents() {
+			leads[parent] = true
+		}
+	}
+	var lead func(id git.ID) bool
+	lead = func(id git.ID) bool {
+		found, known := leads[id]
+		if node := s.walk.Node(id); !known && !node.Hidden {
+			for parent := range node.Parents() {
+				found = found || lead(parent)
+			}
+			leads[id] = found
+		}
+		return found
+	}
+	return !slices.ContainsFunc(s.commits, func(id git.ID) bool { return !s.walk.Node(id).Hidden && !lead(id) })
+}
+
+func (s *selector) selectAll() error {
 	for _, id := range s.commits {
 		if err := s.commit(s.walk.Node(id)); err != nil {
 			return err
