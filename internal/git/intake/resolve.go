@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -190,10 +191,18 @@ func (w *worker) patch(i int32, result, from *base) error {
 	}
 	defer w.release(&delta)
 	size, _ := pack.DeltaSize(delta.Data) // The scan has read it.
-	if err := w.alloc(result, size); err != nil {
+	spilled, err := w.alloc(result, size)
+	if err != nil {
 		return err
 	}
-	if err := pack.Patch(result.Data, from.Data, delta.Data); err != nil {
+	if spilled {
+		result.Buffer, err = w.scratch.Patch(from.Data, delta.Data)
+	} else {
+		err = pack.Patch(result.Data, from.Data, delta.Data)
+	}
+	if errors.Is(err, pack.ErrScratch) {
+		return err
+	} else if err != nil {
 		return corrupt(w.items.all[i].offset, err)
 	}
 	return w.check(i, result, from)
@@ -253,24 +262,26 @@ func (w *worker) inflate(i int32, object *base) error {
 		return nil
 	}
 	e, stream := w.entry(i)
-	if err := w.alloc(object, e.Size); err != nil {
-		return err
+	spilled, err := w.alloc(object, e.Size)
+	if spilled {
+		object.Buffer, err = w.scratch.Inflate(e.Size, stream)
+	} else if err == nil {
+		_, err = pack.Inflate(object.Data, stream)
 	}
-	_, err := pack.Inflate(object.Data, stream)
 	if err != nil {
 		w.release(object)
 	}
 	return err
 }
 
-func (w *worker) alloc(object *base, size uint64) (err error) {
+// alloc gives an object room on the heap, unless it belongs in a scratch file.
+func (w *worker) alloc(object *base, size uint64) (spilled bool, err error) {
 	if err := fitsReaders(object.kind, size); err != nil {
-		return err
+		return false, err
 	}
 	n := int(size)
 	if n > pack.MaxHeapBytes || n >= minSpillBytes && w.heldBytes+n > maxHeldBytes {
-		object.Buffer, err = w.scratch.Spill(n)
-		return err
+		return true, nil
 	}
 	if last := len(w.spares) - 1; last >= 0 {
 		object.Data, w.spares = w.spares[last], w.spares[:last]
@@ -280,7 +291,7 @@ func (w *worker) alloc(object *base, size uint64) (err error) {
 	}
 	object.Data = object.Data[:n]
 	w.heldBytes += cap(object.Data)
-	return nil
+	return false, nil
 }
 
 func (w *worker) release(object *base) {

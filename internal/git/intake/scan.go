@@ -39,8 +39,10 @@ type job struct {
 	format git.Format
 	limits limits
 	// data is the pack without its checksum.
-	data  []byte
-	items array[item]
+	data []byte
+	// mapping has data, unless that is on the heap.
+	mapping *pack.Mapping
+	items   array[item]
 	// kept holds the first entries inflated.
 	kept [][]byte
 	// keep, unless nil, is given each object, after its base. Only one worker then runs.
@@ -63,16 +65,16 @@ func (j *job) free() {
 
 // entry returns the header and the zlib stream of an item that scan has accepted.
 func (j *job) entry(i int32) (pack.Entry, []byte) {
-	e, _ := pack.ParseEntry(j.data, j.items.all[i].offset, j.format)
+	e, _ := j.mapping.Entry(j.data, j.items.all[i].offset, j.format)
 	end := len(j.data)
 	if int(i)+1 < len(j.items.all) {
 		end = j.items.all[i+1].offset
 	}
-	return e, j.data[e.Start:end:end]
+	return e, j.mapping.Need(j.data[e.Start:end:end])
 }
 
 func (j *job) scan(data []byte) error {
-	count, err := pack.ParseHeader(data, j.format)
+	count, err := pack.ParseHeader(j.mapping.NeedEnds(data), j.format)
 	if err != nil {
 		return git.Invalid("%v", err)
 	}
@@ -93,7 +95,7 @@ func (j *job) checksum(data []byte) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	sum := j.format.Checksum()
 	for piece := range pack.Pieces(j.data) {
-		sum.Write(piece)
+		sum.Write(j.mapping.Need(piece))
 	}
 	if !bytes.HasSuffix(data, sum.Sum(nil)) {
 		return git.Invalid("pack is cut short or corrupt, or has bytes after its end: its checksum does not match")
@@ -133,13 +135,14 @@ type scanner struct {
 }
 
 func (s *scanner) next() error {
-	e, err := pack.ParseEntry(s.data, s.offset, s.format)
+	e, err := s.mapping.Entry(s.data, s.offset, s.format)
 	if err != nil {
 		return corrupt(s.offset, err)
 	}
 	if err := s.expand(e.Size); err != nil {
 		return err
 	}
+	s.mapping.NeedStream(s.data[e.Start:], e.Size)
 	head, length, err := s.inflate(e)
 	if err != nil {
 		return corrupt(s.offset, err)

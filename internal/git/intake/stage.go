@@ -30,7 +30,7 @@ func (r Repo) Stage(ctx context.Context, rules *protocol.Rules, path string) (er
 	}
 	defer received.Free()
 	defer received.Shed()()
-	j := &job{ctx: ctx, source: r.Source}
+	j := &job{ctx: ctx, source: r.Source, mapping: received}
 	defer j.free()
 	if err := j.run(rules, received.Data, func() {}); err != nil {
 		return err
@@ -124,7 +124,7 @@ func (j *job) complete(path string, original origin) error {
 
 func (j *job) appendBases(file *os.File, places []pack.Place, bases []git.ID) (_ []pack.Place, checksum []byte, err error) {
 	out := bufio.NewWriter(io.NewOffsetWriter(file, int64(len(j.data))))
-	w := pack.Extend(out, j.format, j.data, places, len(bases))
+	w := pack.Extend(out, j.format, j.mapping.Need(j.data), places, len(bases))
 	for _, id := range bases {
 		object, err := j.source.Load(id)
 		if err != nil {
@@ -178,8 +178,8 @@ func (r Repo) CheckStaged(push *protocol.Push, file *pack.File, earlier *Checked
 // Original writes a staged pack as it was before Stage.
 func Original(out io.Writer, file *pack.File) error {
 	return readEdge(file, func(o origin, _ []byte) error {
-		entries := file.Bytes()[pack.HeaderBytes:o.size]
-		_, err := io.Copy(out, io.MultiReader(bytes.NewReader(o.header), bytes.NewReader(entries), bytes.NewReader(o.checksum)))
+		entries := io.NewSectionReader(file, pack.HeaderBytes, int64(o.size-pack.HeaderBytes))
+		_, err := io.Copy(out, io.MultiReader(bytes.NewReader(o.header), entries, bytes.NewReader(o.checksum)))
 		return err
 	})
 }
@@ -215,12 +215,12 @@ func readEdge(file *pack.File, use func(o origin, edge []byte) error) (err error
 	}
 	defer mapped.Free()
 	const sizeBytes = 8
-	data, start, end := mapped.Data, sizeBytes+pack.HeaderBytes+file.Format().Size(), len(mapped.Data)-crc32.Size
+	data, start, end := mapped.Need(mapped.Data), sizeBytes+pack.HeaderBytes+file.Format().Size(), len(mapped.Data)-crc32.Size
 	if end < start || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return fmt.Errorf("%w: %s does not match its checksum", git.ErrDamaged, path)
 	}
 	return use(origin{
 		size:   int(binary.BigEndian.Uint64(data)),
-		header: data[sizeBytes:][:pack.HeaderBytes], checksum: data[sizeBytes+pack.HeaderBytes : start],
+		header: data[sizeBytes:][:pack.HeaderBytes], checksum: slices.Clone(data[sizeBytes+pack.HeaderBytes : start]),
 	}, data[start:end])
 }

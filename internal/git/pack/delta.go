@@ -3,6 +3,7 @@ package pack
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 
 	"quorate/internal/git"
@@ -49,6 +50,28 @@ func Patch(out, base, delta []byte) error {
 		out = out[copy(out, piece):]
 	}
 	if len(out) > 0 {
+		return errDelta
+	}
+	return nil
+}
+
+// patchTo is Patch for an object that need not fit in memory.
+func patchTo(out io.Writer, base, delta []byte) error {
+	baseSize, left, ops, err := parseDelta(delta)
+	if err != nil || baseSize != uint64(len(base)) {
+		return errDelta
+	}
+	for len(ops) > 0 {
+		var piece []byte
+		if piece, ops = nextPiece(base, ops); len(piece) == 0 || uint64(len(piece)) > left {
+			return errDelta
+		}
+		if _, err := out.Write(piece); err != nil {
+			return err
+		}
+		left -= uint64(len(piece))
+	}
+	if left > 0 {
 		return errDelta
 	}
 	return nil

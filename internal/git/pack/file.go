@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"iter"
 	"runtime/debug"
 	"slices"
@@ -20,7 +21,7 @@ type File struct {
 	format git.Format
 	// serial tells the file's entries in a Cache from all others.
 	serial          uint64
-	data, indexData Buffer
+	data, indexData *Mapping
 	index           index
 	// byOffset is made when an entry is first copied.
 	byOffset atomic.Pointer[[]uint32]
@@ -51,10 +52,10 @@ func (f *File) open() (err error) {
 	if f.indexData, err = Map(Sibling(f.path, ".idx")); err != nil {
 		return err
 	}
-	if f.index, err = parseIndex(f.indexData.Data, f.format); err != nil {
+	if f.index, err = parseIndex(f.indexData, f.format); err != nil {
 		return f.damaged(err)
 	}
-	count, err := ParseHeader(f.data.Data, f.format)
+	count, err := ParseHeader(f.data.NeedEnds(f.data.Data), f.format)
 	if err != nil {
 		return f.damaged(err)
 	}
@@ -80,8 +81,15 @@ func (f *File) Path() string { return f.path }
 // Format returns the format of the pack's ids.
 func (f *File) Format() git.Format { return f.format }
 
-// Bytes returns the whole pack.
-func (f *File) Bytes() []byte { return f.data.Data }
+// ReadAt implements io.ReaderAt over the whole pack.
+func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
+	defer Guard(debug.SetPanicOnFault(true), &err)
+	rest := f.data.Data[min(offset, int64(len(f.data.Data))):]
+	if n = copy(p, f.data.Need(rest[:min(len(rest), len(p))])); n < len(p) {
+		err = io.EOF
+	}
+	return n, err
+}
 
 // Len returns the number of objects.
 func (f *File) Len() int { return f.index.count }
@@ -106,7 +114,7 @@ func (f *File) entryAt(offset int) (id git.ID, entry []byte, err error) {
 	if at+1 < len(order) {
 		end = min(end, f.index.offset(int(order[at+1])))
 	}
-	if !found || end <= offset || crc32.ChecksumIEEE(f.data.Data[offset:end]) != f.index.crc(int(order[at])) {
+	if !found || end <= offset || crc32.ChecksumIEEE(f.data.Need(f.data.Data[offset:end])) != f.index.crc(int(order[at])) {
 		return id, nil, f.damaged(fmt.Errorf("the entry at offset %d does not match the index", offset))
 	}
 	return git.IDOf(f.index.id(int(order[at]))), f.data.Data[offset:end], nil

@@ -64,14 +64,15 @@ func WriteIndex(out io.Writer, format git.Format, places []Place, checksum []byt
 
 // index is the tables of a pack index of version 2.
 type index struct {
+	file                              *Mapping
 	fanout, ids, crcs, offsets, large []byte
 	packChecksum                      []byte
 	count, idSize                     int
 }
 
-func parseIndex(data []byte, format git.Format) (index, error) {
-	x := index{idSize: format.Size()}
-	rest, ok := bytes.CutPrefix(data, []byte(indexSignature))
+func parseIndex(file *Mapping, format git.Format) (index, error) {
+	x := index{file: file, idSize: format.Size()}
+	rest, ok := bytes.CutPrefix(file.NeedEnds(file.Data), []byte(indexSignature))
 	if !ok || len(rest) < fanoutBytes {
 		return index{}, errors.New("not an index of version 2")
 	}
@@ -102,7 +103,7 @@ func (x *index) upTo(first int) int {
 	return int(binary.BigEndian.Uint32(x.fanout[4*first:]))
 }
 
-func (x *index) id(i int) []byte { return x.ids[i*x.idSize:][:x.idSize] }
+func (x *index) id(i int) []byte { return x.file.Need(x.ids[i*x.idSize:][:x.idSize]) }
 
 // find returns an object's offset. If the index is damaged, no entry may be there.
 func (x *index) find(id git.ID) (offset int, found bool) {
@@ -110,10 +111,12 @@ func (x *index) find(id git.ID) (offset int, found bool) {
 	if len(raw) != x.idSize {
 		return 0, false
 	}
-	low := x.upTo(int(raw[0]) - 1)
+	x.file.Need(x.fanout)
+	low, high := x.upTo(int(raw[0])-1), x.upTo(int(raw[0]))
+	x.file.Need(x.ids[low*x.idSize : high*x.idSize])
 	// Eight bytes nearly always decide, and compare as one number.
 	prefix := binary.BigEndian.Uint64(raw)
-	i, found := sort.Find(x.upTo(int(raw[0]))-low, func(i int) int {
+	i, found := sort.Find(high-low, func(i int) int {
 		if c := cmp.Compare(prefix, binary.BigEndian.Uint64(x.ids[(low+i)*x.idSize:])); c != 0 {
 			return c
 		}
@@ -126,17 +129,17 @@ func (x *index) find(id git.ID) (offset int, found bool) {
 }
 
 func (x *index) offset(i int) int {
-	offset := int(binary.BigEndian.Uint32(x.offsets[4*i:]))
+	offset := int(binary.BigEndian.Uint32(x.file.Need(x.offsets[4*i:][:4])))
 	if offset < largeOffset {
 		return offset
 	}
 	if at := 8 * (offset - largeOffset); at+8 <= len(x.large) {
-		return int(binary.BigEndian.Uint64(x.large[at:]))
+		return int(binary.BigEndian.Uint64(x.file.Need(x.large[at:][:8])))
 	}
 	return 0
 }
 
-func (x *index) crc(i int) uint32 { return binary.BigEndian.Uint32(x.crcs[4*i:]) }
+func (x *index) crc(i int) uint32 { return binary.BigEndian.Uint32(x.file.Need(x.crcs[4*i:][:4])) }
 
 // byOffset returns the objects' numbers in the order of the pack.
 func (x *index) byOffset() []uint32 {

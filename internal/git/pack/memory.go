@@ -1,19 +1,22 @@
 package pack
 
 import (
+	"bufio"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"os"
 	"runtime/debug"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/git"
 )
 
-// MaxHeapBytes is the largest buffer that Scratch.Alloc takes from the heap.
+// MaxHeapBytes is the largest buffer that belongs on the heap.
 const MaxHeapBytes = 16 << 20
 
 // Buffer is bytes on the heap or in a mapped file.
@@ -30,43 +33,14 @@ func (b *Buffer) Free() {
 	*b = Buffer{}
 }
 
-// Shed keeps the pages of a mapped file that have been read from counting as
-// the process's memory, until stop is called, which must be before Free.
-func (b *Buffer) Shed() (stop func()) {
-	const period = 50 * time.Millisecond
-	done := make(chan struct{})
-	go func() {
-		for tick := time.Tick(period); ; {
-			select {
-			case <-done:
-				return
-			case <-tick:
-				_ = unix.Madvise(b.Data, unix.MADV_DONTNEED) // Only advice.
-			}
-		}
-	}()
-	return func() { done <- struct{}{} }
-}
-
 // Pieces cuts data up for routines in assembly. One call on gigabytes would
 // hold up the garbage collector, and with it every goroutine.
 func Pieces(data []byte) iter.Seq[[]byte] { return slices.Chunk(data, 1<<20) }
 
-// Map maps a file for reading.
-func Map(path string) (Buffer, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return Buffer{}, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return Buffer{}, err
-	}
-	return mapFile(file, int(info.Size()), unix.PROT_READ)
-}
-
 func mapFile(file *os.File, size, access int) (Buffer, error) {
+	if size == 0 {
+		return Buffer{}, nil
+	}
 	data, err := unix.Mmap(int(file.Fd()), 0, size, access, unix.MAP_SHARED)
 	if err != nil {
 		return Buffer{}, &os.PathError{Op: "mmap", Path: file.Name(), Err: err}
@@ -91,29 +65,60 @@ func Guard(before bool, err *error) {
 // memory: the kernel can write their pages out. Empty is the system's folder.
 type Scratch string
 
-// Alloc returns size zero bytes.
-func (s Scratch) Alloc(size int) (Buffer, error) {
-	if size <= MaxHeapBytes {
-		return Buffer{Data: make([]byte, size)}, nil
-	}
-	return s.Spill(size)
+// keep returns what fill writes. It is mapped only to be read, as a write to a mapping
+// could wait in a page fault for a stalled disk. Its pages are fresh, and need no Need.
+func (s Scratch) keep(fill func(io.Writer) error) (Buffer, error) {
+	return s.mapped(unix.PROT_READ, fill)
 }
 
-// Spill is Alloc that never uses the heap.
+// Spill returns size zero bytes that may be changed.
 func (s Scratch) Spill(size int) (Buffer, error) {
+	// Writing every block now makes a full disk an error here, not a fault later.
+	return s.mapped(unix.PROT_READ|unix.PROT_WRITE, func(file io.Writer) (err error) {
+		zeros := make([]byte, min(size, 256<<10))
+		for left := size; left > 0 && err == nil; left -= len(zeros) {
+			_, err = file.Write(zeros[:min(left, len(zeros))])
+		}
+		return err
+	})
+}
+
+// ErrScratch is wrapped by a failure of the scratch folder, which says nothing of the bytes on their way there.
+var ErrScratch = errors.New("no scratch file")
+
+func (s Scratch) mapped(access int, fill func(io.Writer) error) (Buffer, error) {
 	file, err := os.CreateTemp(string(s), "scratch-")
 	if err != nil {
-		return Buffer{}, err
+		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)
 	}
 	defer file.Close()
-	// Writing every block now makes a full disk an error here, not a fault later.
-	err = os.Remove(file.Name())
-	zeros := make([]byte, min(size, 256<<10))
-	for left := size; left > 0 && err == nil; left -= len(zeros) {
-		_, err = file.Write(zeros[:min(left, len(zeros))])
+	removing := os.Remove(file.Name())
+	out := bufio.NewWriterSize(file, 32<<10) // Keeps its first error for Flush.
+	filling := fill(out)
+	writing := out.Flush()
+	if writing == nil && filling != nil {
+		return Buffer{}, filling
+	}
+	var buffer Buffer
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err = cmp.Or(removing, writing, err); err == nil {
+		buffer, err = mapFile(file, int(size), access)
 	}
 	if err != nil {
-		return Buffer{}, err
+		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)
 	}
-	return mapFile(file, size, unix.PROT_READ|unix.PROT_WRITE)
+	return buffer, nil
+}
+
+// Inflate is the package's Inflate into a scratch file.
+func (s Scratch) Inflate(size uint64, in []byte) (Buffer, error) {
+	return s.keep(func(out io.Writer) error {
+		_, err := InflateTo(out, size, in)
+		return err
+	})
+}
+
+// Patch is the package's Patch into a scratch file.
+func (s Scratch) Patch(base, delta []byte) (Buffer, error) {
+	return s.keep(func(out io.Writer) error { return patchTo(out, base, delta) })
 }

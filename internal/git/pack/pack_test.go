@@ -44,6 +44,12 @@ func requireSound(t *testing.T, source git.Source, ids []git.ID) {
 	}
 }
 
+func contentOf(t testing.TB, file *pack.File) []byte {
+	data, err := os.ReadFile(file.Path())
+	require.NoError(t, err)
+	return data
+}
+
 // save writes a pack and its index, and returns the pack's path.
 func save(t testing.TB, data, index []byte) string {
 	path := filepath.Join(t.TempDir(), "test.pack")
@@ -81,7 +87,7 @@ func TestFoldingAnyPartGivesThePackAndIndexThatGitExpects(t *testing.T) {
 			want, err := os.ReadFile(path + ".git.idx")
 			require.NoError(t, err)
 			require.Equal(t, want, index)
-			require.Less(t, len(data), 3*len(store.Files[0].Bytes())/2, "deltas are kept")
+			require.Less(t, len(data), 3*len(contentOf(t, store.Files[0]))/2, "deltas are kept")
 
 			folded := gittest.NewStore(t, format)
 			folded.Open(path)
@@ -181,7 +187,7 @@ func FuzzFile(f *testing.F) {
 	store := history(f, git.SHA1).Store("main~9")
 	index, err := os.ReadFile(pack.Sibling(store.Files[0].Path(), ".idx"))
 	require.NoError(f, err)
-	f.Add(slices.Clone(store.Files[0].Bytes()), index)
+	f.Add(contentOf(f, store.Files[0]), index)
 	f.Fuzz(func(t *testing.T, data, index []byte) {
 		file, err := pack.Open(save(t, data, index), git.SHA1)
 		if err == nil {

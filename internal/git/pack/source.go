@@ -82,9 +82,9 @@ func (s *Source) find(id git.ID) (link, error) {
 }
 
 func (s *Source) entry(file *File, offset int) (link, error) {
-	e, err := ParseEntry(file.Bytes(), offset, s.ObjectFormat)
+	e, err := file.data.Entry(file.data.Data, offset, s.ObjectFormat)
 	l := link{
-		Packed: git.Packed{Kind: e.Kind, Base: e.BaseID, Size: e.Size, Deflated: file.Bytes()[e.Start:]},
+		Packed: git.Packed{Kind: e.Kind, Base: e.BaseID, Size: e.Size, Deflated: file.data.Data[e.Start:]},
 		file:   file, baseOffset: e.BaseOffset, key: cacheKey{serial: file.serial, offset: uint64(offset)},
 	}
 	if err != nil {
@@ -214,22 +214,31 @@ func (s *Source) open(l *link) (err error) {
 			return err
 		}
 	}
-	return s.allow(l, l.Size)
+	if err = s.allow(l, l.Size); err == nil && l.file != nil {
+		l.file.data.NeedStream(l.Deflated, l.Size)
+	}
+	return err
 }
 
-func (s *Source) inflate(l *link) (Buffer, error) {
+func (s *Source) inflate(l *link) (out Buffer, err error) {
 	if err := s.open(l); err != nil {
 		return Buffer{}, err
 	}
-	out, err := s.Scratch.Alloc(int(l.Size))
-	if err != nil {
-		return Buffer{}, err
+	if l.Size > MaxHeapBytes {
+		out, err = s.Scratch.Inflate(l.Size, l.Deflated)
+	} else {
+		out.Data = make([]byte, l.Size)
+		_, err = Inflate(out.Data, l.Deflated)
 	}
-	if _, err := Inflate(out.Data, l.Deflated); err != nil {
-		out.Free()
-		return Buffer{}, l.damaged(err)
+	return out, l.blame(err)
+}
+
+// blame takes a failure to inflate or patch for damage, unless it is the scratch folder's.
+func (l *link) blame(err error) error {
+	if err == nil || errors.Is(err, ErrScratch) {
+		return err
 	}
-	return out, nil
+	return l.damaged(err)
 }
 
 func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err error) {
@@ -242,16 +251,16 @@ func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err erro
 	if err := s.allow(l, size); err != nil {
 		return Buffer{}, err
 	}
-	if room := uint64(cap(spare)); size <= room && size >= room/2 {
+	switch room := uint64(cap(spare)); {
+	case size > MaxHeapBytes:
+		out, err = s.Scratch.Patch(base, delta.Data)
+		return out, l.blame(err)
+	case size <= room && size >= room/2:
 		out.Data = spare[:size]
-	} else if out, err = s.Scratch.Alloc(int(size)); err != nil {
-		return Buffer{}, err
+	default:
+		out.Data = make([]byte, size)
 	}
-	if err := Patch(out.Data, base, delta.Data); err != nil {
-		out.Free()
-		return Buffer{}, l.damaged(err)
-	}
-	return out, nil
+	return out, l.blame(Patch(out.Data, base, delta.Data))
 }
 
 // Packed returns an object as it is kept, valid for as long as the source's files are open.
@@ -279,7 +288,7 @@ func (s *Source) Packed(id git.ID) (packed git.Packed, err error) {
 // streamLength finds where an entry of a file ends, in a way that keeps damage from spreading.
 func (l *link) streamLength() (int, error) {
 	_, entry, err := l.file.entryAt(int(l.key.offset))
-	if header := len(l.file.Bytes()) - int(l.key.offset) - len(l.Deflated); err != nil || len(entry) > header {
+	if header := len(l.file.data.Data) - int(l.key.offset) - len(l.Deflated); err != nil || len(entry) > header {
 		return len(entry) - header, err
 	}
 	length, err := InflateTo(io.Discard, l.Size, l.Deflated)
