@@ -58,6 +58,11 @@ func findRoute(r *http.Request) (_ *route, path string) {
 	return nil, ""
 }
 
+func isGit(r *http.Request) bool {
+	route, _ := findRoute(r)
+	return route != nil && !strings.HasPrefix(r.URL.Path, api.Prefix)
+}
+
 func repoOf(path string) string { return strings.TrimSuffix(strings.Trim(path, "/"), ".git") }
 
 // ServeHTTP serves Git's smart HTTP.

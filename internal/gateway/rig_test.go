@@ -23,6 +23,7 @@ import (
 	"quorate/internal/bulk"
 	"quorate/internal/client"
 	"quorate/internal/config"
+	"quorate/internal/gateway/express"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 )
@@ -139,19 +140,27 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
 	})
 	g.Map.Learn(&protocol.Config{Version: 1})
-	server := httptest.NewServer(g)
-	t.Cleanup(server.Close)
+	server := httptest.NewUnstartedServer(g)
+	lane := express.New(server.Config, isGit)
+	server.Start()
+	t.Cleanup(func() { server.Close(); lane.Close() })
 	return &rig{c, t, g, server, admin.Secret, http.Header{}}
 }
 
-// eachHTTP runs test over HTTP/1.1 and over HTTP/2.
+// eachHTTP runs test over HTTP/1.1, the same on a connection in the express lane, and HTTP/2.
 func eachHTTP(t *testing.T, tweak func(*config.Gateway), test func(*testing.T, *rig)) {
 	t.Parallel()
-	for _, version := range []int{1, 2} {
-		t.Run(fmt.Sprint("HTTP", version), func(t *testing.T) {
+	for _, way := range []string{"HTTP1", "express", "HTTP2"} {
+		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, tweak)
-			if version == 2 {
+			switch way {
+			case "express":
+				response, err := r.server.Client().Get(r.server.URL + "/r/info/refs?service=" + uploadPack)
+				require.NoError(t, err)
+				_, _ = io.Copy(io.Discard, response.Body)
+				response.Body.Close()
+			case "HTTP2":
 				r.server = httptest.NewUnstartedServer(r.gateway)
 				r.server.EnableHTTP2 = true
 				r.server.StartTLS()

@@ -22,6 +22,7 @@ import (
 	"quorate/internal/client"
 	"quorate/internal/config"
 	"quorate/internal/control"
+	"quorate/internal/gateway/express"
 	"quorate/internal/gateway/page"
 	"quorate/internal/telemetry"
 )
@@ -132,7 +133,7 @@ func boundUnsent(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*http.Server, error) {
+func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*express.Server, error) {
 	https, err := auth.HTTPS(cfg.HTTPS)
 	if err != nil {
 		return nil, err
@@ -146,12 +147,12 @@ func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*ht
 		ReadHeaderTimeout: greetingTime, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-	serve := server.Serve
+	whole, serve := express.New(server, isGit), server.Serve
 	if https != nil {
 		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
 	}
 	go func() { fail(fmt.Errorf("%w: %w", errListener, serve(listener))) }()
-	return server, nil
+	return whole, nil
 }
 
 func (g *Gateway) listenSSH() (stop func(context.Context), err error) {
