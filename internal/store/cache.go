@@ -18,6 +18,8 @@ type repo struct {
 	// The locks, in the order in which they are taken. Whoever removes packs or
 	// recent objects holds one of the first three, unless it starts a new era.
 	repacking, merging, folding, writing sync.Mutex
+	// foldedAt is when it was last folded for its size. Folding guards it.
+	foldedAt time.Time
 	// claimed is the packs that a repack is rewriting. Merging guards it.
 	claimed []packFile
 	// pruning is set while a prune is under way. Writing guards it.

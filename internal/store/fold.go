@@ -2,14 +2,15 @@ package store
 
 import (
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
+	"quorate/internal/git"
 	"quorate/internal/git/pack"
 )
 
@@ -18,12 +19,21 @@ const (
 	// the cost of loading it, and of laying it out for stock Git.
 	foldObjects = 2048
 	foldBytes   = 8 << 20
+	// One that was folded within foldGap waits for hotFoldFactor times as much.
+	// Each fold rewrites the deltas whose bases it lacks, and makes a pack to merge.
+	foldGap       = time.Second
+	hotFoldFactor = 4
+	// A merge of more than this is left to stock Git, whose memory is not the node's.
+	maxOwnMergeObjects = 1 << 17
+	maxOwnMergeBytes   = 512 << 20
 	// maxLoosePacks is how many packs a repository has before any are merged.
 	maxLoosePacks = 8
 )
 
-func (h *head) wantsFold() bool {
-	return len(h.recents.objects) >= foldObjects || h.recents.bytes >= foldBytes
+func (h *head) wantsFold() bool { return h.foldsWorth() > 0 }
+
+func (h *head) foldsWorth() int {
+	return max(len(h.recents.objects)/foldObjects, h.recents.bytes/foldBytes)
 }
 
 func (s *Store) foldIfDue(name string) error {
@@ -36,11 +46,16 @@ func (s *Store) foldIfDue(name string) error {
 		return nil
 	}
 	h := r.head.Load()
-	if h.wantsFold() {
+	due := h.wantsFold() && time.Since(r.foldedAt) >= foldGap || h.foldsWorth() >= hotFoldFactor
+	if due {
 		_, err = s.fold(r, h)
 	}
+	if due && err == nil {
+		r.foldedAt = time.Now()
+		time.AfterFunc(foldGap, func() { s.keeper.folds.add(name) })
+	}
 	r.folding.Unlock()
-	if err != nil || !h.wantsFold() {
+	if err != nil || !due {
 		return err
 	}
 	s.plan(name, r.head.Load())
@@ -98,7 +113,7 @@ func (h *head) mergeable(claimed []packFile) []packFile {
 	return packs[:count]
 }
 
-// merge has stock Git copy a repository's small packs into one. It keeps every object, and compresses none again.
+// merge copies a repository's small packs into one. It keeps every object.
 func (s *Store) merge(name string) error {
 	r, err := s.pin(name)
 	if err != nil {
@@ -136,39 +151,56 @@ func (s *Store) mergePacks(r *repo, h *head, inputs []packFile) error {
 
 func (s *Store) writeMerged(base string, r *repo, h *head, inputs []packFile) error {
 	v := &View{s: s, r: r, h: &head{row: h.row, refs: newRefs(), packs: inputs, recents: newRecents(0)}}
-	_, bytes := v.h.size()
+	objects, bytes := v.h.size()
 	if err := s.space.admit(bytes); err != nil {
 		return err
 	}
+	source, err := v.source()
+	if err != nil {
+		return err
+	}
+	large := func(p packFile) bool { return p.Objects > pack.MaxOrderedObjects }
+	if objects > maxOwnMergeObjects || bytes > maxOwnMergeBytes || slices.ContainsFunc(inputs, large) {
+		return v.mergeByGit(base, source)
+	}
+	ids, seen := make([]git.ID, 0, objects), make(map[git.ID]bool, objects)
+	if err := eachPacked(source, func(id git.ID) {
+		if !seen[id] {
+			ids, seen[id] = append(ids, id), true
+		}
+	}); err != nil {
+		return err
+	}
+	source.Cache = nil
+	return writePack(base, source, ids)
+}
+
+func (v *View) mergeByGit(base string, source *pack.Source) error {
 	dir, err := v.uncheckedGitDir()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
 	// Given the packs' names instead, Git would walk every tree in them.
-	ids, err := v.packedIDs()
-	if err != nil {
+	var lines []byte
+	if err := eachPacked(source, func(id git.ID) { lines = append(id.AppendHex(lines), '\n') }); err != nil {
 		return err
 	}
 	made := filepath.Join(dir.Path, "new")
-	sum, err := dir.git().Output(s.ctx, ids, "pack-objects", "--quiet", "--delta-base-offset", "--window=0", made)
+	sum, err := dir.git().Output(v.s.ctx, lines, "pack-objects", "--quiet", "--delta-base-offset", "--window=0", made)
 	if err != nil {
-		return errors.Join(err, v.verifyObjects(s.ctx, nil)) // Which tells whether damage is the cause.
+		return errors.Join(err, v.verifyObjects(v.s.ctx, nil)) // Which tells whether damage is the cause.
 	}
 	return linkPack(made+"-"+strings.TrimSpace(string(sum)), base, os.Link)
 }
 
-// packedIDs lists the objects of the view's packs, one to a line.
-func (v *View) packedIDs() (lines []byte, err error) {
+// eachPacked visits the objects of a source's packs, some perhaps twice.
+func eachPacked(source *pack.Source, visit func(git.ID)) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
-	source, err := v.source()
-	if err != nil {
-		return nil, err
-	}
 	for _, file := range source.Files {
 		for id := range file.IDs() {
-			lines = append(hex.AppendEncode(lines, id.Bytes()), '\n')
+			visit(id)
 		}
 	}
-	return lines, nil
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/google/btree"
 
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 )
 
@@ -84,7 +85,11 @@ func (h *head) format() git.Format   { return git.Format(h.meta().GetFormat()) }
 
 // weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.
 func (h *head) weight() int {
-	return 2<<10 + 220*h.refs.Len() + 170*len(h.recents.objects) + 600*h.updates + 16<<10*len(h.packs)
+	weight := 2<<10 + 220*h.refs.Len() + 170*len(h.recents.objects) + 600*h.updates
+	for _, p := range h.packs {
+		weight += 16<<10 + pack.FilterBytes(p.Objects)
+	}
+	return weight
 }
 
 func (h *head) allRefs() []*protocol.Ref {

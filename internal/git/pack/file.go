@@ -25,10 +25,14 @@ type File struct {
 	index           index
 	// byOffset is made when an entry is first copied.
 	byOffset atomic.Pointer[[]uint32]
+	// filter is made after enough misses.
+	filter atomic.Pointer[filter]
+	misses atomic.Int64
 }
 
-// maxOrderedObjects bounds the packs for which byOffset is worth its sort and its memory.
-const maxOrderedObjects = 1 << 16
+// MaxOrderedObjects bounds the packs for which byOffset is worth its sort and
+// its memory. An entry of a larger one must be inflated to be copied.
+const MaxOrderedObjects = 1 << 16
 
 var serials atomic.Uint64
 
@@ -96,20 +100,29 @@ func (f *File) Len() int { return f.index.count }
 
 // Has reports whether the pack holds an object.
 func (f *File) Has(id git.ID) bool {
-	_, found := f.index.find(id)
+	_, found := f.find(id)
 	return found
+}
+
+// order returns the objects' numbers in the order of the pack.
+func (f *File) order() []uint32 {
+	if kept := f.byOffset.Load(); kept != nil {
+		return *kept
+	}
+	order := f.index.byOffset()
+	if len(order) <= MaxOrderedObjects {
+		f.byOffset.Store(&order)
+	}
+	return order
 }
 
 // entryAt returns the id and the bytes of the entry at offset, which it has
 // checked against the index. In a large pack it returns nothing.
 func (f *File) entryAt(offset int) (id git.ID, entry []byte, err error) {
-	if f.index.count > maxOrderedObjects {
+	if f.index.count > MaxOrderedObjects {
 		return id, nil, nil
 	}
-	if f.byOffset.Load() == nil {
-		f.byOffset.Store(new(f.index.byOffset()))
-	}
-	order, end := *f.byOffset.Load(), len(f.data.Data)-f.format.Size()
+	order, end := f.order(), len(f.data.Data)-f.format.Size()
 	at, found := slices.BinarySearchFunc(order, offset, func(i uint32, offset int) int { return f.index.offset(int(i)) - offset })
 	if at+1 < len(order) {
 		end = min(end, f.index.offset(int(order[at+1])))
@@ -123,7 +136,7 @@ func (f *File) entryAt(offset int) (id git.ID, entry []byte, err error) {
 // IDs yields the objects' ids in the order of the pack.
 func (f *File) IDs() iter.Seq[git.ID] {
 	return func(yield func(git.ID) bool) {
-		for _, i := range f.index.byOffset() {
+		for _, i := range f.order() {
 			if !yield(git.IDOf(f.index.id(int(i)))) {
 				return
 			}

@@ -74,7 +74,7 @@ func (s *Source) find(id git.ID) (link, error) {
 		}
 	}
 	for _, file := range s.Files {
-		if offset, found := file.index.find(id); found {
+		if offset, found := file.find(id); found {
 			return s.entry(file, offset)
 		}
 	}
