@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/adler32"
 	"io"
 	"sync"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zlib"
 )
 
@@ -15,25 +15,33 @@ const (
 	// storeBelowBytes is where building a Huffman code costs more than the bytes that it saves.
 	storeBelowBytes = 1 << 10
 	// maxDeflateRatio is the most that a byte of a zlib stream can stand for.
-	maxDeflateRatio  = 1032
-	presetDictionary = 0x20
+	maxDeflateRatio = 1032
+	// A zlib stream is a header, deflate blocks and a checksum.
+	zlibHeaderBytes, zlibSumBytes = 2, 4
 )
 
 var errStream = errors.New("zlib stream is damaged or not of the declared size")
 
 type inflater struct {
 	in    bytes.Reader
-	zlib  io.ReadCloser
+	flate io.Reader
+	sum   adler
 	chunk [32 << 10]byte
 }
 
-var inflaters = sync.Pool{New: func() any { return new(inflater) }}
+func (z *inflater) Read(p []byte) (int, error) {
+	n, err := z.flate.Read(p)
+	z.sum = z.sum.update(p[:n])
+	return n, err
+}
+
+var inflaters = sync.Pool{New: func() any { return &inflater{flate: flate.NewReader(new(bytes.Reader))} }}
 
 // Inflate fills out from the zlib stream at the start of in, which must hold
 // just that much, and returns the stream's length.
 func Inflate(out, in []byte) (int, error) {
 	return inflate(in, func(z *inflater) error {
-		_, err := io.ReadFull(z.zlib, out)
+		_, err := io.ReadFull(z, out)
 		return err
 	})
 }
@@ -42,7 +50,7 @@ func Inflate(out, in []byte) (int, error) {
 func InflateTo(out io.Writer, size uint64, in []byte) (int, error) {
 	return inflate(in, func(z *inflater) error {
 		for size > 0 {
-			n, err := io.ReadFull(z.zlib, z.chunk[:min(size, uint64(len(z.chunk)))])
+			n, err := io.ReadFull(z, z.chunk[:min(size, uint64(len(z.chunk)))])
 			if err != nil {
 				return err
 			}
@@ -55,8 +63,13 @@ func InflateTo(out io.Writer, size uint64, in []byte) (int, error) {
 	})
 }
 
+// plainHeader reports whether a stream begins as one of deflate, with a window of up to 32 KiB and no preset dictionary.
+func plainHeader(in []byte) bool {
+	return len(in) >= zlibHeaderBytes && in[0]&0x8f == 0x08 && in[1]&0x20 == 0 && binary.BigEndian.Uint16(in)%31 == 0
+}
+
 func inflate(in []byte, read func(*inflater) error) (length int, err error) {
-	if len(in) < 2 || in[1]&presetDictionary != 0 {
+	if !plainHeader(in) {
 		return 0, errStream
 	}
 	z := inflaters.Get().(*inflater)
@@ -64,19 +77,18 @@ func inflate(in []byte, read func(*inflater) error) (length int, err error) {
 		z.in.Reset(nil)
 		inflaters.Put(z)
 	}()
-	z.in.Reset(in)
-	if z.zlib == nil {
-		z.zlib, err = zlib.NewReader(&z.in)
-	} else {
-		err = z.zlib.(zlib.Resetter).Reset(&z.in, nil)
-	}
-	if err != nil || read(z) != nil {
+	z.in.Reset(in[zlibHeaderBytes:])
+	if z.sum = 1; z.flate.(flate.Resetter).Reset(&z.in, nil) != nil || read(z) != nil {
 		return 0, errStream
 	}
-	if n, err := z.zlib.Read(z.chunk[:1]); n > 0 || err != io.EOF {
+	if n, err := z.Read(z.chunk[:1]); n > 0 || err != io.EOF {
 		return 0, errStream
 	}
-	return len(in) - z.in.Len(), nil
+	end := len(in) - z.in.Len()
+	if z.in.Len() < zlibSumBytes || adler(binary.BigEndian.Uint32(in[end:])) != z.sum {
+		return 0, errStream
+	}
+	return end + zlibSumBytes, nil
 }
 
 var deflaters = sync.Pool{New: func() any {
@@ -89,7 +101,7 @@ func DeflateTo(out io.Writer, data []byte) error {
 	if len(data) < storeBelowBytes {
 		n := uint16(len(data))
 		block := append(make([]byte, 0, len(data)+11), 0x78, 0x01, 1, byte(n), byte(n>>8), ^byte(n), ^byte(n>>8))
-		_, err := out.Write(binary.BigEndian.AppendUint32(append(block, data...), adler32.Checksum(data)))
+		_, err := out.Write(binary.BigEndian.AppendUint32(append(block, data...), uint32(adler(1).update(data))))
 		return err
 	}
 	z := deflaters.Get().(*zlib.Writer)
