@@ -61,30 +61,16 @@ func (l *Listing) AddRefs(v *View, selection Selection, tag func(dst []byte, ref
 			case s.start <= chunk.first && limit <= s.end:
 				l.add(piece{chunk.lines, chunk})
 			default:
-				l.Add(chunk.within(s))
+				l.Add(chunk.lines[chunk.seek(s.start):chunk.seek(s.end)])
 			}
 			return limit < s.end
 		})
 	}
 }
 
-// within returns the part of a chunk's lines that is in s.
-func (n *node) within(s span) string {
-	start, end := 0, 0
-	for ref, line := range n.refs() {
-		if ref.Name >= s.end {
-			break
-		}
-		if end += len(line); ref.Name < s.start {
-			start = end
-		}
-	}
-	return n.lines[start:end]
-}
-
 func (n *node) render(s span, tag func([]byte, Ref) []byte) string {
 	var out []byte
-	for ref, line := range n.refs() {
+	for ref, line := range n.refs(0) {
 		switch {
 		case ref.Name < s.start || ref.Name >= s.end:
 		case ref.Peeled != "":

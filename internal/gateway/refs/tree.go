@@ -58,10 +58,24 @@ func cutLine(lines string) (ref Ref, rest string) {
 	return ref, rest
 }
 
-// refs yields a chunk's references, each with its packet.
-func (n *node) refs() iter.Seq2[Ref, string] {
+// seek returns the offset of a chunk's first line whose name is not below name.
+func (n *node) seek(name string) int {
+	low, high := 0, len(n.lines)
+	for low < high {
+		start := strings.LastIndexByte(n.lines[:(low+high)/2], '\n') + 1
+		if ref, rest := cutLine(n.lines[start:]); ref.Name < name {
+			low = len(n.lines) - len(rest)
+		} else {
+			high = start
+		}
+	}
+	return low
+}
+
+// refs yields a chunk's references from an offset on, each with its packet.
+func (n *node) refs(from int) iter.Seq2[Ref, string] {
 	return func(yield func(Ref, string) bool) {
-		for i, lines := 0, n.lines; lines != ""; i++ {
+		for i, lines := strings.Count(n.lines[:from], "\n"), n.lines[from:]; lines != ""; i++ {
 			ref, rest := cutLine(lines)
 			if n.peeled != nil {
 				ref.Peeled = n.peeled[i]
@@ -146,7 +160,7 @@ func parents(children []*node) (nodes []*node) {
 func (n *node) merge(changes []*protocol.Ref, digest *protocol.Digest) []*node {
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
-	for ref, line := range n.refs() {
+	for ref, line := range n.refs(0) {
 		for len(changes) > 0 && changes[0].Name < ref.Name {
 			b.change(changes[0], nil, digest)
 			changes = changes[1:]

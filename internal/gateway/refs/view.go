@@ -65,8 +65,8 @@ func latest(changes []*protocol.Ref) []*protocol.Ref {
 func (v *View) From(name string) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
 		v.root.chunks(name, pastAll, func(chunk *node, _ string) bool {
-			for ref := range chunk.refs() {
-				if ref.Name >= name && !yield(ref) {
+			for ref := range chunk.refs(chunk.seek(name)) {
+				if !yield(ref) {
 					return false
 				}
 			}
