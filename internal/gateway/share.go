@@ -29,7 +29,7 @@ type shares struct {
 // share is one replica's answer to a fetch.
 type share struct {
 	lineage uint64
-	// reading is set before ready is closed, if it has a pack.
+	// reading is set before ready is closed, if it has a pack or says that the pack is large.
 	reading *protocol.Reading
 	ready   chan struct{}
 }
@@ -54,7 +54,7 @@ func (s *shares) claim(place client.Place, fetch *protocol.Fetch) (_ *share, isN
 }
 
 func (s *shares) fill(fresh *share, reading *protocol.Reading) {
-	if size := len(reading.GetFetched().GetPack()); size > 0 {
+	if size := len(reading.GetFetched().GetPack()); size > 0 || reading.GetLarge() {
 		fresh.reading = reading
 		s.mu.Lock()
 		s.youngBytes += size
@@ -113,5 +113,5 @@ func (g *Gateway) reuse(ctx context.Context, place client.Place, shared *share) 
 	if then := shared.reading.State.Meta; err != nil || view.State.Meta.GetGeneration() != then.Generation || view.State.Meta.PurgedMs != then.PurgedMs {
 		return nil
 	}
-	return &protocol.Reading{State: view.State, Fetched: shared.reading.Fetched}
+	return &protocol.Reading{State: view.State, Fetched: shared.reading.Fetched, Large: shared.reading.Large}
 }

@@ -14,6 +14,8 @@ const (
 	// mostly whole because its pusher found none, and seldom in the cache.
 	diffTreeAboveBytes = 2 << 10
 	diffBlobAboveBytes = 256 << 10
+	// A delta is made only if at most one part in this many is new.
+	maxNewShare = 4
 )
 
 // Selection is the objects for a pack.
@@ -123,17 +125,24 @@ func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) 
 	if depth, err = a.depthOver(former); err != nil {
 		return 0, err
 	}
+	var base []byte
+	if depth > 0 {
+		if base, err = git.ReadAs(a.source, former, packed.Kind); err != nil {
+			return 0, err
+		}
+	}
+	// A base that is too short for any delta spares the inflating of a large object.
+	if packed.Base.IsZero() && uint64(len(base)) < packed.Size-packed.Size/maxNewShare {
+		a.out.Packed(id, packed)
+		return 0, nil
+	}
 	object, err := a.source.Load(id)
 	if err != nil {
 		return 0, err
 	}
 	defer object.Free()
 	if depth > 0 && len(object.Data) > 0 {
-		base, err := git.ReadAs(a.source, former, object.Kind)
-		if err != nil {
-			return 0, err
-		}
-		if delta := Diff(base, object.Data, len(object.Data)/4); delta != nil {
+		if delta := Diff(base, object.Data, len(object.Data)/maxNewShare); delta != nil {
 			a.out.Delta(id, former, delta)
 			return depth, nil
 		}

@@ -30,12 +30,14 @@ type tally struct {
 
 func (t *tally) Write(p []byte) (int, error) {
 	if t.err == nil {
+		_, t.err = t.out.Write(p)
+	}
+	if t.err == nil {
 		for piece := range Pieces(p) {
 			t.sum.Write(piece)
 			t.crc = crc32.Update(t.crc, crc32.IEEETable, piece)
 		}
 		t.offset += uint64(len(p))
-		_, t.err = t.out.Write(p)
 	}
 	return len(p), t.err
 }
