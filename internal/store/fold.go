@@ -140,6 +140,7 @@ func (s *Store) mergePacks(r *repo, h *head, inputs []packFile) error {
 	if err != nil {
 		return err
 	}
+	merged.Merged = true
 	for _, p := range inputs {
 		merged.BorrowedMs = max(merged.BorrowedMs, p.BorrowedMs)
 	}

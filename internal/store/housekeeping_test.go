@@ -40,6 +40,23 @@ func TestFoldedPacksAreMergedAndTheOldFilesGo(t *testing.T) {
 	n.requireSound(demo)
 }
 
+func TestARepackFindsTheDeltasBetweenFolds(t *testing.T) {
+	n, client := started(t, Options{})
+	var text strings.Builder
+	for range 2000 {
+		fmt.Fprintln(&text, rand.Uint64())
+	}
+	for i := range maxLoosePacks + 1 {
+		client.Commit("more", "file", fmt.Sprint(text.String(), i))
+		n.runHead(demo, client).commit()
+		n.foldNow(demo)
+	}
+	require.NoError(t, n.merge(demo))
+	require.NoError(t, n.repack(demo, nil))
+	require.Less(t, n.view(demo).h.packs[0].Bytes, uint64(2*text.Len()))
+	n.requireSound(demo)
+}
+
 func TestAGitDirOutlivesARepack(t *testing.T) {
 	n, client := started(t, Options{})
 	n.foldNow(demo)

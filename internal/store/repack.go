@@ -19,6 +19,8 @@ import (
 const (
 	// bitmapObjects is the size from which a repository has a bitmap and a commit-graph.
 	bitmapObjects = 20_000
+	// maxSearchedBytes bounds a merged pack whose deltas a repack finds anew, which takes about 15 s of CPU for 100 MB.
+	maxSearchedBytes = 1 << 30
 	// borrowedLifetime is how long a peer's objects are safe from a prune before a reference names them.
 	borrowedLifetime = 30 * time.Minute
 	// turnLength is how long one replica may start repacks before the next does.
@@ -209,11 +211,14 @@ func (v *View) writeReachable(base string) error {
 	}
 	defer dir.Close()
 	ctx, large := v.s.ctx, objects >= bitmapObjects
-	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
+	var flags []string
 	if large {
-		args = append(args, "--write-bitmap-index")
+		flags = []string{"--write-bitmap-index"}
 	}
-	name, err := v.walk(ctx, dir, append(args, filepath.Join(dir.Path, "new"))...)
+	var name string
+	if err = v.searchMerged(dir); err == nil {
+		name, err = v.packReachable(dir, filepath.Join(dir.Path, "new"), flags)
+	}
 	if err != nil {
 		return errors.Join(err, v.verifyObjects(ctx, v.h.tips())) // Which tells whether damage is the cause.
 	}
@@ -229,9 +234,38 @@ func (v *View) writeReachable(base string) error {
 	return linkPack(made, base, os.Link)
 }
 
+// searchMerged replaces the merged packs in dir by one with deltas found anew.
+// Each fold holds a whole copy of the files that it changes, and Git tries no
+// delta between whole objects of one pack: it takes that for done.
+func (v *View) searchMerged(dir *GitDir) error {
+	packs, flags := filepath.Join(dir.Path, "objects", "pack"), []string{"--no-reuse-delta"}
+	var merged []string
+	for _, p := range v.h.packsOn(v.h.shelf()) {
+		if p.Merged && p.Bytes <= maxSearchedBytes {
+			merged = append(merged, filepath.Join(packs, p.Name))
+		} else {
+			flags = append(flags, "--keep-pack="+p.Name+packExt)
+		}
+	}
+	if merged == nil {
+		return nil
+	}
+	_, err := v.packReachable(dir, filepath.Join(packs, "pack"), flags)
+	for _, base := range merged {
+		removePack(base)
+	}
+	return err
+}
+
+// packReachable has Git pack what the references and the history reach, and returns what it adds to the name base.
+func (v *View) packReachable(dir *GitDir, base string, flags []string) (string, error) {
+	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
+	return v.walk(v.s.ctx, dir, slices.Concat(args, flags, []string{base})...)
+}
+
 // walk runs a Git command whose input is the objects that the history names, and returns its output.
 func (v *View) walk(ctx context.Context, dir *GitDir, args ...string) (string, error) {
-	path := filepath.Join(dir.Path, "roots")
+	path := filepath.Join(dir.Path, uniqueName())
 	if err := writeFile(path, v.writeNamed); err != nil {
 		return "", err
 	}

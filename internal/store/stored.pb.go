@@ -141,7 +141,9 @@ type StoredPack struct {
 	// It has a bitmap and a commit-graph beside it.
 	Bitmap bool `protobuf:"varint,6,opt,name=bitmap,proto3" json:"bitmap,omitempty"`
 	// When it last took objects from a peer that no reference may name yet.
-	BorrowedMs    int64 `protobuf:"varint,7,opt,name=borrowed_ms,json=borrowedMs,proto3" json:"borrowed_ms,omitempty"`
+	BorrowedMs int64 `protobuf:"varint,7,opt,name=borrowed_ms,json=borrowedMs,proto3" json:"borrowed_ms,omitempty"`
+	// It was joined from others with no search for deltas.
+	Merged        bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *StoredPack) GetBorrowedMs() int64 {
 		return x.BorrowedMs
 	}
 	return 0
+}
+
+func (x *StoredPack) GetMerged() bool {
+	if x != nil {
+		return x.Merged
+	}
+	return false
 }
 
 type StoredPacks struct {
@@ -397,7 +406,7 @@ const file_internal_store_stored_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
 	"\vStoredEntry\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xd7\x01\n" +
+	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xef\x01\n" +
 	"\n" +
 	"StoredPack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -407,7 +416,8 @@ const file_internal_store_stored_proto_rawDesc = "" +
 	"\aobjects\x18\x05 \x01(\x04R\aobjects\x12\x16\n" +
 	"\x06bitmap\x18\x06 \x01(\bR\x06bitmap\x12\x1f\n" +
 	"\vborrowed_ms\x18\a \x01(\x03R\n" +
-	"borrowedMs\">\n" +
+	"borrowedMs\x12\x16\n" +
+	"\x06merged\x18\b \x01(\bR\x06merged\">\n" +
 	"\vStoredPacks\x12/\n" +
 	"\x05packs\x18\x01 \x03(\v2\x19.quorate.store.StoredPackR\x05packs\"j\n" +
 	"\vStoredPurge\x12\x14\n" +

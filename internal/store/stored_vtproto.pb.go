@@ -88,6 +88,7 @@ func (m *StoredPack) CloneVT() *StoredPack {
 	r.Objects = m.Objects
 	r.Bitmap = m.Bitmap
 	r.BorrowedMs = m.BorrowedMs
+	r.Merged = m.Merged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -248,6 +249,9 @@ func (this *StoredPack) EqualVT(that *StoredPack) bool {
 		return false
 	}
 	if this.BorrowedMs != that.BorrowedMs {
+		return false
+	}
+	if this.Merged != that.Merged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -519,6 +523,16 @@ func (m *StoredPack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Merged {
+		i--
+		if m.Merged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.BorrowedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BorrowedMs))
@@ -794,6 +808,9 @@ func (m *StoredPack) SizeVT() (n int) {
 	}
 	if m.BorrowedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BorrowedMs))
+	}
+	if m.Merged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1369,6 +1386,26 @@ func (m *StoredPack) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Merged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Merged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
