@@ -25,6 +25,9 @@ const (
 	uploadWait = 5 * time.Second
 	// holdFor is how long the start of an answer is held back, in case Git fails.
 	holdFor = time.Second
+	// A clone gets only the stored deltas if more than this awaits a repack. Git
+	// would search it for each clone, at several times the cost of all the rest.
+	maxSearchedBytes = 16 << 20
 )
 
 var uploadConfig = []string{
@@ -65,9 +68,7 @@ func (c *Client) UploadPack(ctx context.Context, from Source, upload Upload, w i
 // upload is one request to upload-pack.
 type upload struct {
 	*bulkpb.UploadRequest
-	wants [][]byte
-	// plain is the request if it is a fetch that may need no process.
-	plain *wire.Request
+	parsed *wire.Request
 }
 
 func (s *service) UploadPack(request *bulkpb.UploadRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
@@ -94,18 +95,17 @@ func (s *service) UploadPack(request *bulkpb.UploadRequest, stream grpc.ServerSt
 
 // parseUpload makes nothing of a malformed request, which Git will refuse in its own words.
 func parseUpload(request *bulkpb.UploadRequest) upload {
-	u, read, in := upload{UploadRequest: request}, wire.ReadWants, wire.NewReader(bytes.NewReader(request.Body))
+	read, in := wire.ReadWants, wire.NewReader(bytes.NewReader(request.Body))
 	if request.Version == 2 {
 		read = wire.ReadCommand
 	}
 	parsed, err := read(in)
 	if err != nil {
-		return u
+		parsed = &wire.Request{General: true}
+	} else if !parsed.V2 && parsed.ReadHaves(in) != nil {
+		parsed.General = true
 	}
-	if u.wants = parsed.Fetch.Wants; len(u.wants) > 0 && !parsed.General && (parsed.V2 || parsed.ReadHaves(in) == nil) {
-		u.plain = parsed
-	}
-	return u
+	return upload{request, parsed}
 }
 
 func (u upload) suits(state *protocol.State) error {
@@ -113,10 +113,6 @@ func (u upload) suits(state *protocol.State) error {
 		return ErrGeneration
 	}
 	return nil
-}
-
-func (u upload) mentions(words ...string) bool {
-	return slices.ContainsFunc(words, func(word string) bool { return bytes.Contains(u.Body, []byte(word)) })
 }
 
 // keyOf hashes all that the answer depends on. That is seldom the position, so
@@ -128,7 +124,7 @@ func (s *service) keyOf(u upload, view *store.View) (cacheKey, error) {
 	}
 	meta := state.Meta
 	// Some time after a purge is published, its objects go.
-	lacking, err := s.Store.Lacks(u.At.Repo, meta.Shelf, meta.Format, u.wants)
+	lacking, err := s.Store.Lacks(u.At.Repo, meta.Shelf, meta.Format, u.parsed.Fetch.Wants)
 	if err != nil {
 		return cacheKey{}, err
 	}
@@ -136,9 +132,9 @@ func (s *service) keyOf(u upload, view *store.View) (cacheKey, error) {
 	fmt.Fprintln(h, u.At.Repo, meta.Generation, meta.Shelf, meta.PurgedMs, len(lacking), u.Version, len(u.Body))
 	h.Write(u.Body)
 	switch {
-	case len(u.wants) == 0 || u.mentions("deepen-not", "deepen-relative", "want-ref"):
+	case len(u.parsed.Fetch.Wants) == 0 || u.parsed.ByRefs:
 		h.Write(state.Id)
-	case u.mentions("include-tag"):
+	case u.parsed.Fetch.IncludeTag:
 		err = view.Refs("refs/tags/", func(ref *protocol.Ref) bool {
 			if len(ref.Peeled) > 0 {
 				h.Write(ref.Id)
@@ -168,20 +164,20 @@ func (s *service) answer(u upload, a *answer) {
 // inProcess answers an incremental fetch that was only too many bytes for a message.
 // Laying a busy repository out for Git would cost far more than the pack.
 func (s *service) inProcess(u upload, a *answer) (done bool, _ error) {
-	if u.plain == nil || len(u.plain.Fetch.Haves) == 0 {
+	if u.parsed.General || len(u.parsed.Fetch.Haves) == 0 {
 		return false, nil
 	}
 	var fetched *protocol.Fetched
 	err := s.with(u.At, func(view *store.View) (err error) {
 		if err = u.suits(view.Row().GetState()); err == nil {
-			fetched, err = view.FetchLarger(&u.plain.Fetch)
+			fetched, err = view.FetchLarger(&u.parsed.Fetch)
 		}
 		return err
 	})
 	if err != nil || len(fetched.Pack) == 0 {
 		return false, nil //nolint:nilerr // Git tries, and its failures are judged in one place.
 	}
-	last, err := u.plain.StreamFetched(make([]byte, 0, 1<<16), fetched, a)
+	last, err := u.parsed.StreamFetched(make([]byte, 0, 1<<16), fetched, a)
 	if err == nil {
 		_, err = a.Write(last)
 	}
@@ -209,6 +205,9 @@ func (s *service) runGit(u upload, a *answer) error {
 	packings.Inc()
 	defer time.AfterFunc(holdFor, a.release).Stop()
 	git := stock.Git{Dir: dir.Path, Config: uploadConfig, Env: []string{fmt.Sprintf("GIT_PROTOCOL=version=%d", u.Version)}}
+	if len(u.parsed.Fetch.Haves) == 0 && dir.ScatteredBytes > maxSearchedBytes {
+		git.Config = append(slices.Clip(git.Config), "pack.window=0")
+	}
 	cmd := git.Command(a.ctx, "upload-pack", "--stateless-rpc", dir.Path)
 	cmd.Stdin, cmd.Stdout = bytes.NewReader(u.Body), a
 	cmd.WaitDelay = 4 * stallFor // Git may end while its last bytes wait for a slow reader.
@@ -221,7 +220,7 @@ func (s *service) runGit(u upload, a *answer) error {
 		s.suspect(u.At.Repo, err)
 		return err
 	}
-	if err := s.with(u.At, func(view *store.View) error { return s.holdsTips(u.At.Repo, view, u.wants) }); err != nil {
+	if err := s.with(u.At, func(view *store.View) error { return s.holdsTips(u.At.Repo, view, u.parsed.Fetch.Wants) }); err != nil {
 		return err
 	}
 	return refusal(reason[1])

@@ -174,7 +174,7 @@ func TestReadMovesToAnotherNode(t *testing.T) {
 func TestIdenticalFetchesShareOnePackWhileItIsRight(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, git.SHA1)
-	request := fetchOf(c.commit(1<<20), "include-tag")
+	request := fetchOf(c.commit(1<<20), "include-tag", "deepen-not") // Git always names that capability.
 	c.push(main, c.a)
 	cache := c.a.server.service.cache
 	requirePacks := func(packs int, objects uint32) {

@@ -16,7 +16,11 @@ import (
 
 // GitDir is a throw-away bare repository with one view's references, HEAD and
 // objects. Its packs are hard links, so housekeeping cannot take them away.
-type GitDir struct{ Path string }
+type GitDir struct {
+	Path string
+	// ScatteredBytes is the size of all packs but the largest. Git looks for deltas only between packs.
+	ScatteredBytes uint64
+}
 
 // GitDir lays the view out for stock Git. It outlives the view, which should be closed early.
 func (v *View) GitDir() (*GitDir, error) {
@@ -27,7 +31,12 @@ func (v *View) GitDir() (*GitDir, error) {
 }
 
 func (v *View) uncheckedGitDir() (*GitDir, error) {
-	dir := &GitDir{v.s.path(tempDir, uniqueName())}
+	var largest uint64
+	for _, p := range v.h.packsOn(v.h.shelf()) {
+		largest = max(largest, p.Bytes)
+	}
+	_, bytes := v.h.size()
+	dir := &GitDir{v.s.path(tempDir, uniqueName()), bytes - largest}
 	if err := v.layOut(dir.Path, os.Link); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}

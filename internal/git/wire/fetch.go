@@ -57,6 +57,8 @@ type Request struct {
 	// Deepens says that the answer begins with a list of shallow commits.
 	Deepens bool
 
+	// ByRefs says that those commits depend on the references, and not only on the wants.
+	ByRefs bool
 	// Detailed says that a client of protocol 0 chose multi_ack_detailed.
 	Detailed bool
 
@@ -126,9 +128,11 @@ func (q *Request) fetchArgument(line []byte) (err error) {
 		q.Fetch.Haves, err = q.appendParsed(q.Fetch.Haves, value)
 	case "done":
 		q.Fetch.Done = true
-	case "deepen", "deepen-since", "deepen-not":
+	case "deepen", "deepen-since":
 		q.General, q.Deepens = true, true
-	case "shallow", "deepen-relative", "filter", "wait-for-done":
+	case "deepen-not":
+		q.General, q.Deepens, q.ByRefs = true, true, true
+	case "shallow", "filter", "wait-for-done":
 		q.General = true
 	default:
 		if !q.choose(line) {
@@ -147,6 +151,8 @@ func (q *Request) choose(name []byte) bool {
 		q.Fetch.OfsDelta = true
 	case "include-tag":
 		q.Fetch.IncludeTag = true
+	case "deepen-relative":
+		q.ByRefs = true
 	case "no-progress":
 	default:
 		return false
