@@ -38,6 +38,17 @@ func (m *Message) Answer(body Body) *Message {
 	return &Message{Id: m.Id, To: m.From, From: m.To, Group: m.Group, Body: body}
 }
 
+// Asks reports whether the sender of m may be waiting for an answer.
+func (m *Message) Asks() bool {
+	switch m.Body.(type) {
+	case *Message_Refusal, *Message_Done, *Message_Standing, *Message_Result, *Message_Vote, *Message_Reading, *Message_Fenced,
+		*Message_Settled, *Message_Listed, *Message_Pulled, *Message_Mark, *Message_Surveyed, *Message_Publish, *Message_Dissent:
+		return false
+	default:
+		return true
+	}
+}
+
 // Refuse returns the body of a refusal.
 func Refuse(why Why, detail string) Body {
 	return &Message_Refusal{Refusal: &Refusal{Why: why, Detail: detail}}

@@ -13,8 +13,10 @@ import (
 const (
 	// compareGap is the time between routine comparisons. They catch only what
 	// no broken connection gave away, so they can be rare.
-	compareGap      = 30 * time.Second
-	comparePatience = 5 * time.Second
+	compareGap = 30 * time.Second
+	// compareGapPerPeer lengthens it in a large cluster, so that an idle node's work does not grow.
+	compareGapPerPeer = time.Second
+	comparePatience   = 5 * time.Second
 	// maxListed bounds one answer, beyond its last group.
 	maxListed = 4096
 	// maxBacklog holds back a comparison that would find more than memory should hold.
@@ -88,7 +90,8 @@ func (f *Finder) routine() {
 	for _, peer := range f.Peers() {
 		f.compare(peer, nil)
 	}
-	f.Env.After(compareGap/2+time.Duration(f.Env.Random()%uint64(compareGap)), f.routine)
+	gap := max(compareGap, time.Duration(len(f.shared))*compareGapPerPeer)
+	f.Env.After(gap/2+time.Duration(f.Env.Random()%uint64(gap)), f.routine)
 }
 
 // Peers returns the nodes that share a group with this one, in order.

@@ -36,6 +36,8 @@ type conn struct {
 	wake chan struct{}
 	// encoding says that the writer has a batch in hand.
 	encoding atomic.Bool
+	// midBatch says that the reader has yet to deliver some of a batch's messages.
+	midBatch atomic.Bool
 	// batches counts the headers read.
 	batches atomic.Uint64
 	// The counts when arriving last looked, under peer.mu.
@@ -143,6 +145,7 @@ func (c *conn) read() error {
 		}
 		if h.messages > 0 {
 			// If these take long to read, the peer's pings wait behind them: it needs ours.
+			c.midBatch.Store(true)
 			p.use()
 		}
 		for range h.messages {
@@ -155,6 +158,7 @@ func (c *conn) read() error {
 			}
 			opts.Receive(from, m)
 		}
+		c.midBatch.Store(false)
 	}
 }
 

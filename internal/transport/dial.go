@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"quorate/internal/auth"
@@ -27,6 +28,8 @@ const (
 	quickConnectTimeout = 100 * time.Millisecond
 	connectTimeout      = 3 * time.Second
 	quickConnectsInARow = 100
+	// patientAfter is how many refusals show that a peer is not running.
+	patientAfter = 5
 )
 
 var errNoAddress = errors.New("not a known node")
@@ -36,6 +39,8 @@ type dialer struct {
 	dialling  bool
 	dialledAt time.Duration
 	failures  int
+	// refusals counts the failures in a row in which nothing listened at the peer's address.
+	refusals int
 	// connectTook is how long TCP last needed, or zero.
 	connectTook time.Duration
 	// complaint is the last failure logged.
@@ -44,7 +49,7 @@ type dialer struct {
 
 // beatUnconnected redials, and reports whether the pair needs the next tick. It needs mu.
 func (p *peer) beatUnconnected(r *round) bool {
-	if r.now-p.usedAt < idleBeat {
+	if r.now-p.usedAt < idleBeat && !p.willCall() {
 		r.absent++
 		p.dialAfter(p.t.redialGap())
 		return true
@@ -52,6 +57,10 @@ func (p *peer) beatUnconnected(r *round) bool {
 	p.dialAfter(idleBeat)
 	return false
 }
+
+// willCall reports whether the peer is a node that is not running, which calls this one as it starts.
+// When a fleet starts, the redials of the first nodes would starve the last. It needs mu.
+func (p *peer) willCall() bool { return p.t.opts.Mark != nil && p.refusals >= patientAfter }
 
 // redialGap grows with the number of absent peers, or a lost zone would cost a fleet more dials than it has requests.
 func (t *Transport) redialGap() time.Duration {
@@ -80,6 +89,9 @@ func (p *peer) dialAfter(pause time.Duration) {
 			p.attach(c)
 		case len(p.conns) == 0:
 			p.failures++
+			if p.refusals++; !errors.Is(err, syscall.ECONNREFUSED) {
+				p.refusals = 0
+			}
 			p.disconnect(err)
 			p.complain(err)
 		}

@@ -17,10 +17,9 @@ const (
 	// A fresh connection recovers sooner than one whose TCP has backed off.
 	closeTicks = 50
 
-	// A pair is watched for activeTicks after its last use. It is pinged throughout only if it was
-	// used in busyTicks of them: most of a fleet's pairs carry a message now and then, and
-	// pings would outnumber those many times.
-	activeTicks = 20
+	// A pair is pinged throughout only if it was used in busyTicks of the last recentTicks:
+	// most of a fleet's pairs carry a message now and then, and pings would outnumber those many times.
+	recentTicks = 20
 	busyTicks   = 6
 	// idleBeat is the time between pings, or dials, for a pair that is not in use.
 	idleBeat = 8 * time.Second
@@ -45,19 +44,19 @@ type pulse struct {
 
 // usage is how a pair has been used lately. It outlasts connections.
 type usage struct {
-	usedAt time.Duration
-	// usedIn has a bit for each of the last activeTicks.
+	usedAt, notedAt time.Duration
+	// usedIn has a bit for each of the recentTicks up to notedAt.
 	usedIn uint32
 }
 
 func (u *usage) note(now time.Duration, used bool) {
-	if u.usedIn = u.usedIn << 1 & (1<<activeTicks - 1); used {
+	passed := max((now-u.notedAt)/tick, 1) // A pair that needs no ticks gets none.
+	if u.notedAt, u.usedIn = now, u.usedIn<<passed&(1<<recentTicks-1); used {
 		u.usedAt, u.usedIn = now, u.usedIn|1
 	}
 }
 
-func (u *usage) active() bool { return u.usedIn != 0 }
-func (u *usage) busy() bool   { return bits.OnesCount32(u.usedIn) >= busyTicks }
+func (u *usage) busy() bool { return bits.OnesCount32(u.usedIn) >= busyTicks }
 
 // round is what one tick finds.
 type round struct {
@@ -136,13 +135,15 @@ func (p *peer) beat(r *round) bool {
 	if len(p.conns) == 0 {
 		return p.beatUnconnected(r)
 	}
+	// Nobody waits to learn that a gateway is down.
+	wanted := p.conns[0].toNode && (p.doubted.Load() || p.busy())
+	midBatch := slices.ContainsFunc(p.conns, func(c *conn) bool { return c.midBatch.Load() })
 	if p.echoed {
 		p.echoed, p.answeredAt, p.heldUp = false, r.now, 0
-		return p.active() || p.doubted.Load()
+		return wanted || midBatch
 	}
-	// Nobody waits to learn that a gateway is down.
-	due := p.unanswered > 0 || r.now-p.answeredAt >= idleBeat || p.conns[0].toNode && (p.doubted.Load() || p.busy())
-	if !due && !p.active() {
+	due := wanted || p.unanswered > 0 || r.now-p.answeredAt >= idleBeat
+	if !due && !midBatch {
 		return false
 	}
 	arriving := slices.ContainsFunc(p.conns, (*conn).arriving)
@@ -154,9 +155,6 @@ func (p *peer) beat(r *round) bool {
 		if p.heldUp++; arriving || p.heldUp%2 == 0 {
 			p.heard.Add(1)
 			p.flush(false)
-		}
-		if !p.busy() {
-			p.usedIn = 1 // It stays active. Were waiting to make it busy, pings would feed on themselves.
 		}
 		return true
 	}

@@ -91,7 +91,7 @@ func (p *process) awaitIdle(node string) uint64 {
 	require.Eventually(p.t, func() bool {
 		peer.mu.Lock()
 		defer peer.mu.Unlock()
-		return !peer.used.Load() && !peer.active()
+		return !peer.used.Load() && p.now()-peer.usedAt >= recentTicks*tick
 	}, patience, time.Millisecond)
 	return peer.heard.Load()
 }
@@ -105,7 +105,7 @@ func TestOneExchangeIsNotFollowedByAStreamOfPings(t *testing.T) {
 	gateway.Send("node", numbered(1))
 	node.Send("gateway", node.next().message)
 	gateway.next()
-	require.Less(t, gateway.awaitIdle("node")-before, uint64(activeTicks/2))
+	require.Less(t, gateway.awaitIdle("node")-before, uint64(recentTicks/2))
 }
 
 func TestOneSilentNodeHasTheOthersChecked(t *testing.T) {
@@ -168,4 +168,20 @@ func TestSlowReceiverIsNotSilence(t *testing.T) {
 	b.next()
 	a.Send("b", numbered(2))
 	require.Equal(t, uint64(2), b.next().message.Id)
+}
+
+func TestANodeWaitsForOneThatIsNotRunningToCall(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	require.NoError(t, n.listen("b").Close())
+	a := n.start("a", auth.Node)
+	a.UpFor("b")
+	peer := a.peer("b")
+	require.Eventually(t, func() bool {
+		peer.mu.Lock()
+		defer peer.mu.Unlock()
+		return peer.willCall() && a.absent.Load() == 0
+	}, patience, time.Millisecond)
+	n.start("b", auth.Node).UpFor("a")
+	a.awaitUp("b")
 }

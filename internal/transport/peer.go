@@ -86,7 +86,11 @@ func (p *peer) use() {
 	p.watch()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.conns) == 0 {
+	switch {
+	case len(p.conns) > 0:
+	case p.willCall():
+		p.dialAfter(maxRedialGap) // A firewall refuses too.
+	default:
 		p.dialAfter(p.t.redialGap())
 	}
 }
@@ -168,7 +172,7 @@ func (p *peer) attach(c *conn) {
 		return
 	}
 	p.conns = append(p.conns, c)
-	p.failures = 0
+	p.failures, p.refusals = 0, 0
 	p.heard.Add(1)
 	p.flush(true)
 }

@@ -76,8 +76,11 @@ func New(opts Options) *Transport {
 // neither blocks nor calls back.
 func (t *Transport) Send(to string, m *protocol.Message) {
 	p := t.peer(to)
-	p.enqueue(m)
-	p.want()
+	if p.enqueue(m); m.Asks() {
+		p.want()
+	} else {
+		p.use() // Nothing comes back for it, so a ping and its answer would always follow.
+	}
 }
 
 // UpFor returns how long node has been serving and answering without a break,
