@@ -15,6 +15,9 @@ import (
 const (
 	reportGap = 3 * time.Second
 	expireGap = time.Hour
+	// After asking about orphans the node rests for orphanGap, and orphanRest times as long as that took.
+	orphanGap  = 5 * time.Second
+	orphanRest = 50
 	// movedPatience covers a batch of thousands of groups.
 	movedPatience = 30 * time.Second
 )
@@ -35,7 +38,26 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*proto
 			n.expireTombstones(ctx, cluster)
 		}
 	})
+	chores.Go(func() { n.purgeOrphans(ctx, cluster) })
 	chores.Wait()
+}
+
+// purgeOrphans keeps asking after the repositories of which the node has only set-aside copies.
+func (n *node) purgeOrphans(ctx context.Context, cluster client.Cluster) {
+	for gap := orphanGap; wake.After(ctx, gap) == nil; {
+		began := time.Now()
+		err := n.store.PurgeOrphans(ctx, func(repo string) *protocol.State {
+			place, err := cluster.Locate(ctx, repo, nil)
+			if err != nil || place.Position == 0 {
+				return nil
+			}
+			reading, _ := cluster.Read(ctx, place, &protocol.Read{}) // The next round asks again.
+			return reading.GetState()
+		})
+		if gap = min(orphanGap+orphanRest*time.Since(began), expireGap); err != nil && ctx.Err() == nil {
+			n.log.Warn("could not check set-aside copies for purges", "error", err)
+		}
+	}
 }
 
 func (n *node) keepReporting(ctx context.Context) {

@@ -13,8 +13,12 @@ import (
 	"quorate/internal/git"
 )
 
-// asideDisk stands for a repository in the name of a whole disk that was set aside.
-const asideDisk = "disk"
+const (
+	// asideDisk stands for a repository in the name of a whole disk that was set aside.
+	asideDisk = "disk"
+	// descriptionFile has the name of a repository that was set aside.
+	descriptionFile = "description"
+)
 
 // SetAside moves the contents of a closed store to a subfolder, which leaves an empty disk.
 func SetAside(dir string) error {
@@ -39,9 +43,12 @@ func asidePath(dir, what string) string {
 
 func isAsideDisk(child fs.DirEntry) bool { return strings.HasPrefix(child.Name(), asideDisk+"-") }
 
-func (s *Store) hasAsideDisk() bool {
+// mayHaveAside reports whether a copy of a repository may be among what was set aside.
+func (s *Store) mayHaveAside(repo string) bool {
 	asides, err := os.ReadDir(s.path(asideDir))
-	return err != nil || slices.ContainsFunc(asides, isAsideDisk)
+	return err != nil || slices.ContainsFunc(asides, func(child fs.DirEntry) bool {
+		return isAsideDisk(child) || strings.HasPrefix(child.Name(), fileName(repo))
+	})
 }
 
 // SetAsideDamaged checks the published shelf's objects and, unless they are
@@ -76,7 +83,7 @@ func (s *Store) setAside(r *repo, h *head) error {
 		err = nil
 	}
 	if err == nil {
-		err = errors.Join(os.WriteFile(dir+"/description", []byte(r.name+"\n"), 0o600), syncTree(dir))
+		err = errors.Join(os.WriteFile(filepath.Join(dir, descriptionFile), []byte(r.name+"\n"), 0o600), syncTree(dir))
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(dir))

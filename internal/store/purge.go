@@ -47,7 +47,7 @@ func (s *Store) purgeOf(name string) *StoredPurge {
 
 // destroyedAShelf reports whether a repository is purged, or may have been before its present generation.
 func destroyedAShelf(state *protocol.State) bool {
-	return state.Born > 1 || state.Born == 1 && state.Meta.Shelf == 0
+	return state.GetBorn() > 1 || state.GetBorn() == 1 && state.Meta.Shelf == 0
 }
 
 // purge finishes all the destruction that is due and possible. The database

@@ -214,8 +214,8 @@ func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
 			}
 		}
 		c.r.pruning.spoil()
-		if c.shelf() == 0 && destroyedAShelf(state) && s.hasAsideDisk() {
-			c.purgeNow(&StoredPurge{}) // That disk may have missed the purge.
+		if c.shelf() == 0 && destroyedAShelf(state) && s.mayHaveAside(repo) {
+			c.purgeNow(&StoredPurge{}) // That copy may have missed the purge.
 		}
 		c.adopt(state.Meta)
 		c.setRefs(snapshot.Refs)

@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/store"
 	"quorate/test/harness"
 )
 
@@ -151,4 +152,20 @@ func TestAPurgeReachesADiskThatIsSetAsideLater(t *testing.T) {
 	for _, l := range leaks {
 		l.awaitNoTrace(t, c)
 	}
+}
+
+func TestAPurgeReachesTheSetAsideDiskOfAFormerMember(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work, l := c.NewRepo("app"), leak{text: noise(1000)}
+	work.Commit("oops", "secret", l.text)
+	work.Git("push", "origin", "main")
+	c.Converge("app")
+	c.Stop("node3")
+	require.NoError(t, store.SetAside(c.Process("node3").Data))
+	c.Up("--nodes=4")
+	c.Quorate("nodes", "drain", "node3")
+	require.NotEmpty(t, l.traces(c))
+	c.Quorate("repo", "purge", "app", "--yes")
+	l.awaitNoTrace(t, c)
 }

@@ -48,6 +48,10 @@ func (f frame) body() []byte   { return f.raw[f.bodyAt():] }
 func (f frame) end() uint64    { return f.address + uint64(len(f.raw)) }
 func (f frame) intact() bool   { return Checksum(f.body()) == binary.LittleEndian.Uint32(f.raw[4:]) }
 
+func (f frame) hasChanges() bool {
+	return (f.kind() == batch || f.kind() == durableBatch) && len(f.body()) > 0
+}
+
 func (f frame) headerSum() uint32 {
 	return crc32.Update(uint32(f.address), castagnoli, f.raw[4:f.bodyAt()])
 }

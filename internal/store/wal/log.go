@@ -341,7 +341,7 @@ func (l *Log) apply(s span) error {
 		if f.kind() == durableBatch {
 			to.Writes++
 		}
-		if (f.kind() == batch || f.kind() == durableBatch) && len(f.body()) > 0 {
+		if f.hasChanges() {
 			batches = append(batches, f.body())
 		}
 	}

@@ -62,10 +62,9 @@ func (l *Log) Remove(zone Zone) (err error) {
 	return errors.Join(err, SyncPath(l.FS, l.Dir))
 }
 
-// Erase durably overwrites what each owner Put before its address, in the log
-// in dir. If that is open, the database must have flushed so far. Pace is
-// called before each segment, and ends the work with an error.
-func Erase(disk vfs.FS, dir string, before map[string]uint64, pace func() error) error {
+// eachSegment loads the segments of the log in dir in turn, with where each
+// ends. Pace is called before each, and ends the work with an error.
+func eachSegment(disk vfs.FS, dir string, pace func() error, use func(s *segment, all span, end uint64) error) error {
 	segments, err := listSegments(disk, dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -78,6 +77,33 @@ func Erase(disk vfs.FS, dir string, before map[string]uint64, pace func() error)
 		if all, err = s.load(disk, s.start, all.data); err != nil {
 			return err
 		}
+		end := all.end()
+		if i+1 < len(segments) {
+			end = min(end, segments[i+1].start)
+		}
+		if err := use(s, all, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Batches calls each for the batches that are intact in a closed log, which may be damaged.
+func Batches(disk vfs.FS, dir string, pace func() error, each func(changes []byte)) error {
+	return eachSegment(disk, dir, pace, func(_ *segment, all span, _ uint64) error {
+		for f := range all.frames() {
+			if f.hasChanges() && f.intact() {
+				each(f.body())
+			}
+		}
+		return nil
+	})
+}
+
+// Erase durably overwrites what each owner Put before its address, in the log
+// in dir. If that is open, the database must have flushed so far.
+func Erase(disk vfs.FS, dir string, before map[string]uint64, pace func() error) error {
+	return eachSegment(disk, dir, pace, func(s *segment, all span, end uint64) error {
 		var changes []span
 		for f := range all.frames() {
 			if f.end() <= before[string(f.owner())] && (f.kind() == blob || f.kind() == void && !f.intact()) {
@@ -86,18 +112,12 @@ func Erase(disk vfs.FS, dir string, before map[string]uint64, pace func() error)
 			}
 		}
 		// What a crash or a failed write left past the segment's end may be anyone's.
-		if i+1 < len(segments) && all.end() > segments[i+1].start {
-			end := segments[i+1].start
-			if torn := all.data[end-s.start:]; len(bytes.Trim(torn, "\x00")) > 0 {
-				clear(torn)
-				changes = append(changes, span{end, torn})
-			}
+		if torn := all.data[end-s.start:]; len(bytes.Trim(torn, "\x00")) > 0 {
+			clear(torn)
+			changes = append(changes, span{end, torn})
 		}
-		if err := s.overwrite(disk, changes); err != nil {
-			return err
-		}
-	}
-	return nil
+		return s.overwrite(disk, changes)
+	})
 }
 
 func (s *segment) overwrite(disk vfs.FS, changes []span) error {

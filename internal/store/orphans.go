@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/protocol"
+	"quorate/internal/store/wal"
+)
+
+// An orphan is a copy under aside/ of a repository that the store does not
+// hold. No entry tells it of a purge, so the store has to ask.
+
+// censusFile, in a disk that was set aside, lists the repositories that it may still have.
+const (
+	censusFile = "repositories"
+	censusLine = "%d %d %q\n"
+)
+
+// vintage says how much destruction a copy has been through. The zero value claims none.
+type vintage struct {
+	shelf    uint64
+	purgedMs int64
+}
+
+// doomedBy reports whether the copy may hold objects that were destroyed on the way to a state.
+func (v vintage) doomedBy(now *protocol.State) bool {
+	return now.GetMeta().GetPurgedMs() > v.purgedMs || destroyedAShelf(now) && (v.shelf == 0 || v.shelf != now.Meta.Shelf)
+}
+
+type census map[string]vintage
+
+// PurgeOrphans has the orphans purged whose repositories have been purged or pruned.
+// Current returns the cluster's state of one, or nil if it cannot tell now.
+func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *protocol.State) error {
+	asides, err := os.ReadDir(s.path(asideDir))
+	if s.options.readOnly {
+		return err
+	}
+	for _, aside := range asides {
+		dir := s.path(asideDir, aside.Name())
+		if isAsideDisk(aside) {
+			err = errors.Join(err, s.purgeOrphansOnDisk(ctx, dir, current))
+		} else if name, unread := os.ReadFile(filepath.Join(dir, descriptionFile)); unread == nil {
+			err = errors.Join(err, s.purgeAmong(ctx, census{strings.TrimSuffix(string(name), "\n"): {}}, current))
+		}
+	}
+	return err
+}
+
+func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func(string) *protocol.State) error {
+	repos, err := readCensus(dir)
+	saved := len(repos)
+	if errors.Is(err, fs.ErrNotExist) {
+		repos, err = s.takeCensus(ctx, dir)
+		saved = -1
+	}
+	if err != nil {
+		return err
+	}
+	if err = s.purgeAmong(ctx, repos, current); len(repos) != saved {
+		err = errors.Join(err, repos.save(dir))
+	}
+	return err
+}
+
+// purgeAmong durably orders the purges that are due, and takes their names out of repos.
+func (s *Store) purgeAmong(ctx context.Context, repos census, current func(string) *protocol.State) error {
+	for name, copied := range repos {
+		row, err := s.Row(name)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if row.State.Position > 0 || !copied.doomedBy(current(name)) {
+			continue
+		}
+		err = s.update(name, durably, func(c *change) error {
+			if c.listed { // It has just come, and its bytes in the log are in use.
+				return errOvertaken
+			}
+			c.purgeNow(&StoredPurge{})
+			return nil
+		})
+		if err == nil {
+			delete(repos, name)
+		} else if !errors.Is(err, errOvertaken) {
+			return err
+		}
+	}
+	return nil
+}
+
+func readCensus(dir string) (census, error) {
+	text, err := os.ReadFile(filepath.Join(dir, censusFile))
+	repos := census{}
+	for line := range strings.Lines(string(text)) {
+		var name string
+		var v vintage
+		if _, err := fmt.Sscanf(line, censusLine, &v.shelf, &v.purgedMs, &name); err != nil {
+			return nil, fs.ErrNotExist // Take it again.
+		}
+		repos[name] = v
+	}
+	return repos, err
+}
+
+func (repos census) save(dir string) error {
+	var text bytes.Buffer
+	for _, name := range slices.Sorted(maps.Keys(repos)) {
+		fmt.Fprintf(&text, censusLine, repos[name].shelf, repos[name].purgedMs, name)
+	}
+	path := filepath.Join(dir, censusFile)
+	if err := errors.Join(os.WriteFile(path+".new", text.Bytes(), 0o600), syncPath(path+".new")); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path) // If that is lost, work is only done again.
+}
+
+// takeCensus reads a disk's log and tables one by one, since its database may be why it was set aside.
+func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
+	repos, positions, unfinished := census{}, map[string]uint64{}, census{}
+	note := func(key, value []byte) {
+		var stored StoredRow
+		switch nameAt := len(groupKey(rowKeys, 0)); {
+		case len(key) > 1 && key[0] == purgeKeys:
+			unfinished[string(key[1:])] = vintage{}
+		case len(key) > 1 && key[0] == nameKeys && positions[string(key[1:])] == 0:
+			repos[string(key[1:])] = vintage{}
+		case len(key) > nameAt && key[0] == rowKeys && stored.UnmarshalVT(value) == nil:
+			if name, state := string(key[nameAt:]), stored.Row.GetState(); state.GetPosition() >= positions[name] {
+				repos[name], positions[name] = vintage{state.GetMeta().GetShelf(), state.GetMeta().GetPurgedMs()}, state.GetPosition()
+			}
+		}
+	}
+	tables, err := fs.Glob(os.DirFS(dir), databaseDir+"/*.sst")
+	for _, table := range tables {
+		if err := readTable(ctx, filepath.Join(dir, table), note); err != nil {
+			s.options.Log.Warn("cannot read all of a table that was set aside", "disk", dir, "table", table, "error", err)
+		}
+	}
+	err = errors.Join(err, wal.Batches(vfs.Default, filepath.Join(dir, logDir), func() error { return cmp.Or(ctx.Err(), s.pace()) }, func(changes []byte) {
+		reader := batchrepr.Read(changes)
+		for _, key, value, ok, _ := reader.Next(); ok; _, key, value, ok, _ = reader.Next() {
+			note(key, value)
+		}
+	}), ctx.Err())
+	maps.Copy(repos, unfinished)
+	return repos, err
+}
+
+// readTable calls each for the keys that name repositories. Damage among one kind does not hide the others.
+func readTable(ctx context.Context, path string, each func(key, value []byte)) error {
+	file, err := vfs.Default.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := &pebble.Options{Merger: sumMerger}
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	defer table.Close()
+	for _, kind := range []byte{purgeKeys, nameKeys, rowKeys} {
+		it, failed := table.NewIter(sstable.NoTransforms, []byte{kind}, []byte{kind + 1}, sstable.AssertNoBlobHandles)
+		if failed != nil {
+			return failed
+		}
+		for kv := it.SeekGE([]byte{kind}, 0); kv != nil; kv = it.Next() {
+			value, _, _ := kv.Value(nil) // Without it the name still counts.
+			each(kv.K.UserKey, value)
+		}
+		err = errors.Join(err, it.Close())
+	}
+	return err
+}
