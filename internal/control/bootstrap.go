@@ -47,7 +47,7 @@ func (p *planner) bootstrap(ctx context.Context) error {
 			return err
 		}
 		view, _ := at.view.with([]*Row{row})
-		reply, err := p.link.txn(ctx, append(at.current(), p.reigning()), append(checkpoint(view), put(row), touchHead)...)
+		reply, err := p.link.txn(ctx, append(at.current(), p.reigning()), append(checkpoint(view), put(row), touchHead())...)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (p *planner) finishRecovery(ctx context.Context) error {
 	}
 	row := revise(recoveryRow, at.view.rows[recoveryRow])
 	row.Recovery = &Recovery{LeastVersion: highest + versionGap}
-	reply, err := p.link.txn(ctx, append(at.current(), p.reigning()), put(row), touchHead)
+	reply, err := p.link.txn(ctx, append(at.current(), p.reigning()), put(row), touchHead())
 	if err == nil && reply.Succeeded {
 		p.log.Info("recovered: every node has offered what it knows")
 	}

@@ -64,6 +64,7 @@ type Client struct {
 	}
 	// syncing is held while this client's rows are compared with control's.
 	syncing chan struct{}
+	agreed  agreement
 	// synced is the last such comparison, or nil if it no longer counts.
 	synced atomic.Pointer[loaded]
 	// reporter is the node for which Report was called.
@@ -165,12 +166,13 @@ func (c *Client) OnChange(fn func(Change)) {
 
 // publish takes rows into the view. It saves them first, so that nothing acts
 // on a configuration that would be lost along with control's data.
-func (c *Client) publish(rows ...*Row) {
+func (c *Client) publish(rows ...*Row) (before, after *View) {
 	c.publishing.Lock()
 	defer c.publishing.Unlock()
-	view, taken := c.View().with(rows)
+	before = c.View()
+	view, taken := before.with(rows)
 	if len(taken) == 0 {
-		return
+		return before, before
 	}
 	if c.options.File != "" && view.Cluster() != nil {
 		if err := c.file.save(view, taken); err != nil {
@@ -178,6 +180,7 @@ func (c *Client) publish(rows ...*Row) {
 		}
 	}
 	c.install(view, taken)
+	return before, view
 }
 
 func (c *Client) install(view *View, taken []*Row) {

@@ -89,6 +89,28 @@ func TestTablesReachEveryClientThroughACompaction(t *testing.T) {
 	require.Equal(t, map[string]string{"b": "2"}, theirs.All())
 }
 
+func TestAClientThatReconnectsLoadsNoRowsUnlessSomeChanged(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, reader := tc.context(), tc.nodes[1]
+	resync := func() error {
+		reader.syncing <- struct{}{}
+		defer func() { <-reader.syncing }()
+		_, err := reader.agree(ctx)
+		return err
+	}
+	require.NoError(t, resync())
+	// With this checkpoint, any load fails.
+	spoil := etcd.OpPut(checkpointKey, "spoilt")
+	_, err := reader.link.txn(ctx, nil, spoil)
+	require.NoError(t, err)
+	require.NoError(t, resync())
+
+	_, err = reader.link.txn(ctx, nil, spoil, touchHead())
+	require.NoError(t, err)
+	require.ErrorIs(t, resync(), errNoSnapshot)
+}
+
 func TestAMarkNeverFallsAndAReplacedDiskIsDeadForGood(t *testing.T) {
 	t.Parallel()
 	tc := newCluster(t, 1, 3, testGroups)

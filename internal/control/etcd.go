@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ const (
 	rowKeys    = sharedKeys + "row/"
 	// reignKey changes when a planner takes over.
 	reignKey = sharedKeys + "reign"
-	// headKey is written with every row.
+	// headKey gets a random value with every row that is written.
 	headKey = "/quorate/head"
 	// checkpointKey holds a Snapshot, which is exact unless headKey was written later.
 	checkpointKey = "/quorate/checkpoint"
@@ -215,7 +216,18 @@ func unchanged(key string, revision int64) []etcd.Cmp {
 
 func put(row *Row) etcd.Op { return etcd.OpPut(rowKeys+row.Key, encode(row)) }
 
-var touchHead = etcd.OpPut(headKey, "")
+func touchHead() etcd.Op { return etcd.OpPut(headKey, strconv.FormatUint(rand.Uint64(), 36)) }
+
+// head names one state of the rows, even in an etcd that has gone back in time and on again.
+type head struct {
+	value    string
+	revision int64
+}
+
+func headOf(found entries) head {
+	value, revision := first(found)
+	return head{string(value), revision}
+}
 
 // swap writes each row if the conditions hold and control still has what base
 // has in its place. It returns how many it wrote.
@@ -229,7 +241,7 @@ func (l *link) swap(ctx context.Context, base *View, rows []*Row, conditions ...
 			for _, row := range batch {
 				ops = append(ops, etcd.OpTxn([]etcd.Cmp{holds(row.Key, base.like(row))}, []etcd.Op{put(row)}, nil))
 			}
-			reply, err := l.txn(ctx, conditions, append(ops, touchHead)...)
+			reply, err := l.txn(ctx, conditions, append(ops, touchHead())...)
 			if err != nil {
 				return err
 			}
@@ -270,6 +282,7 @@ type loaded struct {
 	view     *View
 	revision int64
 	reign    string
+	head     head
 }
 
 // current is the condition that no row has changed since.
@@ -285,9 +298,9 @@ func (l *link) load(ctx context.Context) (loaded, error) {
 	}
 	var view *View
 	checkpoint, written := first(found[1])
-	if _, head := first(found[2]); written > 0 && written >= head {
+	if written > 0 && written >= headOf(found[2]).revision {
 		view, err = parseSnapshot(checkpoint)
-	} else if found, revision, err = l.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(rowKeys, etcd.WithPrefix())); err == nil {
+	} else if found, revision, err = l.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(rowKeys, etcd.WithPrefix()), etcd.OpGet(headKey)); err == nil {
 		var rows []*Row
 		rows, err = parseRows(found[1])
 		view = viewOf(rows)
@@ -296,5 +309,5 @@ func (l *link) load(ctx context.Context) (loaded, error) {
 		return loaded{}, err
 	}
 	reign, _ := first(found[0])
-	return loaded{view, revision, string(reign)}, checkFormat(view.Cluster().GetFormat())
+	return loaded{view, revision, string(reign), headOf(found[2])}, checkFormat(view.Cluster().GetFormat())
 }

@@ -65,16 +65,43 @@ func (c *Client) sync(ctx context.Context) (*loaded, error) {
 	if at := c.synced.Load(); at != nil {
 		return at, nil
 	}
-	at, err := c.link.reconcile(ctx, c.View())
+	at, err := c.agree(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if at.view.Cluster() != nil {
-		c.publish(at.view.all()...)
-	}
-	at.view = nil // The client's own view shares most of it; the rest need not be kept.
 	c.synced.Store(&at)
 	return &at, nil
+}
+
+// agreement is a view that had the same rows as control did at a head.
+type agreement struct {
+	view *View
+	head head
+}
+
+// agree compares the client's rows with control's, unless neither has changed since it last did.
+// A slow control would otherwise have a whole fleet load every row, again and again. It needs syncing.
+func (c *Client) agree(ctx context.Context) (loaded, error) {
+	known := c.View()
+	if c.agreed.view == known {
+		found, revision, err := c.link.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(headKey))
+		if err != nil {
+			return loaded{}, err
+		}
+		if reign, _ := first(found[0]); headOf(found[1]) == c.agreed.head {
+			return loaded{revision: revision, reign: string(reign)}, nil
+		}
+	}
+	c.agreed = agreement{}
+	at, err := c.link.reconcile(ctx, known)
+	if err == nil && at.view.Cluster() != nil {
+		// Older builds leave the head empty.
+		if before, after := c.publish(at.view.all()...); before == known && at.head.value != "" {
+			c.agreed = agreement{after, at.head}
+		}
+	}
+	at.view = nil // The client's own view shares most of it; the rest need not be kept.
+	return at, err
 }
 
 // reconcile writes back the rows of known that control has forgotten, and returns control's.

@@ -119,7 +119,7 @@ func (c *Client) Report(ctx context.Context, info *Info, mark *protocol.Mark, us
 		if !node.EqualVT(s.row.GetNode()) {
 			row := revise(key, s.row)
 			row.Node = node
-			ops = append(ops, put(row), touchHead)
+			ops = append(ops, put(row), touchHead())
 		}
 		if reply, err := c.link.txn(ctx, append(unchanged(reportKey, s.reportRevision), holds(key, s.row)), ops...); err != nil || reply.Succeeded {
 			return err
