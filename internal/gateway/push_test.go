@@ -22,6 +22,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 )
 
@@ -188,7 +189,7 @@ func TestRefusedAndUnknownAreToldApart(t *testing.T) {
 	r.answer = &client.Answer{Status: client.Refused, Reason: "no quorum: sorry"}
 	require.Contains(t, r.push(smallPack, create(trunk)), "ng refs/heads/main no quorum: sorry\n")
 	r.answer = &client.Answer{Status: client.Unknown}
-	require.Regexp(t, "^....\x03outcome unknown.*fetch and look\n$", r.push(smallPack, create(trunk)))
+	require.Regexp(t, "^"+wire.KeepAlive+"....\x03outcome unknown.*fetch and look\n$", r.push(smallPack, create(trunk)))
 
 	work := gittest.New(t, git.SHA1)
 	work.Commit("one")
@@ -316,4 +317,19 @@ func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
 			r.requireNothingHeld()
 		})
 	}
+}
+
+func TestTheAnswerBeginsBeforeThePushCanApply(t *testing.T) {
+	eachHTTP(t, func(*config.Gateway) {}, func(t *testing.T, r *rig) {
+		r.advertisement()
+		r.mu.Lock() // So the cluster takes no push.
+		defer r.mu.Unlock()
+		response, err := r.server.Client().Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		kind, first, err := wire.NewReader(response.Body).Next()
+		require.NoError(t, err)
+		require.Equal(t, wire.Data, kind)
+		require.Equal(t, []byte{byte(wire.BandData)}, first, "and not the progress of a push that has waited")
+	})
 }

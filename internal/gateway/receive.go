@@ -63,6 +63,7 @@ func (g *Gateway) receive(s *session) error {
 		return report(s, p, answer, "")
 	}
 	pulse := startPulse(s, p)
+	w.submitting = pulse.begin
 	answer := g.write(s.ctx, w)
 	pulse.stop()
 	return report(s, p, answer, w.message)
@@ -118,6 +119,8 @@ type pulse struct {
 	mu      sync.Mutex
 	timer   *time.Timer
 	stopped bool
+	// unbegun is the session, until begin has started its answer.
+	unbegun *session
 }
 
 func startPulse(s *session, p *wire.Push) *pulse {
@@ -127,6 +130,9 @@ func startPulse(s *session, p *wire.Push) *pulse {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if !s.stateful {
+		u.unbegun = s
+	}
 	var waited time.Duration
 	u.timer = time.AfterFunc(pulseInterval, func() {
 		u.mu.Lock()
@@ -134,7 +140,7 @@ func startPulse(s *session, p *wire.Push) *pulse {
 		if waited += pulseInterval; u.stopped {
 			return
 		}
-		beat := []byte(wire.KeepAlive)
+		beat := keepAlive
 		if !p.Quiet {
 			beat = wire.AppendBand(nil, wire.BandProgress, fmt.Appendf(nil, "Checking and replicating: %v\r", waited))
 		}
@@ -144,6 +150,20 @@ func startPulse(s *session, p *wire.Push) *pulse {
 	})
 	return u
 }
+
+// begin starts the answer before the push can apply. If a connection breaks
+// before the first byte, Git's curl sends the request again, and the pusher
+// would be told of the copy: that a push which applied was rejected.
+func (u *pulse) begin() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.unbegun != nil {
+		_, _ = u.unbegun.Write(keepAlive) // A pusher who has gone is told nothing.
+		u.unbegun = nil
+	}
+}
+
+var keepAlive = []byte(wire.KeepAlive)
 
 // stop returns once the pulse writes no more.
 func (u *pulse) stop() {

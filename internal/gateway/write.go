@@ -32,6 +32,8 @@ type write struct {
 	approved *protocol.Webhook
 	// message is that webhook's word to the pusher.
 	message string
+	// submitting, unless nil, is called before each submission.
+	submitting func()
 }
 
 // Write implements api.Repos.
@@ -96,6 +98,9 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, final bool) {
 	push := g.submission(w)
 	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
+	if w.submitting != nil {
+		w.submitting()
+	}
 	answer = g.Cluster.Push(w.repo, push, w.pack.inline)
 	switch o := answer.Outcome; o.GetVerdict() {
 	case protocol.Verdict_WRONG_GENERATION:
