@@ -3,11 +3,13 @@ package control
 import (
 	"crypto/x509"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -304,6 +306,48 @@ func TestControlIsRebuiltFromTheNodesAndWaitsForEachOfThem(t *testing.T) {
 	for g, c := range a.View().groups {
 		require.True(t, c.EqualVT(before.groups[g]) || c.Version > versionGap)
 	}
+}
+
+func TestMoreLargeRowsThanFitOneRequestAreRestored(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, n := tc.context(), tc.nodes[0]
+	var rows []*Row
+	for i := range batchRows {
+		rows = append(rows, &Row{Key: fmt.Sprint(valueRows, "keys/", i), Version: 1, Value: make([]byte, maxValueBytes)})
+	}
+	saved, _ := n.View().with(rows)
+	require.NoError(t, Restore(ctx, n.config, saved.snapshot()))
+	view, err := n.fresh(ctx)
+	require.NoError(t, err)
+	require.Len(t, maps.Collect(view.under(valueRows+"keys/")), len(rows))
+}
+
+func TestAMoveThatIsReportedTwiceInOneCallFinishes(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, mover := tc.context(), tc.nodes[0]
+	tc.nodes[2].newDisk()
+	tc.eventually("a move", func() bool { return len(mover.joint()) > 0 })
+	joint := mover.joint()[0]
+	tc.eventually("moved", func() bool { return mover.Moved(ctx, []*protocol.Config{joint, joint.CloneVT()}) == nil })
+	tc.eventually("heard", func() bool { return !mover.Map().Config(joint.Group).Joint() })
+}
+
+func TestAFullQuotaRefusesWritesButEndsNoWatch(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, l := tc.context(), tc.nodes[0].link
+	conn, err := l.current()
+	require.NoError(t, err)
+	_, err = etcdserverpb.NewMaintenanceClient(conn).Alarm(ctx, &etcdserverpb.AlarmRequest{
+		Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE,
+	})
+	require.NoError(t, err)
+	_, err = l.txn(ctx, nil, touchHead())
+	require.ErrorContains(t, err, "space exceeded")
+	_, err = kv(conn).Get(ctx, headKey)
+	require.NoError(t, err)
 }
 
 func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {

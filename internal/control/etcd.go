@@ -5,14 +5,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -44,6 +45,8 @@ const (
 	maxSlowRounds = 3
 	// batchRows keeps a transaction within etcd's default limit of 128 operations.
 	batchRows = 120
+	// batchBytes keeps it within the default limit of 1.5 MiB.
+	batchBytes = 1 << 20
 )
 
 // ErrUnavailable says that no member of control answered with a quorum behind it.
@@ -131,7 +134,8 @@ func (l *link) txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (
 			return reply, nil
 		}
 		// A caller's hurry is no reason to reconnect, which would add to the load of a slow member.
-		if ctx.Err() != nil {
+		// Nor is a full quota, which all members share: reconnecting would end the watch, and cost a reload.
+		if ctx.Err() != nil || errors.Is(err, rpctypes.ErrNoSpace) {
 			break
 		}
 		l.drop(conn)
@@ -235,7 +239,7 @@ func (l *link) swap(ctx context.Context, base *View, rows []*Row, conditions ...
 	var written atomic.Int64
 	var batches errgroup.Group
 	batches.SetLimit(4)
-	for batch := range slices.Chunk(rows, batchRows) {
+	for batch := range inBatches(base, rows) {
 		batches.Go(func() error {
 			ops := make([]etcd.Op, 0, len(batch)+1)
 			for _, row := range batch {
@@ -255,6 +259,22 @@ func (l *link) swap(ctx context.Context, base *View, rows []*Row, conditions ...
 	}
 	err := batches.Wait()
 	return int(written.Load()), err
+}
+
+// inBatches cuts rows into what one transaction may hold. Each row goes with the one that it replaces.
+func inBatches(base *View, rows []*Row) iter.Seq[[]*Row] {
+	return func(yield func([]*Row) bool) {
+		for len(rows) > 0 {
+			n, size := 0, 0
+			for ; n < min(len(rows), batchRows) && size < batchBytes; n++ {
+				size += rows[n].SizeVT() + base.like(rows[n]).SizeVT()
+			}
+			if !yield(rows[:n]) {
+				return
+			}
+			rows = rows[n:]
+		}
+	}
 }
 
 func parseRows(found entries) ([]*Row, error) {

@@ -190,7 +190,11 @@ func (c *Client) Moved(ctx context.Context, joint []*protocol.Config) error {
 		return fmt.Errorf("%w: it lost data, and is waiting to hear from every node", ErrUnavailable)
 	}
 	var before, after []*Row
-	for _, config := range joint {
+	// etcd refuses a transaction that writes a key twice.
+	joint = slices.SortedFunc(slices.Values(joint), func(a, b *protocol.Config) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Version, a.Version))
+	})
+	for _, config := range slices.CompactFunc(joint, func(a, b *protocol.Config) bool { return a.Group == b.Group }) {
 		// Had control abandoned the move and then forgotten so, one of these would have told it.
 		if !protocol.IsMajority(config.Members, func(m *protocol.Member) bool { return heard[m.Node] != nil }) {
 			err = fmt.Errorf("%w: it has not heard lately from most members of group %d", ErrUnavailable, config.Group)

@@ -78,12 +78,7 @@ func (n *node) keepReporting(ctx context.Context) {
 func (n *node) reportMoved(ctx context.Context, configs []*protocol.Config) {
 	ctx, cancel := context.WithTimeout(ctx, movedPatience)
 	defer cancel()
-	seen := map[*protocol.Config]bool{}
-	configs = slices.DeleteFunc(configs, func(c *protocol.Config) bool {
-		repeated := seen[c]
-		seen[c] = true
-		return repeated || n.control.Map().Config(c.Group).Version > c.Version
-	})
+	configs = slices.DeleteFunc(configs, func(c *protocol.Config) bool { return n.control.Map().Config(c.Group).Version > c.Version })
 	// This node may be the new member. Control is then the witness of its copies (rule 16).
 	err := n.report(ctx)
 	if err == nil {
