@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -67,7 +68,7 @@ func (n *node) examine(ctx context.Context) error {
 	if n.firstDisk = 0; own.Disk == 0 && firstDisk != 0 {
 		return n.store.Start(firstDisk)
 	}
-	for warned := false; ; warned = true {
+	for warned, old := false, false; ; warned = true {
 		recorded := make(chan error, 1)
 		var record control.Record
 		go func() {
@@ -84,25 +85,34 @@ func (n *node) examine(ctx context.Context) error {
 			n.witness.Examine(own, peers, func(f witness.Finding) { done(f, nil) })
 		})
 		controlErr := <-recorded
-		switch keeps := witness.Keeps(own, record.Mark, record.Dead, finding); {
+		old = old || !witness.Keeps(own, record.Mark, record.Dead, finding) // The peer that knew may not answer again.
+		switch {
 		case err != nil:
 			return err
 		case record.Removed:
 			return control.ErrRemoved
-		case own.Disk != 0 && (record.SetAside || !keeps && len(n.control.View().Reopened()) > 0):
+		case own.Disk != 0 && (record.SetAside || old && len(n.control.View().Reopened()) > 0):
 			return errLost
-		case !keeps:
+		case old && (own.Disk == 0 || controlErr == nil): // The saved map may be as old as the disk, and lack a reopening.
 			n.log.Warn("the disk is empty or old, so the node joins as a new member", "found", own.String(), "recorded", record.Mark.String())
 			return n.store.Start(newDiskID())
-		case controlErr == nil || finding == witness.Sound:
+		case !old && (controlErr == nil || finding == witness.Sound):
 			return n.store.Start(own.Disk)
 		case !warned:
-			n.log.Warn("waiting for control or a peer to vouch for the disk", "error", controlErr)
+			n.log.Warn("waiting for control or a peer to vouch for the disk", "old", old, "error", controlErr)
 		}
 		if err := wake.After(ctx, retryGap); err != nil {
 			return err
 		}
 	}
+}
+
+// testify has the witness answer a message. To a disk that the map calls dead it says what makes any disk old.
+func (n *node) testify(from protocol.Peer, m *protocol.Message) {
+	if recall := m.GetRecall(); recall != nil && slices.Contains(n.control.View().Record(from.Node).Dead, recall.Disk) {
+		n.witness.Heard(from.Node, &protocol.Mark{Disk: recall.Disk, Starts: math.MaxUint64})
+	}
+	n.witness.Receive(from, m)
 }
 
 func (p *process) info() *control.Info {

@@ -162,7 +162,7 @@ func (n *node) disconnect() {
 
 func (n *node) receive(from protocol.Peer, m *protocol.Message) {
 	if m.To == protocol.Role_WITNESS {
-		n.witnessLoop.Do(func() { n.witness.Receive(from, m) })
+		n.witnessLoop.Do(func() { n.testify(from, m) })
 	} else if set := n.roles.Load(); set != nil {
 		set.Receive(from, m)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -166,6 +167,31 @@ func TestADiskFromBeforeAReopeningIsNoHeadStart(t *testing.T) {
 	f.Stop("node2")
 	f.putBack("node2", ahead)
 	f.Up()
+	f.requireWhole()
+}
+
+func TestAWholeMachineFromBeforeAReopeningBringsNothingInWhileControlIsDown(t *testing.T) {
+	f := newForge(t, "--controls=1")
+	ahead, savedMap := f.leaveBehind(), filepath.Join(f.Dir, "state", "node2", "map")
+	oldMap, err := os.ReadFile(savedMap)
+	require.NoError(t, err)
+	f.reopenOnNode1("node2", "node3")
+	f.Up()
+	f.requireWhole()
+	f.Stop("node2")
+	f.putBack("node2", ahead)
+	require.NoError(t, os.WriteFile(savedMap, oldMap, 0o600))
+	require.NoError(t, os.Truncate(f.Process("node2").Log, 0))
+	f.Pause("control1")
+	f.TryUp("--timeout=1ms")
+	harness.Eventually(t, func() error {
+		if log, _ := os.ReadFile(f.Process("node2").Log); !regexp.MustCompile(`msg=serving|msg="waiting for control`).Match(log) {
+			return errors.New("node2 has not examined its disk")
+		}
+		return nil
+	})
+	f.Try("status") // It has the nodes compare themselves.
+	f.Resume("control1")
 	f.requireWhole()
 }
 
