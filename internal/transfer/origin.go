@@ -97,7 +97,8 @@ func (o origin) withUpdate(ctx context.Context, copied remote, present refs, hea
 		if err := cmp.Or(scratch.takeIn(ctx, pack), scratch.setRefs(present)); err != nil {
 			return err
 		}
-		if _, err := o.git(ctx, "--git-dir", scratch.Dir, "fetch", "--quiet", "--prune", "--no-tags", "--", o.url, "+refs/*:refs/*"); err != nil {
+		// Without --update-shallow Git skips a shallow source's references, and succeeds. With it, the source is refused.
+		if _, err := o.git(ctx, "--git-dir", scratch.Dir, "fetch", "--quiet", "--prune", "--no-tags", "--update-shallow", "--", o.url, "+refs/*:refs/*"); err != nil {
 			return err
 		}
 		return use(scratch)

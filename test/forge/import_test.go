@@ -79,6 +79,14 @@ func TestImport(t *testing.T) {
 		c.Quorate("import", "live", source.Dir, "--force")
 		require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "live")))
 	})
+	t.Run("refuses a source that has become shallow", func(t *testing.T) {
+		c, source, shallow := shared.For(t), varied(t, git.SHA1), t.TempDir()
+		c.Quorate("import", "cut", source.Dir)
+		source.Commit("left out")
+		source.Commit("the tip")
+		source.Git("clone", "--mirror", "--depth=1", "--no-single-branch", "file://"+source.Dir, shallow)
+		c.Try("import", "cut", "file://"+shallow).Fails(t, "shallow clone")
+	})
 	t.Run("a folder, past one that fails", func(t *testing.T) {
 		c, source, dir := shared.For(t), varied(t, git.SHA1), t.TempDir()
 		source.Git("clone", "--mirror", ".", filepath.Join(dir, "team/a.git"))
