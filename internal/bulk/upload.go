@@ -40,9 +40,9 @@ var uploadConfig = []string{
 }
 
 // clientsFault matches how upload-pack words its refusal of a request. Any other failure may be this replica's.
-var clientsFault = regexp.MustCompile(`fatal: ((?:git upload-pack: (not our ref|protocol error|expected|ambiguous|deepen|filtering)|` +
-	`protocol error|unexpected line|expected |[Ii]nvalid (filter|deepen|shallow|command)|filter '|unknown (capability|ref)|` +
-	`no commits selected|mismatched object format|multiple filter|the remote end hung up).*)`)
+var clientsFault = regexp.MustCompile(`fatal: ((?:git upload-pack: (not our ref|protocol error|expected|ambiguous|deepen)|` +
+	`protocol error|unexpected line|expected |[Ii]nvalid (deepen|shallow|command)|.*(filter|object:type=)|unknown (capability|ref)|` +
+	`no commits selected|mismatched object format|the remote end hung up).*)`)
 
 // UploadPack writes stock Git's answer to w, which may be Git's refusal. If it
 // fails before the first byte, no other node would do.

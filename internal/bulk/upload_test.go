@@ -132,6 +132,7 @@ func TestBadRequestsGetGitsRefusalAndCastNoSuspicion(t *testing.T) {
 		fetchOf(c.commit(100)), {Generation: 1, Request: []byte("nonsense")}, {Generation: 1, Request: []byte("0032want")},
 		v2("want " + c.commit(1).String()), v2("filter nonsense"), v2("filter sparse:oid=main:file"), v2("nonsense"),
 		v2("deepen x"), v2("deepen-not nowhere"), v2("deepen-since 4000000000"), v2("deepen 1", "deepen-not main"),
+		v2("filter object:type=x"), v2("filter sparse:path=x"), v2("filter combine:blob:none+~"),
 		v2("shallow x"), v2("have x"), v2("shallow " + c.work.ID("main~2^{tree}").String()),
 	} {
 		answer, err := c.upload(upload, "a")
