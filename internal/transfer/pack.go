@@ -2,42 +2,16 @@ package transfer
 
 import (
 	"bytes"
-	"fmt"
-	"hash"
-	"io"
 	"os"
 
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 )
 
 func emptyPack(format git.Format) []byte {
-	header, sum := []byte("PACK\x00\x00\x00\x02\x00\x00\x00\x00"), format.Checksum()
-	sum.Write(header)
-	return sum.Sum(header)
-}
-
-// checkedPack passes a pack on, and then can tell whether it arrived whole.
-type checkedPack struct {
-	to  io.Writer
-	sum hash.Hash
-	// tail may be the checksum, and so is not in it yet.
-	tail []byte
-}
-
-func (c *checkedPack) Write(p []byte) (int, error) {
-	c.tail = append(c.tail, p...)
-	if body := len(c.tail) - c.sum.Size(); body > 0 {
-		c.sum.Write(c.tail[:body])
-		c.tail = c.tail[:copy(c.tail, c.tail[body:])]
-	}
-	return c.to.Write(p)
-}
-
-func (c *checkedPack) check() error {
-	if !bytes.Equal(c.sum.Sum(nil), c.tail) {
-		return fmt.Errorf("the pack does not match its checksum: %w", errTransient)
-	}
-	return nil
+	var empty bytes.Buffer
+	_, _ = pack.NewWriter(&empty, format, 0).Close() // A buffer takes every write.
+	return empty.Bytes()
 }
 
 // spool holds a pack of limited size, in a file with no name.

@@ -78,7 +78,6 @@ func (r remote) refs(ctx context.Context) (refs, error) {
 
 // fetch writes a thin pack of what wants reach and haves do not.
 func (r remote) fetch(ctx context.Context, wants, haves []string, to io.Writer) error {
-	pack := &checkedPack{sum: r.format.Checksum(), to: to}
 	if len(wants) == 0 {
 		_, err := to.Write(emptyPack(r.format))
 		return err
@@ -97,10 +96,12 @@ func (r remote) fetch(ctx context.Context, wants, haves []string, to io.Writer) 
 		if _, line, err := in.Line(); err != nil || string(line) != "packfile" {
 			return cmp.Or(err, fmt.Errorf("%s: %w", line, errTransient))
 		}
-		if err := readBand(in, io.MultiWriter(pack, counter{&r.moved})); err != nil {
-			return err
+		sum := wire.NewPackSum(r.format.Checksum())
+		err := readBand(in, io.MultiWriter(to, sum, counter{&r.moved}))
+		if err == nil && !sum.Whole() {
+			return fmt.Errorf("the pack does not match its checksum: %w", errTransient)
 		}
-		return pack.check()
+		return err
 	})
 }
 

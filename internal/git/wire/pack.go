@@ -18,31 +18,44 @@ func PackObjects(pack []byte) (uint32, error) {
 	return binary.BigEndian.Uint32(pack[8:]), nil
 }
 
+// PackSum is written a pack, and tells where it ends. It parses nothing: the
+// pack is whole when what has arrived closes with the checksum of all before.
+type PackSum struct {
+	checksum hash.Hash
+	// tail may be the checksum, and so is not in it yet.
+	tail []byte
+}
+
+// NewPackSum returns a PackSum for the format with that checksum.
+func NewPackSum(checksum hash.Hash) *PackSum { return &PackSum{checksum: checksum} }
+
+func (s *PackSum) Write(p []byte) (int, error) {
+	s.tail = append(s.tail, p...)
+	if body := len(s.tail) - s.checksum.Size(); body > 0 {
+		s.checksum.Write(s.tail[:body])
+		s.tail = s.tail[:copy(s.tail, s.tail[body:])]
+	}
+	return len(p), nil
+}
+
+// Whole reports whether the pack has ended.
+func (s *PackSum) Whole() bool { return bytes.Equal(s.checksum.Sum(nil), s.tail) }
+
 // UntilPackEnd returns a reader that ends with the pack that from begins with,
-// for a client that keeps the stream open and waits. It parses nothing: the pack
-// has ended when what has arrived closes with the checksum of all before.
+// for a client that keeps the stream open and waits.
 func UntilPackEnd(from io.Reader, checksum hash.Hash) io.Reader {
-	return &packReader{from: from, checksum: checksum}
+	sum := NewPackSum(checksum)
+	return packReader{io.TeeReader(from, sum), sum}
 }
 
 type packReader struct {
-	from     io.Reader
-	checksum hash.Hash
-	// tail may be the checksum, and so is not in it yet.
-	tail  []byte
-	ended bool
+	from io.Reader
+	sum  *PackSum
 }
 
-func (r *packReader) Read(p []byte) (int, error) {
-	if r.ended {
+func (r packReader) Read(p []byte) (int, error) {
+	if r.sum.Whole() {
 		return 0, io.EOF
 	}
-	n, err := r.from.Read(p)
-	r.tail = append(r.tail, p[:n]...)
-	if body := len(r.tail) - r.checksum.Size(); body > 0 {
-		r.checksum.Write(r.tail[:body])
-		r.tail = r.tail[:copy(r.tail, r.tail[body:])]
-		r.ended = bytes.Equal(r.checksum.Sum(nil), r.tail)
-	}
-	return n, err
+	return r.from.Read(p)
 }
