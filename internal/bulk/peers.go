@@ -2,11 +2,11 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"quorate/internal/bulk/bulkpb"
 	"quorate/internal/git"
@@ -21,12 +21,15 @@ const sliceBytes = 64 << 20
 // peers copies from other nodes into this one's store.
 type peers struct {
 	*Client
-	store      *store.Store
-	sliceBytes uint64
+	store       *store.Store
+	sliceBytes  uint64
+	windowBytes int
 }
 
 // Peers returns the means to copy into a node's store. Close ends its copies.
-func (c *Client) Peers(into *store.Store) replica.Peers { return &peers{c, into, sliceBytes} }
+func (c *Client) Peers(into *store.Store) replica.Peers {
+	return &peers{c, into, sliceBytes, windowBytes}
+}
 
 // CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
 func (p *peers) CopyPack(node, repo string, push *protocol.Push) error {
@@ -71,7 +74,8 @@ func (p *peers) Snapshot(node, repo string, mine *protocol.Row) (*protocol.Snaps
 		if err != nil {
 			return err
 		}
-		if snapshot, err = receiveSnapshot(stream.Recv); err != nil {
+		add := func(entries []*protocol.Entry) error { return p.store.AddHistory(repo, entries) }
+		if snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes}); err != nil {
 			return err
 		}
 		if !whole(snapshot) {
@@ -91,18 +95,6 @@ func (p *peers) Snapshot(node, repo string, mine *protocol.Row) (*protocol.Snaps
 		return nil, err
 	}
 	return snapshot, nil
-}
-
-// whole reports whether a snapshot's state vouches for its references, and its entries lead to it.
-func whole(s *protocol.Snapshot) bool {
-	id := s.State.GetId()
-	for _, entry := range slices.Backward(s.Entries) {
-		if !bytes.Equal(entry.Id, id) {
-			return false
-		}
-		id = entry.Parent
-	}
-	return s.State.Sealed() && s.State.Holds(s.Refs)
 }
 
 // copying brings objects from one node to one shelf.
@@ -125,18 +117,10 @@ func (c *copying) bringSnapshot(ctx context.Context, snapshot *protocol.Snapshot
 	for _, ref := range snapshot.Refs {
 		tips.add(ref.Id)
 	}
-	// What a forced push replaced can be restored while history names it, so every replica keeps it.
-	wants := setOf(tips.list())
-	for _, entry := range snapshot.Entries {
-		for _, voted := range entry.Pushes {
-			for _, update := range voted.Applied() {
-				if len(update.Old) == git.Format(c.format).Size() {
-					wants.add(update.Old)
-				}
-			}
-		}
+	if err := c.bring(ctx, c.replaced(snapshot.Entries, tips)); err != nil {
+		return err
 	}
-	if err := c.bring(ctx, wants.list()); err != nil {
+	if err := c.bringEarlier(ctx, snapshot.Entries, tips); err != nil {
 		return err
 	}
 	lacking, err := c.lacks(tips.list())
@@ -144,6 +128,40 @@ func (c *copying) bringSnapshot(ctx context.Context, snapshot *protocol.Snapshot
 		err = fmt.Errorf("it did not send %x, which a reference names", lacking[0])
 	}
 	return err
+}
+
+// replaced lists tips and the values that entries replaced. What a forced push
+// replaced can be restored while history names it, so every replica keeps it.
+func (c *copying) replaced(entries []*protocol.Entry, tips idSet) [][]byte {
+	ids := setOf(tips.list())
+	for _, entry := range entries {
+		for _, voted := range entry.Pushes {
+			for _, update := range voted.Applied() {
+				if len(update.Old) == git.Format(c.format).Size() {
+					ids.add(update.Old)
+				}
+			}
+		}
+	}
+	return ids.list()
+}
+
+// bringEarlier brings what was replaced by the entries that went to the store before the latest.
+func (c *copying) bringEarlier(ctx context.Context, latest []*protocol.Entry, tips idSet) error {
+	if len(latest) == 0 {
+		return nil
+	}
+	view, err := c.store.Read(c.repo)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return view.AddedHistory(latest[0].Position-1, func(page []*protocol.Entry) error {
+		if lacking, err := c.lacks(c.replaced(page, nil)); err != nil || len(lacking) == 0 {
+			return cmp.Or(err, ctx.Err())
+		}
+		return c.bring(ctx, c.replaced(page, tips)) // The tips are here, and keep the pack small.
+	})
 }
 
 // bring stores those of wants that the node has. A long copy comes in slices

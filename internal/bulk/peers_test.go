@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
 	"quorate/internal/replica"
 )
 
@@ -83,6 +84,33 @@ func TestSnapshotCostsWhatWasMissed(t *testing.T) {
 		require.True(t, c.holds(c.b, replaced), "what a forced push replaced")
 		require.Greater(t, c.repair(c.c), int64(2<<20))
 	})
+}
+
+func TestSnapshotHoldsOnlyTheEndOfALongHistoryInMemory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	c.commit(1 << 20)
+	c.push(main, c.a)
+	replaced := c.commit(100)
+	c.push(main, c.a)
+	c.work.Git("reset", "--hard", "main~")
+	c.push(main, c.a)
+	for range 40 { // Several pages.
+		c.publish(repo, &protocol.Push{Pusher: noise(100 << 10)}, &protocol.Outcome{}, nil, []*node{c.a})
+	}
+	c.b.peers.windowBytes = 1 << 20
+	snapshot, err := c.b.peers.Snapshot("a", repo, c.row(c.b))
+	require.NoError(t, err)
+	require.Less(t, snapshot.SizeVT(), 2<<20)
+	require.NoError(t, c.b.store.Install(repo, snapshot))
+	c.requireSound(c.b)
+	require.True(t, c.holds(c.b, replaced), "what an early forced push replaced")
+	require.Less(t, c.a.sent.Load(), int64(5500<<10), "no object comes twice")
+
+	view, err := c.b.store.View(repo)
+	require.NoError(t, err)
+	defer view.Close()
+	require.NoError(t, view.Entries(0, func(*protocol.Entry) bool { return true }), "no entry is missing")
 }
 
 func TestSnapshotOfAnotherGenerationOrATombstone(t *testing.T) {

@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/bulk/bulkpb"
-	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
@@ -24,9 +22,6 @@ const (
 	secondPatience = awaitFor + 2*time.Second
 	// A node that says it is busy after this long has had the read wait for a turn.
 	waitedAfter = time.Second
-
-	refsPerPart    = 2048
-	entriesPerPart = 16
 )
 
 var errSlow = errors.New("slow to take up the read")
@@ -122,7 +117,7 @@ func (c *Client) Refs(ctx context.Context, from Source) (*protocol.State, []*pro
 			return stub.Refs(ctx, from.request())
 		},
 		consume: func(next func() (*protocol.Snapshot, error)) (retry bool, err error) {
-			snapshot, err = receiveSnapshot(next)
+			snapshot, err = receiveSnapshot(next, nil)
 			return true, err
 		},
 	}.fromAny(ctx, c, from.Nodes)
@@ -132,46 +127,10 @@ func (c *Client) Refs(ctx context.Context, from Source) (*protocol.State, []*pro
 func (s *service) Refs(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[protocol.Snapshot]) error {
 	var snapshot *protocol.Snapshot
 	if err := s.takeUp(stream, at, func(view *store.View) (err error) {
-		snapshot, err = soundSnapshot(view, view.Row().GetState().GetPosition())
+		snapshot, err = soundSnapshot(view)
 		return err
 	}); err != nil {
 		return err
 	}
 	return sendSnapshot(snapshot, stream.Send)
-}
-
-func soundSnapshot(view *store.View, after uint64) (*protocol.Snapshot, error) {
-	snapshot, err := view.Snapshot(after)
-	if err == nil && !snapshot.State.Holds(snapshot.Refs) {
-		return nil, fmt.Errorf("%w: its references do not match their digest", git.ErrDamaged)
-	}
-	return snapshot, err
-}
-
-func sendSnapshot(snapshot *protocol.Snapshot, send func(*protocol.Snapshot) error) error {
-	refs, entries := snapshot.Refs, snapshot.Entries
-	for {
-		part := &protocol.Snapshot{Refs: refs[:min(len(refs), refsPerPart)], Entries: entries[:min(len(entries), entriesPerPart)]}
-		refs, entries = refs[len(part.Refs):], entries[len(part.Entries):]
-		if len(refs)+len(entries) == 0 {
-			part.State = snapshot.State
-			return send(part)
-		}
-		if err := send(part); err != nil {
-			return err
-		}
-	}
-}
-
-func receiveSnapshot(next func() (*protocol.Snapshot, error)) (*protocol.Snapshot, error) {
-	whole := &protocol.Snapshot{}
-	if err := each(next, func(part *protocol.Snapshot) error {
-		whole.State = part.State
-		whole.Refs = append(whole.Refs, part.Refs...)
-		whole.Entries = append(whole.Entries, part.Entries...)
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	return whole, nil
 }

@@ -34,18 +34,21 @@ func (s *service) CopyPack(request *bulkpb.CopyRequest, stream grpc.ServerStream
 
 // Snapshot does not wait for the replica to be current: a published state is true, however old.
 func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[protocol.Snapshot]) error {
-	var snapshot *protocol.Snapshot
-	if err := s.with(at, func(view *store.View) (err error) {
-		snapshot, err = soundSnapshot(view, at.Min)
-		return err
-	}); err != nil {
-		return err
-	}
-	return sendSnapshot(snapshot, func(part *protocol.Snapshot) error {
+	send := func(part *protocol.Snapshot) error {
 		if err := s.budget.spend(stream.Context(), part.SizeVT()); err != nil {
 			return err
 		}
 		return stream.Send(part)
+	}
+	return s.with(at, func(view *store.View) error {
+		snapshot, err := soundSnapshot(view)
+		if err != nil {
+			return err
+		}
+		if err := view.History(at.Min, func(page []*protocol.Entry) error { return send(&protocol.Snapshot{Entries: page}) }); err != nil {
+			return err
+		}
+		return sendSnapshot(snapshot, send)
 	})
 }
 

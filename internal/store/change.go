@@ -108,6 +108,13 @@ func (c *change) setRow(row *protocol.Row, packs []uint64, checks []*checked) {
 	c.batch.put(c.s.rowKey(c.r.name), &StoredRow{Row: row, Packs: packs})
 }
 
+// ensureListed gives the repository a row, so that Drop and the scrub find it.
+func (c *change) ensureListed() {
+	if !c.listed {
+		c.setRow(c.row, nil, nil)
+	}
+}
+
 func (c *change) markWrong() {
 	c.setRow(&protocol.Row{State: c.row.State, Recorded: c.row.Recorded, Wrong: true}, c.recordedPacks, c.recordedChecks)
 }

@@ -270,8 +270,7 @@ func TestADamagedDatabaseIsReported(t *testing.T) {
 // copyFrom brings a snapshot and its objects from another node, as repair does.
 func (n *node) copyFrom(source *node) {
 	v := source.view(demo)
-	snapshot, err := v.Snapshot(n.row(demo).State.Position)
-	require.NoError(n.t, err)
+	snapshot := snapshotOf(n.t, v, n.row(demo).State.Position)
 	var data strings.Builder
 	mine := n.view(demo).h
 	require.NoError(n.t, v.WritePack(n.t.Context(), &data, v.h.tips(), mine.held(mine.tips())))
@@ -329,8 +328,7 @@ func TestASnapshotReplacesAnEarlierShelfAndKeepsNoStaleRecord(t *testing.T) {
 
 	peer.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
 	tip := peer.grow(demo, gittest.New(t, git.SHA1), 2)
-	snapshot, err := peer.view(demo).Snapshot(0)
-	require.NoError(t, err)
+	snapshot := snapshotOf(t, peer.view(demo), 0)
 	require.ErrorIs(t, n.Install(demo, snapshot), replica.ErrRecheck, "its objects are not here")
 	n.copyFrom(peer)
 	n.restart()
@@ -407,4 +405,38 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 	n.restart()
 	n.grow(demo, client, 1)
 	n.requireSound(demo)
+}
+
+func TestAddedHistoryShowsOnlyOnceItsSnapshotIsInstalled(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		added [][2]int
+		first uint64
+	}{
+		"it leads up":           {[][2]int{{2, 3}, {3, 5}}, 1},
+		"it starts after a gap": {[][2]int{{3, 5}}, 4},
+		"it ends before a gap":  {[][2]int{{2, 4}}, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peer, client := started(t, Options{})
+			n := newNode(t, Options{})
+			n.copyFrom(peer)
+			for range 5 {
+				peer.alter(demo, func(m *protocol.Meta) { m.Delivered++ })
+			}
+			snapshot := snapshotOf(t, peer.view(demo), 0)
+			require.Error(t, n.AddHistory(demo, snapshot.Entries[1:3]), "one is published")
+			for _, span := range scenario.added {
+				require.NoError(t, n.AddHistory(demo, snapshot.Entries[span[0]:span[1]]))
+			}
+			n.restart()
+			require.Empty(t, snapshotOf(t, n.view(demo), 2).Entries)
+
+			snapshot.Entries = snapshot.Entries[5:]
+			require.NoError(t, n.Install(demo, snapshot))
+			kept := snapshotOf(t, n.view(demo), 0).Entries
+			require.Equal(t, scenario.first, kept[0].Position)
+			require.Len(t, kept, int(8-scenario.first))
+			n.grow(demo, client, 1)
+		})
+	}
 }

@@ -213,6 +213,16 @@ func started(t *testing.T, options Options) (*node, *gittest.Repo) {
 	return n, client
 }
 
+// snapshotOf returns a view's snapshot with the entries past after.
+func snapshotOf(t testing.TB, v *View, after uint64) *protocol.Snapshot {
+	snapshot := v.Snapshot()
+	require.NoError(t, v.History(after, func(page []*protocol.Entry) error {
+		snapshot.Entries = append(snapshot.Entries, page...)
+		return nil
+	}))
+	return snapshot
+}
+
 func (n *node) foldNow(repo string) {
 	v := n.view(repo)
 	defer v.Close()

@@ -159,8 +159,7 @@ func TestAPurgeSparesWhatIsForcedAwayAfterIt(t *testing.T) {
 	var objects bytes.Buffer
 	require.NoError(t, v.WritePack(t.Context(), &objects, [][]byte{after.Bytes()}, nil))
 	require.NoError(t, copied.Import(t.Context(), demo, v.h.shelf(), protocol.ObjectFormat_SHA1, &objects))
-	snapshot, err := v.Snapshot(0)
-	require.NoError(t, err)
+	snapshot := snapshotOf(t, v, 0)
 	require.NoError(t, copied.Install(demo, snapshot))
 	require.NoError(t, copied.purge())
 	require.True(t, copied.has(after))

@@ -67,9 +67,7 @@ func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pr
 		p.BorrowedMs = time.Now().UnixMilli()
 		c.addPack(p)
 		c.r.pruning.spoil()
-		if !c.listed { // So that Drop and the scrub find it.
-			c.setRow(c.row, nil, nil)
-		}
+		c.ensureListed()
 		return nil
 	})
 }

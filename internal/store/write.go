@@ -219,7 +219,13 @@ func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
 		}
 		c.adopt(state.Meta)
 		c.setRefs(snapshot.Refs)
-		c.setHistory(state, snapshot.Entries)
+		position, id := state.Position, state.Id
+		if entries := snapshot.Entries; len(entries) > 0 {
+			position, id = entries[0].Position-1, entries[0].Parent
+		}
+		if err := c.addHistory(position, id, snapshot.Entries); err != nil {
+			return err
+		}
 		if state.Position == old.State.Position {
 			c.setRow(&protocol.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
 		} else {
@@ -227,21 +233,6 @@ func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
 		}
 		return nil
 	})
-}
-
-// setHistory adds entries that end at state. Those already here stay only if they lead up to them.
-func (c *change) setHistory(state *protocol.State, entries []*protocol.Entry) {
-	from := state.Id
-	if len(entries) > 0 {
-		from = entries[0].Parent
-	}
-	if c.row.State.Position > 0 && !bytes.Equal(from, c.row.State.Id) {
-		c.batch.deleteRange(c.r.keys.part(entryPart, 0), prefixEnd(c.r.keys))
-	}
-	c.newest, c.updates = nil, 0
-	for _, entry := range entries {
-		c.putEntry(&StoredEntry{Entry: entry})
-	}
 }
 
 // MarkWrong implements replica.Store.

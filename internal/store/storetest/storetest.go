@@ -19,10 +19,7 @@ func SetRef(dataDir, repo, ref string, id []byte) error {
 		return err
 	}
 	defer v.Close()
-	snapshot, err := v.Snapshot(v.Row().State.Position)
-	if err != nil {
-		return err
-	}
+	snapshot := v.Snapshot()
 	snapshot.Refs = append(snapshot.Refs, &protocol.Ref{Name: ref, Id: id})
 	if err := s.Install(repo, snapshot); err != nil {
 		return err

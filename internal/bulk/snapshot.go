@@ -1,0 +1,78 @@
+package bulk
+
+import (
+	"bytes"
+	"fmt"
+
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+	"quorate/internal/store"
+)
+
+const (
+	refsPerPart = 2048
+	// windowBytes of a snapshot's entries are held in memory. Earlier ones go to the store as they come.
+	windowBytes = 32 << 20
+)
+
+func soundSnapshot(view *store.View) (*protocol.Snapshot, error) {
+	snapshot := view.Snapshot()
+	if !snapshot.State.Holds(snapshot.Refs) {
+		return nil, fmt.Errorf("%w: its references do not match their digest", git.ErrDamaged)
+	}
+	return snapshot, nil
+}
+
+// sendSnapshot sends the references and then the state, which ends a snapshot.
+func sendSnapshot(snapshot *protocol.Snapshot, send func(*protocol.Snapshot) error) error {
+	refs := snapshot.Refs
+	for ; len(refs) > refsPerPart; refs = refs[refsPerPart:] {
+		if err := send(&protocol.Snapshot{Refs: refs[:refsPerPart]}); err != nil {
+			return err
+		}
+	}
+	return send(&protocol.Snapshot{Refs: refs, State: snapshot.State})
+}
+
+// history gathers a snapshot's entries: the chain since the last gap.
+type history struct {
+	// overflow takes a chain that has reached limit bytes and goes on.
+	overflow func([]*protocol.Entry) error
+	limit    int
+
+	chain []*protocol.Entry
+	bytes int
+}
+
+func (h *history) add(entry *protocol.Entry) (err error) {
+	if n := len(h.chain); n > 0 && !bytes.Equal(entry.Parent, h.chain[n-1].Id) {
+		h.chain, h.bytes = nil, 0
+	} else if h.bytes >= h.limit {
+		err = h.overflow(h.chain)
+		h.chain, h.bytes = nil, 0
+	}
+	h.chain, h.bytes = append(h.chain, entry), h.bytes+entry.SizeVT()
+	return err
+}
+
+// receiveSnapshot adds up the parts. It leaves out the entries if h is nil.
+func receiveSnapshot(next func() (*protocol.Snapshot, error), h *history) (*protocol.Snapshot, error) {
+	whole := &protocol.Snapshot{}
+	if err := each(next, func(part *protocol.Snapshot) (err error) {
+		whole.State, whole.Refs = part.State, append(whole.Refs, part.Refs...)
+		for i := 0; h != nil && err == nil && i < len(part.Entries); i++ {
+			err = h.add(part.Entries[i])
+			whole.Entries = h.chain
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return whole, nil
+}
+
+// whole reports whether a snapshot's state vouches for its references, and its chain of entries leads to it.
+func whole(s *protocol.Snapshot) bool {
+	n := len(s.Entries)
+	return (n == 0 || bytes.Equal(s.Entries[n-1].Id, s.State.GetId())) && s.State.Sealed() && s.State.Holds(s.Refs)
+}
