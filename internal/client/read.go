@@ -15,6 +15,8 @@ const (
 	// inspectPatience is how long a replica gets before it is shown as down.
 	inspectPatience = time.Second
 	surveyPatience  = 5 * time.Second
+	// surveyGap is the wait before a silent node is looked at again.
+	surveyGap = 500 * time.Millisecond
 )
 
 // reading is one read, put to one replica after another until any answers.
@@ -125,14 +127,30 @@ func summarize(replicas []Replica, lastCoordinator string) Inspection {
 	return inspection
 }
 
-// Survey has a node compare itself with its peers now.
+// Survey has a node compare itself with its peers now. One that falls silent
+// is not given up on: that may come of the work that a whole fleet was just asked for.
 func (c *Client) Survey(node string, done func(Survey, error)) {
 	m := &protocol.Message{To: protocol.Role_REPAIR, From: protocol.Role_CLIENT, Body: &protocol.Message_Survey{Survey: &protocol.Survey{}}}
-	c.calls.Ask(node, m, surveyPatience, func(answer *protocol.Message) {
+	deadline, asked := c.env.Now().Add(surveyPatience), &call.Call{Node: node}
+	asked.Answer = func(_ protocol.Peer, answer *protocol.Message) {
+		c.calls.Close(asked)
 		if s := answer.GetSurveyed(); s != nil {
 			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked}, nil)
 		} else {
 			done(Survey{}, ErrNoAnswer)
 		}
-	})
+	}
+	asked.Late = func() {
+		switch left := deadline.Sub(c.env.Now()); {
+		case left <= 0:
+			asked.Answer(protocol.Peer{}, nil)
+		case c.env.UpFor(node) == 0:
+			c.calls.Wait(asked, min(left, surveyGap))
+		default:
+			c.calls.Wait(asked, left)
+			c.env.Send(node, m) // The first may have gone with a connection.
+		}
+	}
+	m.Id = c.calls.Open(asked, surveyPatience)
+	c.env.Send(node, m)
 }

@@ -17,6 +17,9 @@ const (
 	// compareGapPerPeer lengthens it in a large cluster, so that an idle node's work does not grow.
 	compareGapPerPeer = time.Second
 	comparePatience   = 5 * time.Second
+	// Comparisons with more than fewPeers are spread over compareSpread.
+	fewPeers      = 16
+	compareSpread = 750 * time.Millisecond
 	// maxListed bounds one answer, beyond its last group.
 	maxListed = 4096
 	// maxBacklog holds back a comparison that would find more than memory should hold.
@@ -88,7 +91,7 @@ func NewFinder(o Options) *Finder {
 
 func (f *Finder) routine() {
 	for _, peer := range f.Peers() {
-		f.compare(peer, nil)
+		f.compareInTurn(peer, nil)
 	}
 	gap := max(compareGap, time.Duration(len(f.shared))*compareGapPerPeer)
 	f.Env.After(gap/2+time.Duration(f.Env.Random()%uint64(gap)), f.routine)
@@ -135,6 +138,15 @@ func (f *Finder) compare(peer string, done func(*comparison)) {
 	if f.comparing[peer] = append(next, done); !busy {
 		f.begin(peer)
 	}
+}
+
+// compareInTurn is compare for one of all the peers. A fleet that did them at once would hold up its pushes.
+func (f *Finder) compareInTurn(peer string, done func(*comparison)) {
+	if len(f.shared) <= fewPeers {
+		f.compare(peer, done)
+		return
+	}
+	f.Env.After(time.Duration(f.Env.Random()%uint64(compareSpread)), func() { f.compare(peer, done) })
 }
 
 func (f *Finder) begin(peer string) {

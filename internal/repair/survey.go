@@ -63,7 +63,7 @@ func (f *Finder) survey(answer func(protocol.Body)) {
 				end()
 			}
 		}
-		f.compare(peer, compared)
+		f.compareInTurn(peer, compared)
 	}
 	if left == 0 {
 		end()

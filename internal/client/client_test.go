@@ -134,3 +134,19 @@ func TestAWideOutageKeepsOnlySoManyReadsWaiting(t *testing.T) {
 	require.Zero(t, waiting)
 	require.Zero(t, s.stranded)
 }
+
+func TestANodeThatFallsSilentDuringItsSurveyMayStillAnswer(t *testing.T) {
+	s := newStage(1)
+	var surveys []Survey
+	s.Survey("a", func(survey Survey, err error) {
+		require.NoError(t, err)
+		surveys = append(surveys, survey)
+	})
+	s.down = true
+	s.Changed("a", false)
+	s.down = false
+	s.pass(surveyGap)
+	require.Len(t, s.sent, 2)
+	s.Receive(protocol.Peer{Node: "a"}, s.sent[0].Answer(&protocol.Message_Surveyed{Surveyed: &protocol.Surveyed{Disk: 1}}))
+	require.Equal(t, []Survey{{Disk: 1}}, surveys)
+}
