@@ -38,8 +38,11 @@ func Tune(role auth.Role) {
 	if role == auth.Gateway {
 		headroom = maxGatewayHeadroom
 	}
-	keepHeadroom(uint64(min(runtime.GOMAXPROCS(0)*headroomBytesPerCore, headroom)))
-	go releaseWhenIdle()
+	room := uint64(min(runtime.GOMAXPROCS(0)*headroomBytesPerCore, headroom))
+	heap := reserveHeap(2 * room)
+	heap.useHugePages(true)
+	keepHeadroom(room)
+	go releaseWhenIdle(heap)
 }
 
 // keepHeadroom sets the percentage anew after each collection. A fixed one
@@ -52,12 +55,13 @@ func keepHeadroom(bytes uint64) {
 }
 
 // releaseWhenIdle gives garbage back to the system. The runtime would keep it until the headroom is used up.
-func releaseWhenIdle() {
-	var before uint64
+func releaseWhenIdle(heap heapRange) {
+	before := total("/gc/heap/allocs:bytes")
 	for range time.Tick(idleCheckGap) {
 		allocated, live := total("/gc/heap/allocs:bytes"), total("/gc/heap/live:bytes")
 		held := total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes")
-		if allocated-before < idleAllocBytes && held > live+spareBytes {
+		idle := allocated-before < idleAllocBytes
+		if heap.useHugePages(!idle); idle && held > live+spareBytes {
 			debug.FreeOSMemory()
 		}
 		before = allocated
