@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,7 @@ func (c *conn) write() error {
 		case <-c.socket.closed:
 			return nil
 		}
+		runtime.Gosched() // Whatever else is ready to run may add to the batch, and save a system call.
 		closing := p.t.ctx.Err() != nil
 		p.mu.Lock()
 		if len(p.conns) == 0 || p.conns[0] != c {
