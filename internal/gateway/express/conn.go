@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	// bufferBytes is the largest request, with its body, that the lane serves.
-	bufferBytes = 16 << 10
+	// A connection has a buffer of bufferBytes. For a longer request it borrows
+	// one of largeBytes, if fewer than maxBorrowed are out.
+	bufferBytes = 8 << 10
+	largeBytes  = 128 << 10
+	maxBorrowed = 256
 	// arrivalTime is how long the rest of a request may take before it is left to net/http and its timeouts.
 	arrivalTime = 200 * time.Millisecond
 	// watchAfter is how long a request runs before it is worth a goroutine that notices a hang-up.
@@ -30,6 +33,11 @@ var (
 	longAgo    = time.Unix(1, 0)
 )
 
+var (
+	largeBuffers = sync.Pool{New: func() any { return new([largeBytes]byte) }}
+	borrowed     atomic.Int32
+)
+
 // conn is a connection in the lane.
 type conn struct {
 	server *Server
@@ -39,6 +47,8 @@ type conn struct {
 	cancel context.CancelFunc
 	// in holds what has been read, from the start of the present request.
 	in []byte
+	// own is the connection's buffer, while in is a borrowed one.
+	own []byte
 
 	request  parsed
 	response response
@@ -67,11 +77,13 @@ func (c *conn) serve(r *http.Request) {
 	var size int
 	var err error
 	for err == nil && c.answer(r) {
-		c.in = slices.Delete(c.in, 0, size)
+		if c.in = slices.Delete(c.in, 0, size); len(c.in) <= bufferBytes {
+			c.giveBack()
+		}
 		size, err = c.read()
 		r = &c.request.Request
 	}
-	if errors.Is(err, errUnusual) && c.socket.SetDeadline(time.Time{}) == nil {
+	if c.giveBack(); errors.Is(err, errUnusual) && c.socket.SetDeadline(time.Time{}) == nil {
 		c.server.returns.give(&rewound{c.socket, c.in})
 	} else {
 		c.socket.Close()
@@ -124,9 +136,32 @@ func (c *conn) read() (int, error) {
 		if !waited {
 			c.reads.within(arrivalTime)
 		}
-		if size > cap(c.in) || len(c.in) == cap(c.in) || c.fill() != nil {
+		if size > cap(c.in) && !c.borrow(size) || len(c.in) == cap(c.in) || c.fill() != nil {
 			return 0, errUnusual
 		}
+	}
+}
+
+func (c *conn) borrow(size int) bool {
+	if size > largeBytes || c.own != nil {
+		return false
+	}
+	if borrowed.Add(1) > maxBorrowed {
+		borrowed.Add(-1)
+		return false
+	}
+	c.own, c.in = c.in, append(largeBuffers.Get().(*[largeBytes]byte)[:0], c.in...)
+	return true
+}
+
+// giveBack moves what is unread out of a borrowed buffer.
+func (c *conn) giveBack() {
+	if large := c.in; c.own != nil {
+		c.in, c.own = c.own[:0], nil
+		c.in = append(c.in, large...)
+		c.request.body.Reset(nil)
+		largeBuffers.Put((*[largeBytes]byte)(large[:largeBytes]))
+		borrowed.Add(-1)
 	}
 }
 

@@ -98,13 +98,14 @@ func (c *client) expect(want string) (inLane bool) {
 }
 
 func TestAConnectionChangesSidesAndLosesNothing(t *testing.T) {
-	large := strings.Repeat("x", 3*bufferBytes)
+	medium, large := strings.Repeat("m", 3*bufferBytes), strings.Repeat("x", largeBytes)
 	steps := []struct {
 		request, body string
 		inLane        bool
 	}{
 		{post("/", "small"), "small", true},
 		{post("/?sized", "sized"), "sized", true},
+		{post("/", medium), medium, true},
 		{post("/", large), large, false},
 		{post("/", "only a GET comes back"), "only a GET comes back", false},
 		{get("/"), "", true},

@@ -81,7 +81,7 @@ func inflate(in []byte, read func(*inflater) error) (length int, err error) {
 	if z.sum = 1; z.flate.(flate.Resetter).Reset(&z.in, nil) != nil || read(z) != nil {
 		return 0, errStream
 	}
-	if n, err := z.Read(z.chunk[:1]); n > 0 || err != io.EOF {
+	if n, err := z.Read(z.chunk[:1]); n > 0 || !errors.Is(err, io.EOF) {
 		return 0, errStream
 	}
 	end := len(in) - z.in.Len()
