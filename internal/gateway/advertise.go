@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/storm"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 )
@@ -22,6 +23,10 @@ func (g *Gateway) advertise(s *session, service string) error {
 			return err
 		}
 		defer done()
+	} else if service == receivePack {
+		if err := g.retries.Admit(s.ctx, s.race()); err != nil {
+			return err
+		}
 	}
 	place, view, err := g.open(s)
 	if err != nil {
@@ -48,6 +53,9 @@ func (g *Gateway) advertise(s *session, service string) error {
 	listing.Add(wire.FlushPacket)
 	return s.list(&listing)
 }
+
+// race is for a session that has prefixes.
+func (s *session) race() storm.Race { return storm.Race{Repo: s.repo, Prefix: s.prefixes[0]} }
 
 // narrowed returns the references that a pusher asked to be told of, which are also the ones that it may push to.
 func narrowed(view *refs.View, prefixes []string) refs.Selection {

@@ -76,6 +76,7 @@ type Gateway struct {
 	limits        *config.Limits
 	refs          *refs.Cache
 	brake         storm.Brake
+	retries       *storm.Retries
 	shares        shares
 	memory, spool *gate
 }
@@ -87,6 +88,7 @@ func New(o Options) *Gateway {
 		Options:  o,
 		Webhooks: webhook.New(o.Config.Webhooks.Allow, o.Config.Webhooks.Timeout.Duration),
 		limits:   limits,
+		retries:  storm.NewRetries(),
 		refs:     refs.New(o.Cluster, o.Bulk, limits.RefCacheBytes),
 		memory:   newGate(limits.RequestMemoryBytes, heldBytes.WithLabelValues("memory")),
 		spool:    newGate(limits.SpoolBytes, heldBytes.WithLabelValues("spool")),

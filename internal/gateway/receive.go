@@ -66,6 +66,9 @@ func (g *Gateway) receive(s *session) error {
 	w.submitting = pulse.begin
 	answer := g.write(s.ctx, w)
 	pulse.stop()
+	if len(s.prefixes) > 0 && answer.Outcome.GetVerdict() == protocol.Verdict_STALE {
+		g.retries.Lost(s.race())
+	}
 	return report(s, p, answer, w.message)
 }
 
