@@ -1,9 +1,15 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
 )
 
 // Exported describes what Export wrote.
@@ -39,7 +45,35 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := v.layOut(out, copyFile); err != nil {
 		return Exported{}, err
 	}
+	if err := renamePacks(out, v.h.format()); err != nil {
+		return Exported{}, err
+	}
 	return Exported{row.State.Position, v.h.refs.Len(), row.Recorded != nil, row.Wrong}, syncTree(out)
+}
+
+// renamePacks names each pack by its checksum, as Git does. Git's upkeep never removes one with a shorter name.
+func renamePacks(dir string, format git.Format) error {
+	folder := filepath.Join(dir, "objects", "pack")
+	files, err := os.ReadDir(folder)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		name, isPack := strings.CutSuffix(file.Name(), packExt)
+		if !isPack {
+			continue
+		}
+		base := filepath.Join(folder, name)
+		p, err := pack.Open(base+packExt, format)
+		if err != nil {
+			return err
+		}
+		named := filepath.Join(folder, fmt.Sprintf("pack-%x", p.Checksum()))
+		if err := errors.Join(p.Close(), linkPack(base, named, os.Rename)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func copyFile(from, to string) error {

@@ -340,6 +340,10 @@ func TestExportWritesABareRepositoryAndChangesNoCounter(t *testing.T) {
 	head, err := stock.Git{Dir: out}.Output(t.Context(), nil, "rev-parse", "HEAD")
 	require.NoError(t, err)
 	require.Equal(t, tip.String()+"\n", string(head))
+	_, err = stock.Git{Dir: out}.Output(t.Context(), nil, "gc", "--quiet")
+	require.NoError(t, err)
+	packs, _ := filepath.Glob(filepath.Join(out, "objects", "pack", "*.pack"))
+	require.Len(t, packs, 1, "Git's own upkeep replaces the packs")
 	n.open()
 	require.Equal(t, mark, n.Mark())
 }

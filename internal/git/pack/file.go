@@ -82,6 +82,9 @@ func (f *File) Close() error {
 // Path returns the path at which the pack was opened.
 func (f *File) Path() string { return f.path }
 
+// Checksum returns the hash that ends the pack, valid while it is open.
+func (f *File) Checksum() []byte { return f.index.packChecksum }
+
 // Format returns the format of the pack's ids.
 func (f *File) Format() git.Format { return f.format }
 
