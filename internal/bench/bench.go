@@ -64,6 +64,8 @@ type Target struct {
 	Baseline string
 	// Progress, unless nil, is told as each phase begins.
 	Progress func(phase string)
+	// Failed, unless nil, is told of each failure that the report counts, from any goroutine.
+	Failed func(text string, began, ended time.Time)
 	// Enough, once it is closed, ends the load before its duration. The history is still checked.
 	Enough <-chan struct{}
 }
@@ -83,6 +85,7 @@ type run struct {
 	baseline bool
 	client   *smart.Client
 	enough   <-chan struct{}
+	failed   func(text string, began, ended time.Time)
 	// id goes into all content, so that a seed that is used again still pushes new objects.
 	id string
 	// zero is the end of the warm-up, from which all times count.
@@ -110,7 +113,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if err := protocol.ValidRepoName(options.Prefix + "r"); err != nil {
 		return nil, fmt.Errorf("--prefix: %w", err)
 	}
-	r := &run{Options: options, baseline: target.Baseline != "", client: client, enough: target.Enough, id: strconv.FormatInt(time.Now().UnixMicro(), 36)}
+	r := &run{Options: options, baseline: target.Baseline != "", client: client, enough: target.Enough, failed: target.Failed, id: strconv.FormatInt(time.Now().UnixMicro(), 36)}
 
 	progress("setting up")
 	name, repos, err := workload.setUp(ctx, r)
@@ -179,6 +182,14 @@ func sleepUntil(ctx context.Context, t time.Time) bool {
 }
 
 func (r *run) now() time.Duration { return time.Since(r.zero) }
+
+// explain counts the failure of something that began at a time of the run.
+func (r *run) explain(text string, began time.Duration) {
+	text = particulars.ReplaceAllString(text, "N")
+	if r.samples.Explain(text); r.failed != nil {
+		r.failed(text, r.zero.Add(began), time.Now())
+	}
+}
 
 func (r *run) over(ctx context.Context) bool { return r.now() >= r.Duration || r.cutShort(ctx) }
 

@@ -36,8 +36,9 @@ func (m *Monorepo) land(ctx context.Context, r *run, view *history.View) {
 	var follower sync.WaitGroup
 	follower.Go(func() {
 		for sleepUntil(following, time.Now().Add(followPause)) {
+			began := r.now()
 			if err := r.persist(following, main.follow); err != nil {
-				r.samples.Explain("following main: " + err.Error())
+				r.explain("following main: "+err.Error(), began)
 			}
 		}
 	})

@@ -44,8 +44,8 @@ func (o *operation) begin() *smart.Session {
 	return o.client.Begin(deadline)
 }
 
-// particulars matches the ids, ports and counts that would make each error's text unique.
-var particulars = regexp.MustCompile(`[0-9a-f]{16,}|\d{4,}`)
+// particulars matches the ids, addresses and counts that would make each error's text unique.
+var particulars = regexp.MustCompile(`[0-9a-f]{16,}|\d+(\.\d+){3}|\d{4,}`)
 
 func (o *operation) finish(end time.Duration, outcome smart.Outcome, reason string) {
 	o.sample.End, o.sample.Outcome = end, outcome
@@ -55,7 +55,7 @@ func (o *operation) finish(end time.Duration, outcome smart.Outcome, reason stri
 		if o.sample.Read {
 			what = "read"
 		}
-		o.samples.Explain(what + ": " + particulars.ReplaceAllString(reason, "N"))
+		o.explain(what+": "+reason, o.sample.Due)
 	}
 }
 

@@ -44,6 +44,7 @@ func (race *Race) drive(ctx context.Context, r *run) {
 	known := map[content.ID]*content.Commit{repo.first.Commit.ID: repo.first.Commit}
 	for round := 0; !r.over(ctx) && (round < race.Rounds || race.Rounds == 0); round++ {
 		var olds []smart.Update
+		began := r.now()
 		err := r.persist(ctx, func(s *smart.Session) error {
 			call := r.now()
 			listing, err := s.List(repo.name, nil)
@@ -59,7 +60,7 @@ func (race *Race) drive(ctx context.Context, r *run) {
 		if err == nil {
 			race.round(r, round, olds, known)
 		} else {
-			r.samples.Explain("a round could not begin: " + err.Error())
+			r.explain("a round could not begin: "+err.Error(), began)
 		}
 		time.Sleep(race.Pause)
 	}

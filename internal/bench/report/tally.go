@@ -30,7 +30,7 @@ func (w Window) holds(t time.Duration) bool { return w.From <= t && t < w.To }
 const (
 	// chunkSamples keeps Add from ever copying much while others wait.
 	chunkSamples  = 4096
-	maxErrorTexts = 20
+	maxErrorTexts = 100
 )
 
 // Samples collects the samples of a run. It is safe for concurrent use.
