@@ -43,6 +43,12 @@ func (c *Config) Has(p Peer) bool {
 	return slices.ContainsFunc(c.GetMembers(), p.Is) || slices.ContainsFunc(c.GetNext(), p.Is)
 }
 
+// Believes reports whether a peer's word on what is committed is about this lineage.
+// A disk from before a reopening has the name of a member, but another id and an older epoch.
+func (c *Config) Believes(p Peer, epoch *Epoch) bool {
+	return c.GetLineage() == 0 || c.Has(p) || epoch.GetVersion() >= c.Version
+}
+
 // Nodes returns each member's node once, the group's home first.
 func (c *Config) Nodes() []string {
 	nodes := make([]string, 0, len(c.GetMembers())+1)

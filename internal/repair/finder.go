@@ -124,6 +124,11 @@ func (f *Finder) Receive(from protocol.Peer, m *protocol.Message) {
 		f.list(body.Compare, answer)
 	case *protocol.Message_Survey:
 		f.survey(answer)
+	case *protocol.Message_Listed:
+		repos := slices.DeleteFunc(slices.Clone(body.Listed.Repos), func(s *protocol.Summary) bool {
+			return !f.Map.Config(f.Map.Group(s.Repo)).Believes(from, nil)
+		})
+		f.calls.Deliver(from, &protocol.Message{Id: m.Id, Body: &protocol.Message_Listed{Listed: &protocol.Listed{Repos: repos, Resume: body.Listed.Resume}}})
 	default:
 		f.calls.Deliver(from, m)
 	}

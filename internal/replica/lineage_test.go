@@ -52,4 +52,9 @@ func TestASurvivorDoesNotSeekTheCommitsOfALostLineage(t *testing.T) {
 	require.False(t, stale())
 	hear("b", &protocol.Message_Pull{Pull: &protocol.Pull{Known: lost}})
 	require.False(t, stale(), "b has not heard of the reopening")
+
+	cluster.Learn(&protocol.Config{Version: 3, Members: []*protocol.Member{members[0], {Node: "b", Disk: 2}}, Lineage: 1})
+	hear("b", &protocol.Message_Publish{Publish: lost})
+	hear("b", &protocol.Message_Pull{Pull: &protocol.Pull{Known: lost}})
+	require.False(t, stale(), "b is a member again, but this is its old disk")
 }

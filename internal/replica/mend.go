@@ -118,11 +118,16 @@ func (p *repo) mend() {
 	case len(sources) == 0:
 		p.fruitless("", 1)
 		p.repairs.Remove(p.name)
-	case p.row.Wrong || p.needSnapshot:
+	case (p.row.Wrong || p.needSnapshot) && p.identified(p.nextSource(sources)):
 		p.snapshot(p.nextSource(sources), len(sources))
 	default:
 		p.pull(p.nextSource(sources), p.published(), len(sources))
 	}
+}
+
+// identified reports whether a snapshot from node would be of this lineage. If that is not known, the answer to a pull tells.
+func (p *repo) identified(node string) bool {
+	return p.Map.Config(p.group.id).Believes(protocol.Peer{Node: node, Disk: p.disks[node]}, nil)
 }
 
 // nextSource moves on from one that did not help, however the list has changed since.

@@ -64,6 +64,8 @@ type Replica struct {
 	sweeping bool
 	evicting bool
 	repairs  *repair.Queue
+	// disks has the disk that each node last spoke from, if that was about a reopened group.
+	disks map[string]uint64
 
 	heldBytes int
 	// reads and pulls count those being served.
@@ -74,7 +76,7 @@ type Replica struct {
 func New(o Options) *Replica {
 	r := &Replica{
 		Options: o, calls: call.NewTable(o.Env),
-		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{},
+		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{}, disks: map[string]uint64{},
 	}
 	r.repairs = repair.NewQueue(o.Env, o.Gauge, func(name string) { r.repos[name].mend() })
 	for id, epoch := range o.Promises {
@@ -97,9 +99,14 @@ func (req request) bytes() int { return req.SizeVT() + requestOverheadBytes }
 // Receive handles a message addressed to the replica.
 func (r *Replica) Receive(from protocol.Peer, m *protocol.Message) {
 	req := request{from, m}
+	if r.Map.Config(m.Group).GetLineage() > 0 {
+		r.disks[from.Node] = from.Disk
+	}
 	switch m.Body.(type) {
 	case *protocol.Message_Pulled, *protocol.Message_Refusal:
-		r.calls.Deliver(from, m)
+		if r.believes(req) {
+			r.calls.Deliver(from, m)
+		}
 	case *protocol.Message_Canvass:
 		r.group(m.Group).canvass(req)
 	case *protocol.Message_Claim:
@@ -129,15 +136,23 @@ func (p *repo) receive(req request) {
 	case *protocol.Message_Pull:
 		p.servePull(req, body.Pull)
 	case *protocol.Message_Publish:
-		p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
+		if p.believes(req) {
+			p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
+		}
 	case *protocol.Message_Dissent:
-		p.dissent(body.Dissent)
+		if p.believes(req) {
+			p.dissent(body.Dissent)
+		}
 	default:
 		if p.group.obeys(req) {
 			p.obey(req)
 		}
 	}
 	p.advance()
+}
+
+func (r *Replica) believes(req request) bool {
+	return r.Map.Config(req.Group).Believes(req.from, req.Epoch)
 }
 
 // obey handles a request from the promised epoch.

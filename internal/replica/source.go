@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"quorate/internal/protocol"
 )
@@ -13,8 +12,7 @@ const maxPulledEntries = 512
 // servePull sends a peer the entries that it lacks. They prove themselves, and
 // the peer runs each one, so even a wrong replica cannot pass on its fault.
 func (p *repo) servePull(req request, pull *protocol.Pull) {
-	// A node that has not heard of a reopening speaks of another lineage.
-	if p.lineage == 0 || slices.Contains(p.Map.Config(p.group.id).Nodes(), req.from.Node) {
+	if p.believes(req) {
 		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
 	}
 	send := func() {
