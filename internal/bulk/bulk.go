@@ -54,7 +54,7 @@ type Listing struct {
 	Deleted bool
 }
 
-// Listed is one repository of a listing.
+// Listed is one repository of a listing. Its state lacks the settings.
 type Listed struct {
 	Repo  string
 	State *protocol.State

@@ -112,7 +112,9 @@ func (s *service) List(ctx context.Context, request *bulkpb.ListRequest) (*bulkp
 	page, limit := &bulkpb.Repos{}, int(min(request.Limit, MaxListed))
 	err := s.Store.Repos(request.Prefix, request.After, func(name string, row *protocol.Row) bool {
 		if request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && row.State.Exists() {
-			page.Items = append(page.Items, &bulkpb.Repo{Name: name, State: row.State})
+			state := row.State.CloneVT()
+			state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
+			page.Items = append(page.Items, &bulkpb.Repo{Name: name, State: state})
 		}
 		return len(page.Items) < limit && ctx.Err() == nil
 	})

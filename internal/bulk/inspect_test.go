@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/protocol"
 )
 
 func TestVerifyVisitsEveryRepositoryAndReportsTheUnsound(t *testing.T) {
@@ -55,6 +56,12 @@ func TestListRepos(t *testing.T) {
 	require.Equal(t, []string{"p1@1", "p3@1"}, names(Listing{Limit: 2}))
 	require.Equal(t, []string{"p4@1"}, names(Listing{Prefix: "p", After: "p3", Limit: 2}))
 	require.Equal(t, []string{"p2@2"}, names(Listing{Deleted: true, Limit: 2}))
-	_, err := c.gateway.ListRepos(t.Context(), "a", Listing{})
+	configured := c.meta(1)
+	configured.Settings = &protocol.Settings{}
+	c.setMeta("q", configured, c.a)
+	listed, err := c.gateway.ListRepos(t.Context(), "a", Listing{Prefix: "q", Limit: 1})
+	require.NoError(t, err)
+	require.Nil(t, listed[0].State.Meta.Settings, "a page of them would not fit a message")
+	_, err = c.gateway.ListRepos(t.Context(), "a", Listing{})
 	require.ErrorContains(t, err, "limit")
 }
