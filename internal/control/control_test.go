@@ -14,6 +14,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"golang.org/x/net/http/httpproxy"
 
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
@@ -348,6 +349,16 @@ func TestAFullQuotaRefusesWritesButEndsNoWatch(t *testing.T) {
 	require.ErrorContains(t, err, "space exceeded")
 	_, err = kv(conn).Get(ctx, headKey)
 	require.NoError(t, err)
+}
+
+func TestEtcdsPeersIgnoreAProxyInTheEnvironment(t *testing.T) {
+	t.Setenv("HTTPS_PROXY", "http://proxy.invalid")
+	t.Setenv("NO_PROXY", "")
+	newCluster(t, 1, 3, testGroups)
+	// This is what net/http reads, once, and etcd's transport then asks.
+	proxy, err := httpproxy.FromEnvironment().ProxyFunc()(&https("db2:7414")[0])
+	require.NoError(t, err)
+	require.Nil(t, proxy)
 }
 
 func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {

@@ -121,6 +121,10 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 	}
 	e.InitialCluster, e.InitialClusterToken = strings.Join(members, ","), "quorate"
 
+	// etcd would send its peers' traffic to a proxy that the environment names. No other process does.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return nil, err
+	}
 	// Certificates name processes, not addresses.
 	e.ClientTLSInfo = transport.TLSInfo{
 		TrustedCAFile: cfg.TLS.CA, CertFile: cfg.TLS.Cert, KeyFile: cfg.TLS.Key,
