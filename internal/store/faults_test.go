@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -245,6 +246,37 @@ func TestDamageThatCouldHideAWriteIsFoundAtOpen(t *testing.T) {
 			require.Zero(t, fresh.Mark().Disk)
 			require.Len(t, fresh.glob("aside/disk-*/log"), 1)
 		})
+	}
+}
+
+// Pebble takes damage in its manifest for the end of the file, and a missing marker for a new database.
+func TestADatabaseThatSilentlyGoesBackIsReplayedOrFoundDamaged(t *testing.T) {
+	for name, damage := range map[string]func(*node){
+		"the manifest's last edit": func(n *node) {
+			flip(n.t, slices.Max(n.glob("db/MANIFEST-*")), func(data []byte) int { return len(data) - 3 })
+		},
+		"the marker": func(n *node) { require.NoError(n.t, os.Remove(n.glob("db/marker.manifest.*")[0])) },
+	} {
+		for _, cleaned := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", cleaned ", cleaned), func(t *testing.T) {
+				n, client := started(t, Options{zoneBytes: 1 << 10})
+				require.NoError(t, n.db.flush(t.Context()))
+				tip := n.grow(demo, client, 5)
+				require.NoError(t, n.Close())
+				damage(n)
+				if segments := n.glob("log/*"); cleaned {
+					require.NoError(t, os.Remove(segments[len(segments)-2]))
+				}
+				var err error
+				if n.Store, err = Open(n.options); err != nil {
+					require.ErrorIs(t, err, ErrDiskDamaged)
+					return
+				}
+				t.Cleanup(func() { _ = n.Close() })
+				require.Equal(t, tip, n.ref(demo, main))
+				require.Equal(t, []uint64{1, 2, 3, 4, 5, 6, 7}, positions(t, n.view(demo), 0))
+			})
+		}
 	}
 }
 
