@@ -47,12 +47,8 @@ func (n *node) purgeOrphans(ctx context.Context, cluster client.Cluster) {
 	for gap := orphanGap; wake.After(ctx, gap) == nil; {
 		began := time.Now()
 		err := n.store.PurgeOrphans(ctx, func(repo string) *protocol.State {
-			place, err := cluster.Locate(ctx, repo, nil)
-			if err != nil || place.Position == 0 {
-				return nil
-			}
-			reading, _ := cluster.Read(ctx, place, &protocol.Read{}) // The next round asks again.
-			return reading.GetState()
+			state, _, _ := client.Current(ctx, cluster, repo) // The next round asks again.
+			return state
 		})
 		if gap = min(orphanGap+orphanRest*time.Since(began), expireGap); err != nil && ctx.Err() == nil {
 			n.log.Warn("could not check set-aside copies for purges", "error", err)

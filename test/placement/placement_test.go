@@ -170,29 +170,53 @@ func TestADiskFromBeforeAReopeningIsNoHeadStart(t *testing.T) {
 	f.requireWhole()
 }
 
-func TestAWholeMachineFromBeforeAReopeningBringsNothingInWhileControlIsDown(t *testing.T) {
-	f := newForge(t, "--controls=1")
-	ahead, savedMap := f.leaveBehind(), filepath.Join(f.Dir, "state", "node2", "map")
-	oldMap, err := os.ReadFile(savedMap)
-	require.NoError(t, err)
-	f.reopenOnNode1("node2", "node3")
-	f.Up()
-	f.requireWhole()
-	f.Stop("node2")
-	f.putBack("node2", ahead)
-	require.NoError(t, os.WriteFile(savedMap, oldMap, 0o600))
-	require.NoError(t, os.Truncate(f.Process("node2").Log, 0))
-	f.Pause("control1")
-	f.TryUp("--timeout=1ms")
-	harness.Eventually(t, func() error {
-		if log, _ := os.ReadFile(f.Process("node2").Log); !regexp.MustCompile(`msg=serving|msg="waiting for control`).Match(log) {
-			return errors.New("node2 has not examined its disk")
-		}
-		return nil
-	})
-	f.Try("status") // It has the nodes compare themselves.
-	f.Resume("control1")
-	f.requireWhole()
+func TestWholeMachinesFromBeforeAReopeningBringNothingInWhileControlIsDown(t *testing.T) {
+	for name, scenario := range map[string]struct{ old, away []string }{
+		"one asks sound peers":      {old: []string{"node2"}, away: []string{"control1"}},
+		"two vouch for one another": {old: []string{"node2", "node3"}, away: []string{"control1", "node1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForge(t, "--controls=1")
+			f.leaveBehind()
+			saved := map[string]string{}
+			for _, node := range scenario.old {
+				for _, dir := range []string{f.Process(node).Data, filepath.Join(f.Dir, "state", node)} {
+					saved[dir] = filepath.Join(t.TempDir(), "saved")
+					require.NoError(t, os.CopyFS(saved[dir], os.DirFS(dir)))
+				}
+			}
+			f.reopenOnNode1("node2", "node3")
+			f.Up()
+			f.requireWhole()
+			f.Stop(scenario.old...)
+			for dir, old := range saved {
+				require.NoError(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir)))
+			}
+			for _, node := range scenario.old {
+				require.NoError(t, os.Truncate(f.Process(node).Log, 0))
+			}
+			f.Pause(scenario.away...)
+			f.TryUp("--timeout=1ms")
+			harness.Eventually(t, func() error {
+				if log, _ := os.ReadFile(f.Process("node2").Log); !regexp.MustCompile(`msg=serving|old=true`).Match(log) {
+					return errors.New("node2 has not examined its disk")
+				}
+				return nil
+			})
+			f.Resume(scenario.away[1:]...)
+			f.Try("status") // It has the nodes compare themselves.
+			f.Resume("control1")
+			if len(scenario.old) > 1 {
+				harness.Eventually(t, func() error {
+					if !strings.Contains(f.Try("control", "reopen", "--accept-loss").Stdout, "repo0") {
+						return errors.New("the new disks have not been reported")
+					}
+					return nil
+				})
+			}
+			f.requireWhole()
+		})
+	}
 }
 
 func TestControlRecoversFromAnOldFolderAndFromLosingAll(t *testing.T) {
