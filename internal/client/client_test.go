@@ -150,3 +150,15 @@ func TestANodeThatFallsSilentDuringItsSurveyMayStillAnswer(t *testing.T) {
 	s.Receive(protocol.Peer{Node: "a"}, s.sent[0].Answer(&protocol.Message_Surveyed{Surveyed: &protocol.Surveyed{Disk: 1}}))
 	require.Equal(t, []Survey{{Disk: 1}}, surveys)
 }
+
+func TestAGroupThatIsReopenedDuringAProbeServesIt(t *testing.T) {
+	s := newStage(1)
+	s.down, s.group(0).lost = true, true
+	served := s.read(t, "r")
+	s.cluster.Learn(&protocol.Config{Version: 2, Lineage: 1, Members: []*protocol.Member{{Node: "a", Disk: 1}}})
+	s.pass(probeGap)
+	s.down = false
+	s.stand(len(s.sent)-1, 7)
+	s.Receive(protocol.Peer{Node: "a", Disk: 1}, s.sent[len(s.sent)-1].Answer(&protocol.Message_Reading{Reading: &protocol.Reading{State: &protocol.State{Position: 7}}}))
+	require.Equal(t, []uint64{7}, *served)
+}

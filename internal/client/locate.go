@@ -209,7 +209,8 @@ func (p *probe) covered(position uint64) bool {
 func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo)) != p.config }
 
 func (p *probe) late() {
-	g, reachable := p.group(p.cluster.Group(p.repo)), p.config.Reachable(p.env)
+	// A newer configuration may have a majority.
+	g, reachable := p.group(p.cluster.Group(p.repo)), p.outdated() || p.config.Reachable(p.env)
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
 	p.strand(!reachable)
 	hopeless := (g.lost || p.stranded > maxStranded) && !reachable && !p.quorate && p.env.Now().Sub(p.began) >= probeGap
