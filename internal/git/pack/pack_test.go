@@ -203,3 +203,16 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+func TestAPackOftenSearchedInVainStillShowsAllItHas(t *testing.T) {
+	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+		file := history(t, format).Store("main").Files[0]
+		for n := range file.Len() {
+			require.False(t, file.Has(gittest.Hash(format, gittest.Blob(fmt.Sprint("absent ", n)))))
+		}
+		require.False(t, file.Has(git.ID{}))
+		for id := range file.IDs() {
+			require.True(t, file.Has(id))
+		}
+	})
+}
