@@ -40,6 +40,9 @@ type judge struct {
 func judgeAll(view View, repo string, pushes []*protocol.Push, packs [][]byte) ([]verdict, error) {
 	j := judge{view: view, state: view.Row().State, meta: view.Row().State.GetMeta()}
 	verdicts := make([]verdict, len(pushes))
+	if len(pushes) > 1 {
+		view.Expect(pushes, packs)
+	}
 	for i, push := range pushes {
 		v := &verdicts[i]
 		outcome, err := j.decide(push, packs[i], v)

@@ -68,6 +68,8 @@ type View interface {
 	// the pack, or in earlier: the accepted push before this one in the run or
 	// entry, and so on back. Nil if there is none.
 	Check(push *protocol.Push, pack []byte, earlier Checked) (Checked, error)
+	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
+	Expect(pushes []*protocol.Push, packs [][]byte)
 	// Fetch answers a small fetch from published objects, or returns git.ErrLarge.
 	Fetch(*protocol.Fetch) (*protocol.Fetched, error)
 	// Ancestors returns commits at growing distances behind a branch's tip, if it has one.

@@ -154,6 +154,8 @@ type checked struct {
 	below, relied objectSet
 }
 
+func (view) Expect([]*protocol.Push, [][]byte) {}
+
 func (v view) Check(push *protocol.Push, pack []byte, earlier replica.Checked) (_ replica.Checked, err error) {
 	if v.w.chance(0.3) { // Meanwhile the disk moves on.
 		v.w.sleep(v.w.between(50*time.Microsecond, 5*time.Millisecond))

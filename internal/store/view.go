@@ -20,6 +20,7 @@ type View struct {
 	h *head
 	// cache, if set, is used in place of the store's.
 	cache  *pack.Cache
+	ahead  *intake.Ahead
 	closed bool
 }
 
@@ -45,6 +46,7 @@ func (s *Store) Read(repo string) (*View, error) {
 func (v *View) Close() {
 	if !v.closed {
 		v.closed = true
+		v.ahead.Stop()
 		v.r.unpin()
 	}
 }
@@ -93,6 +95,13 @@ type checked struct {
 	file   *pack.File
 }
 
+// Expect implements replica.View.
+func (v *View) Expect(pushes []*protocol.Push, packs [][]byte) {
+	if source, err := v.source(); err == nil && v.ahead == nil { // Check meets the error again.
+		v.ahead = intake.ScanAhead(source, pushes, packs)
+	}
+}
+
 // Check implements replica.View.
 func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
 	// A vote for what cannot be recorded would make the push unknown, where it should be refused.
@@ -114,7 +123,7 @@ func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) 
 	if push.Pack.GetStaged() {
 		err = v.checkStaged(repo, push, before, result)
 	} else {
-		result.pack = data
+		result.pack, repo.Ahead = data, v.ahead
 		result.Checked, err = repo.Check(push, data, before)
 	}
 	if err != nil {

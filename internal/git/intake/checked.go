@@ -55,6 +55,7 @@ func (r Repo) begin(push *protocol.Push, earlier *Checked) (*Checked, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Ahead = nil // The Checked outlives the run.
 	c := &Checked{repo: r, push: push, limits: limits, before: *r.Source}
 	if earlier != nil {
 		c.chain, c.place = earlier.chain.through(earlier), earlier.place+1

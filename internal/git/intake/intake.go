@@ -7,7 +7,6 @@
 package intake
 
 import (
-	"context"
 	"runtime/debug"
 
 	"quorate/internal/git"
@@ -22,6 +21,8 @@ type Repo struct {
 	// Source holds the published objects.
 	Source *pack.Source
 	Graph  *graph.Cache
+	// Ahead, unless nil, may have scanned the packs that Check is given.
+	Ahead *Ahead
 }
 
 // Check takes in a push with its inline pack, which may be empty and is kept.
@@ -32,10 +33,14 @@ func (r Repo) Check(push *protocol.Push, data []byte, earlier *Checked) (*Checke
 		return c, err
 	}
 	c.bytes = len(data)
-	j := &job{ctx: context.Background(), source: &c.before}
-	j.keep = func(i int32, object, from *base) error { return c.keepEntry(j, i, object, from) }
+	j := r.Ahead.scan(r.Source, push, data)
 	defer j.free()
-	if err := j.run(push.GetRules(), data, c.forget); err != nil {
+	if j.err != nil {
+		return nil, j.err
+	}
+	j.source = &c.before
+	j.keep = func(i int32, object, from *base) error { return c.keepEntry(j.job, i, object, from) }
+	if err := j.run(data, c.forget); err != nil {
 		return nil, err
 	}
 	if err := j.finish(&c.all); err != nil {
@@ -44,22 +49,27 @@ func (r Repo) Check(push *protocol.Push, data []byte, earlier *Checked) (*Checke
 	return c.checkEdge(j.edge())
 }
 
-// run scans and resolves a pack. If it must start over, it calls forget first.
-func (j *job) run(rules *protocol.Rules, data []byte, forget func()) (err error) {
+// start scans a pack. It reads no object of the repository.
+func (j *job) start(rules *protocol.Rules, data []byte) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	if j.limits, err = limitsOf(rules, len(data)); err != nil {
 		return err
 	}
-	for j.format = j.source.ObjectFormat; ; forget() {
-		j.free()
-		j.items, j.nestings, j.table = array[item]{}, array[nesting]{}, table{scratch: j.source.Scratch}
-		if err := j.scan(data); err != nil {
-			return err
-		}
+	j.format = j.source.ObjectFormat
+	return j.scan(data)
+}
+
+// run resolves the pack that start has scanned. If it must start over, it calls forget first.
+func (j *job) run(data []byte, forget func()) (err error) {
+	defer pack.Guard(debug.SetPanicOnFault(true), &err)
+	for err == nil {
 		if err := j.resolve(); err != nil || !j.ownsBorrowed() {
 			return err
 		}
+		forget()
+		err = j.scan(data)
 	}
+	return err
 }
 
 // sameAsStored reports whether source has an object already. If its content

@@ -366,3 +366,24 @@ func TestNamingEachTagOfAChainCostsFewLookups(t *testing.T) {
 	require.Positive(t, s.Lookups)
 	require.Less(t, s.Lookups, 10*length)
 }
+
+func TestPacksScannedAheadMeetTheirOwnVerdicts(t *testing.T) {
+	s := emptyServer(t)
+	var pushes []*protocol.Push
+	var packs [][]byte
+	for n := range 30 {
+		pushes = append(pushes, &protocol.Push{})
+		packs = append(packs, gittest.WritePack(git.SHA1, 1, func(w *pack.Writer) { w.Object(id(version(n)), git.Blob, version(n).Data) }))
+	}
+	packs[1], packs[3] = nil, packs[3][:len(packs[3])-1]
+	s.Ahead = intake.ScanAhead(s.Repo.Source, pushes, packs)
+	defer s.Ahead.Stop()
+
+	_, err := s.Check(pushes[3], packs[3], nil)
+	require.Equal(t, "INVALID", verdict(err))
+	for _, n := range []int{4, 12, 0, 12, 13} { // Some are passed over, and some come late or twice.
+		checked, err := s.Check(pushes[n], packs[n], nil)
+		require.NoError(t, err)
+		require.Equal(t, []git.ID{id(version(n))}, objectIDs(checked))
+	}
+}

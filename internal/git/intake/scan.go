@@ -74,6 +74,8 @@ func (j *job) entry(i int32) (pack.Entry, []byte) {
 }
 
 func (j *job) scan(data []byte) error {
+	j.free()
+	j.items, j.nestings, j.table = array[item]{}, array[nesting]{}, table{scratch: j.source.Scratch}
 	count, err := pack.ParseHeader(j.mapping.NeedEnds(data), j.format)
 	if err != nil {
 		return git.Invalid("%v", err)

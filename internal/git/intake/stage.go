@@ -32,7 +32,10 @@ func (r Repo) Stage(ctx context.Context, rules *protocol.Rules, path string) (er
 	defer received.Shed()()
 	j := &job{ctx: ctx, source: r.Source, mapping: received}
 	defer j.free()
-	if err := j.run(rules, received.Data, func() {}); err != nil {
+	if err := j.start(rules, received.Data); err != nil {
+		return err
+	}
+	if err := j.run(received.Data, func() {}); err != nil {
 		return err
 	}
 	if err := j.rolesPresent(); err != nil {
