@@ -75,7 +75,6 @@ func (s *Store) fold(r *repo, h *head) ([]packFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	source.Stream = s.readingAhead(&h.recents, source.Stream)
 	p, err := s.newPack(r, h.shelf(), h.format(), func(base string) error { return writePack(base, source, h.recents.ids()) })
 	if err != nil {
 		return nil, err

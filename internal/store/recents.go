@@ -30,8 +30,6 @@ type recent struct {
 // liveBytes is what the object costs to move, which is more than its length.
 func (o *recent) liveBytes() int64 { return int64(o.length) + 128 }
 
-func (o *recent) end() uint64 { return o.address + uint64(o.length) }
-
 func (o *recent) header() git.Packed {
 	return git.Packed{Kind: o.kind, Base: o.base, Depth: o.depth, Size: o.size}
 }
@@ -124,14 +122,6 @@ func (r *recents) insert(objects []recent) {
 
 // find returns an object, or nil.
 func (r *recents) find(id git.ID) *recent {
-	if from := r.from(id); from != nil {
-		return &from[0]
-	}
-	return nil
-}
-
-// from returns an object and those after it, or nil.
-func (r *recents) from(id git.ID) []recent {
 	r.index.RLock()
 	defer r.index.RUnlock()
 	for key := maphash.Comparable(indexSeed, id); ; key++ {
@@ -139,8 +129,8 @@ func (r *recents) from(id git.ID) []recent {
 		if place == 0 || place > len(r.objects) {
 			return nil
 		}
-		if r.objects[place-1].id == id {
-			return r.objects[place-1:]
+		if o := &r.objects[place-1]; o.id == id {
+			return o
 		}
 	}
 }
@@ -170,32 +160,5 @@ func (s *Store) appendDeflated(b []byte, o *recent) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %s %s is not intact in the log", git.ErrDamaged, o.kind, o.id)
 	default:
 		return nil, err
-	}
-}
-
-// readingAhead returns stream for one who takes the objects in order. It reads
-// neighbours in the log together, and leaves any trouble to stream.
-func (s *Store) readingAhead(r *recents, stream func(git.ID) ([]byte, error)) func(git.ID) ([]byte, error) {
-	const maxGapBytes, maxWindowBytes = 4 << 10, 256 << 10
-	var window []byte
-	var start uint64
-	return func(id git.ID) ([]byte, error) {
-		from := r.from(id)
-		o := &from[0]
-		if o.address >= start+uint64(len(window)) {
-			end := o.end()
-			for i := 1; i < len(from) && from[i].address < end+maxGapBytes && from[i].end()-o.address < maxWindowBytes; i++ {
-				end = max(end, from[i].end())
-			}
-			if start, window = o.address, make([]byte, end-o.address); s.log.ReadAt(window, start) != nil {
-				window = nil
-			}
-		}
-		if o.address >= start && o.end() <= start+uint64(len(window)) {
-			if deflated := window[o.address-start:][:o.length]; wal.Checksum(deflated) == o.sum {
-				return deflated, nil
-			}
-		}
-		return stream(id)
 	}
 }
