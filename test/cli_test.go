@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -179,8 +180,19 @@ func TestClusterFromInitServesHTTPSThroughARenewal(t *testing.T) {
 	cluster, err := provision.ReadCluster(c.Dir)
 	require.NoError(t, err)
 	work := gittest.New(t, git.SHA1)
-	work.Commit("first", "a", "1")
-	work.Git("-c", "http.sslCAInfo="+filepath.Join(c.Dir, cluster.CA), "-c", "http.extraHeader=Authorization: Bearer "+cluster.Token, "push", remote, "main")
+	work.Git("config", "http.sslCAInfo", filepath.Join(c.Dir, cluster.CA))
+	work.Git("config", "http.extraHeader", "Authorization: Bearer "+cluster.Token)
+	for _, version := range []string{"HTTP/2", "HTTP/1.1"} {
+		work.Git("config", "http.version", version)
+		// Git sends the first in one piece, and the last in chunks.
+		for _, size := range []int{1, 50 << 10, 2 << 20} {
+			noise := make([]byte, size)
+			_, _ = rand.Read(noise)
+			tip := work.Commit("next", "a", string(noise))
+			work.Git("push", remote, "main")
+			require.Contains(t, work.Git("ls-remote", remote, "main"), tip.String())
+		}
+	}
 }
 
 func TestAuthorityIsReplacedOnARunningCluster(t *testing.T) {

@@ -41,6 +41,9 @@ type cluster struct {
 	answer *client.Answer
 	// onStage, if set, is called as a pack is staged, and says how that ends.
 	onStage func(*protocol.Config) error
+	// large makes every fetch too large for a message.
+	large bool
+	reads int
 	// locates counts what it says, and pushes and staged hold what arrived.
 	locates int
 	pushes  []*protocol.Push
@@ -75,13 +78,19 @@ func (c *cluster) Read(context.Context, client.Place, *protocol.Read) (*protocol
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var digest protocol.Digest
-	reading := &protocol.Reading{}
+	c.reads++
+	reading := &protocol.Reading{Large: c.large}
 	for name, id := range c.refs {
 		digest.Change(name, nil, id)
 		reading.Refs = append(reading.Refs, &protocol.Ref{Name: name, Id: id})
 	}
 	reading.State = &protocol.State{Position: c.position, Meta: c.meta, Digest: digest.Bytes()}
 	return reading, nil
+}
+
+func (*cluster) UploadPack(_ context.Context, _ bulk.Source, _ bulk.Upload, w io.Writer) error {
+	_, err := io.WriteString(w, "relayed")
+	return err
 }
 
 func (c *cluster) Push(_ string, push *protocol.Push, _ []byte) client.Answer {

@@ -57,6 +57,22 @@ func TestARepackFindsTheDeltasBetweenFolds(t *testing.T) {
 	n.requireSound(demo)
 }
 
+func TestGitMergesWhatIsTooLargeForTheNode(t *testing.T) {
+	n, client := started(t, Options{})
+	for range 3 {
+		n.grow(demo, client, 1)
+		n.foldNow(demo)
+	}
+	v := n.view(demo)
+	source, err := v.source()
+	require.NoError(t, err)
+	merged, err := n.newPack(v.r, v.h.shelf(), v.h.format(), func(base string) error { return v.mergeByGit(base, source) })
+	require.NoError(t, err)
+	objects, _ := v.h.size()
+	require.Equal(t, objects, merged.Objects)
+	require.NoError(t, eachPacked(source, func(id git.ID) { require.True(t, merged.file.Has(id)) }))
+}
+
 func TestAGitDirOutlivesARepack(t *testing.T) {
 	n, client := started(t, Options{})
 	n.foldNow(demo)
