@@ -46,7 +46,9 @@ type Coordinator struct {
 	// recent lists the settled repositories, last used first.
 	recent   list.List
 	sweeping bool
-	moves    moves
+	// unadopted is the id of the last entry that too few replicas could record again, as when its only pack is damaged.
+	unadopted []byte
+	moves     moves
 }
 
 // New returns a coordinator that leads nothing until it is asked to.

@@ -67,7 +67,12 @@ func (e *proposal) record() {
 		patience = max(patience, v.Push.Patience())
 	}
 	e.poll = poll{repo: e.name, heard: e.heard, deadline: e.Env.Now().Add(patience)}
-	e.poll.expired = func() { e.end(protocol.Why_NO_QUORUM) }
+	e.poll.expired = func() {
+		if e.adopted {
+			e.unadopted = e.parcel.Entry.Id
+		}
+		e.end(protocol.Why_NO_QUORUM)
+	}
 	e.poll.question = func(node string) protocol.Body {
 		if e.adopted || slices.Contains(e.needPacks, node) {
 			return &protocol.Message_Record{Record: &protocol.Record{Parcel: e.parcel}}

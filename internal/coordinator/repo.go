@@ -81,6 +81,9 @@ func (r *repo) settle() {
 		if settled == nil || !settled.Row.State.Sealed() {
 			return false
 		}
+		if r.shuns(from, settled.Row.Recorded.GetEntry()) {
+			return true
+		}
 		answered, answers = append(answered, from), append(answers, settled)
 		if r.config.Quorum(answered) {
 			p.close()
@@ -94,6 +97,16 @@ func (r *repo) settle() {
 		return true
 	}
 	r.open(p)
+}
+
+// shuns reports whether to settle without a member, as its recorded entry could not be adopted last time.
+// Any majority will do. If every one has that entry, it may have committed, and the next attempt tries it again.
+func (r *repo) shuns(member protocol.Peer, recorded *protocol.Entry) bool {
+	if recorded == nil || !bytes.Equal(recorded.Id, r.unadopted) {
+		return false
+	}
+	r.unadopted = nil
+	return r.config.Majority(func(m *protocol.Member) bool { return !member.Is(m) && r.Env.UpFor(m.Node) > 0 })
 }
 
 // newest returns the highest published state and, of the entries recorded

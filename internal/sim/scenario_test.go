@@ -40,6 +40,7 @@ func TestScenarios(t *testing.T) {
 		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
 		{"a member that seems down can still be the witness", (*scene).doubtedWitness},
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
+		{"an entry whose only pack is lost does not block its repository", (*scene).lostOrphan},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -259,6 +260,23 @@ func (s *scene) stalledSource() {
 	answer := s.pushX(s.g1, s.r.head().refs[refX])
 	s.wait(time.Second)
 	s.c.disk.alter(s.r, func(held *stored) { require.Equal(s.t, answer.Position, held.row.State.Position) })
+}
+
+func (s *scene) lostOrphan() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.b, kind: records}, traffic{from: s.a, to: s.c, kind: records})
+	s.pushX(s.g1, nil)
+	s.wait(moment)
+	s.a.disk.alter(s.r, func(held *stored) { held.recordedPacks = nil })
+	s.jams = nil
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		node.process.kill()
+		node.start()
+	}
+	s.c.process.sluggish = slowWork // So the first majority to answer always has the entry.
+	s.wait(10 * time.Second)
+	s.takesPush()
+	s.c.process.sluggish = 0
 }
 
 func (s *scene) doubtedWitness() {
