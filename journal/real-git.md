@@ -74,8 +74,7 @@ Our copies of rails, jquery and gitaly lacked a few large blobs, so Git could no
 
 ## Left as it is
 
-- Until the next repack, a clone after a storm of landings has no bitmap, and Git looks for deltas across
-  packs: 4.8 s of a 15 s clone, for 4,654 of 39,714 deltas. Turning that off would make fetches larger.
+- Until the next repack, a clone after a storm of landings has no bitmap. [audit-git.md](audit-git.md) has what that costs.
 - A shallow client's fetch of one commit goes to stock Git, at about 70 ms with 30,000 references.
 - A clone waits up to 5 s before it is told `busy`. Git does not retry, so in a burst a wait serves the user
   better than a faster refusal. It used to wait so long at each replica in turn, even when the next was idle.
