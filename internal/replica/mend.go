@@ -222,8 +222,8 @@ func tooFarBehind(pulled *protocol.Pulled) bool {
 		}
 		last = parcel.Entry.Position
 	}
-	pagesLeft := (pulled.Published.Position - last) / uint64(len(pulled.Parcels))
-	return pagesLeft*landings > maxReplayedLandings || pagesLeft*pushes > maxReplayedPushes
+	left, page := pulled.Published.Position-last, uint64(len(pulled.Parcels))
+	return left*landings/page > maxReplayedLandings || left*pushes/page > maxReplayedPushes
 }
 
 var errUnsound = errors.New("the snapshot does not match its digest, or is behind")

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"quorate/internal/protocol"
@@ -18,8 +19,9 @@ type group struct {
 	promising         bool
 	recording         int
 
-	// loaded counts the repositories in memory, and writes those that are being written or mended.
-	loaded, writes int
+	// loaded holds the repositories in memory, and writes counts those that are being written or mended.
+	loaded map[string]*repo
+	writes int
 	// leaving is set while the group's data is being deleted.
 	leaving, dropping bool
 }
@@ -139,7 +141,7 @@ func (g *group) member() bool {
 // older map that the repositories do not exist. Holds says whether the store
 // has published anything of the group. It reports whether nothing is left.
 func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
-	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && g.loaded == 0) {
+	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && len(g.loaded) == 0) {
 		return g == nil || !g.leaving
 	}
 	if g := r.group(id); !g.leaving && !g.member() {
@@ -156,7 +158,9 @@ func (g *group) drop() {
 		if err != nil {
 			g.failed("drop", "", err)
 		}
-		g.forget(g)
+		for _, name := range slices.Sorted(maps.Keys(g.loaded)) {
+			g.loaded[name].evict()
+		}
 		g.left(err)
 	})
 }

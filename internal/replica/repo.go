@@ -75,7 +75,10 @@ func (r *Replica) repo(name string) *repo {
 		p = &repo{Replica: r, name: name, group: r.group(r.Map.Group(name))}
 		p.place = r.recent.PushFront(p)
 		r.repos[name] = p
-		p.group.loaded++
+		if p.group.loaded == nil {
+			p.group.loaded = map[string]*repo{}
+		}
+		p.group.loaded[name] = p
 		r.evictLater()
 		p.load()
 	}
@@ -259,26 +262,15 @@ func (r *Replica) evictLater() {
 	})
 }
 
-// forget evicts a group's repositories, whose rows are gone.
-func (r *Replica) forget(g *group) {
-	var gone []*repo
-	for e := r.recent.Front(); e != nil; e = e.Next() {
-		if p := e.Value.(*repo); p.group == g {
-			gone = append(gone, p)
-		}
-	}
-	for _, p := range gone {
-		p.evict()
-	}
-}
-
 func (p *repo) evict() {
 	if p.place == nil {
 		return
 	}
 	p.recent.Remove(p.place)
 	p.place = nil
-	p.group.loaded--
+	if delete(p.group.loaded, p.name); len(p.group.loaded) == 0 {
+		p.group.loaded = nil // An idle group costs no memory.
+	}
 	delete(p.repos, p.name)
 	delete(p.watched, p.name)
 	p.repairs.Remove(p.name)
