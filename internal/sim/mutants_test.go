@@ -48,7 +48,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 12 does not check the digest", "replica/read.go", "err == nil && !v.Row().State.Holds(refs)", "false"},
 	{"rule 13 leaves a recorded entry for ever", "replica/repo.go", "p.Advance(p.name, p.published()+1)", ""},
 	{"rule 13 takes no snapshot when behind", "replica/mend.go", "p.needSnapshot = p.published() == after", "p.fruitless(source, sources)"},
-	{"rule 14 makes no routine comparison", "repair/finder.go", "%uint64(compareGap)), f.routine)", "%uint64(compareGap)), func() {})"},
+	{"rule 14 makes no routine comparison", "repair/finder.go", "%uint64(gap)), f.routine)", "%uint64(gap)), func() {})"},
 	{"rule 15 does not wait for durably", "replica/promise.go", "p.write(p.Store.Sync,", "p.write(func() error { return nil },"},
 	{"rule 15 lists without raising the promise", "replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
 	{"rule 16 does not ask the peers", "witness/witness.go", "peers != Old && ", ""},
