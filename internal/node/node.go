@@ -34,7 +34,7 @@ const (
 	handoverFor = 150 * time.Millisecond
 	// drainFor is the most.
 	drainFor = 2 * time.Second
-	// roomGap is how often a node that needs a new disk id tries a full disk again.
+	// roomGap is how often a node tries again if a full disk has refused its start.
 	roomGap = 3 * time.Second
 )
 
@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 		case errors.Is(err, control.ErrDiskDead), errors.Is(err, errRoomy):
 			err = nil
 		case errors.Is(err, store.ErrFull):
-			p.log.Error("the node has no copies to serve, and waits for room", "error", err)
+			p.log.Error("the node cannot start on this disk yet, and will try again", "error", err)
 			err = wake.After(ctx, roomGap)
 		}
 	}

@@ -180,6 +180,12 @@ func TestTheDatabaseWaitsOutAFullDisk(t *testing.T) {
 	n.afterPowerLoss(disk, 0, 0).requireSound(demo)
 }
 
+func TestADiskThatFillsDuringAStartIsReportedAsFull(t *testing.T) {
+	n, _, disk := onFaultyDisk(t, Options{})
+	disk.onLog(errorfs.OpFileWriteAt, func() error { return syscall.ENOSPC })
+	require.ErrorIs(t, n.Start(7), ErrFull)
+}
+
 func TestANearlyFullDiskRefusesPushesButStillPromises(t *testing.T) {
 	n, client, disk := onFaultyDisk(t, Options{ReserveBytes: 1 << 20})
 	client.Commit("too much", "new", "too much")

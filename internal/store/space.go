@@ -67,14 +67,18 @@ func (s *Store) room() error {
 	// Free bytes say nothing of inodes and quotas.
 	probe := s.path(tempDir, uniqueName())
 	defer os.Remove(probe)
-	if err := os.WriteFile(probe, make([]byte, 4<<10), 0o600); outOfRoom(err) {
+	if err := asFull(os.WriteFile(probe, make([]byte, 4<<10), 0o600)); errors.Is(err, ErrFull) {
 		return err
 	}
 	return nil
 }
 
-func outOfRoom(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+// asFull marks an error by which the system says that there is no room.
+func asFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
 }
 
 // awaitRoom is all the housekeeping of a read-only store.

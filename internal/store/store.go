@@ -164,10 +164,8 @@ func Open(options Options) (*Store, error) {
 		_ = s.Close() // The first error says more.
 		if errors.Is(err, wal.ErrDamaged) {
 			err = fmt.Errorf("%w: %w", ErrDiskDamaged, err)
-		} else if outOfRoom(err) {
-			err = fmt.Errorf("%w: %w", ErrFull, err)
 		}
-		return nil, fmt.Errorf("opening %s: %w", options.Dir, err)
+		return nil, fmt.Errorf("opening %s: %w", options.Dir, asFull(err))
 	}
 	return s, nil
 }
@@ -268,7 +266,7 @@ func (s *Store) Start(disk uint64) error {
 	}
 	boot := &protocol.Mark{Disk: disk, Starts: s.boot.Load().Starts + 1}
 	if err := s.setDurably([]byte{bootKey}, boot); err != nil {
-		return err
+		return asFull(err)
 	}
 	s.boot.Store(boot)
 	if !s.options.still {
