@@ -17,7 +17,9 @@ type stage struct {
 	now    time.Time
 	timers []timer
 	down   bool
-	sent   []sent
+	// returned is a node that came up a second ago.
+	returned string
+	sent     []sent
 }
 
 type timer struct {
@@ -47,9 +49,12 @@ func (s *stage) After(d time.Duration, fn func()) {
 func (*stage) Go(work, done func())                  { work(); done() }
 func (s *stage) Send(to string, m *protocol.Message) { s.sent = append(s.sent, sent{to, m}) }
 
-func (s *stage) UpFor(string) time.Duration {
+func (s *stage) UpFor(node string) time.Duration {
 	if s.down {
 		return 0
+	}
+	if node == s.returned {
+		return time.Second
 	}
 	return time.Hour
 }
@@ -96,6 +101,14 @@ func TestAQuietRepositoryIsReadWithTwoQuestions(t *testing.T) {
 	s.stand(1, 7)
 	require.Equal(t, []uint64{7}, *served)
 	require.Len(t, s.sent, 2)
+}
+
+func TestANodeThatHasJustReturnedIsAskedLast(t *testing.T) {
+	s := newStage(1)
+	s.returned = "a"
+	s.read(t, "quiet")
+	s.pass(hedgeAfter)
+	require.Equal(t, []string{"b", "c", "a"}, []string{s.sent[0].to, s.sent[1].to, s.sent[2].to})
 }
 
 func TestAnEarlyReadingThatIsBehindIsReadAgain(t *testing.T) {

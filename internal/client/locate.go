@@ -15,6 +15,8 @@ const (
 	widenAfter = 2 * time.Millisecond
 	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
 	advanceAfter = 25 * time.Millisecond
+	// warmAfter is how long a node that has returned is asked last. It is busy with repair, and its caches are cold.
+	warmAfter = 10 * time.Second
 	// freshFor is how long a located position spares a push its own probe. It
 	// is short, so that a push is not sent into a quorum lost long before.
 	freshFor = 250 * time.Millisecond
@@ -113,18 +115,23 @@ func (p *probe) startLean(rider *protocol.Read) {
 	}
 	nodes := p.config.Nodes()
 	need, turn := len(nodes)/2+1, int(p.env.Random()>>33)
-	var chosen []string
+	var chosen, returned, down []string
 	for i := range nodes {
-		if node := nodes[(turn+i)%len(nodes)]; len(chosen) < need && p.env.UpFor(node) > 0 {
+		node := nodes[(turn+i)%len(nodes)]
+		switch up := p.env.UpFor(node); {
+		case up >= warmAfter:
 			chosen = append(chosen, node)
-		} else {
-			p.spared = append(p.spared, node)
+		case up > 0:
+			returned = append(returned, node)
+		default:
+			down = append(down, node)
 		}
 	}
-	if len(chosen) < need || p.config.Joint() {
+	if chosen = append(chosen, returned...); len(chosen) < need || p.config.Joint() {
 		p.start()
 		return
 	}
+	chosen, p.spared = chosen[:need], slices.Concat(chosen[need:], down)
 	p.early.Read = rider
 	p.env.Send(chosen[0], p.question(0, rider))
 	plain := p.question(0, nil)
