@@ -89,19 +89,94 @@ While a returning node mends 5,000 repositories, the live p99 is over twice calm
 | 16 (kept) | 4.8, 2.9, 3.0 | 30, 21, 24 | 13, 11, 10 |
 | 4 | 5.4, 4.7, 4.4 | 26, 18, 28 | 9, 9, 9 |
 
-Next to look at: a third of the groups are handed back, each with a claim, five seconds after the node returns, which is inside the window.
+Round 14 found more.
+
+## 9. The gateway's HTTP
+
+**How we knew.** With reads the gateways took a third of all CPU, and 43 points of their 80 in `net/http` lay outside our handler:
+a second goroutine and read for each request, four changes of deadline, maps of headers, and two writes for an answer over 4 KB.
+
+| Option | |
+|---|---|
+| `fasthttp` | Not built. It has no HTTP/2, and its handlers differ, so the API and the streams would need a second form. |
+| A whole HTTP/1.1 server | Not built. Chunks, `Expect` and malformed requests are where servers go wrong. |
+| A lane for whole, small, plain requests (`gateway/express`) | Taken. It keeps `http.Handler`, and hands the connection back to `net/http` for anything else. |
+
+Its first limit was 16 KB, and one push in eleven then took its connection's next reads back to `net/http` too (11% of a gateway; 2% with 128 KB).
+The gain is for kept HTTP/1.1 connections, as from a proxy. A `git` that connects by itself for one push gains nothing, and with TLS it speaks HTTP/2.
+
+## 10. A hot repository's packs
+
+| In `contend`, or with landings | Share before | Change |
+|---|---|---|
+| Merges by stock Git | 11% of the servers | Small merges run in process; a repository folded in the last second waits for four times as much |
+| Looking for new objects in every index | 6% of a node; 17% with landings | A Bloom filter for each pack that is often searched in vain: 2% |
+| `hash/adler32` | 3% of a node | Sixteen bytes at a step: 5.2 GB/s against 2.8 |
+| Parsing a chunk of references from its start | 2% of a gateway | A binary search. It showed no gain: 3% in a later profile of a cheaper gateway |
+
+**A stall that we met on the way.** In one run the repository stood still for 2.6 s, with 59% of the nodes' time in fetches. Every reader of a new blob
+of megabytes had a replica inflate it for a delta that could not exist, only to be told that the pack was large. The longer that took, the more readers wanted that blob.
+The base's size is now looked at first, and the gateway shares the answer "large" as it shares a pack.
+
+Rounds 9 and 10 together, on a host that was busy during the first pair:
+
+| | Before | After |
+|---|---|---|
+| `contend`, pushes/s | 5,534, 5,630, 6,240 | 6,030, 7,356, 7,708 |
+| Landings/s | 2,219, 2,688, 2,603 | 2,854, 2,899, 3,243 |
+| p99 at 5,000/s, ms | 3,041, 126, 81 | 162, 173, 138 |
+
+**Not taken.** Our own inflater: the library's loop already has the form of libdeflate's, and its tables take 3% of a node, where we had guessed most of the 19.
+Reading a fold's objects from the log in windows: built, and nine tenths of the bytes missed the window, as rewritten objects lie later in the log than their packs.
+Inflating only the part of a base that a delta copies: it would suit the generator's deltas and few real ones.
+
+## 11. Huge pages, and yielding before a write
+
+**How we knew.** The flat profile's top lines were single loads: a map's control word, a list's link, a span's class. The machine gives huge pages only on request, and Go does not ask.
+With `MADV_COLLAPSE` on one node and one gateway, they took 12 to 15% less user time than their twins in the same run. But collapsing took up to 0.8 s at a time.
+So the heap's addresses are reserved at the start and advised, and the advice is taken back while the process is idle. A node that had just made 5,000 repositories and rested 32 s held 225 MB, against 227 without.
+
+| Saturated, pushes/s, 5 s runs | |
+|---|---|
+| Small pages | 8,543, 10,228, 9,706 |
+| Huge pages | 10,483, 10,956, 10,235 |
+| And the transport's writer yields before it takes a batch | 10,821, 10,868, 11,062 |
+
+At 5,000 a second the p99 was 82, 99 and 112 ms; 60, 120 and 146; and 70, 72 and 71.
+
+## 12. Losers slow the winner
+
+With narrow advertisements, 700 bots made about 400 attempts for each commit, and the generator took 10 cores. A cheaper gateway only made them lose faster (77 to 124 commits/s before, 96 to 130 after).
+
+| Option | |
+|---|---|
+| Hold advertisements while a push to the branch is in flight | Not built. All would wake together, once for each commit, which is more attempts than before. |
+| Delay each loser's answer | Not built. A race that nobody retries would be answered late. |
+| Pace as many narrow advertisements as pushes have lost: 4,000 a second for a gateway, after 512 | Taken: 271 to 283 commits/s. |
+
+The price is the wait of one attempt, whose p99 went from 33 to about 110 ms. A given bot still wins over twice as often.
+
+## 13. Landings
+
+A chain is checked one landing after another, and scanning the packs was 27% of that. A scan reads nothing of the repository, so another goroutine now runs up to four packs ahead:
+2,816, 3,635 and 3,482 landings/s before, and 3,482, 3,927 and 3,994 after. Whole checks in parallel were not built, as each must see the objects of those before it.
+
+## 14. Reads that waited for a returning node
+
+In the first second of a repair, reads were as slow as pushes, so neither the disk nor the votes could be the cause. A probe of a bare majority chose the node that had just started two times in three.
+It is now asked last for 10 s. On a shared machine at 1,000 pushes a second, the p99 over the repair went from 27 and 21 ms to 18 and 16.
+The peers' fsyncs stay near 1 ms throughout. The returning node takes twice its usual CPU until it is current, and on one machine the others have to share with it.
 
 ## What is left
 
-At saturation 0.7 of 16 cores are idle, and the profile is flat. No item below is a fifth of the whole, so we stopped.
+The p99 at 5,000 a second is not near its aim. The servers then use 13.6 of their 16 cores, and already 9.7 at 2,000 a second.
+Under a light load little is batched: in a profile at 1,000 a second, small writes and the scheduler took 23% of a node and 42% of a gateway.
+Five threads a process instead of seven gave 96, 60 and 48 ms against 74, 74 and 88, and the same `contend`. That is inside the noise, and was not taken.
 
-| Part | Share of a node | What could be done |
+| Part | Share of a saturated node | What could be done |
 |---|---|---|
-| Inflating what was pushed | 19% | Nothing: every replica must. The mean pack is six times the median. |
-| The rest of the check | 11% | Hashing with collision detection is a third of it. |
-| Allocation and collection | 14% | Pool messages and inflated objects. |
-| System calls | 10% | |
-| Publishing and folding | 11% | |
-
-With reads the gateways take a third of all CPU, and about 60% of that is `net/http` and its system calls. A leaner HTTP/1.1
-server might save 12% of the total by our estimate, at the price of a second server beside the one for HTTP/2. It was not built.
+| Inflating what was pushed, and the bases of its deltas | 22% | A loop in assembly |
+| Allocation and collection | 17% | Pool messages and inflated objects |
+| System calls | 11% | |
+| Hashing: objects, with collision detection, and packs twice | 8% | |
+| Pebble's memtable | 3% | |
