@@ -57,3 +57,23 @@ heard no later mark, so it served, and they repaired themselves from it. Rule 17
 The package was installed in a Debian 12 virtual machine, with one control, one gateway and three nodes under its units.
 A push, a shallow clone and `verify` worked in their sandbox. So did the restart after a kill, `systemctl restart 'quorate-*'`,
 mounting a node's disk on demand, a full disk, an emptied control, and removing the package. A removed node stayed stopped.
+
+## The soak
+
+Thirty minutes at 48bd41f, on eight cores that other work shared: 250 pushes and 1,250 reads a second, and a clone every 10 s.
+A third of the pushes went to 1,000 lasting repositories. The rest went to sets of 100, each deleted and purged after two minutes.
+No request failed, no promise was broken, and `verify` passed. Nothing leaked.
+
+| One node | 5 min | 15 min | 29 min | 5 min after the load |
+|---|---|---|---|---|
+| Live heap | 111 MB | 111 MB | 116 MB | |
+| Memory, apart from mapped files | 490 MB | 496 MB | 593 MB | 185 MB |
+| Goroutines; descriptors | 190; 59 | 192; 68 | 190; 80 | 184; 35 |
+| `log/` | 377 MB | 474 MB | 510 MB | 188 MB |
+| `db/`; `packs/` | 23; 90 MB | 62; 321 MB | 117; 708 MB | 120; 748 MB |
+
+The database grows with the history that is kept, by about 270 bytes a push. Mappings rose to 1,460 with the packs in use, and fell to
+about 160 once their repositories left memory. A gateway stayed near 265 MB, and a control near 56 MB.
+
+An earlier run, on ca69ce0, showed the same sizes and broke no promise. But 177,000 of its requests failed in its last 13 minutes,
+while an emulated machine and other tests starved its cores. That cause was inferred from the processors' pressure, not proved.
