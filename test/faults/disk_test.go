@@ -128,6 +128,7 @@ func TestOldDiskCannotHelpToForgetAPush(t *testing.T) {
 	c.Kill("node3")
 	tip := work.Commit("second").String()
 	work.Git("push", "origin", "main")
+	over := c.failures.excuse(noQuorum)
 	c.Pause("node2")
 	c.Kill("node1")
 	c.replaceDisk("node1", old)
@@ -140,7 +141,8 @@ func TestOldDiskCannotHelpToForgetAPush(t *testing.T) {
 
 	c.Resume("node2")
 	c.awaitHealth()
-	l.finish(noQuorum)
+	over()
+	l.finish()
 	require.Contains(t, work.Git("ls-remote", "origin"), tip)
 	c.requireIdenticalDisks(append(l.repos, "quiet")...)
 	require.Equal(t, 1, c.rejoins("node1"))

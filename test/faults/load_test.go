@@ -1,7 +1,6 @@
 package faults_test
 
 import (
-	"regexp"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +37,7 @@ func (c *trial) startLoad(prefix string, workload bench.Workload) *load {
 	c.t.Helper()
 	l := &load{trial: c, enough: make(chan struct{}), done: make(chan struct{})}
 	began := make(chan struct{})
-	target := bench.Target{URLs: c.URLs, Token: c.Token, Enough: l.enough, Progress: func(phase string) {
+	target := bench.Target{URLs: c.URLs, Token: c.Token, Enough: l.enough, Failed: c.failures.add, Progress: func(phase string) {
 		if phase == "warming up" {
 			close(began)
 		}
@@ -71,35 +70,20 @@ func (l *load) coordinator() string {
 	return l.awaitShown(l.repos[0], func(shown api.Repo) bool { return shown.Coordinator != "" }).Coordinator
 }
 
-// The failures that a test may excuse. The checker judges only answers, so any other
-// failure, such as a repository or an acknowledged commit that is not found, is caught here.
-var (
-	refused     = regexp.MustCompile(`no quorum|waited too long for its turn`)
-	noQuorum    = regexp.MustCompile(refused.String() + `|outcome unknown: the quorum was lost`)
-	gatewayGone = regexp.MustCompile(`connection refused|connection reset|broken pipe|EOF`)
-)
-
-// finish ends the load, and requires that it broke no promise and met no failure but those excused.
-func (l *load) finish(excused ...*regexp.Regexp) {
+// finish ends the load, and requires that it broke no promise and met no failure that an outage does not explain.
+func (l *load) finish() {
 	l.t.Helper()
 	l.awaitProgress()
 	close(l.enough)
 	<-l.done
-	requireKept(l.trial, l.report, l.err, excused...)
+	requireKept(l.trial, l.report, l.err)
 }
 
-func requireKept(c *trial, result *report.Report, err error, excused ...*regexp.Regexp) {
+func requireKept(c *trial, result *report.Report, err error) {
 	c.t.Helper()
 	require.NoError(c.t, err)
 	pushes := result.Rows[0].Pushes
 	c.t.Logf("%s: %d pushes acknowledged, %d lost a race, %d refused, %d unknown", result.Workload, pushes.OK, pushes.Lost, pushes.Refused, pushes.Unknown)
 	require.Empty(c.t, result.Check.Breaches)
-	for text := range result.Errors {
-		for _, excuse := range excused {
-			if excuse.MatchString(text) {
-				delete(result.Errors, text)
-			}
-		}
-	}
-	require.Empty(c.t, result.Errors)
+	require.Empty(c.t, c.failures.unexplained())
 }

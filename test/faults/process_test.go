@@ -42,6 +42,7 @@ func TestPushWithoutQuorumIsRefusedAndNeverAppears(t *testing.T) {
 
 	// The coordinator that survives is the one that could keep a push for later.
 	survivor := c.Show("quiet").Coordinator
+	over := c.failures.excuse(noQuorum)
 	c.Kill(except(nodes, survivor)...)
 	_, err := c.API.UpdateRefs(t.Context(), "quiet", "", api.Update{Ref: "refs/heads/refused", New: &first})
 	var refusal *api.Error
@@ -51,7 +52,8 @@ func TestPushWithoutQuorumIsRefusedAndNeverAppears(t *testing.T) {
 	require.ErrorContains(t, err, "no quorum")
 
 	c.Up()
-	l.finish(noQuorum)
+	over()
+	l.finish()
 	require.Equal(t, before, work.Git("ls-remote", "origin"))
 	work.Git("push", "origin", "main")
 	require.NotContains(t, work.Git("ls-remote", "origin"), "refused")
@@ -62,11 +64,13 @@ func TestCrashOfAllNodesNeverLooksLikeAnOldDisk(t *testing.T) {
 	c := newTrial(t)
 	l := c.startLoad("fleet/", fleet())
 	for _, others := range [][]string{nil, nil, {"control1"}} {
+		over := c.failures.excuse(noQuorum)
 		c.Kill(slices.Concat(nodes, others)...)
 		c.Up()
+		over()
 		l.awaitProgress()
 	}
-	l.finish(noQuorum)
+	l.finish()
 	c.requireIdenticalDisks(l.repos...)
 	for _, node := range nodes {
 		require.Zero(t, c.rejoins(node), node)
@@ -77,11 +81,13 @@ func TestKilledGatewayLosesNothingThatItAcknowledged(t *testing.T) {
 	c := newTrial(t)
 	l := c.startLoad("fleet/", fleet())
 	for _, gateway := range gateways {
+		over := c.failures.excuse(gatewayGone)
 		c.Kill(gateway)
 		l.awaitProgress()
 		c.Up()
+		over()
 	}
-	l.finish(gatewayGone)
+	l.finish()
 	c.requireIdenticalDisks(l.repos...)
 }
 

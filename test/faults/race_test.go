@@ -16,7 +16,7 @@ func TestRacersGetOneWinnerAndCauseNoRepair(t *testing.T) {
 	c.awaitHealth()
 	for _, pair := range []bool{false, true} {
 		options := bench.Options{Duration: harness.Patience, Timeout: harness.Patience, Reads: 1, Prefix: "race/"}
-		result, err := bench.Run(t.Context(), bench.Target{URLs: c.URLs, Token: c.Token}, options, &bench.Race{Racers: racers, Rounds: rounds, Pair: pair})
+		result, err := bench.Run(t.Context(), bench.Target{URLs: c.URLs, Token: c.Token, Failed: c.failures.add}, options, &bench.Race{Racers: racers, Rounds: rounds, Pair: pair})
 		requireKept(c, result, err)
 		require.Equal(t, rounds, result.Rows[0].Pushes.OK)
 		require.Equal(t, rounds*(racers-1), result.Rows[0].Pushes.Lost)

@@ -14,7 +14,7 @@ var (
 	length = flag.Duration("length", 8*time.Second, "how long TestRandomFaults goes on drawing faults")
 )
 
-// Faults come one to three at a time, so the quorum is often lost.
+// Faults come one to three at a time, so the quorum is often lost. Only then, or while a gateway is dead, may a request fail.
 func TestRandomFaults(t *testing.T) {
 	c := newTrial(t)
 	n := c.interpose()
@@ -26,14 +26,23 @@ func TestRandomFaults(t *testing.T) {
 	const unlucky = "node3"
 	disks := []string{t.TempDir()}
 
+	// A node is hurt from its fault until the whole cluster is seen to be healthy.
+	hurt, quorumBack := map[string]bool{}, func() {}
+
 	for end := time.Now().Add(*length); time.Now().Before(end); {
 		var hit, paused []string
+		var gatewaysBack []func()
 		for range 1 + rng.IntN(3) {
 			name := processes[rng.IntN(len(processes))]
 			if slices.Contains(hit, name) {
 				continue
 			}
 			hit = append(hit, name)
+			if slices.Contains(nodes, name) && !hurt[name] {
+				if hurt[name] = true; len(hurt) == 2 {
+					quorumBack = c.failures.excuse(noQuorum)
+				}
+			}
 			switch kind := rng.IntN(6); {
 			case kind == 0:
 				t.Log("pause", name)
@@ -51,6 +60,9 @@ func TestRandomFaults(t *testing.T) {
 				c.replaceDisk(name, earlier)
 			default:
 				t.Log("kill", name)
+				if slices.Contains(gateways, name) {
+					gatewaysBack = append(gatewaysBack, c.failures.excuse(gatewayGone))
+				}
 				c.Kill(name)
 			}
 			time.Sleep(time.Duration(rng.Int64N(int64(time.Second))))
@@ -58,9 +70,18 @@ func TestRandomFaults(t *testing.T) {
 		n.heal()
 		c.Resume(paused...)
 		c.Up()
+		for _, back := range gatewaysBack {
+			back()
+		}
+		if len(hurt) > 0 && c.Try("status").Code == 0 {
+			quorumBack()
+			hurt, quorumBack = map[string]bool{}, func() {}
+		}
 	}
+	c.awaitHealth()
+	quorumBack()
 	for _, l := range loads {
-		l.finish(noQuorum, gatewayGone)
+		l.finish()
 	}
 	c.requireIdenticalDisks(c.repos("")...)
 }

@@ -94,6 +94,7 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	acknowledged := work.Commit("first").String()
 	work.Git("push", "origin", "main")
 	l := c.startLoad("fleet/", fleet())
+	over := c.failures.excuse(noQuorum)
 	frees := []func(){c.fill("node1"), c.fill("node2")}
 
 	// Pushes stop once the nodes have noticed. One that is being recorded just then may be unknown, but no later one.
@@ -117,7 +118,9 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 		free()
 	}
 	c.Up()
-	l.finish(noQuorum)
+	c.awaitHealth()
+	over()
+	l.finish()
 	require.Empty(t, work.Git("ls-remote", c.Remote(0, "idle")))
 	require.Empty(t, work.Git("ls-remote", "origin", "later"))
 	work.Git("fetch", "origin")

@@ -35,6 +35,8 @@ type trial struct {
 	t *testing.T
 	// git runs the commands that need no work tree of their own.
 	git *gittest.Repo
+	// failures are those of all its loads.
+	failures failures
 }
 
 func newTrial(t *testing.T, flags ...string) *trial {
