@@ -24,6 +24,10 @@ const (
 	maxListed = 4096
 	// maxBacklog holds back a comparison that would find more than memory should hold.
 	maxBacklog = 20_000
+	// A node with stormBacklog to mend puts off comparisons, its own and its peers', for at most
+	// stormPatience. Each would list thousands of repositories, to find what is known already.
+	stormBacklog  = 256
+	stormPatience = 10 * time.Second
 	// retryGap is the wait for room in the backlog, or for a peer that did not answer.
 	retryGap = 250 * time.Millisecond
 )
@@ -70,12 +74,16 @@ type Finder struct {
 	// for a comparison that starts after theirs did.
 	comparing map[string][]func(*comparison)
 	listing   int
+	// calmAt is when the node started, or was last seen without a storm to mend.
+	calmAt time.Time
 }
 
 // comparison is one pass over the groups shared with a peer.
 type comparison struct {
 	peer   string
 	groups []uint32
+	// paging is set once a part of it has been answered.
+	paging bool
 	// ahead holds the positions that the peer has and this node lacked.
 	ahead    map[string]uint64
 	complete bool
@@ -84,7 +92,7 @@ type comparison struct {
 
 // NewFinder returns a finder that compares at once, and then now and then.
 func NewFinder(o Options) *Finder {
-	f := &Finder{Options: o, calls: call.NewTable(o.Env), comparing: map[string][]func(*comparison){}}
+	f := &Finder{Options: o, calls: call.NewTable(o.Env), comparing: map[string][]func(*comparison){}, calmAt: o.Env.Now()}
 	f.routine()
 	return f
 }
@@ -172,8 +180,16 @@ func (f *Finder) end(c *comparison) {
 	}
 }
 
+func (f *Finder) putsOff() bool {
+	if f.Replica.Backlog() < stormBacklog {
+		f.calmAt = f.Env.Now()
+		return false
+	}
+	return f.Env.Now().Sub(f.calmAt) < stormPatience
+}
+
 func (f *Finder) ask(c *comparison) {
-	if f.Replica.Backlog() >= maxBacklog {
+	if f.Replica.Backlog() >= maxBacklog || !c.paging && f.putsOff() {
 		c.ahead = map[string]uint64{} // The backlog has them.
 		f.Env.After(retryGap, func() { f.ask(c) })
 		return
@@ -192,6 +208,7 @@ func (f *Finder) ask(c *comparison) {
 	}
 	f.calls.Ask(c.peer, m, patience, func(answer *protocol.Message) {
 		if listed := answer.GetListed(); listed != nil {
+			c.paging = true
 			f.differences(c, listed)
 		} else if f.Env.UpFor(c.peer) > 0 {
 			f.Env.After(retryGap, func() { f.ask(c) })
@@ -245,7 +262,7 @@ func (f *Finder) aheadOfMine(theirs []*protocol.Summary) (ahead []*protocol.Summ
 
 // list answers a peer's comparison.
 func (f *Finder) list(theirs *protocol.Compare, answer func(protocol.Body)) {
-	if f.listing >= maxBudget {
+	if f.listing >= maxBudget || f.putsOff() {
 		answer(protocol.Refuse(protocol.Why_BUSY, ""))
 		return
 	}

@@ -10,10 +10,14 @@ import (
 
 const (
 	maxBudget, minBudget = 16, 2
+	// gentleBudget is for repairs that can wait, while pushes are arriving. They share its processors.
+	gentleBudget = 4
 	// calmLatency is the time to record an entry below which repair has its whole budget.
 	calmLatency = 3 * time.Millisecond
 	// forgetAfter is how long the last pushes speak for the present.
 	forgetAfter = time.Second
+	// liveFor is how long after a push repair stays gentle. A lightly used node has time between pushes.
+	liveFor = 10 * time.Millisecond
 )
 
 var backlog = promauto.NewGauge(prometheus.GaugeOpts{
@@ -25,6 +29,8 @@ var backlog = promauto.NewGauge(prometheus.GaugeOpts{
 type Gauge struct {
 	mean     atomic.Int64
 	observed atomic.Pointer[time.Time]
+	// pushedAt is when a push last came. Only the observer uses it.
+	pushedAt time.Time
 }
 
 // Observe takes in how long an entry took to record.
@@ -32,6 +38,17 @@ func (g *Gauge) Observe(now time.Time, took time.Duration) {
 	g.observed.Store(&now)
 	mean := g.mean.Load()
 	g.mean.Store(mean + (int64(min(took, 10*calmLatency))-mean)/32)
+}
+
+// Pushed notes that a push has come, which a stale replica may never record.
+func (g *Gauge) Pushed(now time.Time) { g.pushedAt = now }
+
+// gentle is Budget for repairs that can wait.
+func (g *Gauge) gentle(now time.Time) int {
+	if now.Sub(g.pushedAt) < liveFor {
+		return min(g.Budget(now), gentleBudget)
+	}
+	return g.Budget(now)
 }
 
 // Budget returns how many repairs a node may run, and serve, at once.

@@ -98,8 +98,10 @@ func (q *Queue) fill() {
 func (q *Queue) next() (string, bool) {
 	for urgency := range running {
 		limit := maxAwaited
-		if urgency != Awaited {
+		if urgency == Scarce {
 			limit = q.gauge.Budget(q.env.Now())
+		} else if urgency != Awaited {
+			limit = q.gauge.gentle(q.env.Now())
 		}
 		for names := &q.waiting[urgency]; len(*names) > 0 && q.running < limit; {
 			repo := (*names)[0]

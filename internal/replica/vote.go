@@ -33,6 +33,7 @@ type run struct {
 func (p *repo) vote(req request, asked *protocol.Run) {
 	p.learn(asked.Position, asked.Id, req.from.Node)
 	p.want()
+	p.Gauge.Pushed(p.wantedAt)
 	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil {
 		same.asker = req
 		return
