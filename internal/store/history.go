@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,12 +10,8 @@ import (
 	"quorate/internal/store/wal"
 )
 
-const (
-	// trimBatch is how many entries one write trims.
-	trimBatch = 4096
-	// historyPageBytes of entries are read at a time. A busy repository keeps gigabytes.
-	historyPageBytes = 1 << 20
-)
+// trimBatch is how many entries one write trims.
+const trimBatch = 4096
 
 // kept calls each, until it returns false, for the entries past after that are still kept.
 func (v *View) kept(after uint64, each func(*StoredEntry) bool) error {
@@ -72,75 +66,6 @@ func (v *View) entry(position uint64) (found *StoredEntry, err error) {
 		return false
 	})
 	return found, err
-}
-
-// Snapshot returns the state and the references, with no entries.
-func (v *View) Snapshot() *protocol.Snapshot {
-	return &protocol.Snapshot{State: v.h.row.State, Refs: v.h.allRefs()}
-}
-
-// History calls each for pages of the entries past after that are still kept.
-// There may be gaps. It holds no iterator meanwhile, so each may be slow.
-func (v *View) History(after uint64, each func([]*protocol.Entry) error) error {
-	for {
-		var page []*protocol.Entry
-		size := 0
-		err := v.kept(after, func(stored *StoredEntry) bool {
-			page, size = append(page, stored.Entry), size+stored.Entry.SizeVT()
-			return size < historyPageBytes
-		})
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		if err := each(page); err != nil {
-			return err
-		}
-		after = page[len(page)-1].Position
-	}
-}
-
-// AddHistory durably stores a chain of committed entries from past the published
-// position: those of a snapshot that are too many for Install. No view shows them before that.
-func (s *Store) AddHistory(repo string, entries []*protocol.Entry) error {
-	if err := s.space.admit(0); err != nil {
-		return err
-	}
-	return s.update(repo, durably, func(c *change) error {
-		if at := c.row.State.Position; entries[0].Position <= at {
-			return fmt.Errorf("entry %d is not past position %d", entries[0].Position, at)
-		}
-		c.ensureListed()
-		return c.addHistory(entries[0].Position-1, entries[0].Parent, entries)
-	})
-}
-
-// AddedHistory is History for what AddHistory has stored, up to a position.
-func (v *View) AddedHistory(last uint64, each func([]*protocol.Entry) error) error {
-	ahead := View{s: v.s, r: v.r, h: &head{row: &protocol.Row{State: &protocol.State{Position: last}}}}
-	return ahead.History(v.h.row.State.Position, each)
-}
-
-// addHistory adds entries that follow the one with a position and an id. Those already here stay only if they lead up to it.
-func (c *change) addHistory(position uint64, id []byte, entries []*protocol.Entry) error {
-	if state := c.row.State; !bytes.Equal(id, state.Id) {
-		var before StoredEntry
-		lower, upper, stale := c.r.keys.part(entryPart, 0), prefixEnd(c.r.keys), state.Position > 0
-		_, err := c.s.db.get(c.r.keys.numbered(entryPart, position), &before)
-		if err == nil && !stale { // Spare the copy of an idle repository a range deletion.
-			err = c.s.db.between(lower, upper, func(_, _ []byte) error { stale = true; return errStop })
-		}
-		if err != nil {
-			return err
-		}
-		if added := position > state.Position && bytes.Equal(id, before.Entry.GetId()); stale && !added {
-			c.batch.deleteRange(lower, upper)
-		}
-	}
-	c.newest, c.updates = nil, 0
-	for _, entry := range entries {
-		c.putEntry(&StoredEntry{Entry: entry})
-	}
-	return nil
 }
 
 // Keyed implements replica.View.

@@ -193,48 +193,6 @@ func offsetIn(whole, part []byte) (offset uint64, inside bool) {
 	return offset, offset < uint64(len(whole)) && offset+uint64(len(part)) <= uint64(len(whole))
 }
 
-// Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
-func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
-	if err := s.space.admitSmall(); err != nil {
-		return err
-	}
-	return s.update(repo, durably, func(c *change) error {
-		old, state := c.row, snapshot.State
-		if state == nil {
-			state = &protocol.State{}
-		}
-		for _, ref := range snapshot.Refs {
-			if len(ref.Id) > 0 && !c.holds(state.Meta.GetShelf(), git.IDOf(ref.Id)) {
-				return fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
-			}
-		}
-		if objects, _ := c.size(); old.Wrong && objects > 0 {
-			if err := s.setAside(c.r, c.was); err != nil {
-				return err
-			}
-		}
-		c.r.pruning.spoil()
-		if c.shelf() == 0 && destroyedAShelf(state) && s.mayHaveAside(repo) {
-			c.purgeNow(&StoredPurge{}) // That copy may have missed the purge.
-		}
-		c.adopt(state.Meta)
-		c.setRefs(snapshot.Refs)
-		position, id := state.Position, state.Id
-		if entries := snapshot.Entries; len(entries) > 0 {
-			position, id = entries[0].Position-1, entries[0].Parent
-		}
-		if err := c.addHistory(position, id, snapshot.Entries); err != nil {
-			return err
-		}
-		if state.Position == old.State.Position {
-			c.setRow(&protocol.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
-		} else {
-			c.setRow(&protocol.Row{State: state}, nil, nil)
-		}
-		return nil
-	})
-}
-
 // MarkWrong implements replica.Store.
 func (s *Store) MarkWrong(repo string) error {
 	return s.update(repo, durably, func(c *change) error {

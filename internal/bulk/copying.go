@@ -1,0 +1,188 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/git"
+	"quorate/internal/protocol"
+	"quorate/internal/store"
+)
+
+// copying brings objects from one node to one shelf.
+type copying struct {
+	*peers
+	stub   bulkpb.BulkClient
+	repo   string
+	shelf  uint64
+	format protocol.ObjectFormat
+}
+
+func (c *copying) bringSnapshot(ctx context.Context, snapshot *protocol.Snapshot) error {
+	if c.shelf == 0 {
+		return nil
+	}
+	if err := c.bringSteps(ctx, snapshot.Entries); err != nil {
+		return err
+	}
+	tips := idSet{}
+	for _, ref := range snapshot.Refs {
+		tips.add(ref.Id)
+	}
+	if err := c.bring(ctx, c.replaced(snapshot.Entries, tips)); err != nil {
+		return err
+	}
+	if err := c.bringEarlier(ctx, snapshot.Entries, tips); err != nil {
+		return err
+	}
+	lacking, err := c.lacks(tips.list())
+	if err == nil && len(lacking) > 0 {
+		err = fmt.Errorf("it did not send %x, which a reference names", lacking[0])
+	}
+	return err
+}
+
+// replaced lists tips and the values that entries replaced. What a forced push
+// replaced can be restored while history names it, so every replica keeps it.
+func (c *copying) replaced(entries []*protocol.Entry, tips idSet) [][]byte {
+	ids := setOf(tips.list())
+	for _, entry := range entries {
+		for _, voted := range entry.Pushes {
+			for _, update := range voted.Applied() {
+				if len(update.Old) == git.Format(c.format).Size() {
+					ids.add(update.Old)
+				}
+			}
+		}
+	}
+	return ids.list()
+}
+
+// bringEarlier brings what was replaced by the entries that went to the store before the latest.
+func (c *copying) bringEarlier(ctx context.Context, latest []*protocol.Entry, tips idSet) error {
+	if len(latest) == 0 {
+		return nil
+	}
+	view, err := c.store.Read(c.repo)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return view.AddedHistory(latest[0].Position-1, func(page []*protocol.Entry) error {
+		if lacking, err := c.lacks(c.replaced(page, nil)); err != nil || len(lacking) == 0 {
+			return cmp.Or(err, ctx.Err())
+		}
+		return c.bring(ctx, c.replaced(page, tips)) // The tips are here, and keep the pack small.
+	})
+}
+
+// bring stores those of wants that the node has. A long copy comes in slices
+// that each stay once stored, so any later one, from any node, goes on from there.
+func (c *copying) bring(ctx context.Context, wants [][]byte) error {
+	request := &bulkpb.ObjectsRequest{Repo: c.repo, Shelf: c.shelf}
+	var err error
+	if request.Wants, err = c.lacks(wants); err != nil || len(request.Wants) == 0 {
+		return err
+	}
+	known, err := c.tips()
+	if err != nil {
+		return err
+	}
+	if request.Haves, err = c.holds(append(known, wants...)); err != nil {
+		return err
+	}
+	plan, err := c.stub.Plan(ctx, request)
+	if err != nil {
+		return err
+	}
+	if len(plan.Pack) > 0 {
+		return c.store.Import(ctx, c.repo, c.shelf, c.format, bytes.NewReader(plan.Pack))
+	}
+	rest := request.Wants
+	for _, slice := range cut(plan.Items, c.sliceBytes) {
+		if request.Wants, err = c.lacks(slice); err == nil {
+			err = c.fetch(ctx, request)
+		}
+		if err != nil {
+			return err
+		}
+		request.Haves = append(request.Haves, slice...)
+	}
+	if request.Wants, err = c.lacks(rest); err != nil {
+		return err
+	}
+	return c.fetch(ctx, request)
+}
+
+// cut groups milestones into slices. What is left over comes with the wants.
+func cut(milestones []*bulkpb.Milestone, sliceBytes uint64) (slices [][][]byte) {
+	var slice [][]byte
+	var size uint64
+	for _, m := range milestones {
+		slice = append(slice, m.Id)
+		if size += m.Bytes; size >= sliceBytes {
+			slices, slice, size = append(slices, slice), nil, 0
+		}
+	}
+	return slices
+}
+
+func (c *copying) fetch(ctx context.Context, request *bulkpb.ObjectsRequest) error {
+	if len(request.Wants) == 0 {
+		return nil
+	}
+	stream, err := c.stub.Objects(ctx, request)
+	if err != nil {
+		return err
+	}
+	pack := readChunks(stream)
+	if err := pack.fill(); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return pack.explain(c.store.Import(ctx, c.repo, c.shelf, c.format, pack))
+}
+
+// tips returns the values of this replica's references, if they are on the shelf.
+func (c *copying) tips() (ids [][]byte, err error) {
+	view, err := c.store.Read(c.repo)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	if view.Row().GetState().GetMeta().GetShelf() != c.shelf {
+		return nil, nil
+	}
+	err = view.Refs("", func(ref *protocol.Ref) bool {
+		ids = append(ids, ref.Id)
+		return true
+	})
+	if errors.Is(err, git.ErrDamaged) {
+		err = nil // They only save bytes, and this copy is what mends them.
+	}
+	return ids, err
+}
+
+func (c *copying) lacks(ids [][]byte) ([][]byte, error) {
+	return c.store.Lacks(c.repo, c.shelf, c.format, ids)
+}
+
+func (c *copying) holds(ids [][]byte) ([][]byte, error) {
+	return held(c.store, c.repo, c.shelf, c.format, ids)
+}
+
+// held returns, once each, those of ids that are on a shelf.
+func held(s *store.Store, repo string, shelf uint64, format protocol.ObjectFormat, ids [][]byte) ([][]byte, error) {
+	set := setOf(ids)
+	lacking, err := s.Lacks(repo, shelf, format, set.list())
+	for _, id := range lacking {
+		delete(set, git.IDOf(id))
+	}
+	return set.list(), err
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/protocol"
+)
+
+// minHistory leaves a margin for clocks that differ.
+const minHistory = protocol.KeyLifetime + 6*time.Hour
+
+// Options configures a Store. Only Dir and Groups are required.
+type Options struct {
+	Dir string
+	// Groups is the number of groups in the cluster. Zero opens only a folder that is in use.
+	Groups uint32
+	Log    *slog.Logger
+	// Damaged is told, once, that the disk as a whole is unsound.
+	Damaged func(error)
+	// Roomy is told, once, that a store which was opened read-only on a full disk should be opened again.
+	Roomy func()
+	// Unsound is told that housekeeping or the scrub found one repository damaged.
+	Unsound func(repo string)
+	// Purged is told that a repository's destroyed objects have left the store's files.
+	Purged func(repo string)
+	// Undelivered is told of each state that has events for a webhook, at Open
+	// too, and of the state that follows one. It must not block.
+	Undelivered func(repo string, state *protocol.State)
+	// Busy reports that live latency is high, so that housekeeping yields.
+	Busy func() bool
+	// Turn returns this node's index among a repository's replicas, and their
+	// number. Replicas start heavy housekeeping in turns.
+	Turn func(repo string) (index, replicas int)
+	// History is how long entries, and the objects that they name, are kept.
+	// The default is 14 days, and the least is 30 hours.
+	History time.Duration
+	// ScrubEvery is how long the scrub takes to visit every repository. The default is 7 days.
+	ScrubEvery time.Duration
+	// ReserveBytes is the free space below which pushes are refused. The
+	// default is 1 GiB, or a twentieth of a smaller disk.
+	ReserveBytes uint64
+
+	// fs holds the log and the database. Packs are mapped and read by stock Git, so they are real files.
+	fs                    vfs.FS
+	zoneBytes, cacheBytes uint64
+	// still turns background work off.
+	still bool
+	// readOnly leaves the log and the database as they are. Open sets it on a full disk.
+	readOnly bool
+}
+
+func (o Options) withDefaults() Options {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	o.History = max(cmp.Or(o.History, 14*24*time.Hour), minHistory)
+	o.ScrubEvery = cmp.Or(o.ScrubEvery, 7*24*time.Hour)
+	o.fs = cmp.Or(o.fs, vfs.Default)
+	o.zoneBytes = cmp.Or(o.zoneBytes, 32<<20)
+	o.cacheBytes = cmp.Or(o.cacheBytes, 96<<20)
+	if o.Damaged == nil {
+		o.Damaged = func(error) {}
+	}
+	if o.Roomy == nil {
+		o.Roomy = func() {}
+	}
+	if o.Unsound == nil {
+		o.Unsound = func(string) {}
+	}
+	if o.Purged == nil {
+		o.Purged = func(string) {}
+	}
+	if o.Busy == nil {
+		o.Busy = func() bool { return false }
+	}
+	if o.Turn == nil {
+		o.Turn = func(string) (int, int) { return 0, 1 }
+	}
+	return o
+}
