@@ -36,7 +36,7 @@ func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bu
 		if request.Step {
 			fetch = view.FetchLarger
 		}
-		small, err := fetch(&protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, OfsDelta: true})
+		small, err := fetch(&protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true})
 		plan.Pack = small.GetPack()
 		return err
 	})

@@ -1752,13 +1752,11 @@ func (x *FindPush) GetSince() uint64 {
 
 // Fetch is one round of a Git fetch that may be small enough to answer in process.
 type Fetch struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Wants      [][]byte               `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
-	Haves      [][]byte               `protobuf:"bytes,3,rep,name=haves,proto3" json:"haves,omitempty"`
-	Done       bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
-	Thin       bool                   `protobuf:"varint,5,opt,name=thin,proto3" json:"thin,omitempty"`
-	OfsDelta   bool                   `protobuf:"varint,6,opt,name=ofs_delta,json=ofsDelta,proto3" json:"ofs_delta,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Wants [][]byte               `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
+	Haves [][]byte               `protobuf:"bytes,3,rep,name=haves,proto3" json:"haves,omitempty"`
+	Done  bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	Thin  bool                   `protobuf:"varint,5,opt,name=thin,proto3" json:"thin,omitempty"`
 	// With include-tag, the annotated tags to add if their targets are sent.
 	IncludeTag    bool `protobuf:"varint,7,opt,name=include_tag,json=includeTag,proto3" json:"include_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1795,13 +1793,6 @@ func (*Fetch) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_message_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Fetch) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
 func (x *Fetch) GetWants() [][]byte {
 	if x != nil {
 		return x.Wants
@@ -1826,13 +1817,6 @@ func (x *Fetch) GetDone() bool {
 func (x *Fetch) GetThin() bool {
 	if x != nil {
 		return x.Thin
-	}
-	return false
-}
-
-func (x *Fetch) GetOfsDelta() bool {
-	if x != nil {
-		return x.OfsDelta
 	}
 	return false
 }
@@ -3136,18 +3120,14 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"\xb9\x01\n" +
-	"\x05Fetch\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\x88\x01\n" +
+	"\x05Fetch\x12\x14\n" +
 	"\x05wants\x18\x02 \x03(\fR\x05wants\x12\x14\n" +
 	"\x05haves\x18\x03 \x03(\fR\x05haves\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x12\n" +
-	"\x04thin\x18\x05 \x01(\bR\x04thin\x12\x1b\n" +
-	"\tofs_delta\x18\x06 \x01(\bR\bofsDelta\x12\x1f\n" +
+	"\x04thin\x18\x05 \x01(\bR\x04thin\x12\x1f\n" +
 	"\vinclude_tag\x18\a \x01(\bR\n" +
-	"includeTag\"O\n" +
+	"includeTagJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"O\n" +
 	"\aFetched\x12\x16\n" +
 	"\x06common\x18\x01 \x03(\fR\x06common\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x18\n" +

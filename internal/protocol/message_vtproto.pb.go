@@ -733,10 +733,8 @@ func (m *Fetch) CloneVT() *Fetch {
 		return (*Fetch)(nil)
 	}
 	r := new(Fetch)
-	r.Generation = m.Generation
 	r.Done = m.Done
 	r.Thin = m.Thin
-	r.OfsDelta = m.OfsDelta
 	r.IncludeTag = m.IncludeTag
 	if rhs := m.Wants; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -2657,9 +2655,6 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Generation != that.Generation {
-		return false
-	}
 	if len(this.Wants) != len(that.Wants) {
 		return false
 	}
@@ -2682,9 +2677,6 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 		return false
 	}
 	if this.Thin != that.Thin {
-		return false
-	}
-	if this.OfsDelta != that.OfsDelta {
 		return false
 	}
 	if this.IncludeTag != that.IncludeTag {
@@ -4966,16 +4958,6 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.OfsDelta {
-		i--
-		if m.OfsDelta {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Thin {
 		i--
 		if m.Thin {
@@ -5013,11 +4995,6 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x12
 		}
-	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -6941,9 +6918,6 @@ func (m *Fetch) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Generation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
-	}
 	if len(m.Wants) > 0 {
 		for _, b := range m.Wants {
 			l = len(b)
@@ -6960,9 +6934,6 @@ func (m *Fetch) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Thin {
-		n += 2
-	}
-	if m.OfsDelta {
 		n += 2
 	}
 	if m.IncludeTag {
@@ -10904,25 +10875,6 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Fetch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wants", wireType)
@@ -11027,26 +10979,6 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Thin = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfsDelta", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OfsDelta = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncludeTag", wireType)

@@ -105,7 +105,7 @@ func serveFrom(v View, read *protocol.Read) (*protocol.Reading, error) {
 	case *protocol.Read_Ancestors:
 		r.Ancestors, err = v.Ancestors(what.Ancestors.Branch)
 	case *protocol.Read_Fetch:
-		if generation := what.Fetch.Generation; r.State.Exists() && (generation == 0 || generation == r.State.Meta.Generation) {
+		if r.State.Exists() {
 			if r.Fetched, err = v.Fetch(what.Fetch); errors.Is(err, git.ErrLarge) {
 				r.Large, err = true, nil
 			}

@@ -103,7 +103,7 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 		}
 	}
 	haves = v.h.held(haves)
-	fetched, err := fetch.Answer(source, &protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, OfsDelta: true}, nil, inProcess)
+	fetched, err := fetch.Answer(source, &protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true}, nil, inProcess)
 	if err == nil {
 		_, err = w.Write(fetched.Pack)
 	}

@@ -147,13 +147,11 @@ func (q *Request) choose(name []byte) bool {
 	switch string(name) {
 	case "thin-pack":
 		q.Fetch.Thin = true
-	case "ofs-delta":
-		q.Fetch.OfsDelta = true
 	case "include-tag":
 		q.Fetch.IncludeTag = true
 	case "deepen-relative":
 		q.ByRefs = true
-	case "no-progress":
+	case "no-progress", "ofs-delta": // A pack made in process shows none, and names every base by its id.
 	default:
 		return false
 	}
