@@ -41,7 +41,8 @@ var uploadConfig = []string{
 
 // clientsFault matches how upload-pack words its refusal of a request. Any other failure may be this replica's.
 var clientsFault = regexp.MustCompile(`fatal: ((?:git upload-pack: (not our ref|protocol error|expected|ambiguous|deepen)|` +
-	`protocol error|unexpected line|expected |[Ii]nvalid (deepen|shallow|command)|.*(filter|object:type=)|unknown (capability|ref)|` +
+	`protocol error|unexpected line|expected |[Ii]nvalid (deepen|shallow|command)|unknown (capability|ref)|` +
+	`[^/\n]*filter|.*object:type=|` + // After a slash the word is part of a path or a reference.
 	`no commits selected|mismatched object format|the remote end hung up).*)`)
 
 // UploadPack writes stock Git's answer to w, which may be Git's refusal. If it

@@ -142,6 +142,15 @@ func TestBadRequestsGetGitsRefusalAndCastNoSuspicion(t *testing.T) {
 	require.Zero(t, c.a.server.service.suspects.Len())
 }
 
+func TestDamageIsNoRefusalWhateverThePathsAreCalled(t *testing.T) {
+	for _, said := range []string{
+		"fatal: packed object 7fed6c (stored in /srv/filter/tmp/x/objects/pack/x.pack) is corrupt",
+		"fatal: bad object refs/heads/filter-by-date",
+	} {
+		require.NotRegexp(t, clientsFault, said)
+	}
+}
+
 func TestReadMovesToAnotherNode(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		harm    func(*cluster)
