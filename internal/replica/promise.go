@@ -61,18 +61,26 @@ func (g *group) proceed() {
 		g.promising = true
 		epoch := g.promised
 		g.write(func() error { return g.Store.Promise(g.id, epoch) }, func(err error) {
-			if g.promising = false; err != nil {
+			if err != nil {
 				g.failed("promise", "", err)
 				g.resume(&g.waiting, g.abstain)
 				g.left(err)
+				g.Env.After(failurePause, g.promiseAgain)
 				return
 			}
-			g.durable = epoch
+			g.promising, g.durable = false, epoch
 			g.resume(&g.waiting, g.redeliver)
 			g.proceed()
 		})
 	case g.leaving && !g.dropping && g.writes == 0:
 		g.drop()
+	}
+}
+
+// promiseAgain ends the pause after a promise that could not be written.
+func (g *group) promiseAgain() {
+	if g.promising = false; len(g.waiting) > 0 || g.leaving {
+		g.proceed()
 	}
 }
 
