@@ -52,7 +52,7 @@ type Options struct {
 	Map     *protocol.Map
 	Control *control.Client
 	// Survey has a node compare itself with its peers now.
-	Survey func(ctx context.Context, node string) (client.Survey, error)
+	Survey func(ctx context.Context, node string, survey *protocol.Survey) (client.Survey, error)
 }
 
 // Server is the API's http.Handler. It authenticates each request itself.

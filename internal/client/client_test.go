@@ -151,7 +151,7 @@ func TestAWideOutageKeepsOnlySoManyReadsWaiting(t *testing.T) {
 func TestANodeThatFallsSilentDuringItsSurveyMayStillAnswer(t *testing.T) {
 	s := newStage(1)
 	var surveys []Survey
-	s.Survey("a", func(survey Survey, err error) {
+	s.Survey("a", &protocol.Survey{}, func(survey Survey, err error) {
 		require.NoError(t, err)
 		surveys = append(surveys, survey)
 	})

@@ -47,8 +47,8 @@ func (b *Blocking) Inspect(ctx context.Context, repo string) (Inspection, error)
 }
 
 // Survey has a node compare itself with its peers now.
-func (b *Blocking) Survey(ctx context.Context, node string) (Survey, error) {
-	return loop.Await(ctx, b.loop, func(done func(Survey, error)) { b.client.Survey(node, done) })
+func (b *Blocking) Survey(ctx context.Context, node string, survey *protocol.Survey) (Survey, error) {
+	return loop.Await(ctx, b.loop, func(done func(Survey, error)) { b.client.Survey(node, survey, done) })
 }
 
 // UpFor returns how long a node has been answering, or zero. It dials one that is not connected.

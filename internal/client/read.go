@@ -102,7 +102,9 @@ func (c *Client) Inspect(repo string, done func(Inspection, error)) {
 		read := &protocol.Message_Read{Read: &protocol.Read{What: &protocol.Read_Inspect{Inspect: &protocol.Done{}}}}
 		c.calls.Ask(node, c.message(protocol.Role_REPLICA, repo, read), wait, func(answer *protocol.Message) {
 			reading := answer.GetReading()
-			replicas[i] = Replica{Node: node, Down: reading == nil, Stale: reading.GetStale(), State: reading.GetState()}
+			// A member that is being added does not count yet, whatever it holds.
+			joining := slices.ContainsFunc(config.Additions(), func(m *protocol.Member) bool { return m.Node == node })
+			replicas[i] = Replica{Node: node, Down: reading == nil, Stale: reading.GetStale() || reading != nil && joining, State: reading.GetState()}
 			if left--; left == 0 {
 				done(summarize(replicas, g.epoch.GetNode()), nil)
 			}
@@ -129,13 +131,13 @@ func summarize(replicas []Replica, lastCoordinator string) Inspection {
 
 // Survey has a node compare itself with its peers now. One that falls silent
 // is not given up on: that may come of the work that a whole fleet was just asked for.
-func (c *Client) Survey(node string, done func(Survey, error)) {
-	m := &protocol.Message{To: protocol.Role_REPAIR, From: protocol.Role_CLIENT, Body: &protocol.Message_Survey{Survey: &protocol.Survey{}}}
+func (c *Client) Survey(node string, survey *protocol.Survey, done func(Survey, error)) {
+	m := &protocol.Message{To: protocol.Role_REPAIR, From: protocol.Role_CLIENT, Body: &protocol.Message_Survey{Survey: survey}}
 	deadline, asked := c.env.Now().Add(surveyPatience), &call.Call{Node: node}
 	asked.Answer = func(_ protocol.Peer, answer *protocol.Message) {
 		c.calls.Close(asked)
 		if s := answer.GetSurveyed(); s != nil {
-			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked}, nil)
+			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Digests: s.Digests}, nil)
 		} else {
 			done(Survey{}, ErrNoAnswer)
 		}

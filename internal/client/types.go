@@ -98,6 +98,8 @@ type Survey struct {
 	Names []string
 	// Unchecked lists the peers that it could not compare itself with.
 	Unchecked []string
+	// Digests answers a glance, by peer.
+	Digests map[string]uint64
 }
 
 var (

@@ -23,7 +23,7 @@ var ErrRefused = errors.New("refused")
 type Admin struct {
 	*Client
 	// Survey has a node compare itself with its peers now.
-	Survey func(ctx context.Context, node string) (client.Survey, error)
+	Survey func(ctx context.Context, node string, survey *protocol.Survey) (client.Survey, error)
 	// List returns the repositories that a node holds, or as many as it can.
 	List func(ctx context.Context, node string) []string
 }

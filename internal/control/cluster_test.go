@@ -224,7 +224,7 @@ func BenchmarkControlWith1100Nodes(b *testing.B) {
 		}
 	})
 	b.Run("status", func(b *testing.B) {
-		a := &Admin{Client: c, Survey: func(_ context.Context, node string) (client.Survey, error) {
+		a := &Admin{Client: c, Survey: func(_ context.Context, node string, _ *protocol.Survey) (client.Survey, error) {
 			return client.Survey{Disk: view.Node(node).Disk}, nil
 		}}
 		for b.Loop() {
@@ -241,7 +241,7 @@ func (tc *testCluster) admin() *Admin {
 	require.NoError(tc.t, c.Ready(tc.context()))
 	return &Admin{
 		Client: c,
-		Survey: func(_ context.Context, name string) (client.Survey, error) {
+		Survey: func(_ context.Context, name string, _ *protocol.Survey) (client.Survey, error) {
 			n := tc.nodes[slices.IndexFunc(tc.nodes, func(n *testNode) bool { return n.info.Name == name })]
 			if _, err := n.link.current(); err != nil {
 				return client.Survey{}, err

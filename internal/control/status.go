@@ -157,26 +157,6 @@ func (a *Admin) learn(ctx context.Context, k *knowledge) error {
 	return json.Unmarshal(plan, &k.plan)
 }
 
-// survey returns the answers of those nodes that give one.
-func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]client.Survey {
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
-	defer cancel()
-	surveys := map[string]client.Survey{}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, n := range nodes {
-		asking.Go(func() {
-			if survey, err := a.Survey(ctx, n.Info.Name); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				surveys[n.Info.Name] = survey
-			}
-		})
-	}
-	asking.Wait()
-	return surveys
-}
-
 func (a *Admin) processes(ctx context.Context) (all []Presence, controlUp bool) {
 	// These are for when the roll call fails, which takes long enough already.
 	members := make([]Presence, len(a.link.endpoints))

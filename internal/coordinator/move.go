@@ -91,7 +91,7 @@ func (c *Coordinator) rouse() {
 }
 
 func (g *reign) queueMove() {
-	if g.move == moveIdle && !slices.ContainsFunc(g.additions(), func(m *protocol.Member) bool { return g.Env.UpFor(m.Node) == 0 }) {
+	if g.move == moveIdle && !slices.ContainsFunc(g.config.Additions(), func(m *protocol.Member) bool { return g.Env.UpFor(m.Node) == 0 }) {
 		g.move, g.moves.queued = moveQueued, append(g.moves.queued, g)
 		g.startMoves()
 	}
@@ -115,12 +115,6 @@ func (g *reign) leaveMove() {
 		g.moves.running--
 		g.startMoves()
 	}
-}
-
-func (g *reign) additions() []*protocol.Member {
-	return slices.DeleteFunc(slices.Clone(g.config.Next), func(m *protocol.Member) bool {
-		return slices.ContainsFunc(g.config.Members, m.EqualVT)
-	})
 }
 
 // listRepos learns the group's repositories from a majority. Each of those has
@@ -185,6 +179,6 @@ func (c *copying) secure(r *repo) {
 	c.gather(p, func(holders []protocol.Peer) bool {
 		holds := func(m *protocol.Member) bool { return m.Among(holders) }
 		return protocol.IsMajority(c.config.Next, holds) &&
-			!slices.ContainsFunc(c.additions(), func(m *protocol.Member) bool { return !holds(m) })
+			!slices.ContainsFunc(c.config.Additions(), func(m *protocol.Member) bool { return !holds(m) })
 	}, done)
 }

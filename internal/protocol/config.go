@@ -43,6 +43,11 @@ func (c *Config) Has(p Peer) bool {
 	return slices.ContainsFunc(c.GetMembers(), p.Is) || slices.ContainsFunc(c.GetNext(), p.Is)
 }
 
+// Additions returns the members that a joint configuration adds.
+func (c *Config) Additions() []*Member {
+	return slices.DeleteFunc(slices.Clone(c.Next), func(m *Member) bool { return slices.ContainsFunc(c.Members, m.EqualVT) })
+}
+
 // Believes reports whether a peer's word on what is committed is about this lineage.
 // A disk from before a reopening has the name of a member, but another id and an older epoch.
 func (c *Config) Believes(p Peer, epoch *Epoch) bool {

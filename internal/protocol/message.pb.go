@@ -2804,7 +2804,11 @@ func (x *Compare) GetDigests() []uint64 {
 
 // Survey asks a node to compare itself with its peers now.
 type Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for the digests alone.
+	Glance bool `protobuf:"varint,1,opt,name=glance,proto3" json:"glance,omitempty"`
+	// Peers whose digests were the same at a glance, and need no comparison.
+	Alike         []string `protobuf:"bytes,2,rep,name=alike,proto3" json:"alike,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2839,14 +2843,30 @@ func (*Survey) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_message_proto_rawDescGZIP(), []int{36}
 }
 
+func (x *Survey) GetGlance() bool {
+	if x != nil {
+		return x.Glance
+	}
+	return false
+}
+
+func (x *Survey) GetAlike() []string {
+	if x != nil {
+		return x.Alike
+	}
+	return nil
+}
+
 type Surveyed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stale uint64                 `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Some of the stale repositories.
 	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	// Peers that it could not compare itself with.
-	Unchecked     []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
-	Disk          uint64   `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`
+	Unchecked []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Disk      uint64   `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`
+	// After a glance: for each peer, the sum of the digests of the groups shared with it.
+	Digests       map[string]uint64 `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2907,6 +2927,13 @@ func (x *Surveyed) GetDisk() uint64 {
 		return x.Disk
 	}
 	return 0
+}
+
+func (x *Surveyed) GetDigests() map[string]uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
 }
 
 // Recall asks for the highest mark that a node has heard from the asker's disk.
@@ -3183,13 +3210,19 @@ const file_internal_protocol_message_proto_rawDesc = "" +
 	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\";\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"\b\n" +
-	"\x06Survey\"h\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"6\n" +
+	"\x06Survey\x12\x16\n" +
+	"\x06glance\x18\x01 \x01(\bR\x06glance\x12\x14\n" +
+	"\x05alike\x18\x02 \x03(\tR\x05alike\"\xe7\x01\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x03(\tR\tunchecked\x12\x12\n" +
-	"\x04disk\x18\x04 \x01(\x04R\x04disk\"\x1c\n" +
+	"\x04disk\x18\x04 \x01(\x04R\x04disk\x12A\n" +
+	"\adigests\x18\x05 \x03(\v2'.quorate.protocol.Surveyed.DigestsEntryR\adigests\x1a:\n" +
+	"\fDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\"n\n" +
 	"\x05Relay\x12\x12\n" +
@@ -3232,7 +3265,7 @@ func file_internal_protocol_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_message_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_protocol_message_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_protocol_message_proto_goTypes = []any{
 	(Role)(0),             // 0: quorate.protocol.Role
 	(Why)(0),              // 1: quorate.protocol.Why
@@ -3276,21 +3309,22 @@ var file_internal_protocol_message_proto_goTypes = []any{
 	(*Surveyed)(nil),      // 39: quorate.protocol.Surveyed
 	(*Recall)(nil),        // 40: quorate.protocol.Recall
 	(*Relay)(nil),         // 41: quorate.protocol.Relay
-	(*Epoch)(nil),         // 42: quorate.protocol.Epoch
-	(*Mark)(nil),          // 43: quorate.protocol.Mark
-	(*Config)(nil),        // 44: quorate.protocol.Config
-	(*Push)(nil),          // 45: quorate.protocol.Push
-	(*Outcome)(nil),       // 46: quorate.protocol.Outcome
-	(*Voted)(nil),         // 47: quorate.protocol.Voted
-	(*Entry)(nil),         // 48: quorate.protocol.Entry
-	(*State)(nil),         // 49: quorate.protocol.State
-	(*Ref)(nil),           // 50: quorate.protocol.Ref
-	(*Row)(nil),           // 51: quorate.protocol.Row
+	nil,                   // 42: quorate.protocol.Surveyed.DigestsEntry
+	(*Epoch)(nil),         // 43: quorate.protocol.Epoch
+	(*Mark)(nil),          // 44: quorate.protocol.Mark
+	(*Config)(nil),        // 45: quorate.protocol.Config
+	(*Push)(nil),          // 46: quorate.protocol.Push
+	(*Outcome)(nil),       // 47: quorate.protocol.Outcome
+	(*Voted)(nil),         // 48: quorate.protocol.Voted
+	(*Entry)(nil),         // 49: quorate.protocol.Entry
+	(*State)(nil),         // 50: quorate.protocol.State
+	(*Ref)(nil),           // 51: quorate.protocol.Ref
+	(*Row)(nil),           // 52: quorate.protocol.Row
 }
 var file_internal_protocol_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	42, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	43, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3319,19 +3353,19 @@ var file_internal_protocol_message_proto_depIdxs = []int32{
 	36, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
 	37, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
 	40, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	43, // 31: quorate.protocol.Message.mark:type_name -> quorate.protocol.Mark
+	44, // 31: quorate.protocol.Message.mark:type_name -> quorate.protocol.Mark
 	41, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
 	38, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
 	39, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	1,  // 35: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	44, // 36: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	45, // 36: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14, // 37: quorate.protocol.Probe.rider:type_name -> quorate.protocol.Read
 	21, // 38: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	45, // 39: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	46, // 40: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	45, // 41: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	47, // 42: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	48, // 43: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	46, // 39: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	47, // 40: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	46, // 41: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	48, // 42: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	49, // 43: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 44: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
 	15, // 45: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
 	16, // 46: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
@@ -3339,25 +3373,26 @@ var file_internal_protocol_message_proto_depIdxs = []int32{
 	19, // 48: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 49: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
 	17, // 50: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
-	49, // 51: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	50, // 52: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	48, // 53: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	50, // 51: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	51, // 52: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	49, // 53: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
 	8,  // 54: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
 	20, // 55: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	44, // 56: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	42, // 57: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	44, // 58: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	51, // 59: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	45, // 56: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	43, // 57: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	45, // 58: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	52, // 59: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
 	32, // 60: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
 	13, // 61: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
 	11, // 62: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
 	13, // 63: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	2,  // 64: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	42, // 64: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	2,  // 65: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_message_proto_init() }
@@ -3414,7 +3449,7 @@ func file_internal_protocol_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_message_proto_rawDesc), len(file_internal_protocol_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,7 +131,11 @@ func (f *Finder) Receive(from protocol.Peer, m *protocol.Message) {
 	case *protocol.Message_Compare:
 		f.list(body.Compare, answer)
 	case *protocol.Message_Survey:
-		f.survey(answer)
+		if body.Survey.Glance {
+			f.glance(answer)
+		} else {
+			f.survey(body.Survey.Alike, answer)
+		}
 	case *protocol.Message_Listed:
 		repos := slices.DeleteFunc(slices.Clone(body.Listed.Repos), func(s *protocol.Summary) bool {
 			return !f.Map.Config(f.Map.Group(s.Repo)).Believes(from, nil)

@@ -16,9 +16,20 @@ const (
 	maxNamed       = 20
 )
 
-// survey compares the node with every peer now, and counts its stale replicas.
-func (f *Finder) survey(answer func(protocol.Body)) {
-	peers := f.Peers()
+// glance answers with one digest for each peer, from which the asker can tell the pairs that need no comparison.
+func (f *Finder) glance(answer func(protocol.Body)) {
+	digests := map[string]uint64{}
+	for _, peer := range f.Peers() {
+		for _, group := range f.shared[peer] {
+			digests[peer] += f.Disk.GroupDigest(group)
+		}
+	}
+	answer(&protocol.Message_Surveyed{Surveyed: &protocol.Surveyed{Disk: f.Disk.Mark().Disk, Digests: digests}})
+}
+
+// survey compares the node now with every peer that is not known to be alike, and counts its stale replicas.
+func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
+	peers := slices.DeleteFunc(f.Peers(), func(peer string) bool { return slices.Contains(alike, peer) })
 	unchecked := slices.Clone(peers)
 	targets := map[string]uint64{}
 	left, ended := len(peers), false

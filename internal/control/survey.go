@@ -1,0 +1,52 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"quorate/internal/client"
+	"quorate/internal/protocol"
+)
+
+const (
+	// Beyond fewNodes, a glance comes first. Comparing every pair of 1,100 nodes takes 200,000 messages.
+	fewNodes       = 32
+	glancePatience = time.Second
+)
+
+// survey returns the answers of those nodes that give one.
+func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]client.Survey {
+	var glances map[string]client.Survey
+	if len(nodes) > fewNodes {
+		glances = a.askAll(ctx, nodes, glancePatience, func(string) *protocol.Survey { return &protocol.Survey{Glance: true} })
+	}
+	return a.askAll(ctx, nodes, surveyPatience, func(node string) *protocol.Survey {
+		survey := &protocol.Survey{}
+		for peer, digest := range glances[node].Digests {
+			if theirs, ok := glances[peer].Digests[node]; ok && theirs == digest {
+				survey.Alike = append(survey.Alike, peer)
+			}
+		}
+		return survey
+	})
+}
+
+func (a *Admin) askAll(ctx context.Context, nodes []*Node, patience time.Duration, question func(node string) *protocol.Survey) map[string]client.Survey {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	surveys := map[string]client.Survey{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, n := range nodes {
+		asking.Go(func() {
+			if survey, err := a.Survey(ctx, n.Info.Name, question(n.Info.Name)); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				surveys[n.Info.Name] = survey
+			}
+		})
+	}
+	asking.Wait()
+	return surveys
+}
