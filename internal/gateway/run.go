@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
@@ -30,15 +28,12 @@ import (
 const (
 	// stopTime is how long requests may go on once the gateway is told to stop.
 	stopTime = 8 * time.Second
-	// otherMemoryBytes is allowed for connections, the runtime and garbage.
-	otherMemoryBytes = 64 << 20
 )
 
 var errListener = errors.New("cannot accept connections")
 
 // Run serves clients until ctx ends, and then lets their requests finish.
 func Run(ctx context.Context, cfg *config.Gateway) error {
-	limitMemory(&cfg.Limits)
 	log, flush := telemetry.Buffered(&cfg.Process)
 	defer flush()
 	ctx, fail := context.WithCancelCause(ctx)
@@ -106,13 +101,6 @@ func stopCause(ctx context.Context) error {
 		return err
 	}
 	return nil
-}
-
-// limitMemory has the collector work harder near what the limits allow, unless the environment sets a limit.
-func limitMemory(limits *config.Limits) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(limits.RequestMemoryBytes + limits.RefCacheBytes + otherMemoryBytes)
-	}
 }
 
 func listen(address string, limits *config.Limits) (net.Listener, error) {
