@@ -70,7 +70,7 @@ func (r *reading) heard(from protocol.Peer, m *protocol.Message) {
 	}
 	mayHaveIt := func(node string) bool { return r.env.UpFor(node) > 0 && !slices.Contains(r.trimmed, node) }
 	switch {
-	case m.GetReading() != nil:
+	case m.GetReading() != nil && r.cluster.Config(r.request.Group).Believes(from, m.Epoch):
 		r.end(m.GetReading(), nil)
 	case len(r.trimmed) > 0 && !slices.ContainsFunc(r.cluster.Config(r.request.Group).Nodes(), mayHaveIt):
 		r.end(nil, ErrTrimmed)
