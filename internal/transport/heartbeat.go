@@ -16,6 +16,10 @@ const (
 	downTicks = 8
 	// A fresh connection recovers sooner than one whose TCP has backed off.
 	closeTicks = 50
+	// With over fewPeers, one that the peer's kernel still serves is kept for longer. The peer is only
+	// paused or short of time, and a fleet's handshakes would starve more peers into silence.
+	keepTicks = 30 * closeTicks
+	fewPeers  = 16
 
 	// A pair is pinged throughout only if it was used in busyTicks of the last recentTicks:
 	// most of a fleet's pairs carry a message now and then, and pings would outnumber those many times.
@@ -167,7 +171,7 @@ func (p *peer) beat(r *round) bool {
 	}
 	p.unanswered++
 	switch {
-	case p.unanswered > closeTicks:
+	case p.unanswered%closeTicks == 0 && !p.worthKeeping():
 		p.giveUp(errSilent)
 	case p.unanswered > downTicks:
 		r.silenced = r.silenced || p.answering && p.conns[0].toNode
@@ -175,6 +179,10 @@ func (p *peer) beat(r *round) bool {
 		p.judge()
 	}
 	return true
+}
+
+func (p *peer) worthKeeping() bool {
+	return p.unanswered < keepTicks && p.t.count.Load() > fewPeers && p.conns[0].socket.acknowledged()
 }
 
 // behind reports whether this process has yet to write its ping or to read what has come.

@@ -47,14 +47,21 @@ func (s *socket) Close() error {
 }
 
 // readable reports whether the kernel holds bytes that have not been read.
-func (s *socket) readable() (readable bool) {
+func (s *socket) readable() bool {
+	return s.ask(func(fd int) bool {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		return err == nil && n > 0
+	})
+}
+
+// acknowledged reports whether the other side's kernel is known to take what is sent.
+func (s *socket) acknowledged() bool { return s.ask(acknowledged) }
+
+func (s *socket) ask(question func(fd int) bool) (yes bool) {
 	conn, ok := s.Conn.(syscall.Conn)
 	if !ok {
 		return false
 	}
 	raw, err := conn.SyscallConn()
-	return err == nil && raw.Control(func(fd uintptr) {
-		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-		readable = err == nil && n > 0
-	}) == nil && readable
+	return err == nil && raw.Control(func(fd uintptr) { yes = question(int(fd)) }) == nil && yes
 }

@@ -44,6 +44,8 @@ type Transport struct {
 	started time.Time
 	peers   sync.Map // Name to *peer. Never shrinks: the cluster bounds it.
 	self    *peer
+	// count is the number of peers.
+	count atomic.Int64
 	// rouse wakes the heartbeat from an idle sleep, and news wakes announce.
 	rouse, news chan struct{}
 	// roused holds the pairs that the heartbeat has yet to take up.
@@ -126,7 +128,9 @@ func (t *Transport) Close() {
 func (t *Transport) peer(name string) *peer {
 	p, ok := t.peers.Load(name)
 	if !ok {
-		p, _ = t.peers.LoadOrStore(name, newPeer(t, name))
+		if p, ok = t.peers.LoadOrStore(name, newPeer(t, name)); !ok {
+			t.count.Add(1)
+		}
 	}
 	return p.(*peer)
 }

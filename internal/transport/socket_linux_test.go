@@ -1,0 +1,31 @@
+package transport
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+)
+
+func TestInAFleetASilentPeerWhoseKernelAnswersKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	a := n.start("a", auth.Gateway)
+	n.start("b", auth.Node)
+	k := n.linkToB()
+	for i := range fewPeers {
+		a.peer(fmt.Sprint("other", i))
+	}
+	a.awaitUp("b")
+	k.toNode.lost.Store(true)
+	b := a.peer("b")
+	require.Eventually(t, func() bool {
+		down := a.UpFor("b") == 0
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return down && b.unanswered > closeTicks+1
+	}, patience, time.Millisecond)
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package transport
+
+func acknowledged(int) bool { return false }
