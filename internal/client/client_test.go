@@ -175,3 +175,21 @@ func TestAGroupThatIsReopenedDuringAProbeServesIt(t *testing.T) {
 	s.Receive(protocol.Peer{Node: "a", Disk: 1}, s.sent[len(s.sent)-1].Answer(&protocol.Message_Reading{Reading: &protocol.Reading{State: &protocol.State{Position: 7}}}))
 	require.Equal(t, []uint64{7}, *served)
 }
+
+func TestAReopenedGroupIsNotReadFromAnOldDisk(t *testing.T) {
+	s := newStage(1)
+	s.cluster.Learn(&protocol.Config{Version: 2, Lineage: 1, Members: []*protocol.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 1}, {Node: "c", Disk: 2}}})
+	var place Place
+	s.Locate("r", nil, func(p Place, _ error) { place = p })
+	s.stand(0, 7)
+	s.stand(1, 7)
+	require.Equal(t, []string{"a", "b"}, place.Nodes)
+
+	served := false
+	s.Read(place, &protocol.Read{}, func(*protocol.Reading, error) { served = true })
+	answer := s.sent[2].Answer(&protocol.Message_Reading{Reading: &protocol.Reading{State: &protocol.State{Position: 9}}})
+	s.Receive(protocol.Peer{Node: "c", Disk: 1}, answer)
+	require.False(t, served)
+	s.Receive(protocol.Peer{Node: "c", Disk: 2}, answer)
+	require.True(t, served)
+}

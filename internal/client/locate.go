@@ -152,11 +152,15 @@ func (p *probe) widen() {
 func (p *probe) ask(position uint64) {
 	m := p.question(position, nil)
 	for _, node := range p.config.Nodes() {
-		if position > 0 || !slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node }) {
+		if position > 0 || p.unheard(node) {
 			p.env.Send(node, m)
 		}
 	}
 	p.spared = nil
+}
+
+func (p *probe) unheard(node string) bool {
+	return !slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node })
 }
 
 func (p *probe) question(position uint64, rider *protocol.Read) *protocol.Message {
@@ -271,6 +275,9 @@ func (p *probe) found(position uint64) {
 			place.Nodes[first], place.Nodes[i] = place.Nodes[i], place.Nodes[first]
 			first++
 		}
+	}
+	if place.Lineage > 0 { // Streams go by name, and a node that has not answered may be on a disk from before the reopening.
+		place.Nodes = slices.DeleteFunc(place.Nodes, p.unheard)
 	}
 	p.group(p.config.Group).lost = false
 	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage})
