@@ -154,7 +154,7 @@ func (p *peer) beat(r *round) bool {
 	if arriving {
 		p.unanswered = 0
 	}
-	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || due && p.behind() {
+	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || due && p.unanswered <= closeTicks && p.behind() {
 		// The answer may be behind that batch, or waiting here. If that lasts, show the peer that it is being heard.
 		if p.heldUp++; arriving || p.heldUp%2 == 0 {
 			p.heard.Add(1)
