@@ -33,9 +33,12 @@ func (c *Config) Quorum(peers []Peer) bool {
 	return c.Majority(func(m *Member) bool { return m.Among(peers) })
 }
 
-// Reachable reports whether a majority seems to be up.
+// Reachable reports whether a majority seems to be up. A disk that is being replaced is not, though its node is.
 func (c *Config) Reachable(env Env) bool {
-	return c.Majority(func(m *Member) bool { return env.UpFor(m.Node) > 0 })
+	return c.Majority(func(m *Member) bool {
+		replaced := slices.ContainsFunc(c.Next, func(next *Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
+		return !replaced && env.UpFor(m.Node) > 0
+	})
 }
 
 // Has reports whether p is an old or a new member.

@@ -36,6 +36,7 @@ func TestScenarios(t *testing.T) {
 		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
 		{"so does one whose replica is wrong and cannot be repaired", (*scene).wrongAndFull},
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
+		{"nor does one that would need its own lost disk for a majority", (*scene).newDiskCutOff},
 		{"two stale replicas do not keep taking snapshots of each other", (*scene).staleTogether},
 		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
 		{"a member that seems down can still be the witness", (*scene).doubtedWitness},
@@ -235,6 +236,20 @@ func (s *scene) cutOffInMove() {
 	s.move(s.a, s.b, s.d)
 	s.tell(s.machines...)
 	s.cutOff(s.a, s.b, s.c)
+	s.takesPush()
+}
+
+func (s *scene) newDiskCutOff() {
+	s.create(s.a)
+	s.a.process.kill()
+	s.a.disk.erase()
+	s.a.start()
+	s.wait(time.Second)
+	s.move(s.a, s.b, s.c)
+	s.jam(traffic{from: s.a, kind: kind[*protocol.Message_List]()})
+	s.tell(s.machines...)
+	s.elect(s.a)
+	s.cutOff(s.a, s.b)
 	s.takesPush()
 }
 
