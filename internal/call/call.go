@@ -21,6 +21,8 @@ const (
 type Call struct {
 	// Node, if set, is the one node that can answer: the call is late as soon as it goes down.
 	Node string
+	// Among, if set, lists the nodes that were asked. The comings and goings of others do not concern the call.
+	Among []string
 	// Answer receives each answer until the call is closed.
 	Answer func(from protocol.Peer, m *protocol.Message)
 	// Late is called once each time the call falls due. The call stays open.
@@ -120,10 +122,11 @@ func (t *Table) Deliver(from protocol.Peer, m *protocol.Message) {
 }
 
 // Changed makes late the calls that a node's coming or going bears on: those
-// that wait for it alone if it went down, and those sent to several either way.
+// that wait for it alone if it went down, and those sent to it among others either way.
 func (t *Table) Changed(node string, up bool) {
 	for _, c := range slices.Clone(t.byDue) {
-		if c.place != 0 && (c.Node == "" || c.Node == node && !up) {
+		several := c.Node == "" && (c.Among == nil || slices.Contains(c.Among, node))
+		if c.place != 0 && (several || c.Node == node && !up) {
 			t.unschedule(c)
 			c.Late()
 		}

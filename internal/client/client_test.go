@@ -193,3 +193,12 @@ func TestAReopenedGroupIsNotReadFromAnOldDisk(t *testing.T) {
 	s.Receive(protocol.Peer{Node: "c", Disk: 2}, answer)
 	require.True(t, served)
 }
+
+func TestOtherNodesComingAndGoingRepeatNoProbe(t *testing.T) {
+	s := newStage(1)
+	s.read(t, "r")
+	s.Changed("elsewhere", true)
+	require.Len(t, s.sent, 2)
+	s.Changed("a", false)
+	require.Greater(t, len(s.sent), 2)
+}

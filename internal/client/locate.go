@@ -96,7 +96,7 @@ func (c *Client) newProbe(repo string) *probe {
 func (p *probe) open(wait time.Duration) {
 	p.calls.Close(&p.Call)
 	p.config, p.standings, p.awaited, p.early = p.cluster.Config(p.cluster.Group(p.repo)), nil, 0, Early{}
-	p.sentAt = p.env.Now()
+	p.sentAt, p.Among = p.env.Now(), p.config.Nodes()
 	p.calls.Open(&p.Call, p.slowAfter(wait))
 }
 
@@ -151,7 +151,7 @@ func (p *probe) widen() {
 // ask probes the replicas that have not answered or, given a position to wait for, all.
 func (p *probe) ask(position uint64) {
 	m := p.question(position, nil)
-	for _, node := range p.config.Nodes() {
+	for _, node := range p.Among {
 		if position > 0 || p.unheard(node) {
 			p.env.Send(node, m)
 		}

@@ -45,7 +45,7 @@ func always(body protocol.Body) func(string) protocol.Body {
 }
 
 func (g *reign) open(p *poll) {
-	p.reign, p.awaited = g, slices.Clone(g.nodes)
+	p.reign, p.Among, p.awaited = g, g.nodes, slices.Clone(g.nodes)
 	p.resend, p.retry = firstResend, firstRetry
 	p.resendAt = g.Env.Now().Add(p.resend)
 	p.Answer, p.Late = p.receive, p.late

@@ -19,8 +19,9 @@ const (
 	// alpn tells connections for messages from those for bulk streams.
 	alpn = "quorate-messages"
 
-	redialAfter  = 50 * time.Millisecond
-	maxRedialGap = time.Second
+	redialAfter   = 50 * time.Millisecond
+	slowRedialGap = time.Second
+	redialSpread  = 7 * time.Second
 	// When a whole fleet starts at once, handshakes queue for the processor. Giving up on them would only add more.
 	handshakeTimeout = 30 * time.Second
 	// TCP sends a lost SYN again only after a second, so a redial gives up and
@@ -51,7 +52,7 @@ type dialer struct {
 func (p *peer) beatUnconnected(r *round) bool {
 	if r.now-p.usedAt < idleBeat && !p.willCall() {
 		r.absent++
-		p.dialAfter(p.t.redialGap())
+		p.dialAfter(p.redialGap())
 		return true
 	}
 	p.dialAfter(idleBeat)
@@ -62,9 +63,14 @@ func (p *peer) beatUnconnected(r *round) bool {
 // When a fleet starts, the redials of the first nodes would starve the last. It needs mu.
 func (p *peer) willCall() bool { return p.t.opts.Mark != nil && p.refusals >= patientAfter }
 
-// redialGap grows with the number of absent peers, or a lost zone would cost a fleet more dials than it has requests.
-func (t *Transport) redialGap() time.Duration {
-	return min(max(redialAfter, time.Duration(t.absent.Load())*tick), maxRedialGap)
+// redialGap grows with the number of absent peers, or a lost zone would cost a fleet more dials than it has
+// requests. Each pair has a gap of its own then, so that the zone's return is not all handshakes at once.
+func (p *peer) redialGap() time.Duration {
+	absent := time.Duration(p.t.absent.Load())
+	if absent <= fewPeers {
+		return max(redialAfter, absent*tick)
+	}
+	return slowRedialGap + time.Duration(p.session%uint64(redialSpread))
 }
 
 // dialAfter dials unless it has done so within pause. It needs mu.

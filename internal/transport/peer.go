@@ -89,9 +89,9 @@ func (p *peer) use() {
 	switch {
 	case len(p.conns) > 0:
 	case p.willCall():
-		p.dialAfter(maxRedialGap) // A firewall refuses too.
+		p.dialAfter(slowRedialGap) // A firewall refuses too.
 	default:
-		p.dialAfter(p.t.redialGap())
+		p.dialAfter(p.redialGap())
 	}
 }
 
