@@ -166,6 +166,7 @@ A chain is checked one landing after another, and scanning the packs was 27% of 
 In the first second of a repair, reads were as slow as pushes, so neither the disk nor the votes could be the cause. A probe of a bare majority chose the node that had just started two times in three.
 It is now asked last for 10 s. On a shared machine at 1,000 pushes a second, the p99 over the repair went from 27 and 21 ms to 18 and 16.
 The peers' fsyncs stay near 1 ms throughout. The returning node takes twice its usual CPU until it is current, and on one machine the others have to share with it.
+Fewer repairs at once (3, or 1) did not bring the live p50 back, and took 5 and 10 s. The cost was in the comparisons, which listed every group again for each `status`.
 
 ## What is left
 
