@@ -1,9 +1,92 @@
 # Fault runs
 
 The question: do the promises hold on real processes and real disks, judged only by what clients are told and
-by what the replicas' disks hold afterwards? The checks were written from the promises and the user docs.
+by what the replicas' disks hold afterwards? The last check was made without reading the implementation, from the
+promises and the user docs. It ran on one machine. [Earlier runs](#earlier-runs-on-separate-machines) used thirteen.
 
-## On separate machines
+## The promises, and how each was judged
+
+Two clients ran at once. One was `quorate bench --record`, with its checker. The other was written for this check and shares no code
+with Quorate. It drives Git 2.39 and 2.56 over HTTPS and SSH, on SHA-1 and SHA-256, and calls the API. Its racers move a branch and
+a tag together, each to a child of the old value, so the final history is the one order that every answer must fit. In each
+run its checker must also catch a planted lost push and a planted stale read.
+
+| Promise | Judged by |
+|---|---|
+| An acknowledged push is kept. A refused or losing one never applies | Both checkers |
+| A reference is a linearizable compare-and-swap, and a loser lost to someone | Both |
+| A push is whole or absent | Both, in every listing, fetch and clone |
+| A read sees every push acknowledged before it | Both. Full, shallow and partial clones count as reads |
+| A landing is on its branch once, under the id that was told | Both |
+| Replicas converge, old and empty disks too | `status` and `verify`. Then 19 to 39 repositories are exported from each stopped member, pass `git fsck`, and equal what was served |
+| One fault, or two with five replicas, fails no request | Runs with one fault at a time, in which any failure counts |
+| A keyed retry gets the first answer | Every keyed write is sent until it has been answered twice |
+| The feed has each write once, in order, with its pusher | It must equal the history, and add up to the references |
+| Pre-receive is asked about every push, and obeyed | The receiver declines one commit in 16 |
+| Post-receive is signed, complete, in order and never early | The receiver fails one call in 20. What it keeps must equal the feed, and no read after a call may be older |
+| A backup is of one moment, and restores | One runs every few seconds, and counts as a read. In two runs the last was restored to a new cluster and compared |
+| Creates and deletes last, and refused ones do not apply | Read back at the end |
+| Rules, scopes and revocations hold through faults | Forbidden pushes are tried throughout |
+| A closed group refuses. Reopened, it has its survivor's state, and a lost disk brings nothing back | A scripted run on 60 repositories |
+| The map and revocations survive the loss of all control | The same run |
+| Old and new builds work together | A rolling upgrade under load, with a refill of a node of each version midway |
+
+## Method
+
+One virtual AMD EPYC machine: 16 cores for three to seven nodes, three controls and two gateways, and 8 for the clients. The cluster was made
+with `quorate init`. Each process had a network namespace and a loop-mounted ext4 of its own.
+
+| Fault | Made by |
+|---|---|
+| Power loss, of one process or of many | Cutting the link, shutting the file system down without a flush, and replacing the namespace. Unsynced writes were seen to vanish |
+| Partition | Dropping packets silently, one way or both |
+| Stalled, slow or full disk | Freezing the file system, for the whole fault or in bursts; taking all its space, also across a restart |
+| Clock jump, of -50 minutes to +20 days | A build whose `time.Now` adds an offset. File times and Git's clock did not move |
+
+The load was `fleet` at 1,500 pushes and 7,500 reads a second on 3,000 repositories, with 700 bots landing and 300 racing on 30,000 references each.
+Calm, that failed nothing, and under faults it kept the servers' cores 75% to 88% busy. At 3,000 a second a quarter of the fleet's requests failed,
+but that trial shared its cores and came before the gateway's fix below, so the true ceiling may be higher.
+Five replicas ran at 800 a second with 400 bots, and the upgrade at 1,000 with 200. Disk space held a run to 55 to 85 s.
+
+## Results
+
+| Runs | Commit | Faults | Pushes checked | Listings checked | Wrong answers | Failed requests |
+|---|---|---|---|---|---|---|
+| Overlapping faults, three runs | cb86d49 | 294 | 682,784 | 1,783,461 | One keyed retry, below | 11% to 13% of the fleet's |
+| The same, five replicas | cb86d49 | 106 | 119,790 | 344,486 | 0 | 9% |
+| The same, three replicas, after two more changes | 51d5824 | 95 | 197,918 | 528,862 | 0 | 10% |
+| One fault at a time, five runs | cb86d49 | 35 | 1,429,993 | 3,127,102 | 0 | **0.** The fleet's slowest push took 1.0 s |
+| Two nodes at a time, five replicas | cb86d49 | 7 | 131,663 | 353,276 | 0 | **0.** 2.2 s |
+| Rolling upgrade from ca69ce0 | cb86d49 | 10 | 216,873 | 585,430 | 0 | 15, all as a gateway restarted, with no load balancer |
+
+In every run `verify` passed and the exports were identical. Reopening and the loss of all control passed on cb86d49.
+The counts are the generator's, and many of its pushes are racers that lost. The second client added 7,956 racing pushes, 3,064 landings,
+5,899 fetches and clones, and 8,033 keyed requests; 6,832 of its requests went by SSH. It received 11,800 post-receive calls.
+
+The 495 overlapping faults were 73 power losses, 81 kills and stops, 52 pauses, 136 partitions (77 one-way), 41 stalled or slow disks, 21 full,
+14 old and 14 empty, 8 drains, 5 added nodes and 50 clock jumps. They often cost the quorum, so those runs show safety only.
+Every failure that the generator counted in them was `no quorum`, `busy`, an unknown outcome, a timeout or a lost connection.
+
+## What this check found
+
+1. **An overloaded gateway did not recover.** One empty disk under the full load failed thousands of requests, in three of four runs,
+   though two of those three shared the machine with other work. In the quiet one, a single gateway went from 2.5 to 5.5 cores and answered `busy` until the load ended, after the refill had.
+   In another, a gateway had 12,000 goroutines, had reached its fixed memory limit, and spent 44% of its time assisting the collector. The limit went in ea90528.
+   Four refills of an empty disk at that load since then have failed nothing. An [earlier run](#earlier-runs-on-separate-machines) may have met this, but its failures were of one repository, and that was not reproduced.
+2. **A keyed retry was told that it had lost,** 20 ms after its first try was acknowledged, by a gateway whose clock was 20 days ahead.
+   A key's 24 hours are measured by the clock. Nothing applied twice. This is unchanged, and is now among [the limits](../docs/guarantees.md#limits).
+3. **A node exited if its disk filled while it was starting.** It now tries again, read-only.
+4. **A node with a full disk was asked to promise 8,500 times a second,** while groups waited to move. There is now a pause.
+
+## Left out
+
+- Separate machines, and a real jump of a machine's clock. All the disks were images on one device.
+- Delay, loss and reordering of packets, and disks that return errors or damaged data. `test/faults` has damaged packs and references.
+- Runs of more than four minutes, so little of the cleaning and repacking, and no scrub or expiry of history.
+- Import, purge, prune, undelete, pins, the rotation of keys and certificates, and an etcd of one's own, under faults.
+- The loss of a gateway among the single faults, since its clients lose their connections.
+
+## Earlier runs, on separate machines
 
 Thirteen virtual machines, set up with `quorate init`: six nodes of 4 cores (one joins during a run), three controls,
 two gateways with HTTPS, and two for the load. Their network is tunnelled and slow, so the waits are not performance figures.
@@ -33,7 +116,7 @@ Two more runs of 115 s had eight faults on five nodes, one at a time and 8 to 12
 a slow disk, a full disk, a restart, and an empty disk. Neither gave a wrong answer. In the second no request failed.
 The first is [still open](#still-open).
 
-## The repeat, after the last changes
+### The repeat
 
 Repair, catching up, the witness, the store's writing and the gateway changed after those runs. So they were repeated on fresh
 seeds, with the same machines and load, and each machine's own faults a little closer together.
@@ -68,10 +151,10 @@ stock `git` were all in a final clone. Webhooks, SSH, backup, five replicas and 
 | 731997a | 6231 again | 434 | Passed, with 176,024 pushes acknowledged. 4,771 were refused and 611 unknown, for a lost quorum or gateway |
 
 - **A gateway that had just restarted refused requests** with `starting`. Since 731997a they wait.
-- **A node does not start on a full disk.** It exits and says so. In run 6 nothing restarted one, so `status` and `verify` failed
-  until it was started, three minutes later. The systemd unit would have kept trying.
+- **A node did not start on a full disk.** In run 6 nothing restarted one, so `status` and `verify` failed
+  until it was started, three minutes later. It now starts read-only.
 
-## What the first runs found
+### What the first runs found
 
 1. **A power loss made sound disks look old.** Housekeeping began as the store opened, and its writes raised the mark that
    messages carry. A peer then recalled a later mark than the one being examined. Two nodes gave up their disks, which closed
@@ -91,19 +174,25 @@ stock `git` were all in a final clone. Webhooks, SSH, backup, five replicas and 
 
 ## Still open
 
-- **A refill slowed the busiest repository until its pushes failed,** in the first of those two runs. For 19 s after the empty disk,
+- **A refill slowed the busiest repository until its pushes failed,** in the first of the earlier runs of single faults. For 19 s after the empty disk,
   each push to it took about a second, and 2,300 failed, most by waiting for one of the generator's 64 branches. Its other two
   replicas, both needed until the move ended, also held the landing storm, on four cores each. The guess that the storm had used up
   their memory for waiting work was wrong, or at least not borne out: a counter for it stayed at 0 in the second run. There the
   storm was on other nodes, and p99 rose to 1.7 s for four seconds.
 - **A replica of a saturated landing storm can stay stale for as long as the storm lasts,** snapshots or not. In that first run
   a further fault then had 1,700 landings refused. In both, the replica was still stale when the load ended. It does rejoin a storm of 20 bots.
-- **Outages spread at the gateway.** While many repositories had no quorum, a large share of all failures were `busy`.
+- **Outages spread at the gateway.** While many repositories have no quorum, others are told `busy`. In the last check that was
+  a fifth to two thirds of the failures under overlapping faults.
+- **Two calm starts of the full load stalled for about five seconds,** with a median push of 2 s and no failure. The cause was not found.
 
 ## Holes in the checks
 
 - The history checker judges answers, and only counts failures. "Not found" for an acknowledged commit would pass it.
-  So the tests name the failures that they excuse, and the errors of the runs above were read, the commonest of each at least.
+  So the tests name the failures that they excuse, each only for a request that was open during the outage that explains it.
+  The errors of the runs above were read, the commonest of each at least.
+- Git prints `Authentication failed` if a gateway dies between its 401 and the next request. A server that does only that gets the same words.
+- One trial with five replicas never became healthy: a power loss brought back the files that filled two disks, while two others were new.
+  The refusals were right, and the cluster healed 15 s after the files were removed. The rig now syncs their removal.
 - It fetches recent commits only. `git fsck` on the exports covers the rest.
 - It takes a reference's first listed value on trust, and knows nothing of the API. `KeyedRetries` and `DeletedRepository` cover that.
 - The first partition tests passed without cutting every link: the gateways remembered the nodes' old ports and went round the proxy.
