@@ -34,6 +34,36 @@ it never came up. Profiles showed four loops in which slowness made more work:
 It was not enough. 300 nodes still had not settled after a minute; 120 took 19 s. Control gets one
 process's share of the cores there, and every pair costs two handshakes, since both sides dial at once.
 
+## 1,100 nodes on one machine
+
+Each of these was a loop in which slowness made more work. A machine that is far too small finds them all. Other work shared it in most of these runs.
+
+| Seen | Cause | Change | Afterwards |
+|---|---|---|---|
+| Not started after 150 s, with 18 cores busy | The first nodes redialled the absent, and a lone message kept its pair ticking for 400 ms | A node that is refused waits to be called. An answer is followed by no ping | Started in 144 s; an idle node took 0.7% of a core, not 1.7% |
+| 200 pushes a second had a p99 of 3 to 4 s | One timeout of control made a node load all 17,000 rows, 43% of its time, which caused the next timeout | Control's head has a random value. If it and the view are unchanged, nothing is loaded | 300 a second at about 17 ms, with one thread a node |
+| `status` said that every node was down | Its own 200,000 messages made them seem silent | Spread the comparisons, and wait out a silence | **Not enough:** `status --wait` kept the machine full for five minutes |
+| | Every pair compared itself | Each node first gives a digest for each peer, and only pairs that differ compare | Healthy in 48 s; `status` in 0.3 s |
+| A paused zone's return failed 19,000 requests, and 1,000 pushes a second collapsed to 195 | A second's silence closed a connection, and the handshakes silenced more peers | A peer whose kernel still acknowledges keeps its connection for 30 s | No failure; 1,000 a second at 266 ms |
+
+A fleet cannot batch: each message has its own system calls. So a quiet repository's read went from eight messages to four,
+by asking a bare majority and letting the read ride on the probe. The price is 15 ms when the chosen replica has just gone silent.
+Letting a settle ride on the first vote would save a cold push four of about twenty messages. It was not built.
+
+Scaling cannot be measured on one machine. With three nodes to a core, 3, 12 and 48 nodes gave 737, 2,147 and 4,405 pushes a second.
+We blamed the shared disk, but in memory the ends were 1,076 and 8,129: a core does half as much once all the others are busy.
+
+## A zone's return, on separate machines
+
+The one machine hid this, as a paused process keeps its connections. After a real partition, at half the peak rate, the cut failed nothing,
+and the healing failed 20,000 requests over twelve seconds. Two causes were found by reading, and changed together:
+
+- Any peer's coming up made every open probe and poll ask again. A gateway saw 352 come up, with thousands of probes open. A call now heeds only its own nodes.
+- Some 46,000 handshakes began within a second. With over 16 peers absent, each pair now redials after its own 1 to 8 s.
+
+The same run then failed nothing, and was calm in five seconds. At the peak rate, failures fell from 267,000 to 2,800.
+The price is that a gateway which was cut off from a whole fleet needs up to 8 s to reach all of it again.
+
 ## Idle memory
 
 A node that had just taken 5,000 repositories sat at 390 MB. The collector's headroom let the runtime keep
@@ -44,7 +74,7 @@ when no repository is in memory did nothing, as the scrub always has one.
 ## Listing
 
 Every page of `repo list` asks every node. At 1,000 names a page, 1.8 million took 83 s on three nodes, and
-would be two million requests on the fleet. A page may now hold 20,000.
+would be two million requests on the fleet. A page may now hold 20,000, and the fleet lists them all in 30 s.
 
 ## At ten times the fleet
 

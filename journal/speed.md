@@ -86,7 +86,7 @@ While a returning node mends 5,000 repositories, the live p99 is over twice calm
 
 | Repairs at once beside live pushes | Current in, s | Live p99, ms | Calm p99, ms |
 |---|---|---|---|
-| 16 (kept) | 4.8, 2.9, 3.0 | 30, 21, 24 | 13, 11, 10 |
+| 16 | 4.8, 2.9, 3.0 | 30, 21, 24 | 13, 11, 10 |
 | 4 | 5.4, 4.7, 4.4 | 26, 18, 28 | 9, 9, 9 |
 
 Round 14 found more.
@@ -167,6 +167,16 @@ In the first second of a repair, reads were as slow as pushes, so neither the di
 It is now asked last for 10 s. On a shared machine at 1,000 pushes a second, the p99 over the repair went from 27 and 21 ms to 18 and 16.
 The peers' fsyncs stay near 1 ms throughout. The returning node takes twice its usual CPU until it is current, and on one machine the others have to share with it.
 Fewer repairs at once (3, or 1) did not bring the live p50 back, and took 5 and 10 s. The cost was in the comparisons, which listed every group again for each `status`.
+
+A node with 256 or more to mend now puts those off. With that, three budgets for repairs that can wait were run on a noisy host:
+
+| Repairs at once | Current in, s | Live p99 over calm, ms |
+|---|---|---|
+| 16 | 3.7, 5.2, 3.4 | 22/15, 90/33, 35/68 |
+| 4 (kept) | 5.1, 6.5, 5.6 | 27/19, 57/32, 35/17 |
+| 2 | 8.3, 7.1, 10.4 | 24/39, 34/13, 44/94 |
+
+The waits do not tell them apart. Two can miss the 10 s, and four is the gentlest that does not.
 
 ## What is left
 

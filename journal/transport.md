@@ -62,7 +62,7 @@ in bursts was lost too, as the gaps added up. Now each arrival starts the count 
 A peer that gets no CPU at all for 200 ms cannot be told from a silent one, and is counted as down.
 
 After a second of silence the connection is closed and dialled anew, as TCP's back-off would otherwise
-hide a healed partition for seconds. A redial waits only about 100 ms for its SYN, for the same reason.
+hide a healed partition for seconds. (A fleet waits longer for a peer that is only slow: see [fleet.md](fleet.md).) A redial waits only about 100 ms for its SYN, for the same reason.
 
 On loopback, four trials each: a closed connection showed in 0.2 to 0.3 ms, silence in 175 to 186 ms,
 and a restarted node in 3 to 28 ms. An idle process with 90 peers used 0.99% of a core when it pinged
