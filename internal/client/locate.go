@@ -113,7 +113,7 @@ func (p *probe) startLean(rider *protocol.Read) {
 	} else {
 		p.open(hedgeAfter)
 	}
-	nodes := p.config.Nodes()
+	nodes := p.Among
 	need, turn := len(nodes)/2+1, int(p.env.Random()>>33)
 	var chosen, returned, down []string
 	for i := range nodes {

@@ -173,8 +173,8 @@ func (f *fleet) hopeless(c *protocol.Config) bool {
 		condition := f.conditions[f.index[m.Node]]
 		return f.sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
 	}
-	lost := func(m *protocol.Member) bool { return !slices.ContainsFunc(c.Members, m.EqualVT) && !lively(m) }
-	return c.Joint() && (slices.ContainsFunc(c.Next, lost) || !protocol.IsMajority(c.Next, lively))
+	lost := func(m *protocol.Member) bool { return !lively(m) }
+	return c.Joint() && (slices.ContainsFunc(c.Additions(), lost) || !protocol.IsMajority(c.Next, lively))
 }
 
 func (f *fleet) toward(c *protocol.Config, target []int) step {

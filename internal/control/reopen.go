@@ -44,8 +44,8 @@ func (v *View) Reopenings() (n uint64) {
 // premature reports whether a move adds a node that may still hold the group
 // in an earlier lineage. That copy could be ahead of the survivor's, and would be believed.
 func (f *fleet) premature(c *protocol.Config) bool {
-	return c.Lineage > 0 && slices.ContainsFunc(c.Next, func(m *protocol.Member) bool {
-		return !slices.ContainsFunc(c.Members, m.EqualVT) && f.conditions[f.index[m.Node]].usage.GetReopenings() < f.reopenings
+	return c.Lineage > 0 && slices.ContainsFunc(c.Additions(), func(m *protocol.Member) bool {
+		return f.conditions[f.index[m.Node]].usage.GetReopenings() < f.reopenings
 	})
 }
 
