@@ -8,10 +8,10 @@ import (
 	"os"
 	"runtime/debug"
 
-	"quorate/internal/bench"
-	"quorate/internal/bench/baseline"
-	"quorate/internal/bench/history"
-	"quorate/internal/bench/report"
+	"quorate/internal/dev/bench"
+	"quorate/internal/dev/bench/baseline"
+	"quorate/internal/dev/bench/history"
+	"quorate/internal/dev/bench/report"
 )
 
 type benchCommand struct {

@@ -12,7 +12,7 @@ import (
 
 	"quorate/internal/api"
 	"quorate/internal/api/apiclient"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
 )
 
 type repoCommand struct {

@@ -11,8 +11,8 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/control"
 	"quorate/internal/gateway"
-	"quorate/internal/node"
-	"quorate/internal/process"
+	"quorate/internal/server/node"
+	"quorate/internal/server/process"
 	"quorate/internal/telemetry"
 )
 

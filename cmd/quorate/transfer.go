@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"quorate/internal/transfer"
+	"quorate/internal/backup"
 )
 
 // maxSilence is long, as a gateway at work on a push or a fetch says so every few seconds.
@@ -21,7 +21,7 @@ type transferFlags struct {
 }
 
 // run has do carry out t, and reports on it.
-func (f *transferFlags) run(s *session, t *transfer.Transfer, verb string, do func() (transfer.Report, error)) error {
+func (f *transferFlags) run(s *session, t *backup.Transfer, verb string, do func() (backup.Report, error)) error {
 	if f.Parallel < 1 {
 		return errors.New("--parallel must be at least 1")
 	}
@@ -46,8 +46,8 @@ type pushFlags struct {
 	SliceSize byteSize `default:"512MiB" help:"Send a larger history in several pushes."`
 }
 
-func (f *pushFlags) transfer() *transfer.Transfer {
-	return &transfer.Transfer{Force: f.Force, SliceBytes: int64(f.SliceSize)}
+func (f *pushFlags) transfer() *backup.Transfer {
+	return &backup.Transfer{Force: f.Force, SliceBytes: int64(f.SliceSize)}
 }
 
 type byteSize int64
@@ -75,7 +75,7 @@ func (c *importCommand) Run(s *session) error {
 		c.Name, c.Source = "", c.Name
 	}
 	t := c.transfer()
-	return c.run(s, t, "Imported", func() (transfer.Report, error) { return t.Import(s.ctx, c.Name, c.Source) })
+	return c.run(s, t, "Imported", func() (backup.Report, error) { return t.Import(s.ctx, c.Name, c.Source) })
 }
 
 type backupCommand struct {
@@ -86,8 +86,8 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(s *session) error {
-	t := &transfer.Transfer{}
-	return c.run(s, t, "Saved", func() (transfer.Report, error) { return t.Backup(s.ctx, c.Dest, c.Prefix, c.Full) })
+	t := &backup.Transfer{}
+	return c.run(s, t, "Saved", func() (backup.Report, error) { return t.Backup(s.ctx, c.Dest, c.Prefix, c.Full) })
 }
 
 type restoreCommand struct {
@@ -99,5 +99,5 @@ type restoreCommand struct {
 
 func (c *restoreCommand) Run(s *session) error {
 	t := c.transfer()
-	return c.run(s, t, "Restored", func() (transfer.Report, error) { return t.Restore(s.ctx, c.Src, c.Prefix, c.Deleted) })
+	return c.run(s, t, "Restored", func() (backup.Report, error) { return t.Restore(s.ctx, c.Src, c.Prefix, c.Deleted) })
 }

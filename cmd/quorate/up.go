@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"quorate/internal/local"
+	"quorate/internal/dev/local"
 	"quorate/internal/provision"
 )
 

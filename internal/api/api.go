@@ -13,9 +13,10 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/control"
-	"quorate/internal/protocol"
 )
 
 // Prefix starts the path of every request that the API answers.
@@ -30,11 +31,11 @@ var Specification string
 type Repos interface {
 	// Write submits a push that has no pack, after filling in its rules. If it
 	// updates references the pre-receive webhook is asked, whose no is Decided and DENIED.
-	Write(ctx context.Context, repo string, push *protocol.Push) client.Answer
+	Write(ctx context.Context, repo string, push *pb.Push) router.Answer
 	// Refs returns a current state of repo and, from the same snapshot, up to
 	// limit references (hidden ones too) that start with prefix and sort after
 	// after. If the repository does not exist, the state says so.
-	Refs(ctx context.Context, repo, prefix, after string, limit int) (*protocol.State, []*protocol.Ref, error)
+	Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error)
 }
 
 // Nodes asks single nodes. It is a *bulk.Client.
@@ -46,13 +47,13 @@ type Nodes interface {
 // Options is what the API is built on.
 type Options struct {
 	Access  *auth.Access
-	Cluster client.Cluster
+	Cluster router.Cluster
 	Repos   Repos
 	Bulk    Nodes
 	Map     *protocol.Map
 	Control *control.Client
 	// Survey has a node compare itself with its peers now.
-	Survey func(ctx context.Context, node string, survey *protocol.Survey) (client.Survey, error)
+	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }
 
 // Server is the API's http.Handler. It authenticates each request itself.
@@ -79,9 +80,9 @@ func New(o Options) *Server {
 	s.routes = map[string]map[string]route{
 		"repos":                     {"GET": {anyToken, s.listRepos}},
 		repoPath:                    {"GET": {auth.Read, s.show}, "PUT": {auth.Admin, s.create}, "DELETE": {auth.Admin, s.delete}},
-		repoPath + "/-/undelete":    {"POST": {auth.Admin, s.perform(protocol.Op_OP_UNDELETE)}},
-		repoPath + "/-/purge":       {"POST": {auth.Admin, s.perform(protocol.Op_OP_PURGE)}},
-		repoPath + "/-/prune":       {"POST": {auth.Admin, s.perform(protocol.Op_OP_PRUNE)}},
+		repoPath + "/-/undelete":    {"POST": {auth.Admin, s.perform(pb.Op_OP_UNDELETE)}},
+		repoPath + "/-/purge":       {"POST": {auth.Admin, s.perform(pb.Op_OP_PURGE)}},
+		repoPath + "/-/prune":       {"POST": {auth.Admin, s.perform(pb.Op_OP_PRUNE)}},
 		repoPath + "/-/settings":    {"GET": {auth.Admin, s.settings}, "PATCH": {auth.Admin, s.patchSettings}},
 		repoPath + "/-/description": {"GET": {auth.Admin, s.description}},
 		repoPath + "/-/protections": {"PUT": {auth.Admin, s.protect}, "DELETE": {auth.Admin, s.unprotect}},

@@ -17,8 +17,9 @@ import (
 
 	"quorate/internal/auth/authtest"
 	"quorate/internal/bulk"
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 // These tests hold replicas in states that a real cluster leaves at once. The rest are in test/.
@@ -44,21 +45,21 @@ func TestOpenAPIFileHasExactlyTheServersRoutesAndScopes(t *testing.T) {
 
 // history is a repository's states and entries, by position.
 type history struct {
-	states  []*protocol.State
-	entries []*protocol.Entry
+	states  []*pb.State
+	entries []*pb.Entry
 }
 
-func (h *history) add(push *protocol.Push, meta *protocol.Meta) {
-	entry, state := h.states[len(h.states)-1].Next([]*protocol.Voted{{Push: push, Outcome: &protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED, Meta: meta}}}, 0)
+func (h *history) add(push *pb.Push, meta *pb.Meta) {
+	entry, state := protocol.NextEntry(h.states[len(h.states)-1], []*pb.Voted{{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}}}, 0)
 	h.states, h.entries = append(h.states, state), append(h.entries, entry)
 }
 
 // newHistory is a create and then pushes.
 func newHistory(pushes int) *history {
-	h := &history{states: []*protocol.State{nil}}
-	h.add(&protocol.Push{Op: protocol.Op_OP_CREATE}, &protocol.Meta{Generation: 1, Shelf: 1})
+	h := &history{states: []*pb.State{nil}}
+	h.add(&pb.Push{Op: pb.Op_OP_CREATE}, &pb.Meta{Generation: 1, Shelf: 1})
 	for i := range pushes {
-		h.add(&protocol.Push{Updates: []*protocol.Update{{Ref: fmt.Sprint("refs/heads/", i), New: make([]byte, 20)}}}, nil)
+		h.add(&pb.Push{Updates: []*pb.Update{{Ref: fmt.Sprint("refs/heads/", i), New: make([]byte, 20)}}}, nil)
 	}
 	return h
 }
@@ -70,27 +71,29 @@ type world struct {
 	groups *protocol.Map
 	repos  map[string]*history
 	// held is what each node has. A node that is absent is down.
-	held map[string]map[string]*protocol.State
+	held map[string]map[string]*pb.State
 	// hidden is how many of the newest entries Locate does not yet see.
 	hidden, trimmed uint64
 	fault           map[string]string
-	answer          client.Answer
+	answer          router.Answer
 }
 
 func newWorld(t *testing.T, nodes int) *world {
-	w := &world{T: t, groups: protocol.NewMap(64), repos: map[string]*history{}, held: map[string]map[string]*protocol.State{}}
+	w := &world{T: t, groups: protocol.NewMap(64), repos: map[string]*history{}, held: map[string]map[string]*pb.State{}}
 	for group := range 64 {
-		config := &protocol.Config{Group: uint32(group), Version: 1}
+		config := &pb.Config{Group: uint32(group), Version: 1}
 		for i := range 3 {
 			node := fmt.Sprint("node", (group+i)%nodes+1)
-			config.Members, w.held[node] = append(config.Members, &protocol.Member{Node: node}), map[string]*protocol.State{}
+			config.Members, w.held[node] = append(config.Members, &pb.Member{Node: node}), map[string]*pb.State{}
 		}
 		w.groups.Learn(config)
 	}
 	return w
 }
 
-func (w *world) nodes(repo string) []string { return w.groups.Config(w.groups.Group(repo)).Nodes() }
+func (w *world) nodes(repo string) []string {
+	return protocol.NodesOf(w.groups.Config(w.groups.Group(repo)))
+}
 
 func (w *world) put(repo string, h *history) {
 	w.repos[repo] = h
@@ -99,27 +102,27 @@ func (w *world) put(repo string, h *history) {
 	}
 }
 
-func (w *world) Push(string, *protocol.Push, []byte) client.Answer           { return w.answer }
-func (w *world) Write(context.Context, string, *protocol.Push) client.Answer { return w.answer }
+func (w *world) Push(string, *pb.Push, []byte) router.Answer           { return w.answer }
+func (w *world) Write(context.Context, string, *pb.Push) router.Answer { return w.answer }
 
-func (w *world) Locate(_ context.Context, repo string, _ *protocol.Read) (client.Place, error) {
-	return client.Place{Repo: repo, Position: uint64(len(w.repos[repo].entries)) - w.hidden, Nodes: w.nodes(repo)}, nil
+func (w *world) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
+	return router.Place{Repo: repo, Position: uint64(len(w.repos[repo].entries)) - w.hidden, Nodes: w.nodes(repo)}, nil
 }
 
-func (w *world) Read(_ context.Context, place client.Place, read *protocol.Read) (*protocol.Reading, error) {
+func (w *world) Read(_ context.Context, place router.Place, read *pb.Read) (*pb.Reading, error) {
 	h := w.repos[place.Repo]
-	reading := &protocol.Reading{State: h.states[place.Position]}
+	reading := &pb.Reading{State: h.states[place.Position]}
 	if ask := read.GetEntries(); ask != nil && ask.After < w.trimmed {
-		return nil, client.ErrTrimmed
+		return nil, router.ErrTrimmed
 	} else if ask != nil {
 		reading.Entries = h.entries[ask.After:min(ask.After+uint64(ask.Limit), place.Position)]
 	}
 	return reading, nil
 }
 
-func (w *world) Inspect(_ context.Context, repo string) (inspection client.Inspection, _ error) {
+func (w *world) Inspect(_ context.Context, repo string) (inspection router.Inspection, _ error) {
 	for _, node := range w.nodes(repo) {
-		inspection.Replicas = append(inspection.Replicas, client.Replica{Node: node, Down: w.held[node] == nil, State: w.held[node][repo]})
+		inspection.Replicas = append(inspection.Replicas, router.Replica{Node: node, Down: w.held[node] == nil, State: w.held[node][repo]})
 	}
 	return inspection, nil
 }
@@ -129,7 +132,7 @@ func (w *world) ListRepos(_ context.Context, node string, l bulk.Listing) (page 
 		return nil, errors.New("down")
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.held[node])) {
-		if state := w.held[node][name]; name > l.After && state.Exists() != l.Deleted && len(page) < l.Limit {
+		if state := w.held[node][name]; name > l.After && protocol.Exists(state) != l.Deleted && len(page) < l.Limit {
 			page = append(page, bulk.Listed{Repo: name, State: state})
 		}
 	}
@@ -178,10 +181,10 @@ func TestListMissesNothingWhenOneGroupHoldsARunOfNames(t *testing.T) {
 
 func TestListIsNotMisledByAStaleReplica(t *testing.T) {
 	w, gone := newWorld(t, 3), newHistory(0)
-	gone.add(&protocol.Push{Op: protocol.Op_OP_DELETE}, &protocol.Meta{Generation: 1, Shelf: 1, DeletedMs: 1})
+	gone.add(&pb.Push{Op: pb.Op_OP_DELETE}, &pb.Meta{Generation: 1, Shelf: 1, DeletedMs: 1})
 	w.put("gone", gone)
 	w.put("new", newHistory(0))
-	w.held["node1"] = map[string]*protocol.State{"gone": gone.states[1]}
+	w.held["node1"] = map[string]*pb.State{"gone": gone.states[1]}
 	delete(w.held, "node2")
 	require.Equal(t, []string{"new"}, w.list(1))
 
@@ -210,12 +213,12 @@ func TestShowCallsAReplicaStaleThatDoesNotKnowItYet(t *testing.T) {
 func TestVerifyComparesEachReplicaAtItsOwnPosition(t *testing.T) {
 	h, fork := newHistory(3), newHistory(1)
 	for range 2 {
-		fork.add(&protocol.Push{Updates: []*protocol.Update{{Ref: "refs/heads/other", New: make([]byte, 20)}}}, nil)
+		fork.add(&pb.Push{Updates: []*pb.Update{{Ref: "refs/heads/other", New: make([]byte, 20)}}}, nil)
 	}
 	altered := h.states[3].CloneVT()
 	altered.Digest = fork.states[3].Digest
 	for name, c := range map[string]struct {
-		held        *protocol.State
+		held        *pb.State
 		fault, want string
 	}{
 		"equal":               {h.states[3], "", Current},
@@ -238,8 +241,8 @@ func TestVerifyComparesEachReplicaAtItsOwnPosition(t *testing.T) {
 
 func TestRefusedAndUnknownWritesAreToldApart(t *testing.T) {
 	w := newWorld(t, 3)
-	for status, code := range map[client.Status]int{client.Refused: http.StatusServiceUnavailable, client.Unknown: http.StatusGatewayTimeout} {
-		w.answer = client.Answer{Status: status, Reason: "no quorum: two nodes are down"}
+	for status, code := range map[router.Status]int{router.Refused: http.StatusServiceUnavailable, router.Unknown: http.StatusGatewayTimeout} {
+		w.answer = router.Answer{Status: status, Reason: "no quorum: two nodes are down"}
 		e := ask[Error](w, "POST repos/a/-/refs", `{"updates": [{"ref": "refs/heads/main", "new": ""}]}`, code)
 		require.Contains(t, e.Message, w.answer.Reason)
 	}

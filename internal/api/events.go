@@ -8,9 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 // pageUpdates ends a page early, so that a run of huge pushes cannot fill memory.
@@ -36,17 +37,17 @@ type EventPage struct {
 }
 
 // EventsOf returns the events of an entry: those that changed references or, with all, every one.
-func EventsOf(entry *protocol.Entry, format protocol.ObjectFormat, all bool) (events []Event) {
+func EventsOf(entry *pb.Entry, format pb.ObjectFormat, all bool) (events []Event) {
 	size := git.Format(format).Size()
 	for _, v := range entry.Pushes {
 		event := Event{
 			Position: entry.Position, Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
 			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
 		}
-		for _, u := range v.Applied() {
+		for _, u := range protocol.AppliedUpdates(v) {
 			event.Updates = append(event.Updates, Update{u.Ref, hexID(u.Old, size), new(hexID(u.New, size))})
 		}
-		audited := all && v.Outcome.Verdict == protocol.Verdict_ACCEPTED && v.Push.Op != protocol.Op_OP_DELIVERED
+		audited := all && v.Outcome.Verdict == pb.Verdict_ACCEPTED && v.Push.Op != pb.Op_OP_DELIVERED
 		if len(event.Updates) > 0 || audited {
 			events = append(events, event)
 		}
@@ -82,8 +83,8 @@ func (s *Server) events(c *call) error {
 	updates := 0
 	room := func() bool { return page.Next < state.Position && len(page.Events) < limit && updates < pageUpdates }
 	for room() {
-		entries, err := client.Entries(c.Context(), s.Cluster, place, page.Next, min(uint64(limit), state.Position-page.Next))
-		if errors.Is(err, client.ErrTrimmed) {
+		entries, err := router.Entries(c.Context(), s.Cluster, place, page.Next, min(uint64(limit), state.Position-page.Next))
+		if errors.Is(err, router.ErrTrimmed) {
 			return s.trimmed(c.Context(), place, page.Next)
 		} else if err != nil {
 			return err
@@ -102,8 +103,8 @@ func (s *Server) events(c *call) error {
 }
 
 // trimmed tells a reader where history begins, which is past gone.
-func (s *Server) trimmed(ctx context.Context, place client.Place, gone uint64) error {
-	last, err := client.LastTrimmed(ctx, s.Cluster, place, gone)
+func (s *Server) trimmed(ctx context.Context, place router.Place, gone uint64) error {
+	last, err := router.LastTrimmed(ctx, s.Cluster, place, gone)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"quorate/internal/bulk"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/control"
-	"quorate/internal/protocol"
 )
 
 // NodesRequest names nodes to drain, undrain or remove.

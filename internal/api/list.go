@@ -13,7 +13,8 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -61,7 +62,7 @@ func (s *Server) listRepos(c *call) error {
 		return err
 	}
 	for i, state := range states {
-		if state.GetPosition() > 0 && state.Exists() != deleted {
+		if state.GetPosition() > 0 && protocol.Exists(state) != deleted {
 			page.Repos = append(page.Repos, summarize(names[i], state))
 		}
 	}
@@ -69,17 +70,17 @@ func (s *Server) listRepos(c *call) error {
 }
 
 // listings has, for each node that answered, the repositories that it listed.
-type listings map[string]map[string]*protocol.State
+type listings map[string]map[string]*pb.State
 
 // gather asks every node, and succeeds if a majority of every group answers.
 // A node with a full page has told nothing past its last name: horizon is the least of those.
 func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers listings, horizon string, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	configs, nodes := make([]*protocol.Config, s.Map.Groups()), map[string]bool{}
+	configs, nodes := make([]*pb.Config, s.Map.Groups()), map[string]bool{}
 	for group := range configs {
 		configs[group] = s.Map.Config(uint32(group))
-		for _, node := range configs[group].Nodes() {
+		for _, node := range protocol.NodesOf(configs[group]) {
 			nodes[node] = true
 		}
 	}
@@ -99,13 +100,13 @@ func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers list
 		}()
 	}
 	answers = listings{}
-	answered := func(m *protocol.Member) bool { return answers[m.Node] != nil }
+	answered := func(m *pb.Member) bool { return answers[m.Node] != nil }
 	for range nodes {
 		a := <-arrivals
 		if a.err != nil {
 			continue
 		}
-		answers[a.node] = map[string]*protocol.State{}
+		answers[a.node] = map[string]*pb.State{}
 		for _, listed := range a.repos {
 			answers[a.node][listed.Repo] = listed.State
 		}
@@ -113,7 +114,7 @@ func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers list
 			horizon = a.repos[n-1].Repo
 		}
 		if len(configs) > 0 {
-			for len(configs) > 0 && configs[0].Majority(answered) {
+			for len(configs) > 0 && protocol.HasMajority(configs[0], answered) {
 				configs = configs[1:]
 			}
 			if len(configs) == 0 {
@@ -143,13 +144,13 @@ func (l listings) names(horizon string) []string {
 
 // settle returns the state of each name. Where a member that answered did not
 // list it, the member is either behind or ahead, and only a read can tell which.
-func (s *Server) settle(ctx context.Context, answers listings, names []string) ([]*protocol.State, error) {
-	states := make([]*protocol.State, len(names))
+func (s *Server) settle(ctx context.Context, answers listings, names []string) ([]*pb.State, error) {
+	states := make([]*pb.State, len(names))
 	var reads errgroup.Group
 	reads.SetLimit(listReads)
 	for i, name := range names {
 		agreed := true
-		for _, node := range s.Map.Config(s.Map.Group(name)).Nodes() {
+		for _, node := range protocol.NodesOf(s.Map.Config(s.Map.Group(name))) {
 			if repos := answers[node]; repos != nil && repos[name] == nil {
 				agreed = false
 			} else if repos[name].GetPosition() > states[i].GetPosition() {

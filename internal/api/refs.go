@@ -7,8 +7,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 // rawCursor marks a cursor in hexadecimal, for a name that JSON would alter. No name has a colon.
@@ -45,9 +46,9 @@ type UpdateRequest struct {
 }
 
 // readable refuses to show the contents of a repository that is absent, or blocked to the caller.
-func (c *call) readable(state *protocol.State) error {
+func (c *call) readable(state *pb.State) error {
 	switch {
-	case !state.Exists():
+	case !protocol.Exists(state):
 		return errNoRepo
 	case state.Meta.GetSettings().GetBlocked() && !c.admin():
 		return problem(http.StatusForbidden, "the repository is blocked")
@@ -94,9 +95,9 @@ func (s *Server) updateRefs(c *call) error {
 		return err
 	}
 	// Hidden references are the forge's. Whoever may only push gets no further here than with Git.
-	push := &protocol.Push{Op: protocol.Op_OP_PUSH}
+	push := &pb.Push{Op: pb.Op_OP_PUSH}
 	if c.admin() {
-		push.Op = protocol.Op_OP_UPDATE
+		push.Op = pb.Op_OP_UPDATE
 	}
 	if push.Updates, err = parseUpdates(request.Updates); err != nil {
 		return err
@@ -111,7 +112,7 @@ func (s *Server) updateRefs(c *call) error {
 	return reply(c, http.StatusOK, written)
 }
 
-func parseUpdates(updates []Update) (parsed []*protocol.Update, err error) {
+func parseUpdates(updates []Update) (parsed []*pb.Update, err error) {
 	if len(updates) == 0 {
 		return nil, invalid("updates must name at least one reference")
 	}
@@ -127,7 +128,7 @@ func parseUpdates(updates []Update) (parsed []*protocol.Update, err error) {
 		if !fromOK || !toOK {
 			return nil, invalid("updates[%d]: old and new must be full object ids in hexadecimal", i)
 		}
-		parsed = append(parsed, &protocol.Update{Ref: u.Ref, Old: from, New: to})
+		parsed = append(parsed, &pb.Update{Ref: u.Ref, Old: from, New: to})
 	}
 	return parsed, nil
 }
@@ -152,7 +153,7 @@ func hexID(id []byte, size int) string {
 }
 
 // idBytes returns the size of the ids in updates.
-func idBytes(updates []*protocol.Update) int {
+func idBytes(updates []*pb.Update) int {
 	size := git.SHA1.Size()
 	for _, u := range updates {
 		size = max(size, len(u.Old), len(u.New))

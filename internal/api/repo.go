@@ -10,9 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -74,7 +75,7 @@ const (
 	Damaged = "damaged"
 )
 
-func summarize(name string, state *protocol.State) Summary {
+func summarize(name string, state *pb.State) Summary {
 	meta := state.GetMeta()
 	summary := Summary{
 		Name: name, Generation: meta.GetGeneration(), Head: meta.GetHead(),
@@ -86,8 +87,8 @@ func summarize(name string, state *protocol.State) Summary {
 	return summary
 }
 
-func (s *Server) state(ctx context.Context, repo string) (*protocol.State, client.Place, error) {
-	return client.Current(ctx, s.Cluster, repo)
+func (s *Server) state(ctx context.Context, repo string) (*pb.State, router.Place, error) {
+	return router.Current(ctx, s.Cluster, repo)
 }
 
 func (s *Server) create(c *call) error {
@@ -95,24 +96,24 @@ func (s *Server) create(c *call) error {
 	if err != nil {
 		return err
 	}
-	meta := &protocol.Meta{Settings: &protocol.Settings{Landing: request.Landing}}
+	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing}}
 	if meta.Head, err = head(cmp.Or(request.DefaultBranch, "main")); err != nil {
 		return err
 	}
 	switch request.ObjectFormat {
 	case "", git.SHA1.String():
 	case git.SHA256.String():
-		meta.Format = protocol.ObjectFormat_SHA256
+		meta.Format = pb.ObjectFormat_SHA256
 	default:
 		return invalid(`object_format must be "sha1" or "sha256"`)
 	}
-	push := &protocol.Push{Op: protocol.Op_OP_CREATE, Meta: meta}
+	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
 	answer, err := s.submit(c, push)
 	if err != nil {
 		return err
 	}
-	status, state := http.StatusCreated, &protocol.State{Position: answer.Position, Meta: answer.Outcome.Meta}
-	if answer.Outcome.Verdict == protocol.Verdict_EXISTS {
+	status, state := http.StatusCreated, &pb.State{Position: answer.Position, Meta: answer.Outcome.Meta}
+	if answer.Outcome.Verdict == pb.Verdict_EXISTS {
 		status = http.StatusOK
 		state, _, err = s.state(c.Context(), c.repo)
 	} else {
@@ -135,19 +136,19 @@ func head(branch string) (string, error) {
 }
 
 // tag gives the value that If-Match takes.
-func (c *call) tag(state *protocol.State) {
+func (c *call) tag(state *pb.State) {
 	c.w.Header().Set("ETag", fmt.Sprintf(`"%d"`, state.GetMeta().GetGeneration()))
 }
 
 func (s *Server) delete(c *call) error {
-	_, err := s.write(c, &protocol.Push{Op: protocol.Op_OP_DELETE})
+	_, err := s.write(c, &pb.Push{Op: pb.Op_OP_DELETE})
 	return c.done(err)
 }
 
 // perform returns the endpoint of an operation that takes no arguments.
-func (s *Server) perform(op protocol.Op) func(*call) error {
+func (s *Server) perform(op pb.Op) func(*call) error {
 	return func(c *call) error {
-		_, err := s.write(c, &protocol.Push{Op: op})
+		_, err := s.write(c, &pb.Push{Op: op})
 		return c.done(err)
 	}
 }
@@ -156,7 +157,7 @@ func (s *Server) show(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), showPatience)
 	defer cancel()
 	state, _, doubt := s.state(ctx, c.repo)
-	if doubt == nil && !state.Exists() {
+	if doubt == nil && !protocol.Exists(state) {
 		return errNoRepo
 	}
 	inspection, err := s.inspect(c.Context(), c.repo, state.GetPosition())
@@ -177,7 +178,7 @@ func (s *Server) show(c *call) error {
 		}
 		repo.Replicas = append(repo.Replicas, replica)
 	}
-	if !state.Exists() {
+	if !protocol.Exists(state) {
 		return doubt
 	}
 	slices.SortFunc(repo.Replicas, func(a, b Replica) int { return strings.Compare(a.Node, b.Node) })
@@ -186,13 +187,13 @@ func (s *Server) show(c *call) error {
 	return reply(c, http.StatusOK, repo)
 }
 
-func describe(node string, state *protocol.State) Replica {
+func describe(node string, state *pb.State) Replica {
 	return Replica{Node: node, State: Current, Position: state.GetPosition(), Digest: hex.EncodeToString(state.GetDigest())}
 }
 
 // inspect gives replicas that think themselves current a moment to reach position.
-func (s *Server) inspect(ctx context.Context, repo string, position uint64) (client.Inspection, error) {
-	lagging := func(r client.Replica) bool { return !r.Down && !r.Stale && r.State.GetPosition() < position }
+func (s *Server) inspect(ctx context.Context, repo string, position uint64) (router.Inspection, error) {
+	lagging := func(r router.Replica) bool { return !r.Down && !r.Stale && r.State.GetPosition() < position }
 	for pause := publishLag / 64; ; pause *= 2 {
 		inspection, err := s.Cluster.Inspect(ctx, repo)
 		if err != nil || pause >= publishLag || !slices.ContainsFunc(inspection.Replicas, lagging) {

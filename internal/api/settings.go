@@ -7,8 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -45,8 +46,8 @@ type Webhook struct {
 	Secret string `json:"secret,omitempty"`
 }
 
-func describeSettings(meta *protocol.Meta) Settings {
-	s := cmp.Or(meta.Settings, &protocol.Settings{})
+func describeSettings(meta *pb.Meta) Settings {
+	s := cmp.Or(meta.Settings, &pb.Settings{})
 	protections := []Protection{}
 	for _, p := range s.Protections {
 		protections = append(protections, Protection{p.Pattern, p.NoForce, p.NoDelete, p.Pushers})
@@ -64,7 +65,7 @@ func (s *Server) settings(c *call) error {
 	if err != nil {
 		return err
 	}
-	if !state.Exists() {
+	if !protocol.Exists(state) {
 		return errNoRepo
 	}
 	c.tag(state)
@@ -84,11 +85,11 @@ func (s *Server) protect(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.configure(c, func(change *protocol.Meta) error { return rule.addTo(change.Settings) })
+	return s.configure(c, func(change *pb.Meta) error { return rule.addTo(change.Settings) })
 }
 
 func (s *Server) unprotect(c *call) error {
-	return s.configure(c, func(change *protocol.Meta) error {
+	return s.configure(c, func(change *pb.Meta) error {
 		if !removeProtection(change.Settings, c.query("pattern")) {
 			return problem(http.StatusNotFound, "no protection rule has that pattern")
 		}
@@ -97,7 +98,7 @@ func (s *Server) unprotect(c *call) error {
 }
 
 // configure has edit change a copy of the present settings, and swaps it in. If they changed meanwhile, it starts again.
-func (s *Server) configure(c *call, edit func(change *protocol.Meta) error) error {
+func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 	generation, err := c.generation()
 	if err != nil {
 		return err
@@ -107,11 +108,11 @@ func (s *Server) configure(c *call, edit func(change *protocol.Meta) error) erro
 		if err != nil {
 			return err
 		}
-		if !state.Exists() {
+		if !protocol.Exists(state) {
 			return errNoRepo
 		}
-		old := cmp.Or(state.Meta.Settings, &protocol.Settings{})
-		change := &protocol.Meta{Settings: old.CloneVT()}
+		old := cmp.Or(state.Meta.Settings, &pb.Settings{})
+		change := &pb.Meta{Settings: old.CloneVT()}
 		if err := edit(change); err != nil {
 			return err
 		}
@@ -119,12 +120,12 @@ func (s *Server) configure(c *call, edit func(change *protocol.Meta) error) erro
 			return invalid("the settings would be larger than %d bytes", maxSettingsBytes)
 		}
 		generation = cmp.Or(generation, state.Meta.Generation)
-		push := &protocol.Push{Op: protocol.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old}
+		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old}
 		answer, err := s.submit(c, push)
 		if err != nil {
 			return err
 		}
-		if answer.Outcome.Verdict == protocol.Verdict_STALE {
+		if answer.Outcome.Verdict == pb.Verdict_STALE {
 			continue
 		}
 		if err := rejection(push, answer.Outcome); err != nil {
@@ -135,7 +136,7 @@ func (s *Server) configure(c *call, edit func(change *protocol.Meta) error) erro
 	return problem(http.StatusServiceUnavailable, "busy: the settings keep changing")
 }
 
-func (patch Settings) apply(change *protocol.Meta) (err error) {
+func (patch Settings) apply(change *pb.Meta) (err error) {
 	s := change.Settings
 	if patch.DefaultBranch != nil {
 		if change.Head, err = head(*patch.DefaultBranch); err != nil {
@@ -166,7 +167,7 @@ func (patch Settings) apply(change *protocol.Meta) (err error) {
 }
 
 // addTo adds the rule, in place of any with its pattern.
-func (p Protection) addTo(s *protocol.Settings) error {
+func (p Protection) addTo(s *pb.Settings) error {
 	switch {
 	case !git.ValidRefName(strings.ReplaceAll(p.Pattern, "*", "x")):
 		return invalid("a protection's pattern must be a reference's full name, with * for any run of characters, such as refs/heads/release/*")
@@ -176,18 +177,18 @@ func (p Protection) addTo(s *protocol.Settings) error {
 		return invalid("a repository has at most %d protection rules", MaxPage)
 	}
 	removeProtection(s, p.Pattern)
-	s.Protections = append(s.Protections, &protocol.Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
+	s.Protections = append(s.Protections, &pb.Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
 	return nil
 }
 
-func removeProtection(s *protocol.Settings, pattern string) (found bool) {
+func removeProtection(s *pb.Settings, pattern string) (found bool) {
 	before := len(s.Protections)
-	s.Protections = slices.DeleteFunc(s.Protections, func(p *protocol.Protection) bool { return p.Pattern == pattern })
+	s.Protections = slices.DeleteFunc(s.Protections, func(p *pb.Protection) bool { return p.Pattern == pattern })
 	return len(s.Protections) < before
 }
 
 // replace applies a requested webhook, if there is one. The secret stays as long as the URL does.
-func (w *Webhook) replace(hook **protocol.Webhook) error {
+func (w *Webhook) replace(hook **pb.Webhook) error {
 	if w == nil {
 		return nil
 	}
@@ -208,6 +209,6 @@ func (w *Webhook) replace(hook **protocol.Webhook) error {
 	if secret == "" {
 		return invalid("a webhook needs a secret, with which its calls are signed")
 	}
-	*hook = &protocol.Webhook{Url: w.URL, Secret: secret}
+	*hook = &pb.Webhook{Url: w.URL, Secret: secret}
 	return nil
 }

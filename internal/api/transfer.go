@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"quorate/internal/auth"
+	"quorate/internal/consensus/protocol"
 )
 
 const (
@@ -35,7 +36,7 @@ func (s *Server) description(c *call) error {
 	if err != nil {
 		return err
 	}
-	if !state.Exists() {
+	if !protocol.Exists(state) {
 		return errNoRepo
 	}
 	d := Description{summarize(c.repo, state), hex.EncodeToString(state.Id), describeSettings(state.Meta)}

@@ -11,8 +11,9 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 // Verification is what each replica of a repository found when it checked itself.
@@ -88,8 +89,8 @@ type audit struct {
 	Verification
 	err error
 	// committed is the state when the verification began.
-	committed *protocol.State
-	place     client.Place
+	committed *pb.State
+	place     router.Place
 }
 
 // audit verifies repositories with one request to each of their nodes.
@@ -160,7 +161,7 @@ func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 }
 
 // compare judges what a node found in itself by what was committed when the verification began.
-func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place client.Place, committed *protocol.State) Finding {
+func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place router.Place, committed *pb.State) Finding {
 	finding := func(state, fault string) Finding {
 		f := Finding{describe(node, found.State), fault}
 		f.State = state
@@ -175,14 +176,14 @@ func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, 
 	case position > committed.Position:
 		// Pushes went on meanwhile. Another replica's history says what this one should hold.
 		place.Position, place.Nodes = position, slices.DeleteFunc(slices.Clone(place.Nodes), func(n string) bool { return n == node && len(place.Nodes) > 1 })
-		entries, err := client.Entries(ctx, s.Cluster, place, position-1, 1)
+		entries, err := router.Entries(ctx, s.Cluster, place, position-1, 1)
 		if err != nil {
 			return finding(Stale, fmt.Sprintf("no other replica confirms position %d: %v", position, err))
 		}
 		id = entries[0].Id
 	}
 	// The id seals the digest, which the node has just recomputed from its references.
-	if !found.State.Sealed() || !bytes.Equal(found.State.Id, id) {
+	if !protocol.IsSealed(found.State) || !bytes.Equal(found.State.Id, id) {
 		return finding(Damaged, "it differs from the others")
 	}
 	return finding(Current, "")

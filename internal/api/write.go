@@ -6,8 +6,8 @@ import (
 	"encoding/hex"
 	"net/http"
 
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 const maxKeyBytes = 255
@@ -19,18 +19,18 @@ type Written struct {
 }
 
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
-func (s *Server) submit(c *call, push *protocol.Push) (client.Answer, error) {
+func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
 	push.Pusher = c.token.Subject
 	if push.Generation == 0 {
 		var err error
 		if push.Generation, err = c.generation(); err != nil {
-			return client.Answer{}, err
+			return router.Answer{}, err
 		}
 	}
 	switch answer := s.Repos.Write(c.Context(), c.repo, push); answer.Status {
-	case client.Decided:
+	case router.Decided:
 		return answer, nil
-	case client.Refused:
+	case router.Refused:
 		return answer, problem(http.StatusServiceUnavailable, "%s", answer.Reason)
 	default:
 		return answer, problem(http.StatusGatewayTimeout, "unknown outcome: it applies whole or not at all (%s)", answer.Reason)
@@ -38,7 +38,7 @@ func (s *Server) submit(c *call, push *protocol.Push) (client.Answer, error) {
 }
 
 // write is submit for a write whose every rejection is an error.
-func (s *Server) write(c *call, push *protocol.Push) (Written, error) {
+func (s *Server) write(c *call, push *pb.Push) (Written, error) {
 	answer, err := s.submit(c, push)
 	if err != nil {
 		return Written{}, err
@@ -47,7 +47,7 @@ func (s *Server) write(c *call, push *protocol.Push) (Written, error) {
 }
 
 // rejection returns nil for an outcome that is ACCEPTED.
-func rejection(push *protocol.Push, o *protocol.Outcome) error {
+func rejection(push *pb.Push, o *pb.Outcome) error {
 	reason := func(usual string) string {
 		if o.Ref != "" {
 			return o.Ref + ": " + cmp.Or(o.Reason, usual)
@@ -55,25 +55,25 @@ func rejection(push *protocol.Push, o *protocol.Outcome) error {
 		return cmp.Or(o.Reason, usual)
 	}
 	switch o.Verdict {
-	case protocol.Verdict_ACCEPTED:
+	case pb.Verdict_ACCEPTED:
 		return nil
-	case protocol.Verdict_NO_REPOSITORY:
+	case pb.Verdict_NO_REPOSITORY:
 		return errNoRepo
-	case protocol.Verdict_WRONG_GENERATION:
+	case pb.Verdict_WRONG_GENERATION:
 		return errGeneration
-	case protocol.Verdict_STALE:
+	case pb.Verdict_STALE:
 		e := problem(http.StatusConflict, "stale info: a reference did not hold the expected value")
 		for _, ref := range o.Seen {
 			e.Refs = append(e.Refs, Ref{Ref: ref.Name, ID: hexID(ref.Id, idBytes(push.Updates))})
 		}
 		return e
-	case protocol.Verdict_EXISTS:
+	case pb.Verdict_EXISTS:
 		return problem(http.StatusConflict, "%s", reason("the repository exists"))
-	case protocol.Verdict_NAME_CLASH, protocol.Verdict_CONFLICT:
+	case pb.Verdict_NAME_CLASH, pb.Verdict_CONFLICT:
 		return problem(http.StatusConflict, "%s", reason("it conflicts with what is there"))
-	case protocol.Verdict_DENIED:
+	case pb.Verdict_DENIED:
 		return problem(http.StatusForbidden, "%s", reason("a setting forbids it"))
-	case protocol.Verdict_MISSING_OBJECT:
+	case pb.Verdict_MISSING_OBJECT:
 		return problem(http.StatusUnprocessableEntity, "%s", reason("the repository lacks that object"))
 	default:
 		return invalid("%s", reason("invalid request"))

@@ -8,7 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
 )
 
 // Scope is how much may be done. Each includes those before it.

@@ -7,7 +7,7 @@ import (
 	"context"
 	"errors"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // Replica is what a Server needs of its node's replica.
@@ -39,7 +39,7 @@ type Upload struct {
 // Verified is one replica's state, and what is wrong with it.
 type Verified struct {
 	Repo  string
-	State *protocol.State
+	State *pb.State
 	// Fault is empty if the replica is sound.
 	Fault string
 }
@@ -57,7 +57,7 @@ type Listing struct {
 // Listed is one repository of a listing. Its state lacks the settings.
 type Listed struct {
 	Repo  string
-	State *protocol.State
+	State *pb.State
 }
 
 var (

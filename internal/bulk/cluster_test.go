@@ -17,10 +17,11 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 	"quorate/internal/transport"
 )
@@ -39,7 +40,7 @@ type cluster struct {
 	work    *gittest.Repo
 	a, b, c *node
 	nodes   []*node
-	config  *protocol.Config
+	config  *pb.Config
 	gateway *Client
 }
 
@@ -93,7 +94,7 @@ func (c *meteredConn) Write(p []byte) (int, error) {
 const unlimited = 1 << 60
 
 func newCluster(t *testing.T, format git.Format, adjust ...func(*ServerOptions)) *cluster {
-	c := &cluster{t: t, work: gittest.New(t, format), config: &protocol.Config{}}
+	c := &cluster{t: t, work: gittest.New(t, format), config: &pb.Config{}}
 	ca := authtest.NewCA(t)
 	var addresses sync.Map
 	client := func(name string, role auth.Role) *Client {
@@ -131,7 +132,7 @@ func newCluster(t *testing.T, format git.Format, adjust ...func(*ServerOptions))
 
 		n.peers = client(name, auth.Node).Peers(n.store).(*peers)
 		c.nodes = append(c.nodes, n)
-		c.config.Members = append(c.config.Members, &protocol.Member{Node: name, Disk: uint64(i + 1)})
+		c.config.Members = append(c.config.Members, &pb.Member{Node: name, Disk: uint64(i + 1)})
 	}
 	c.a, c.b, c.c = c.nodes[0], c.nodes[1], c.nodes[2]
 	c.gateway = client("gateway", auth.Gateway)
@@ -139,23 +140,23 @@ func newCluster(t *testing.T, format git.Format, adjust ...func(*ServerOptions))
 	return c
 }
 
-func (c *cluster) meta(generation uint64) *protocol.Meta {
-	return &protocol.Meta{Generation: generation, Shelf: generation, Format: protocol.ObjectFormat(c.work.Format), Head: main}
+func (c *cluster) meta(generation uint64) *pb.Meta {
+	return &pb.Meta{Generation: generation, Shelf: generation, Format: pb.ObjectFormat(c.work.Format), Head: main}
 }
 
-func (c *cluster) row(n *node) *protocol.Row {
+func (c *cluster) row(n *node) *pb.Row {
 	row, err := n.store.Row(repo)
 	require.NoError(c.t, err)
 	return row
 }
 
-func (c *cluster) setMeta(name string, meta *protocol.Meta, on ...*node) {
-	c.publish(name, &protocol.Push{Op: protocol.Op_OP_CREATE}, &protocol.Outcome{Meta: meta}, nil, on)
+func (c *cluster) setMeta(name string, meta *pb.Meta, on ...*node) {
+	c.publish(name, &pb.Push{Op: pb.Op_OP_CREATE}, &pb.Outcome{Meta: meta}, nil, on)
 }
 
-func (c *cluster) publish(name string, push *protocol.Push, outcome *protocol.Outcome, pack []byte, on []*node) {
-	push.Id, push.TimeMs, outcome.Verdict = []byte(rand.Text()), time.Now().UnixMilli(), protocol.Verdict_ACCEPTED
-	voted := []*protocol.Voted{{Push: push, Outcome: outcome, Vote: protocol.VoteOn(name, 0, push, outcome)}}
+func (c *cluster) publish(name string, push *pb.Push, outcome *pb.Outcome, pack []byte, on []*node) {
+	push.Id, push.TimeMs, outcome.Verdict = []byte(rand.Text()), time.Now().UnixMilli(), pb.Verdict_ACCEPTED
+	voted := []*pb.Voted{{Push: push, Outcome: outcome, Vote: protocol.VoteOn(name, 0, push, outcome)}}
 	for _, n := range on {
 		view, err := n.store.View(name)
 		require.NoError(c.t, err)
@@ -164,7 +165,7 @@ func (c *cluster) publish(name string, push *protocol.Push, outcome *protocol.Ou
 			checked, err = view.Check(push, pack, nil)
 			require.NoError(c.t, err)
 		}
-		entry, state := view.Row().GetState().Next(voted, push.TimeMs)
+		entry, state := protocol.NextEntry(view.Row().GetState(), voted, push.TimeMs)
 		view.Close()
 		require.NoError(c.t, n.store.Publish(name, state, entry, []replica.Checked{checked}))
 	}
@@ -183,10 +184,10 @@ func (c *cluster) push(ref string, on ...*node) {
 	}
 	pack, id := c.work.Pack(revisions...), c.work.ID(ref)
 	push := pushOf(pack)
-	push.Updates = []*protocol.Update{{Ref: ref, Old: old, New: id.Bytes()}}
-	outcome := &protocol.Outcome{}
+	push.Updates = []*pb.Update{{Ref: ref, Old: old, New: id.Bytes()}}
+	outcome := &pb.Outcome{}
 	if peeled := c.work.ID(ref + "^{}"); peeled != id {
-		outcome.Tags = []*protocol.Ref{{Name: ref, Id: id.Bytes(), Peeled: peeled.Bytes()}}
+		outcome.Tags = []*pb.Ref{{Name: ref, Id: id.Bytes(), Peeled: peeled.Bytes()}}
 	}
 	if push.Pack.Staged = len(pack) > protocol.MaxInlinePackBytes; push.Pack.Staged {
 		for _, n := range on {
@@ -197,8 +198,8 @@ func (c *cluster) push(ref string, on ...*node) {
 	c.publish(repo, push, outcome, pack, on)
 }
 
-func pushOf(pack []byte) *protocol.Push {
-	push := &protocol.Push{Pack: protocol.InlinePack(pack), Rules: &protocol.Rules{Version: protocol.RulesVersion}}
+func pushOf(pack []byte) *pb.Push {
+	push := &pb.Push{Pack: protocol.InlinePack(pack), Rules: &pb.Rules{Version: protocol.RulesVersion}}
 	push.Pack.Staged = true
 	return push
 }
@@ -237,9 +238,9 @@ func (c *cluster) spoil(n *node) {
 // alterRef changes a reference, but not the digest.
 func (c *cluster) alterRef(n *node) {
 	old := c.row(n).State
-	voted := []*protocol.Voted{{Push: &protocol.Push{Id: []byte("x")}, Outcome: &protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED}}}
-	entry, state := old.Next(voted, time.Now().UnixMilli())
-	voted[0].Push.Updates = []*protocol.Update{{Ref: "refs/heads/stray", New: c.work.ID("main").Bytes()}}
+	voted := []*pb.Voted{{Push: &pb.Push{Id: []byte("x")}, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}}
+	entry, state := protocol.NextEntry(old, voted, time.Now().UnixMilli())
+	voted[0].Push.Updates = []*pb.Update{{Ref: "refs/heads/stray", New: c.work.ID("main").Bytes()}}
 	require.NoError(c.t, n.store.Publish(repo, state, entry, []replica.Checked{nil}))
 }
 

@@ -9,8 +9,9 @@ import (
 	"io"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
 
@@ -20,10 +21,10 @@ type copying struct {
 	stub   bulkpb.BulkClient
 	repo   string
 	shelf  uint64
-	format protocol.ObjectFormat
+	format pb.ObjectFormat
 }
 
-func (c *copying) bringSnapshot(ctx context.Context, snapshot *protocol.Snapshot) error {
+func (c *copying) bringSnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
 	if c.shelf == 0 {
 		return nil
 	}
@@ -49,11 +50,11 @@ func (c *copying) bringSnapshot(ctx context.Context, snapshot *protocol.Snapshot
 
 // replaced lists tips and the values that entries replaced. What a forced push
 // replaced can be restored while history names it, so every replica keeps it.
-func (c *copying) replaced(entries []*protocol.Entry, tips idSet) [][]byte {
+func (c *copying) replaced(entries []*pb.Entry, tips idSet) [][]byte {
 	ids := setOf(tips.list())
 	for _, entry := range entries {
 		for _, voted := range entry.Pushes {
-			for _, update := range voted.Applied() {
+			for _, update := range protocol.AppliedUpdates(voted) {
 				if len(update.Old) == git.Format(c.format).Size() {
 					ids.add(update.Old)
 				}
@@ -64,7 +65,7 @@ func (c *copying) replaced(entries []*protocol.Entry, tips idSet) [][]byte {
 }
 
 // bringEarlier brings what was replaced by the entries that went to the store before the latest.
-func (c *copying) bringEarlier(ctx context.Context, latest []*protocol.Entry, tips idSet) error {
+func (c *copying) bringEarlier(ctx context.Context, latest []*pb.Entry, tips idSet) error {
 	if len(latest) == 0 {
 		return nil
 	}
@@ -73,7 +74,7 @@ func (c *copying) bringEarlier(ctx context.Context, latest []*protocol.Entry, ti
 		return err
 	}
 	defer view.Close()
-	return view.AddedHistory(latest[0].Position-1, func(page []*protocol.Entry) error {
+	return view.AddedHistory(latest[0].Position-1, func(page []*pb.Entry) error {
 		if lacking, err := c.lacks(c.replaced(page, nil)); err != nil || len(lacking) == 0 {
 			return cmp.Or(err, ctx.Err())
 		}
@@ -159,7 +160,7 @@ func (c *copying) tips() (ids [][]byte, err error) {
 	if view.Row().GetState().GetMeta().GetShelf() != c.shelf {
 		return nil, nil
 	}
-	err = view.Refs("", func(ref *protocol.Ref) bool {
+	err = view.Refs("", func(ref *pb.Ref) bool {
 		ids = append(ids, ref.Id)
 		return true
 	})
@@ -178,7 +179,7 @@ func (c *copying) holds(ids [][]byte) ([][]byte, error) {
 }
 
 // held returns, once each, those of ids that are on a shelf.
-func held(s *store.Store, repo string, shelf uint64, format protocol.ObjectFormat, ids [][]byte) ([][]byte, error) {
+func held(s *store.Store, repo string, shelf uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
 	set := setOf(ids)
 	lacking, err := s.Lacks(repo, shelf, format, set.list())
 	for _, id := range lacking {

@@ -10,8 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *service) Verify(request *bulkpb.VerifyRequest, stream grpc.ServerStream
 }
 
 // verify checks one repository, and reports it if it is damaged.
-func (s *service) verify(ctx context.Context, repo string) (state *protocol.State, err error) {
+func (s *service) verify(ctx context.Context, repo string) (state *pb.State, err error) {
 	defer func() { s.report(repo, err) }()
 	view, err := s.Store.Read(repo)
 	if err != nil {
@@ -82,11 +83,11 @@ func (s *service) verify(ctx context.Context, repo string) (state *protocol.Stat
 }
 
 // trusted returns an error if a row shows that its repository cannot be served.
-func trusted(row *protocol.Row) error {
+func trusted(row *pb.Row) error {
 	if row.GetWrong() {
 		return errors.New("the replica is wrong, and awaits repair")
 	}
-	if !row.GetState().Sealed() {
+	if !protocol.IsSealed(row.GetState()) {
 		return fmt.Errorf("%w: its state does not match its id", git.ErrDamaged)
 	}
 	return nil
@@ -110,8 +111,8 @@ func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (l
 
 func (s *service) List(ctx context.Context, request *bulkpb.ListRequest) (*bulkpb.Repos, error) {
 	page, limit := &bulkpb.Repos{}, int(min(request.Limit, MaxListed))
-	err := s.Store.Repos(request.Prefix, request.After, func(name string, row *protocol.Row) bool {
-		if request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && row.State.Exists() {
+	err := s.Store.Repos(request.Prefix, request.After, func(name string, row *pb.Row) bool {
+		if request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
 			state := row.State.CloneVT()
 			state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
 			page.Items = append(page.Items, &bulkpb.Repo{Name: name, State: state})

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 func TestVerifyVisitsEveryRepositoryAndReportsTheUnsound(t *testing.T) {
@@ -57,7 +57,7 @@ func TestListRepos(t *testing.T) {
 	require.Equal(t, []string{"p4@1"}, names(Listing{Prefix: "p", After: "p3", Limit: 2}))
 	require.Equal(t, []string{"p2@2"}, names(Listing{Deleted: true, Limit: 2}))
 	configured := c.meta(1)
-	configured.Settings = &protocol.Settings{}
+	configured.Settings = &pb.Settings{}
 	c.setMeta("q", configured, c.a)
 	listed, err := c.gateway.ListRepos(t.Context(), "a", Listing{Prefix: "q", Limit: 1})
 	require.NoError(t, err)

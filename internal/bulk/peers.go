@@ -5,9 +5,9 @@ import (
 	"errors"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store"
 )
 
@@ -28,7 +28,7 @@ func (c *Client) Peers(into *store.Store) replica.Peers {
 }
 
 // CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
-func (p *peers) CopyPack(node, repo string, push *protocol.Push) error {
+func (p *peers) CopyPack(node, repo string, push *pb.Push) error {
 	received, err := p.store.Received(p.ctx, repo, push.Pack)
 	if err != nil {
 		return err
@@ -53,9 +53,9 @@ func (p *peers) Borrow(node, repo string, shelf uint64, ids [][]byte) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	format := protocol.ObjectFormat_SHA1
+	format := pb.ObjectFormat_SHA1
 	if len(ids[0]) == git.SHA256.Size() {
-		format = protocol.ObjectFormat_SHA256
+		format = pb.ObjectFormat_SHA256
 	}
 	return p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
 		c := copying{p, stub, repo, shelf, format}
@@ -63,14 +63,14 @@ func (p *peers) Borrow(node, repo string, shelf uint64, ids [][]byte) error {
 	})
 }
 
-func (p *peers) Snapshot(node, repo string, mine *protocol.Row) (*protocol.Snapshot, error) {
-	var snapshot *protocol.Snapshot
+func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) {
+	var snapshot *pb.Snapshot
 	err := p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
 		stream, err := stub.Snapshot(ctx, &bulkpb.ReadRequest{Repo: repo, Min: mine.GetState().GetPosition()})
 		if err != nil {
 			return err
 		}
-		add := func(entries []*protocol.Entry) error { return p.store.AddHistory(repo, entries) }
+		add := func(entries []*pb.Entry) error { return p.store.AddHistory(repo, entries) }
 		if snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes}); err != nil {
 			return err
 		}

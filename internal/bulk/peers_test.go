@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 // repair installs a's snapshot on n, and returns how many bytes a sent.
@@ -96,7 +96,7 @@ func TestSnapshotHoldsOnlyTheEndOfALongHistoryInMemory(t *testing.T) {
 	c.work.Git("reset", "--hard", "main~")
 	c.push(main, c.a)
 	for range 40 { // Several pages.
-		c.publish(repo, &protocol.Push{Pusher: noise(100 << 10)}, &protocol.Outcome{}, nil, []*node{c.a})
+		c.publish(repo, &pb.Push{Pusher: noise(100 << 10)}, &pb.Outcome{}, nil, []*node{c.a})
 	}
 	c.b.peers.windowBytes = 1 << 20
 	snapshot, err := c.b.peers.Snapshot("a", repo, c.row(c.b))
@@ -110,7 +110,7 @@ func TestSnapshotHoldsOnlyTheEndOfALongHistoryInMemory(t *testing.T) {
 	view, err := c.b.store.View(repo)
 	require.NoError(t, err)
 	defer view.Close()
-	require.NoError(t, view.Entries(0, func(*protocol.Entry) bool { return true }), "no entry is missing")
+	require.NoError(t, view.Entries(0, func(*pb.Entry) bool { return true }), "no entry is missing")
 }
 
 func TestSnapshotOfAnotherGenerationOrATombstone(t *testing.T) {

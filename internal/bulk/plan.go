@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
-	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
 
@@ -36,7 +36,7 @@ func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bu
 		if request.Step {
 			fetch = view.FetchLarger
 		}
-		small, err := fetch(&protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true})
+		small, err := fetch(&pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true})
 		plan.Pack = small.GetPack()
 		return err
 	})

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/bulk/bulkpb"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store"
 )
 
@@ -110,13 +110,13 @@ func (s *service) takeUp(stream grpc.ServerStream, at *bulkpb.ReadRequest, use f
 func (s Source) request() *bulkpb.ReadRequest { return &bulkpb.ReadRequest{Repo: s.Repo, Min: s.Min} }
 
 // Refs returns a repository's state with all its references, in order.
-func (c *Client) Refs(ctx context.Context, from Source) (*protocol.State, []*protocol.Ref, error) {
-	var snapshot *protocol.Snapshot
-	err := read[protocol.Snapshot]{
-		open: func(ctx context.Context, stub bulkpb.BulkClient, _ bool) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
+func (c *Client) Refs(ctx context.Context, from Source) (*pb.State, []*pb.Ref, error) {
+	var snapshot *pb.Snapshot
+	err := read[pb.Snapshot]{
+		open: func(ctx context.Context, stub bulkpb.BulkClient, _ bool) (grpc.ServerStreamingClient[pb.Snapshot], error) {
 			return stub.Refs(ctx, from.request())
 		},
-		consume: func(next func() (*protocol.Snapshot, error)) (retry bool, err error) {
+		consume: func(next func() (*pb.Snapshot, error)) (retry bool, err error) {
 			snapshot, err = receiveSnapshot(next, nil)
 			return true, err
 		},
@@ -124,8 +124,8 @@ func (c *Client) Refs(ctx context.Context, from Source) (*protocol.State, []*pro
 	return snapshot.GetState(), snapshot.GetRefs(), err
 }
 
-func (s *service) Refs(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[protocol.Snapshot]) error {
-	var snapshot *protocol.Snapshot
+func (s *service) Refs(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	var snapshot *pb.Snapshot
 	if err := s.takeUp(stream, at, func(view *store.View) (err error) {
 		snapshot, err = soundSnapshot(view)
 		return err

@@ -20,8 +20,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
 
@@ -226,7 +227,7 @@ func (s *service) holdsTips(repo string, view *store.View, wants [][]byte) error
 	}
 	var lost error
 	missing := setOf(lacking)
-	err = view.Refs("", func(ref *protocol.Ref) bool {
+	err = view.Refs("", func(ref *pb.Ref) bool {
 		if missing.has(ref.Id) {
 			lost = fmt.Errorf("git cannot find %q", ref.Name)
 		}

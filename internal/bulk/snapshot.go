@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
 
@@ -15,36 +16,36 @@ const (
 	windowBytes = 32 << 20
 )
 
-func soundSnapshot(view *store.View) (*protocol.Snapshot, error) {
+func soundSnapshot(view *store.View) (*pb.Snapshot, error) {
 	snapshot := view.Snapshot()
-	if !snapshot.State.Holds(snapshot.Refs) {
+	if !protocol.MatchesDigest(snapshot.State, snapshot.Refs) {
 		return nil, fmt.Errorf("%w: its references do not match their digest", git.ErrDamaged)
 	}
 	return snapshot, nil
 }
 
 // sendSnapshot sends the references and then the state, which ends a snapshot.
-func sendSnapshot(snapshot *protocol.Snapshot, send func(*protocol.Snapshot) error) error {
+func sendSnapshot(snapshot *pb.Snapshot, send func(*pb.Snapshot) error) error {
 	refs := snapshot.Refs
 	for ; len(refs) > refsPerPart; refs = refs[refsPerPart:] {
-		if err := send(&protocol.Snapshot{Refs: refs[:refsPerPart]}); err != nil {
+		if err := send(&pb.Snapshot{Refs: refs[:refsPerPart]}); err != nil {
 			return err
 		}
 	}
-	return send(&protocol.Snapshot{Refs: refs, State: snapshot.State})
+	return send(&pb.Snapshot{Refs: refs, State: snapshot.State})
 }
 
 // history gathers a snapshot's entries: the chain since the last gap.
 type history struct {
 	// overflow takes a chain that has reached limit bytes and goes on.
-	overflow func([]*protocol.Entry) error
+	overflow func([]*pb.Entry) error
 	limit    int
 
-	chain []*protocol.Entry
+	chain []*pb.Entry
 	bytes int
 }
 
-func (h *history) add(entry *protocol.Entry) (err error) {
+func (h *history) add(entry *pb.Entry) (err error) {
 	if n := len(h.chain); n > 0 && !bytes.Equal(entry.Parent, h.chain[n-1].Id) {
 		h.chain, h.bytes = nil, 0
 	} else if h.bytes >= h.limit {
@@ -56,9 +57,9 @@ func (h *history) add(entry *protocol.Entry) (err error) {
 }
 
 // receiveSnapshot adds up the parts. It leaves out the entries if h is nil.
-func receiveSnapshot(next func() (*protocol.Snapshot, error), h *history) (*protocol.Snapshot, error) {
-	whole := &protocol.Snapshot{}
-	if err := each(next, func(part *protocol.Snapshot) (err error) {
+func receiveSnapshot(next func() (*pb.Snapshot, error), h *history) (*pb.Snapshot, error) {
+	whole := &pb.Snapshot{}
+	if err := each(next, func(part *pb.Snapshot) (err error) {
 		whole.State, whole.Refs = part.State, append(whole.Refs, part.Refs...)
 		for i := 0; h != nil && err == nil && i < len(part.Entries); i++ {
 			err = h.add(part.Entries[i])
@@ -72,7 +73,7 @@ func receiveSnapshot(next func() (*protocol.Snapshot, error), h *history) (*prot
 }
 
 // whole reports whether a snapshot's state vouches for its references, and its chain of entries leads to it.
-func whole(s *protocol.Snapshot) bool {
+func whole(s *pb.Snapshot) bool {
 	n := len(s.Entries)
-	return (n == 0 || bytes.Equal(s.Entries[n-1].Id, s.State.GetId())) && s.State.Sealed() && s.State.Holds(s.Refs)
+	return (n == 0 || bytes.Equal(s.Entries[n-1].Id, s.State.GetId())) && protocol.IsSealed(s.State) && protocol.MatchesDigest(s.State, s.Refs)
 }

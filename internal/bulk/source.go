@@ -10,8 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
 
@@ -33,8 +34,8 @@ func (s *service) CopyPack(request *bulkpb.CopyRequest, stream grpc.ServerStream
 }
 
 // Snapshot does not wait for the replica to be current: a published state is true, however old.
-func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[protocol.Snapshot]) error {
-	send := func(part *protocol.Snapshot) error {
+func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	send := func(part *pb.Snapshot) error {
 		if err := s.budget.spend(stream.Context(), part.SizeVT()); err != nil {
 			return err
 		}
@@ -45,7 +46,7 @@ func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingSe
 		if err != nil {
 			return err
 		}
-		if err := view.History(at.Min, func(page []*protocol.Entry) error { return send(&protocol.Snapshot{Entries: page}) }); err != nil {
+		if err := view.History(at.Min, func(page []*pb.Entry) error { return send(&pb.Snapshot{Entries: page}) }); err != nil {
 			return err
 		}
 		return sendSnapshot(snapshot, send)

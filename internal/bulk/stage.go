@@ -11,8 +11,9 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -41,10 +42,10 @@ type staging struct {
 // and returns once a majority has checked and staged it under push.Rules. The
 // rest go on for a while, so Stage itself closes pack, whatever the outcome.
 // If a majority finds the pack invalid the error is a *git.Rejection.
-func (c *Client) Stage(ctx context.Context, config *protocol.Config, repo string, least uint64, push *protocol.Push, pack Spool) error {
+func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, least uint64, push *pb.Push, pack Spool) error {
 	// The caller may go on to change its push while stragglers are still sending.
 	first := &bulkpb.StageRequest{At: &bulkpb.ReadRequest{Repo: repo, Min: least}, Push: push.CloneVT()}
-	nodes, start := config.Nodes(), time.Now()
+	nodes, start := protocol.NodesOf(config), time.Now()
 	results := make(chan staging, len(nodes))
 	sending, cancel := context.WithCancel(c.ctx)
 	var senders sync.WaitGroup
@@ -77,12 +78,12 @@ func (c *Client) Stage(ctx context.Context, config *protocol.Config, repo string
 }
 
 // tally returns as soon as a majority agrees, or none can.
-func tally(ctx context.Context, config *protocol.Config, results <-chan staging) error {
-	pending := config.Nodes()
+func tally(ctx context.Context, config *pb.Config, results <-chan staging) error {
+	pending := protocol.NodesOf(config)
 	var staged, rejected []protocol.Peer
 	var failures []error
 	possible := func(peers []protocol.Peer) bool {
-		return config.Majority(func(m *protocol.Member) bool {
+		return protocol.HasMajority(config, func(m *pb.Member) bool {
 			return slices.Contains(pending, m.Node) || slices.Contains(peers, protocol.Peer{Node: m.Node, Disk: m.Disk})
 		})
 	}
@@ -97,12 +98,12 @@ func tally(ctx context.Context, config *protocol.Config, results <-chan staging)
 		switch peer := (protocol.Peer{Node: r.node, Disk: r.staged.GetDisk()}); {
 		case r.err != nil:
 			failures = append(failures, r.err)
-		case r.staged.Verdict == protocol.Verdict_VERDICT_NONE:
-			if staged = append(staged, peer); config.Quorum(staged) {
+		case r.staged.Verdict == pb.Verdict_VERDICT_NONE:
+			if staged = append(staged, peer); protocol.IsQuorum(config, staged) {
 				return nil
 			}
 		default:
-			if rejected = append(rejected, peer); config.Quorum(rejected) {
+			if rejected = append(rejected, peer); protocol.IsQuorum(config, rejected) {
 				return &git.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
 			}
 		}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 type spool struct {
@@ -83,7 +83,7 @@ func TestInvalidPackIsRejected(t *testing.T) {
 	pack[len(pack)/2] ^= 1
 	var rejection *git.Rejection
 	require.ErrorAs(t, c.stage(pack), &rejection)
-	require.Equal(t, protocol.Verdict_INVALID, rejection.Verdict)
+	require.Equal(t, pb.Verdict_INVALID, rejection.Verdict)
 }
 
 func TestReplicaThatLacksTheEdgeStillCounts(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bulk/bulkpb"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -25,7 +26,7 @@ var errLongStep = errors.New("a step did not bring all its objects")
 // bringSteps brings what missed entries added to the references that are here.
 // Each step is small enough for the source to pack in process, following only
 // the paths that changed, so the copy outruns a storm of pushes. What it leaves is for bring.
-func (c *copying) bringSteps(ctx context.Context, entries []*protocol.Entry) error {
+func (c *copying) bringSteps(ctx context.Context, entries []*pb.Entry) error {
 	tips, err := c.tips()
 	if err != nil {
 		return err
@@ -71,7 +72,7 @@ func (c *copying) bringStep(ctx context.Context, step *bulkpb.ObjectsRequest, ea
 }
 
 // steps cuts the entries' updates into requests, each of which rests only on tips and the ones before it.
-func (c *copying) steps(entries []*protocol.Entry, tips [][]byte) (steps []*bulkpb.ObjectsRequest) {
+func (c *copying) steps(entries []*pb.Entry, tips [][]byte) (steps []*bulkpb.ObjectsRequest) {
 	reached := setOf(tips)
 	if len(tips) > stepUpdates { // Too many to name in each step.
 		tips = nil
@@ -87,7 +88,7 @@ func (c *copying) steps(entries []*protocol.Entry, tips [][]byte) (steps []*bulk
 	}
 	for _, entry := range entries {
 		for _, voted := range entry.Pushes {
-			for _, update := range voted.Applied() {
+			for _, update := range protocol.AppliedUpdates(voted) {
 				if !reached.has(update.Old) || reached.has(update.New) {
 					continue
 				}

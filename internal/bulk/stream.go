@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/bulk/bulkpb"
-	"quorate/internal/replica"
+	"quorate/internal/consensus/replica"
 )
 
 const (

@@ -14,9 +14,10 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bulk/bulkpb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/stock"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
 
@@ -109,8 +110,8 @@ func parseUpload(request *bulkpb.UploadRequest) upload {
 	return upload{request, parsed}
 }
 
-func (u upload) suits(state *protocol.State) error {
-	if !state.Exists() || state.Meta.Generation != u.Generation {
+func (u upload) suits(state *pb.State) error {
+	if !protocol.Exists(state) || state.Meta.Generation != u.Generation {
 		return ErrGeneration
 	}
 	return nil
@@ -136,7 +137,7 @@ func (s *service) keyOf(u upload, view *store.View) (cacheKey, error) {
 	case len(u.parsed.Fetch.Wants) == 0 || u.parsed.ByRefs:
 		h.Write(state.Id)
 	case u.parsed.Fetch.IncludeTag:
-		err = view.Refs("refs/tags/", func(ref *protocol.Ref) bool {
+		err = view.Refs("refs/tags/", func(ref *pb.Ref) bool {
 			if len(ref.Peeled) > 0 {
 				h.Write(ref.Id)
 			}
@@ -168,7 +169,7 @@ func (s *service) inProcess(u upload, a *answer) (done bool, _ error) {
 	if u.parsed.General || len(u.parsed.Fetch.Haves) == 0 {
 		return false, nil
 	}
-	var fetched *protocol.Fetched
+	var fetched *pb.Fetched
 	err := s.with(u.At, func(view *store.View) (err error) {
 		if err = u.suits(view.Row().GetState()); err == nil {
 			fetched, err = view.FetchLarger(&u.parsed.Fetch)

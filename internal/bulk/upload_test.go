@@ -14,10 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 // serve is the least of a gateway. It advertises the work tree's references.
@@ -251,16 +252,16 @@ func TestLongListingWithNamesThatAreNotUTF8(t *testing.T) {
 	c := newCluster(t, git.SHA1)
 	tip := c.commit(1)
 	c.push(main, c.a)
-	push := &protocol.Push{}
+	push := &pb.Push{}
 	for i := range 2*refsPerPart + 1 {
 		name := "refs/tags/\xff" + git.IDOf(append(make([]byte, 18), byte(i>>8), byte(i))).String()
-		push.Updates = append(push.Updates, &protocol.Update{Ref: name, New: tip.Bytes()})
+		push.Updates = append(push.Updates, &pb.Update{Ref: name, New: tip.Bytes()})
 	}
-	c.publish(repo, push, &protocol.Outcome{}, nil, []*node{c.a})
+	c.publish(repo, push, &pb.Outcome{}, nil, []*node{c.a})
 	state, refs, err := c.gateway.Refs(t.Context(), c.source("a"))
 	require.NoError(t, err)
 	require.Len(t, refs, len(push.Updates)+1)
-	require.True(t, state.Holds(refs))
+	require.True(t, protocol.MatchesDigest(state, refs))
 }
 
 // fill takes all of a node's turns, for which a read then waits so long.

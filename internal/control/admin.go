@@ -11,9 +11,10 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/client"
-	"quorate/internal/placement"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+	"quorate/internal/control/placement"
 )
 
 // ErrRefused starts the error of a request that is mistaken or unsafe, and changed nothing.
@@ -23,7 +24,7 @@ var ErrRefused = errors.New("refused")
 type Admin struct {
 	*Client
 	// Survey has a node compare itself with its peers now.
-	Survey func(ctx context.Context, node string, survey *protocol.Survey) (client.Survey, error)
+	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 	// List returns the repositories that a node holds, or as many as it can.
 	List func(ctx context.Context, node string) []string
 }

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quorate/internal/placement"
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/control/placement"
 )
 
 const (
@@ -78,7 +78,7 @@ func (f *fleet) firstPlacement(groups uint32, replicas, initialNodes int) (rows 
 		return nil, fmt.Sprintf("%d replicas need %d machines, and the nodes that have started are on %d: start more, or give each its own `machine`", replicas, replicas, len(machines))
 	}
 	for g, nodes := range placement.Plan(places, make([]placement.Group, groups), replicas) {
-		c := &protocol.Config{Group: uint32(g), Version: 1}
+		c := &pb.Config{Group: uint32(g), Version: 1}
 		for _, n := range nodes {
 			c.Members = append(c.Members, f.member(n))
 		}

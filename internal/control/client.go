@@ -13,7 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
 )
 
 // Options configures a Client.

@@ -18,9 +18,10 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
-	"quorate/internal/client"
 	"quorate/internal/config"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/wake"
 )
 
@@ -118,14 +119,14 @@ type testNode struct {
 	cluster *testCluster
 	config  *config.Process
 	info    *Info
-	mark    *protocol.Mark
+	mark    *pb.Mark
 	stop    func()
 }
 
 func (tc *testCluster) addNode() *testNode {
 	name := fmt.Sprint("node", len(tc.nodes)+1)
 	n := &testNode{
-		cluster: tc, config: tc.process(name, auth.Node), mark: &protocol.Mark{Disk: uint64(100 * (len(tc.nodes) + 1)), Starts: 1},
+		cluster: tc, config: tc.process(name, auth.Node), mark: &pb.Mark{Disk: uint64(100 * (len(tc.nodes) + 1)), Starts: 1},
 		info: &Info{Name: name, Address: name + ":1", Machine: name, Rules: protocol.RulesVersion},
 	}
 	tc.nodes = append(tc.nodes, n)
@@ -154,8 +155,8 @@ func (n *testNode) newDisk() {
 	n.start()
 }
 
-func (n *testNode) joint() []*protocol.Config {
-	return slices.DeleteFunc(slices.Clone(n.View().groups), func(c *protocol.Config) bool { return !c.Joint() })
+func (n *testNode) joint() []*pb.Config {
+	return slices.DeleteFunc(slices.Clone(n.View().groups), func(c *pb.Config) bool { return !protocol.IsJoint(c) })
 }
 
 // held counts the groups that have the node's present disk as a member.
@@ -218,14 +219,14 @@ func BenchmarkControlWith1100Nodes(b *testing.B) {
 			var reports errgroup.Group
 			reports.SetLimit(64)
 			for _, n := range view.Nodes() {
-				reports.Go(func() error { return c.Report(ctx, n.Info, &protocol.Mark{Disk: n.Disk}, nil) })
+				reports.Go(func() error { return c.Report(ctx, n.Info, &pb.Mark{Disk: n.Disk}, nil) })
 			}
 			require.NoError(b, reports.Wait())
 		}
 	})
 	b.Run("status", func(b *testing.B) {
-		a := &Admin{Client: c, Survey: func(_ context.Context, node string, _ *protocol.Survey) (client.Survey, error) {
-			return client.Survey{Disk: view.Node(node).Disk}, nil
+		a := &Admin{Client: c, Survey: func(_ context.Context, node string, _ *pb.Survey) (router.Survey, error) {
+			return router.Survey{Disk: view.Node(node).Disk}, nil
 		}}
 		for b.Loop() {
 			require.Len(b, a.Status(ctx).Nodes, 1100)
@@ -241,12 +242,12 @@ func (tc *testCluster) admin() *Admin {
 	require.NoError(tc.t, c.Ready(tc.context()))
 	return &Admin{
 		Client: c,
-		Survey: func(_ context.Context, name string, _ *protocol.Survey) (client.Survey, error) {
+		Survey: func(_ context.Context, name string, _ *pb.Survey) (router.Survey, error) {
 			n := tc.nodes[slices.IndexFunc(tc.nodes, func(n *testNode) bool { return n.info.Name == name })]
 			if _, err := n.link.current(); err != nil {
-				return client.Survey{}, err
+				return router.Survey{}, err
 			}
-			return client.Survey{Disk: n.mark.Disk}, nil
+			return router.Survey{Disk: n.mark.Disk}, nil
 		},
 		List: func(context.Context, string) []string { return []string{"repo"} },
 	}

@@ -19,7 +19,8 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // More groups than fit one transaction.
@@ -120,14 +121,14 @@ func TestAMarkNeverFallsAndAReplacedDiskIsDeadForGood(t *testing.T) {
 	ctx, n := tc.context(), tc.nodes[2]
 	n.stop()
 	report := func(disk, starts, writes uint64) error {
-		return tc.nodes[0].Report(ctx, n.info, &protocol.Mark{Disk: disk, Starts: starts, Writes: writes}, nil)
+		return tc.nodes[0].Report(ctx, n.info, &pb.Mark{Disk: disk, Starts: starts, Writes: writes}, nil)
 	}
 	require.NoError(t, report(300, 2, 50))
 	require.NoError(t, report(300, 2, 40))
 	require.ErrorIs(t, report(300, 1, 60), ErrDiskDead)
 	record, err := tc.nodes[0].Recorded(ctx, "node3")
 	require.NoError(t, err)
-	require.True(t, record.Mark.EqualVT(&protocol.Mark{Disk: 300, Starts: 2, Writes: 50}))
+	require.True(t, record.Mark.EqualVT(&pb.Mark{Disk: 300, Starts: 2, Writes: 50}))
 
 	require.NoError(t, report(301, 1, 0))
 	require.ErrorIs(t, report(300, 9, 99), ErrDiskDead)
@@ -146,14 +147,14 @@ func TestANewDiskTakesOverEveryGroupAtOnceAndAnAbandonedMoveCannotFinish(t *test
 	abandoned := mover.joint()
 	n.newDisk()
 	tc.eventually("all joint again", func() bool {
-		return !slices.ContainsFunc(mover.View().groups, func(c *protocol.Config) bool { return !c.Has(protocol.Peer{Node: "node3", Disk: 302}) })
+		return !slices.ContainsFunc(mover.View().groups, func(c *pb.Config) bool { return !protocol.HasMember(c, protocol.Peer{Node: "node3", Disk: 302}) })
 	})
 	tc.eventually("tried", func() bool { return mover.Moved(t.Context(), abandoned) == nil })
 	view, err := mover.fresh(t.Context())
 	require.NoError(t, err)
 	for g, c := range view.groups {
-		require.True(t, c.Joint())
-		require.True(t, slices.EqualFunc(abandoned[g].Members, c.Members, (*protocol.Member).EqualVT))
+		require.True(t, protocol.IsJoint(c))
+		require.True(t, slices.EqualFunc(abandoned[g].Members, c.Members, (*pb.Member).EqualVT))
 	}
 	mover.copyUntil("moved", func(v *View) bool { return n.held(v) == testGroups })
 }
@@ -192,7 +193,7 @@ func TestAddPinDrainAndRemove(t *testing.T) {
 	require.ErrorContains(t, a.Pin(ctx, "big", []string{"node2", "node3"}), "would be pinned to 2")
 	require.NoError(t, a.Pin(ctx, "big", []string{"node2", "node3", "node4"}))
 	tc.settle(a, mover)
-	require.ElementsMatch(t, []string{"node2", "node3", "node4"}, a.Map().Config(a.Map().Group("big")).Nodes())
+	require.ElementsMatch(t, []string{"node2", "node3", "node4"}, protocol.NodesOf(a.Map().Config(a.Map().Group("big"))))
 	require.ErrorContains(t, a.Drain(ctx, []string{"node3"}), "big would be pinned")
 	require.NoError(t, a.Pin(ctx, "big", nil))
 
@@ -331,8 +332,8 @@ func TestAMoveThatIsReportedTwiceInOneCallFinishes(t *testing.T) {
 	tc.nodes[2].newDisk()
 	tc.eventually("a move", func() bool { return len(mover.joint()) > 0 })
 	joint := mover.joint()[0]
-	tc.eventually("moved", func() bool { return mover.Moved(ctx, []*protocol.Config{joint, joint.CloneVT()}) == nil })
-	tc.eventually("heard", func() bool { return !mover.Map().Config(joint.Group).Joint() })
+	tc.eventually("moved", func() bool { return mover.Moved(ctx, []*pb.Config{joint, joint.CloneVT()}) == nil })
+	tc.eventually("heard", func() bool { return !protocol.IsJoint(mover.Map().Config(joint.Group)) })
 }
 
 func TestAFullQuotaRefusesWritesButEndsNoWatch(t *testing.T) {
@@ -398,7 +399,7 @@ func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {
 			}
 			tc.settle(a, mover)
 			require.Equal(t, testGroups, tc.nodes[2].held(a.View()))
-			require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, &protocol.Mark{Disk: 300, Starts: 9}, nil), ErrDiskDead)
+			require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, &pb.Mark{Disk: 300, Starts: 9}, nil), ErrDiskDead)
 		})
 	}
 }

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/placement"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/control/placement"
 )
 
 const (
@@ -54,7 +55,7 @@ func newFleet(view *View, conditionOf func(node string) condition) *fleet {
 	}
 	f.held = make([]int, len(f.nodes))
 	for _, c := range view.groups {
-		for _, name := range c.Nodes() {
+		for _, name := range protocol.NodesOf(c) {
 			f.held[f.index[name]]++
 		}
 	}
@@ -62,15 +63,15 @@ func newFleet(view *View, conditionOf func(node string) condition) *fleet {
 }
 
 // sound reports whether a member's disk can still come back.
-func (f *fleet) sound(m *protocol.Member) bool {
+func (f *fleet) sound(m *pb.Member) bool {
 	n := f.nodes[f.index[m.Node]]
 	return n.Disk == m.Disk && n.State != State_REMOVED
 }
 
-func (f *fleet) up(m *protocol.Member) bool { return f.sound(m) && f.conditions[f.index[m.Node]].up }
+func (f *fleet) up(m *pb.Member) bool { return f.sound(m) && f.conditions[f.index[m.Node]].up }
 
 // closed reports whether a majority of the group is gone for good.
-func (f *fleet) closed(c *protocol.Config) bool { return !protocol.IsMajority(c.Members, f.sound) }
+func (f *fleet) closed(c *pb.Config) bool { return !protocol.IsMajority(c.Members, f.sound) }
 
 // takes reports whether a node can store a copy now.
 func (f *fleet) takes(n int) bool { return f.conditions[n].up && !f.conditions[n].usage.GetReadOnly() }
@@ -110,7 +111,7 @@ func (f *fleet) places() []placement.Node {
 
 // step is a change of one group's configuration.
 type step struct {
-	to      *protocol.Config
+	to      *pb.Config
 	urgency urgency
 }
 
@@ -131,7 +132,7 @@ func (f *fleet) steps() (steps []step) {
 	groups := make([]placement.Group, len(f.view.groups))
 	for g, c := range f.view.groups {
 		members := c.Members
-		if c.Joint() {
+		if protocol.IsJoint(c) {
 			members = c.Next
 		}
 		for _, m := range members {
@@ -140,11 +141,11 @@ func (f *fleet) steps() (steps []step) {
 		// Any newer configuration that took effect is known to one of a majority,
 		// so even a control that lost data without noticing revives no old one.
 		movable := protocol.IsMajority(c.Members, f.up)
-		groups[g].Fixed = c.Joint() || !movable || slices.ContainsFunc(c.Members, f.renewed)
+		groups[g].Fixed = protocol.IsJoint(c) || !movable || slices.ContainsFunc(c.Members, f.renewed)
 		switch {
 		case movable && f.hopeless(c):
 			steps = append(steps, step{f.view.successor(c, c.Members, nil), atOnce})
-		case movable && !c.Joint() && groups[g].Fixed:
+		case movable && !protocol.IsJoint(c) && groups[g].Fixed:
 			steps = append(steps, step{f.toward(c, groups[g].Members).to, atOnce})
 		}
 	}
@@ -162,27 +163,27 @@ func (f *fleet) steps() (steps []step) {
 }
 
 // renewed reports whether a member's node has a new disk that can take the old one's place.
-func (f *fleet) renewed(m *protocol.Member) bool {
+func (f *fleet) renewed(m *pb.Member) bool {
 	n := f.index[m.Node]
 	return f.nodes[n].Disk != m.Disk && f.nodes[n].State == State_ACTIVE && f.takes(n)
 }
 
 // hopeless reports whether a move has lost a new member, or the majority that it needs to finish.
-func (f *fleet) hopeless(c *protocol.Config) bool {
-	lively := func(m *protocol.Member) bool {
+func (f *fleet) hopeless(c *pb.Config) bool {
+	lively := func(m *pb.Member) bool {
 		condition := f.conditions[f.index[m.Node]]
 		return f.sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
 	}
-	lost := func(m *protocol.Member) bool { return !lively(m) }
-	return c.Joint() && (slices.ContainsFunc(c.Additions(), lost) || !protocol.IsMajority(c.Next, lively))
+	lost := func(m *pb.Member) bool { return !lively(m) }
+	return protocol.IsJoint(c) && (slices.ContainsFunc(protocol.Additions(c), lost) || !protocol.IsMajority(c.Next, lively))
 }
 
-func (f *fleet) toward(c *protocol.Config, target []int) step {
-	next := make([]*protocol.Member, len(target))
+func (f *fleet) toward(c *pb.Config, target []int) step {
+	next := make([]*pb.Member, len(target))
 	kept := 0
 	for i, n := range target {
 		next[i] = f.member(n)
-		old := slices.IndexFunc(c.Members, func(m *protocol.Member) bool { return m.Node == next[i].Node })
+		old := slices.IndexFunc(c.Members, func(m *pb.Member) bool { return m.Node == next[i].Node })
 		if old >= 0 && !f.renewed(c.Members[old]) {
 			next[i] = c.Members[old]
 			kept++
@@ -192,14 +193,14 @@ func (f *fleet) toward(c *protocol.Config, target []int) step {
 	switch {
 	case kept == len(next) && kept == len(c.Members):
 		s = step{f.view.successor(c, next, nil), rehome}
-	case len(next) > len(c.Members) || slices.ContainsFunc(c.Members, func(m *protocol.Member) bool { return !f.up(m) }):
+	case len(next) > len(c.Members) || slices.ContainsFunc(c.Members, func(m *pb.Member) bool { return !f.up(m) }):
 		s.urgency = weakened
 	}
 	return s
 }
 
-func (f *fleet) member(n int) *protocol.Member {
-	return &protocol.Member{Node: f.nodes[n].Info.Name, Disk: f.nodes[n].Disk}
+func (f *fleet) member(n int) *pb.Member {
+	return &pb.Member{Node: f.nodes[n].Info.Name, Disk: f.nodes[n].Disk}
 }
 
 // admit returns the steps for which their nodes have room.
@@ -217,8 +218,8 @@ func (f *fleet) admit(steps []step) (admitted []*Row) {
 		room[i] = int(min(max(limit, fewestMoves), mostMoves))
 	}
 	// Every node of the group that is up takes part, as a source or a target.
-	parties := func(c *protocol.Config) (nodes []int) {
-		for _, name := range c.Nodes() {
+	parties := func(c *pb.Config) (nodes []int) {
+		for _, name := range protocol.NodesOf(c) {
 			if n := f.index[name]; f.conditions[n].up {
 				nodes = append(nodes, n)
 			}
@@ -226,14 +227,14 @@ func (f *fleet) admit(steps []step) (admitted []*Row) {
 		return nodes
 	}
 	moving := false
-	begin := func(c *protocol.Config) {
-		moving = moving || c.Joint()
+	begin := func(c *pb.Config) {
+		moving = moving || protocol.IsJoint(c)
 		for _, n := range parties(c) {
 			room[n]--
 		}
 	}
 	for _, c := range f.view.groups {
-		if c.Joint() {
+		if protocol.IsJoint(c) {
 			begin(c)
 		}
 	}

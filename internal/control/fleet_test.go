@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // paper is a cluster with no processes, for the planner's decisions alone.
@@ -63,7 +64,7 @@ func (p *paper) settle() (moves int) {
 	for rows := p.plan(); len(rows) > 0; rows = p.plan() {
 		var done []*Row
 		for _, row := range rows {
-			if c := row.Config; c.Joint() {
+			if c := row.Config; protocol.IsJoint(c) {
 				done = append(done, groupRow(p.view.successor(c, c.Next, nil)))
 			}
 		}
@@ -97,8 +98,8 @@ func TestWhenManyVanishOnlyAnOperatorReplacesThem(t *testing.T) {
 	}
 	p.settle()
 	for g, c := range p.view.groups {
-		onBoth := slices.Contains(before.groups[g].Nodes(), "node1") && slices.Contains(before.groups[g].Nodes(), "node2")
-		require.Equal(t, onBoth, slices.Contains(c.Nodes(), "node1"), "only a group with a majority up can move")
+		onBoth := slices.Contains(protocol.NodesOf(before.groups[g]), "node1") && slices.Contains(protocol.NodesOf(before.groups[g]), "node2")
+		require.Equal(t, onBoth, slices.Contains(protocol.NodesOf(c), "node1"), "only a group with a majority up can move")
 	}
 }
 
@@ -123,7 +124,7 @@ func TestAMoveIsAbandonedWhenItsNewMemberFails(t *testing.T) {
 			require.Len(t, p.plan(), 45)
 			for _, row := range begun {
 				c := p.view.groups[row.Config.Group]
-				require.True(t, c.EqualVT(&protocol.Config{Group: c.Group, Version: 3, Members: row.Config.Members}))
+				require.True(t, c.EqualVT(&pb.Config{Group: c.Group, Version: 3, Members: row.Config.Members}))
 			}
 			require.Zero(t, p.settle())
 		})

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	pb "quorate/internal/consensus/protocol/pb"
 
-	"quorate/internal/protocol"
+	"github.com/stretchr/testify/require"
 )
 
 // Each map under testdata was saved by the first version with that format, and is never changed.
@@ -17,11 +17,11 @@ var freeze = flag.Bool("freeze", false, "add a saved map in the present format t
 
 // frozenRows sets every field that format 1 has. A row that a later frame replaces comes first.
 func frozenRows() []*Row {
-	a, b := &protocol.Member{Node: "node1", Disk: 100}, &protocol.Member{Node: "node2", Disk: 200}
+	a, b := &pb.Member{Node: "node1", Disk: 100}, &pb.Member{Node: "node2", Disk: 200}
 	info := &Info{Name: "node1", Address: "node1:7000", Zone: "east", Machine: "m1", Weight: 2.5, Rules: 1}
 	return []*Row{
-		groupRow(&protocol.Config{Group: 1, Version: 1, Members: []*protocol.Member{a}}),
-		groupRow(&protocol.Config{Group: 0, Version: 1, Members: []*protocol.Member{b, a}}),
+		groupRow(&pb.Config{Group: 1, Version: 1, Members: []*pb.Member{a}}),
+		groupRow(&pb.Config{Group: 0, Version: 1, Members: []*pb.Member{b, a}}),
 		{Key: "cluster", Version: 2, Cluster: &Cluster{Format: 1, Id: 42, Groups: 2, Replicas: 3, Rules: 1, GraceSeconds: 900, MovesPerNode: 500}},
 		{Key: "node/node1", Version: 3, Node: &Node{
 			Info: info, State: State_DRAINING, Disk: 100, Dead: []uint64{98, 99}, Lost: true, DrainBeganMs: 5, DrainGroups: 2,
@@ -30,7 +30,7 @@ func frozenRows() []*Row {
 		{Key: "recovery", Version: 5, Recovery: &Recovery{Waiting: true, LeastVersion: 1 << 20}},
 		{Key: "value/revoked/token", Version: 6, Value: []byte("true")},
 		{Key: "value/revoked/deleted", Version: 7},
-		groupRow(&protocol.Config{Group: 1, Version: 8, Members: []*protocol.Member{a}, Next: []*protocol.Member{a, b}, Lineage: 1}),
+		groupRow(&pb.Config{Group: 1, Version: 8, Members: []*pb.Member{a}, Next: []*pb.Member{a, b}, Lineage: 1}),
 	}
 }
 

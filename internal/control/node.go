@@ -10,7 +10,8 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // What Report may say. Any other error is worth a retry.
@@ -26,7 +27,7 @@ var (
 // Record is what control knows of a node.
 type Record struct {
 	// Mark is the highest reported for its present disk: nil if it has none.
-	Mark *protocol.Mark
+	Mark *pb.Mark
 	// Dead lists disk ids that the node must never use again.
 	Dead []uint64
 	// SetAside says that groups were reopened without the node. Whatever its disk
@@ -43,7 +44,7 @@ func recordOf(node *Node, report *Report) Record {
 	r := Record{Dead: node.GetDead(), SetAside: node.GetLost(), Removed: node.GetState() == State_REMOVED}
 	if disk := node.GetDisk(); disk != 0 {
 		if r.Mark = report.GetMark(); r.Mark.GetDisk() != disk {
-			r.Mark = &protocol.Mark{Disk: disk}
+			r.Mark = &pb.Mark{Disk: disk}
 		}
 	}
 	return r
@@ -100,7 +101,7 @@ func (c *Client) Recorded(ctx context.Context, node string) (Record, error) {
 // Report tells control that a node is alive and how far its disk has come. A
 // node calls it at its start, every few seconds, and as it stops. The first
 // report adds the node. A new disk id replaces the old one for good.
-func (c *Client) Report(ctx context.Context, info *Info, mark *protocol.Mark, usage *Usage) error {
+func (c *Client) Report(ctx context.Context, info *Info, mark *pb.Mark, usage *Usage) error {
 	if err := c.admit(info, mark); err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (c *Client) Report(ctx context.Context, info *Info, mark *protocol.Mark, us
 	}
 }
 
-func (c *Client) admit(info *Info, mark *protocol.Mark) error {
+func (c *Client) admit(info *Info, mark *pb.Mark) error {
 	switch {
 	case info.GetName() == "" || info.Address == "" || mark.GetDisk() == 0:
 		return fmt.Errorf("%w: it needs a name, an address and a disk id", ErrUnfit)
@@ -140,7 +141,7 @@ func (c *Client) admit(info *Info, mark *protocol.Mark) error {
 }
 
 // next applies rule 16 to a report.
-func (s stored) next(info *Info, mark *protocol.Mark, usage *Usage) (*Node, *Report, error) {
+func (s stored) next(info *Info, mark *pb.Mark, usage *Usage) (*Node, *Report, error) {
 	old := s.row.GetNode()
 	node := cmp.Or(old.CloneVT(), &Node{})
 	node.Info, node.Disk, node.Lost = info, mark.Disk, false
@@ -180,7 +181,7 @@ func (c *Client) confirmReign(ctx context.Context) {
 // replaces each with its new members. One that has been replaced meanwhile is
 // left alone, and is no error. After an error, call it again. Batch them: a call
 // costs a write to etcd.
-func (c *Client) Moved(ctx context.Context, joint []*protocol.Config) error {
+func (c *Client) Moved(ctx context.Context, joint []*pb.Config) error {
 	heard, err := c.reportedSinceSync(ctx)
 	if err != nil {
 		return err
@@ -191,14 +192,14 @@ func (c *Client) Moved(ctx context.Context, joint []*protocol.Config) error {
 	}
 	var before, after []*Row
 	// etcd refuses a transaction that writes a key twice.
-	joint = slices.SortedFunc(slices.Values(joint), func(a, b *protocol.Config) int {
+	joint = slices.SortedFunc(slices.Values(joint), func(a, b *pb.Config) int {
 		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Version, a.Version))
 	})
-	for _, config := range slices.CompactFunc(joint, func(a, b *protocol.Config) bool { return a.Group == b.Group }) {
+	for _, config := range slices.CompactFunc(joint, func(a, b *pb.Config) bool { return a.Group == b.Group }) {
 		// Had control abandoned the move and then forgotten so, one of these would have told it.
-		if !protocol.IsMajority(config.Members, func(m *protocol.Member) bool { return heard[m.Node] != nil }) {
+		if !protocol.IsMajority(config.Members, func(m *pb.Member) bool { return heard[m.Node] != nil }) {
 			err = fmt.Errorf("%w: it has not heard lately from most members of group %d", ErrUnavailable, config.Group)
-		} else if config.Joint() {
+		} else if protocol.IsJoint(config) {
 			before = append(before, groupRow(config))
 			after = append(after, groupRow(view.successor(config, config.Next, nil)))
 		}

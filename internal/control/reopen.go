@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"quorate/internal/config"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // Reopening says what reopening the closed groups means.
@@ -24,7 +25,7 @@ type Reopening struct {
 }
 
 // Reopened returns the groups that have ever been reopened.
-func (v *View) Reopened() (configs []*protocol.Config) {
+func (v *View) Reopened() (configs []*pb.Config) {
 	for _, c := range v.groups {
 		if c.GetLineage() > 0 {
 			configs = append(configs, c)
@@ -43,28 +44,28 @@ func (v *View) Reopenings() (n uint64) {
 
 // premature reports whether a move adds a node that may still hold the group
 // in an earlier lineage. That copy could be ahead of the survivor's, and would be believed.
-func (f *fleet) premature(c *protocol.Config) bool {
-	return c.Lineage > 0 && slices.ContainsFunc(c.Additions(), func(m *protocol.Member) bool {
+func (f *fleet) premature(c *pb.Config) bool {
+	return c.Lineage > 0 && slices.ContainsFunc(protocol.Additions(c), func(m *pb.Member) bool {
 		return f.conditions[f.index[m.Node]].usage.GetReopenings() < f.reopenings
 	})
 }
 
-func (f *fleet) closedGroups() []*protocol.Config {
-	return slices.DeleteFunc(slices.Clone(f.view.groups), func(c *protocol.Config) bool { return !f.closed(c) })
+func (f *fleet) closedGroups() []*pb.Config {
+	return slices.DeleteFunc(slices.Clone(f.view.groups), func(c *pb.Config) bool { return !f.closed(c) })
 }
 
-func (f *fleet) survivors(members []*protocol.Member) []*protocol.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(m *protocol.Member) bool { return !f.sound(m) })
+func (f *fleet) survivors(members []*pb.Member) []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return !f.sound(m) })
 }
 
-func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*protocol.Config) []ClosedGroup {
+func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config) []ClosedGroup {
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
 	closed := make([]ClosedGroup, len(configs))
 	// Each survivor that is asked lists all it has, once, and fills in its own groups.
 	asked := map[string]map[uint32]*ClosedGroup{}
 	for i, c := range configs {
-		closed[i] = ClosedGroup{Group: c.Group, Survivors: (&protocol.Config{Members: f.survivors(c.Members)}).Nodes()}
+		closed[i] = ClosedGroup{Group: c.Group, Survivors: protocol.NodesOf((&pb.Config{Members: f.survivors(c.Members)}))}
 		if survivors := closed[i].Survivors; len(survivors) > 0 {
 			if asked[survivors[0]] == nil {
 				asked[survivors[0]] = map[uint32]*ClosedGroup{}
@@ -102,7 +103,7 @@ func (v *View) lose(names []string) ([]*Row, error) {
 	}
 	names = slices.Clone(names)
 	for _, c := range v.supposing(rows...).closedGroups() {
-		names = append(names, slices.DeleteFunc(c.Nodes(), func(name string) bool { return v.Node(name).State != State_REMOVED })...)
+		names = append(names, slices.DeleteFunc(protocol.NodesOf(c), func(name string) bool { return v.Node(name).State != State_REMOVED })...)
 	}
 	return v.editNodes(names, bury)
 }
@@ -154,7 +155,7 @@ func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*Reopen
 }
 
 func (f *fleet) reopen() (rows []*Row, err error) {
-	var spare []*protocol.Member
+	var spare []*pb.Member
 	for i, n := range f.nodes {
 		if n.State == State_ACTIVE && n.Disk != 0 {
 			spare = append(spare, f.member(i))
@@ -170,7 +171,7 @@ func (f *fleet) reopen() (rows []*Row, err error) {
 		if len(members) == 0 && len(spare) == 0 {
 			return nil, fmt.Errorf("%w: no node is left; start one, and run this again", ErrRefused)
 		} else if len(members) == 0 {
-			members = []*protocol.Member{spare[int(c.Group)%len(spare)]}
+			members = []*pb.Member{spare[int(c.Group)%len(spare)]}
 		}
 		next := f.view.successor(c, members, nil)
 		next.Lineage++

@@ -11,7 +11,7 @@ package control
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	protocol "quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -80,12 +80,12 @@ type Row struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// At most one of these is set. None is a value that was deleted.
-	Cluster       *Cluster         `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Node          *Node            `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
-	Config        *protocol.Config `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
-	Pin           *Pin             `protobuf:"bytes,6,opt,name=pin,proto3" json:"pin,omitempty"`
-	Recovery      *Recovery        `protobuf:"bytes,7,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Value         []byte           `protobuf:"bytes,8,opt,name=value,proto3" json:"value,omitempty"`
+	Cluster       *Cluster   `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Node          *Node      `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Config        *pb.Config `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
+	Pin           *Pin       `protobuf:"bytes,6,opt,name=pin,proto3" json:"pin,omitempty"`
+	Recovery      *Recovery  `protobuf:"bytes,7,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Value         []byte     `protobuf:"bytes,8,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,7 +148,7 @@ func (x *Row) GetNode() *Node {
 	return nil
 }
 
-func (x *Row) GetConfig() *protocol.Config {
+func (x *Row) GetConfig() *pb.Config {
 	if x != nil {
 		return x.Config
 	}
@@ -705,7 +705,7 @@ func (x *Usage) GetReopenings() uint64 {
 // Report is a node's latest word. Only the planner watches these.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Mark  *protocol.Mark         `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark  *pb.Mark               `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	Usage *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The planner's reign in which the node last compared its rows with control's.
 	Reign         string `protobuf:"bytes,3,opt,name=reign,proto3" json:"reign,omitempty"`
@@ -743,7 +743,7 @@ func (*Report) Descriptor() ([]byte, []int) {
 	return file_internal_control_rows_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Report) GetMark() *protocol.Mark {
+func (x *Report) GetMark() *pb.Mark {
 	if x != nil {
 		return x.Mark
 	}
@@ -768,7 +768,7 @@ var File_internal_control_rows_proto protoreflect.FileDescriptor
 
 const file_internal_control_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/control/rows.proto\x12\x0fquorate.control\x1a\x1dinternal/protocol/state.proto\"\xb7\x02\n" +
+	"\x1binternal/control/rows.proto\x12\x0fquorate.control\x1a*internal/consensus/protocol/pb/state.proto\"\xb7\x02\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
@@ -846,18 +846,18 @@ func file_internal_control_rows_proto_rawDescGZIP() []byte {
 var file_internal_control_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_control_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_control_rows_proto_goTypes = []any{
-	(State)(0),              // 0: quorate.control.State
-	(*Row)(nil),             // 1: quorate.control.Row
-	(*Cluster)(nil),         // 2: quorate.control.Cluster
-	(*Info)(nil),            // 3: quorate.control.Info
-	(*Node)(nil),            // 4: quorate.control.Node
-	(*Pin)(nil),             // 5: quorate.control.Pin
-	(*Recovery)(nil),        // 6: quorate.control.Recovery
-	(*Snapshot)(nil),        // 7: quorate.control.Snapshot
-	(*Usage)(nil),           // 8: quorate.control.Usage
-	(*Report)(nil),          // 9: quorate.control.Report
-	(*protocol.Config)(nil), // 10: quorate.protocol.Config
-	(*protocol.Mark)(nil),   // 11: quorate.protocol.Mark
+	(State)(0),        // 0: quorate.control.State
+	(*Row)(nil),       // 1: quorate.control.Row
+	(*Cluster)(nil),   // 2: quorate.control.Cluster
+	(*Info)(nil),      // 3: quorate.control.Info
+	(*Node)(nil),      // 4: quorate.control.Node
+	(*Pin)(nil),       // 5: quorate.control.Pin
+	(*Recovery)(nil),  // 6: quorate.control.Recovery
+	(*Snapshot)(nil),  // 7: quorate.control.Snapshot
+	(*Usage)(nil),     // 8: quorate.control.Usage
+	(*Report)(nil),    // 9: quorate.control.Report
+	(*pb.Config)(nil), // 10: quorate.protocol.Config
+	(*pb.Mark)(nil),   // 11: quorate.protocol.Mark
 }
 var file_internal_control_rows_proto_depIdxs = []int32{
 	2,  // 0: quorate.control.Row.cluster:type_name -> quorate.control.Cluster

@@ -12,7 +12,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	math "math"
-	protocol "quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -34,10 +34,10 @@ func (m *Row) CloneVT() *Row {
 	r.Pin = m.Pin.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.Config; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Config }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Config }); ok {
 			r.Config = vtpb.CloneVT()
 		} else {
-			r.Config = proto.Clone(rhs).(*protocol.Config)
+			r.Config = proto.Clone(rhs).(*pb.Config)
 		}
 	}
 	if rhs := m.Value; rhs != nil {
@@ -222,10 +222,10 @@ func (m *Report) CloneVT() *Report {
 	r.Usage = m.Usage.CloneVT()
 	r.Reign = m.Reign
 	if rhs := m.Mark; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Mark }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Mark }); ok {
 			r.Mark = vtpb.CloneVT()
 		} else {
-			r.Mark = proto.Clone(rhs).(*protocol.Mark)
+			r.Mark = proto.Clone(rhs).(*pb.Mark)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -257,7 +257,7 @@ func (this *Row) EqualVT(that *Row) bool {
 	if !this.Node.EqualVT(that.Node) {
 		return false
 	}
-	if equal, ok := interface{}(this.Config).(interface{ EqualVT(*protocol.Config) bool }); ok {
+	if equal, ok := interface{}(this.Config).(interface{ EqualVT(*pb.Config) bool }); ok {
 		if !equal.EqualVT(that.Config) {
 			return false
 		}
@@ -523,7 +523,7 @@ func (this *Report) EqualVT(that *Report) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Mark).(interface{ EqualVT(*protocol.Mark) bool }); ok {
+	if equal, ok := interface{}(this.Mark).(interface{ EqualVT(*pb.Mark) bool }); ok {
 		if !equal.EqualVT(that.Mark) {
 			return false
 		}
@@ -1606,7 +1606,7 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Config == nil {
-				m.Config = &protocol.Config{}
+				m.Config = &pb.Config{}
 			}
 			if unmarshal, ok := interface{}(m.Config).(interface {
 				UnmarshalVT([]byte) error
@@ -2892,7 +2892,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Mark == nil {
-				m.Mark = &protocol.Mark{}
+				m.Mark = &pb.Mark{}
 			}
 			if unmarshal, ok := interface{}(m.Mark).(interface {
 				UnmarshalVT([]byte) error

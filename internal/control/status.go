@@ -13,8 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/router"
 )
 
 const (
@@ -190,7 +190,7 @@ func (l *link) answers(ctx context.Context, endpoint string) bool {
 	return err == nil
 }
 
-func (f *fleet) describe(surveys map[string]client.Survey) (nodes []NodeStatus) {
+func (f *fleet) describe(surveys map[string]router.Survey) (nodes []NodeStatus) {
 	homes := map[string]int{}
 	for _, c := range f.view.groups {
 		homes[c.Members[0].Node]++
@@ -217,7 +217,7 @@ func (f *fleet) describe(surveys map[string]client.Survey) (nodes []NodeStatus) 
 func (f *fleet) count(steps []step) Groups {
 	counts := Groups{Total: len(f.view.groups), Waiting: len(steps)}
 	for _, c := range f.view.groups {
-		if c.Joint() {
+		if protocol.IsJoint(c) {
 			counts.Moving++
 		}
 		if len(f.survivors(c.Members)) < int(f.view.Cluster().Replicas) {

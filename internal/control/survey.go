@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 const (
@@ -16,13 +16,13 @@ const (
 )
 
 // survey returns the answers of those nodes that give one.
-func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]client.Survey {
-	var glances map[string]client.Survey
+func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]router.Survey {
+	var glances map[string]router.Survey
 	if len(nodes) > fewNodes {
-		glances = a.askAll(ctx, nodes, glancePatience, func(string) *protocol.Survey { return &protocol.Survey{Glance: true} })
+		glances = a.askAll(ctx, nodes, glancePatience, func(string) *pb.Survey { return &pb.Survey{Glance: true} })
 	}
-	return a.askAll(ctx, nodes, surveyPatience, func(node string) *protocol.Survey {
-		survey := &protocol.Survey{}
+	return a.askAll(ctx, nodes, surveyPatience, func(node string) *pb.Survey {
+		survey := &pb.Survey{}
 		for peer, digest := range glances[node].Digests {
 			if theirs, ok := glances[peer].Digests[node]; ok && theirs == digest {
 				survey.Alike = append(survey.Alike, peer)
@@ -32,10 +32,10 @@ func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]client.Sur
 	})
 }
 
-func (a *Admin) askAll(ctx context.Context, nodes []*Node, patience time.Duration, question func(node string) *protocol.Survey) map[string]client.Survey {
+func (a *Admin) askAll(ctx context.Context, nodes []*Node, patience time.Duration, question func(node string) *pb.Survey) map[string]router.Survey {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	surveys := map[string]client.Survey{}
+	surveys := map[string]router.Survey{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, n := range nodes {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 func TestInALargeClusterOnlyPairsThatDifferCompareThemselves(t *testing.T) {
@@ -18,11 +18,11 @@ func TestInALargeClusterOnlyPairsThatDifferCompareThemselves(t *testing.T) {
 		"node2": {"node0": 7},
 		"node3": nil, // An older build knows no glance.
 	}
-	a := &Admin{Survey: func(_ context.Context, node string, survey *protocol.Survey) (client.Survey, error) {
+	a := &Admin{Survey: func(_ context.Context, node string, survey *pb.Survey) (router.Survey, error) {
 		if survey.Glance {
-			return client.Survey{Digests: digests[node]}, nil
+			return router.Survey{Digests: digests[node]}, nil
 		}
-		return client.Survey{Names: survey.Alike}, nil
+		return router.Survey{Names: survey.Alike}, nil
 	}}
 	var nodes []*Node
 	for i := range fewNodes + 1 {

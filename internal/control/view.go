@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // format is the version of everything that this package stores.
@@ -36,7 +36,7 @@ const (
 // View is every row at one moment. It never changes.
 type View struct {
 	// groups holds the configurations, which are most rows; rows holds the others.
-	groups []*protocol.Config
+	groups []*pb.Config
 	rows   map[string]*Row
 }
 
@@ -127,12 +127,12 @@ func viewOf(rows []*Row) *View {
 }
 
 // successor returns the configuration that follows c.
-func (v *View) successor(c *protocol.Config, members, next []*protocol.Member) *protocol.Config {
+func (v *View) successor(c *pb.Config, members, next []*pb.Member) *pb.Config {
 	version := max(c.Version+1, v.recovery().GetLeastVersion())
-	return &protocol.Config{Group: c.Group, Version: version, Members: members, Next: next, Lineage: c.Lineage}
+	return &pb.Config{Group: c.Group, Version: version, Members: members, Next: next, Lineage: c.Lineage}
 }
 
-func groupRow(c *protocol.Config) *Row {
+func groupRow(c *pb.Config) *Row {
 	return &Row{Key: groupRows + strconv.Itoa(int(c.Group)), Version: c.Version, Config: c}
 }
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"strings"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/storm"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 const agent = "quorate"
@@ -116,12 +116,12 @@ func (g *Gateway) listRefs(s *session, q *wire.Request) error {
 }
 
 // Refs implements api.Repos.
-func (g *Gateway) Refs(ctx context.Context, repo, prefix, after string, limit int) (*protocol.State, []*protocol.Ref, error) {
+func (g *Gateway) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
 	_, view, err := g.current(ctx, repo)
 	if err != nil {
 		return nil, nil, err
 	}
-	var page []*protocol.Ref
+	var page []*pb.Ref
 	for ref := range view.From(max(prefix, after+"\x00")) {
 		if len(page) == limit || !strings.HasPrefix(ref.Name, prefix) {
 			break

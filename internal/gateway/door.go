@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"quorate/internal/api"
-	"quorate/internal/gateway/page"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway/statuspage"
 )
 
 // door routes a gateway's requests. It opens before there is anything inside, to say that the gateway is starting.
@@ -58,7 +59,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		in.serveReady(w, r.URL.Query().Has("all"))
 	case strings.HasPrefix(r.URL.Path, api.Prefix):
 		in.api.ServeHTTP(w, r)
-	case r.URL.Path == page.Path:
+	case r.URL.Path == statuspage.Path:
 		in.page.ServeHTTP(w, r)
 	default:
 		in.git.ServeHTTP(w, r)
@@ -69,7 +70,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // A load balancer should ask the latter, or one group's outage would take every gateway out of use.
 func (in *inside) serveReady(w http.ResponseWriter, all bool) {
 	up := map[string]bool{}
-	answers := func(m *protocol.Member) bool {
+	answers := func(m *pb.Member) bool {
 		if _, asked := up[m.Node]; !asked {
 			up[m.Node] = in.upFor(m.Node) > 0
 		}
@@ -77,7 +78,7 @@ func (in *inside) serveReady(w http.ResponseWriter, all bool) {
 	}
 	groups, cutOff := in.groups.Groups(), uint32(0)
 	for group := range groups {
-		if !in.groups.Config(group).Majority(answers) {
+		if !protocol.HasMajority(in.groups.Config(group), answers) {
 			cutOff++
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"quorate/internal/bulk"
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 // recorder keeps a reader's request as it is parsed, in case stock Git has to answer it.
@@ -95,11 +95,11 @@ func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer
 
 // read gets the repository's state and the answer to fetch, unless that is nil,
 // and checks that the repository may answer q.
-func (g *Gateway) read(s *session, q *wire.Request, fetch *protocol.Fetch) (place client.Place, reading *protocol.Reading, err error) {
-	read := &protocol.Read{}
+func (g *Gateway) read(s *session, q *wire.Request, fetch *pb.Fetch) (place router.Place, reading *pb.Reading, err error) {
+	read := &pb.Read{}
 	if fetch != nil {
 		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
-		read.What = &protocol.Read_Fetch{Fetch: fetch.CloneVT()}
+		read.What = &pb.Read_Fetch{Fetch: fetch.CloneVT()}
 	}
 	switch place, err = g.locate(s.ctx, s.repo, read); {
 	case err != nil:
@@ -152,14 +152,14 @@ func (g *Gateway) negotiate(s *session, q *wire.Request, request *recorder) erro
 func (g *Gateway) acknowledge(s *session, q *wire.Request) ([][]byte, error) {
 	if !q.Detailed {
 		// An older client is told of nothing in common until it is done.
-		return q.Fetch.Haves, s.answer(q.AppendFetched(nil, &protocol.Fetched{}))
+		return q.Fetch.Haves, s.answer(q.AppendFetched(nil, &pb.Fetched{}))
 	}
-	_, reading, err := g.read(s, q, &protocol.Fetch{Haves: q.Fetch.Haves})
+	_, reading, err := g.read(s, q, &pb.Fetch{Haves: q.Fetch.Haves})
 	if err != nil {
 		return nil, err
 	}
 	common := reading.Fetched.GetCommon()
-	return common, s.answer(q.AppendFetched(nil, &protocol.Fetched{Common: common}))
+	return common, s.answer(q.AppendFetched(nil, &pb.Fetched{Common: common}))
 }
 
 // afterFlush drops a list of shallow commits that the client already has.

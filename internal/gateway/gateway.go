@@ -16,14 +16,15 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
-	"quorate/internal/client"
 	"quorate/internal/config"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+	"quorate/internal/feed/webhook"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/storm"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
-	"quorate/internal/webhook"
 )
 
 // Git's two services.
@@ -48,14 +49,14 @@ var (
 // Bulk moves what is too large for a message. A *bulk.Client is one.
 type Bulk interface {
 	refs.Lister
-	Stage(ctx context.Context, group *protocol.Config, repo string, least uint64, push *protocol.Push, pack bulk.Spool) error
+	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack bulk.Spool) error
 	UploadPack(context.Context, bulk.Source, bulk.Upload, io.Writer) error
 }
 
 // Options is what a Gateway is built on.
 type Options struct {
 	Config  *config.Gateway
-	Cluster client.Cluster
+	Cluster router.Cluster
 	Bulk    Bulk
 	Map     *protocol.Map
 	Access  *auth.Access
@@ -149,7 +150,7 @@ func (g *Gateway) converse(s *session, service string) error {
 	return g.upload(s)
 }
 
-func (g *Gateway) locate(ctx context.Context, repo string, next *protocol.Read) (client.Place, error) {
+func (g *Gateway) locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error) {
 	began := time.Now()
 	place, err := g.Cluster.Locate(ctx, repo, next)
 	if err == nil && place.Early.Reading == nil { // A long read is no sign of a storm.
@@ -167,7 +168,7 @@ func (g *Gateway) begin(s *session) error {
 }
 
 // current returns a view that includes every push acknowledged before the call.
-func (g *Gateway) current(ctx context.Context, repo string) (client.Place, *refs.View, error) {
+func (g *Gateway) current(ctx context.Context, repo string) (router.Place, *refs.View, error) {
 	place, err := g.locate(ctx, repo, g.refs.NextRead(repo))
 	if err != nil {
 		return place, nil, err
@@ -177,7 +178,7 @@ func (g *Gateway) current(ctx context.Context, repo string) (client.Place, *refs
 }
 
 // open is current for a Git client, to whom a missing or blocked repository is an error.
-func (g *Gateway) open(s *session) (client.Place, *refs.View, error) {
+func (g *Gateway) open(s *session) (router.Place, *refs.View, error) {
 	place, view, err := g.current(s.ctx, s.repo)
 	if err == nil {
 		err = s.served(view.State)
@@ -185,9 +186,9 @@ func (g *Gateway) open(s *session) (client.Place, *refs.View, error) {
 	return place, view, err
 }
 
-func (s *session) served(state *protocol.State) error {
+func (s *session) served(state *pb.State) error {
 	switch {
-	case !state.Exists():
+	case !protocol.Exists(state):
 		return errNoRepository
 	case state.Meta.Settings.GetBlocked() && !s.transfer:
 		return errBlocked

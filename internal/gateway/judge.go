@@ -4,17 +4,18 @@ import (
 	"bytes"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 // A push to landings+B asks for its commits to be replayed on branch B.
 const landings = "refs/land/"
 
-func reject(verdict protocol.Verdict, ref, reason string) *protocol.Outcome {
-	return &protocol.Outcome{Verdict: verdict, Ref: ref, Reason: reason}
+func reject(verdict pb.Verdict, ref, reason string) *pb.Outcome {
+	return &pb.Outcome{Verdict: verdict, Ref: ref, Reason: reason}
 }
 
 func (g *Gateway) tooManyUpdates() error {
@@ -22,28 +23,28 @@ func (g *Gateway) tooManyUpdates() error {
 }
 
 // validate rejects a push that no repository would take, and turns one to refs/land/ into a landing.
-func (g *Gateway) validate(push *protocol.Push) *protocol.Outcome {
+func (g *Gateway) validate(push *pb.Push) *pb.Outcome {
 	if len(push.Updates) > g.limits.MaxUpdates {
-		return reject(protocol.Verdict_INVALID, "", g.tooManyUpdates().Error())
+		return reject(pb.Verdict_INVALID, "", g.tooManyUpdates().Error())
 	}
 	for _, u := range push.Updates {
 		if reason := g.fault(push, u); reason != "" {
-			return reject(protocol.Verdict_INVALID, u.Ref, reason)
+			return reject(pb.Verdict_INVALID, u.Ref, reason)
 		}
 	}
-	if name := push.NamedTwice(); name != "" {
-		return reject(protocol.Verdict_INVALID, name, "multiple updates for one reference are not allowed")
+	if name := protocol.NamedTwice(push); name != "" {
+		return reject(pb.Verdict_INVALID, name, "multiple updates for one reference are not allowed")
 	}
 	if len(push.Updates) == 1 {
 		if branch, ok := strings.CutPrefix(push.Updates[0].Ref, landings); ok {
-			push.Op, push.Updates = protocol.Op_OP_LAND, []*protocol.Update{{Ref: refs.Branches + branch, New: push.Updates[0].New}}
+			push.Op, push.Updates = pb.Op_OP_LAND, []*pb.Update{{Ref: refs.Branches + branch, New: push.Updates[0].New}}
 		}
 	}
 	return nil
 }
 
-func (g *Gateway) fault(push *protocol.Push, u *protocol.Update) string {
-	byGit := push.Op == protocol.Op_OP_PUSH
+func (g *Gateway) fault(push *pb.Push, u *pb.Update) string {
+	byGit := push.Op == pb.Op_OP_PUSH
 	switch {
 	case len(u.Ref) > g.limits.MaxRefNameBytes:
 		return overLimit("the length of this name is", "max_ref_name_bytes", int64(g.limits.MaxRefNameBytes)).Error()
@@ -59,49 +60,49 @@ func (g *Gateway) fault(push *protocol.Push, u *protocol.Update) string {
 }
 
 // judge returns the rejection that w meets at view, as far as the gateway can tell, or nil.
-func (w *write) judge(view *refs.View) *protocol.Outcome {
+func (w *write) judge(view *refs.View) *pb.Outcome {
 	meta := view.State.Meta
 	switch {
-	case !view.State.Exists():
-		return reject(protocol.Verdict_NO_REPOSITORY, "", errNoRepository.Error())
+	case !protocol.Exists(view.State):
+		return reject(pb.Verdict_NO_REPOSITORY, "", errNoRepository.Error())
 	case w.push.Generation != 0 && w.push.Generation != meta.Generation:
-		return reject(protocol.Verdict_WRONG_GENERATION, "", "the repository was deleted or made anew")
+		return reject(pb.Verdict_WRONG_GENERATION, "", "the repository was deleted or made anew")
 	case meta.Settings.GetBlocked():
-		return reject(protocol.Verdict_DENIED, "", errBlocked.Error())
+		return reject(pb.Verdict_DENIED, "", errBlocked.Error())
 	case meta.Settings.GetReadOnly():
-		return reject(protocol.Verdict_DENIED, "", "this repository is read-only")
+		return reject(pb.Verdict_DENIED, "", "this repository is read-only")
 	}
 	if rejection := w.judgeNames(view); rejection != nil {
 		return rejection
 	}
 	// The replicas must see a keyed push lose, to remember that it did.
-	if w.push.Op == protocol.Op_OP_LAND || w.push.Key != "" {
+	if w.push.Op == pb.Op_OP_LAND || w.push.Key != "" {
 		return nil
 	}
-	var seen []*protocol.Ref
+	var seen []*pb.Ref
 	for _, u := range w.push.Updates {
 		if id := view.Lookup(u.Ref); !bytes.Equal(id, u.Old) {
-			seen = append(seen, &protocol.Ref{Name: u.Ref, Id: id})
+			seen = append(seen, &pb.Ref{Name: u.Ref, Id: id})
 		}
 	}
 	if seen == nil {
 		return nil
 	}
-	return &protocol.Outcome{Verdict: protocol.Verdict_STALE, Ref: seen[0].Name, Seen: seen}
+	return &pb.Outcome{Verdict: pb.Verdict_STALE, Ref: seen[0].Name, Seen: seen}
 }
 
-func (w *write) judgeNames(view *refs.View) *protocol.Outcome {
+func (w *write) judgeNames(view *refs.View) *pb.Outcome {
 	asked := narrowed(view, w.prefixes)
 	fits := func(id []byte) bool { return len(id) == 0 || len(id) == view.IDBytes() }
 	for _, u := range w.push.Updates {
 		switch {
 		case !fits(u.Old) || !fits(u.New):
-			return reject(protocol.Verdict_INVALID, u.Ref, wire.MismatchedFormat(view.IDBytes()).Error())
-		case w.push.Op != protocol.Op_OP_UPDATE && view.State.Meta.Settings.Hides(u.Ref):
-			return reject(protocol.Verdict_DENIED, u.Ref, "deny updating a hidden ref")
+			return reject(pb.Verdict_INVALID, u.Ref, wire.MismatchedFormat(view.IDBytes()).Error())
+		case w.push.Op != pb.Op_OP_UPDATE && protocol.Hides(view.State.Meta.Settings, u.Ref):
+			return reject(pb.Verdict_DENIED, u.Ref, "deny updating a hidden ref")
 		// Git skips its own checks for a reference that it was not told of. A landing expects no value.
-		case !asked.Has(u.Ref) && w.push.Op != protocol.Op_OP_LAND:
-			return reject(protocol.Verdict_DENIED, u.Ref, "outside the prefixes of this push's narrow advertisement")
+		case !asked.Has(u.Ref) && w.push.Op != pb.Op_OP_LAND:
+			return reject(pb.Verdict_DENIED, u.Ref, "outside the prefixes of this push's narrow advertisement")
 		}
 	}
 	return nil

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 var (
@@ -56,16 +56,16 @@ func countSession(transport string, err error) {
 	sessions.WithLabelValues(transport, result).Inc()
 }
 
-func verdictName(v protocol.Verdict) string { return strings.ToLower(protocol.Verdict_name[int32(v)]) }
+func verdictName(v pb.Verdict) string { return strings.ToLower(pb.Verdict_name[int32(v)]) }
 
 // record logs and counts a finished write.
-func (g *Gateway) record(w *write, answer client.Answer, took time.Duration) {
-	accepted := answer.Outcome.GetVerdict() == protocol.Verdict_ACCEPTED
+func (g *Gateway) record(w *write, answer router.Answer, took time.Duration) {
+	accepted := answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED
 	outcome, level := "refused", slog.LevelWarn
 	switch answer.Status {
-	case client.Decided:
+	case router.Decided:
 		outcome, level = verdictName(answer.Outcome.Verdict), slog.LevelInfo
-	case client.Unknown:
+	case router.Unknown:
 		outcome = "unknown"
 	}
 	pushSeconds.WithLabelValues(outcome).Observe(took.Seconds())
@@ -83,7 +83,7 @@ func (g *Gateway) record(w *write, answer client.Answer, took time.Duration) {
 	// Not through the logger, which would spend as much again on finding this line's number.
 	line := slog.NewRecord(time.Now(), level, "push", 0)
 	line.AddAttrs(
-		slog.String("id", hex.EncodeToString(answer.ID)), slog.String("op", protocol.Op_name[int32(w.push.Op)]),
+		slog.String("id", hex.EncodeToString(answer.ID)), slog.String("op", pb.Op_name[int32(w.push.Op)]),
 		slog.String("repo", w.repo), slog.String("pusher", w.push.Pusher), slog.String("ref", ref),
 		slog.Int("updates", len(w.push.Updates)), slog.String("outcome", outcome),
 		slog.Uint64("position", answer.Position), slog.Duration("took", took),

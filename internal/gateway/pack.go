@@ -10,9 +10,10 @@ import (
 	"sync"
 
 	"quorate/internal/bulk"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -24,11 +25,11 @@ var errSpool = errors.New("busy: this gateway cannot store a large pack now, try
 
 // pack is a push's pack: none, inline, or in a spool.
 type pack struct {
-	about  *protocol.Pack
+	about  *pb.Pack
 	inline []byte
 	spool  bulk.Spool
 	// stagedFor is the configuration whose nodes were last sent the spool.
-	stagedFor *protocol.Config
+	stagedFor *pb.Config
 	// senders may read the spool after the push has ended.
 	senders sync.WaitGroup
 }
@@ -38,7 +39,7 @@ func (p *pack) demote() {
 	if p.spool == nil {
 		p.spool = loan{bytes.NewReader(p.inline), func() {}}
 	}
-	p.about, p.inline = &protocol.Pack{Hash: p.about.Hash, Size: p.about.Size, Staged: true}, nil
+	p.about, p.inline = &pb.Pack{Hash: p.about.Hash, Size: p.about.Size, Staged: true}, nil
 }
 
 // lend returns the spool, which stays open at least until the result is closed.
@@ -168,7 +169,7 @@ func (g *Gateway) spoolPack(s *session, in io.Reader, p *pack) error {
 		}
 		hash.Write(buf[:n])
 	}
-	p.about = &protocol.Pack{Hash: hash.Sum(nil), Size: uint64(size), Staged: size > protocol.MaxInlinePackBytes}
+	p.about = &pb.Pack{Hash: hash.Sum(nil), Size: uint64(size), Staged: size > protocol.MaxInlinePackBytes}
 	if p.about.Staged {
 		return nil
 	}

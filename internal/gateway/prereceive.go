@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"strings"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 var errHookSilent = errors.New("pre-receive webhook did not answer, so the push is refused")
@@ -33,7 +33,7 @@ type proposal struct {
 	New string `json:"new"`
 }
 
-func preReceive(view *refs.View) *protocol.Webhook {
+func preReceive(view *refs.View) *pb.Webhook {
 	if hook := view.State.GetMeta().GetSettings().GetPreReceive(); hook.GetUrl() != "" {
 		return hook
 	}
@@ -61,7 +61,7 @@ func (g *Gateway) approve(ctx context.Context, w *write, view *refs.View) error 
 		if line, _, _ := strings.Cut(strings.TrimSpace(wire.Printable(reply.Text)), "\n"); line != "" {
 			reason = fmt.Sprintf("%s: %.200s", reason, line)
 		}
-		return &git.Rejection{Verdict: protocol.Verdict_DENIED, Reason: reason}
+		return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: reason}
 	}
 	g.Log.Warn("pre-receive webhook did not answer", "repo", w.repo, "status", reply.Status, "error", err)
 	return errHookSilent
@@ -70,7 +70,7 @@ func (g *Gateway) approve(ctx context.Context, w *write, view *refs.View) error 
 func (w *write) question(view *refs.View) question {
 	q := question{
 		Repository: w.repo, Generation: view.State.Meta.Generation, Pusher: w.push.Pusher,
-		Landing: w.push.Op == protocol.Op_OP_LAND, Options: append([]string{}, w.options...),
+		Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...),
 	}
 	text := func(id []byte) string {
 		if len(id) == 0 {

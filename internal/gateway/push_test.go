@@ -18,12 +18,13 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
-	"quorate/internal/client"
 	"quorate/internal/config"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 const trunk = "refs/heads/main"
@@ -33,14 +34,14 @@ func TestAPushAfterItsAdvertisementAsksTheClusterOnlyToVote(t *testing.T) {
 	r.advertisement()
 	require.Contains(t, r.push(smallPack, create(trunk)), "ok refs/heads/main\n")
 	require.Equal(t, 1, r.locates)
-	require.True(t, r.pushes[0].Pack.Describes(smallPack))
+	require.True(t, protocol.DescribesPack(r.pushes[0].Pack, smallPack))
 	r.requireNothingHeld()
 }
 
 func TestALoserIsToldTheWinnerAndItsPackGoesNowhere(t *testing.T) {
 	r := newRig(t)
 	r.set(trunk, id(0xab))
-	report := r.push(packOf(1, 1<<20), create("refs/heads/other"), &protocol.Update{Ref: trunk, Old: id(2), New: id(3)})
+	report := r.push(packOf(1, 1<<20), create("refs/heads/other"), &pb.Update{Ref: trunk, Old: id(2), New: id(3)})
 	require.Contains(t, report, "ng refs/heads/main stale info: now at "+strings.Repeat("ab", 20)+"\n")
 	require.Contains(t, report, "ng refs/heads/other atomic push failed\n")
 	require.Empty(t, r.pushes)
@@ -50,21 +51,21 @@ func TestALoserIsToldTheWinnerAndItsPackGoesNowhere(t *testing.T) {
 
 func TestAnOldViewNeverRejectsAPush(t *testing.T) {
 	r := newRig(t)
-	r.configure(&protocol.Settings{ReadOnly: true})
+	r.configure(&pb.Settings{ReadOnly: true})
 	r.advertisement()
-	r.configure(&protocol.Settings{})
+	r.configure(&pb.Settings{})
 	require.Contains(t, r.push(smallPack, create(trunk)), "ok ")
 	r.set(trunk, id(2))
-	require.Contains(t, r.push(smallPack, &protocol.Update{Ref: trunk, Old: id(2), New: id(3)}), "ok ")
+	require.Contains(t, r.push(smallPack, &pb.Update{Ref: trunk, Old: id(2), New: id(3)}), "ok ")
 	r.advertisement()
-	r.change(func(meta *protocol.Meta, _ map[string][]byte) { meta.Generation++ })
+	r.change(func(meta *pb.Meta, _ map[string][]byte) { meta.Generation++ })
 	require.Contains(t, r.push(smallPack, create("refs/heads/other")), "ok ")
 }
 
 func (r *rig) setHook(handler http.HandlerFunc) {
 	server := httptest.NewServer(handler)
 	r.t.Cleanup(server.Close)
-	r.configure(&protocol.Settings{PreReceive: &protocol.Webhook{Url: server.URL}})
+	r.configure(&pb.Settings{PreReceive: &pb.Webhook{Url: server.URL}})
 }
 
 func TestAWebhookSetSinceTheAdvertisementIsAskedOnce(t *testing.T) {
@@ -74,7 +75,7 @@ func TestAWebhookSetSinceTheAdvertisementIsAskedOnce(t *testing.T) {
 	r.setHook(func(w http.ResponseWriter, request *http.Request) {
 		asked = append(asked, question{})
 		_ = json.NewDecoder(request.Body).Decode(&asked[len(asked)-1])
-		r.change(func(meta *protocol.Meta, _ map[string][]byte) { meta.Settings.Landing = true })
+		r.change(func(meta *pb.Meta, _ map[string][]byte) { meta.Settings.Landing = true })
 		fmt.Fprint(w, "welcome")
 	})
 	report := r.push(smallPack, create(trunk))
@@ -120,15 +121,15 @@ func TestHiddenAndUnaskedReferencesAreNeitherShownNorWritten(t *testing.T) {
 	for _, ref := range []string{trunk, "refs/heads/bot/1", "refs/heads/other", "refs/pull/1/head"} {
 		r.set(ref, id(1))
 	}
-	r.configure(&protocol.Settings{Hidden: []string{"refs/pull/"}})
+	r.configure(&pb.Settings{Hidden: []string{"refs/pull/"}})
 	require.NotContains(t, r.advertisement(), "refs/pull")
 	require.Contains(t, r.push(smallPack, create("refs/pull/2/head")), "deny updating a hidden ref")
-	byAPI := &protocol.Push{Op: protocol.Op_OP_UPDATE, Updates: []*protocol.Update{create("refs/pull/2/head")}}
-	require.Equal(t, protocol.Verdict_ACCEPTED, r.gateway.Write(t.Context(), "r", byAPI).Outcome.Verdict)
+	byAPI := &pb.Push{Op: pb.Op_OP_UPDATE, Updates: []*pb.Update{create("refs/pull/2/head")}}
+	require.Equal(t, pb.Verdict_ACCEPTED, r.gateway.Write(t.Context(), "r", byAPI).Outcome.Verdict)
 
 	r.header.Set(PrefixesHeader, "refs/heads/bot/, refs/pull/")
 	require.Equal(t, []string{"refs/heads/bot/1", trunk}, regexp.MustCompile(`refs/[a-z0-9/]+`).FindAllString(r.advertisement(), -1))
-	require.Contains(t, r.push(nil, &protocol.Update{Ref: "refs/heads/other"}), "ng refs/heads/other outside the prefixes")
+	require.Contains(t, r.push(nil, &pb.Update{Ref: "refs/heads/other"}), "ng refs/heads/other outside the prefixes")
 	require.Contains(t, r.push(smallPack, create("refs/heads/bot/2")), "ok ")
 }
 
@@ -136,7 +137,7 @@ func TestPushesThatNoRepositoryWouldTake(t *testing.T) {
 	r := newRig(t, func(cfg *config.Gateway) {
 		cfg.Limits.MaxUpdates, cfg.Limits.MaxRefNameBytes, cfg.Limits.MaxPackBytes = 2, 40, 1<<20
 	})
-	for reason, updates := range map[string][]*protocol.Update{
+	for reason, updates := range map[string][]*pb.Update{
 		"a..b funny refname":        {create(trunk), create("refs/heads/a..b")},
 		"refs/x funny refname":      {create("refs/x")},
 		"multiple updates":          {create(trunk), create(trunk)},
@@ -165,8 +166,8 @@ func TestAPackTravelsByItsSize(t *testing.T) {
 			require.Contains(t, r.push(pack, create(fmt.Sprint("refs/heads/", i))), "ok ")
 		}
 		require.Nil(t, r.pushes[0].Pack)
-		require.True(t, r.pushes[1].Pack.Inline() && r.pushes[1].Pack.Describes(inline))
-		require.True(t, r.pushes[2].Pack.Staged && r.pushes[2].Pack.Describes(staged))
+		require.True(t, protocol.IsInline(r.pushes[1].Pack) && protocol.DescribesPack(r.pushes[1].Pack, inline))
+		require.True(t, r.pushes[2].Pack.Staged && protocol.DescribesPack(r.pushes[2].Pack, staged))
 		require.Equal(t, [][]byte{staged}, r.staged)
 		r.requireNothingHeld()
 	}
@@ -186,9 +187,9 @@ func TestAProbeAndAGzipBodyAreUnderstood(t *testing.T) {
 
 func TestRefusedAndUnknownAreToldApart(t *testing.T) {
 	r := newRig(t)
-	r.answer = &client.Answer{Status: client.Refused, Reason: "no quorum: sorry"}
+	r.answer = &router.Answer{Status: router.Refused, Reason: "no quorum: sorry"}
 	require.Contains(t, r.push(smallPack, create(trunk)), "ng refs/heads/main no quorum: sorry\n")
-	r.answer = &client.Answer{Status: client.Unknown}
+	r.answer = &router.Answer{Status: router.Unknown}
 	require.Regexp(t, "^"+wire.KeepAlive+"....\x03outcome unknown.*fetch and look\n$", r.push(smallPack, create(trunk)))
 
 	work := gittest.New(t, git.SHA1)
@@ -265,7 +266,7 @@ func TestASilentPusherIsDropped(t *testing.T) {
 // BenchmarkPush is the gateway's own work for the GET and the POST, without sockets.
 func BenchmarkPush(b *testing.B) {
 	r := newRig(b)
-	accepted := decided(&protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED}, 1)
+	accepted := decided(&pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, 1)
 	r.set("refs/heads/other", id(1))
 	r.answer = &accepted
 	body, reader := pushBody(smallPack, create(trunk)), bytes.NewReader(nil)
@@ -288,11 +289,11 @@ func (nowhere) WriteHeader(status int)           { panic(status) }
 func (nowhere) SetWriteDeadline(time.Time) error { return nil }
 
 func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
-	refused, unknown := &client.Answer{Status: client.Refused, Reason: "no quorum"}, &client.Answer{Status: client.Unknown}
+	refused, unknown := &router.Answer{Status: router.Refused, Reason: "no quorum"}, &router.Answer{Status: router.Unknown}
 	for name, scenario := range map[string]struct {
 		moves   bool
 		staging error
-		answer  *client.Answer
+		answer  *router.Answer
 		report  string
 		stages  int
 	}{
@@ -303,12 +304,12 @@ func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, large := newRig(t), packOf(1, protocol.MaxInlinePackBytes)
-			r.onStage = func(group *protocol.Config) error {
+			r.onStage = func(group *pb.Config) error {
 				if r.answer = nil; group.Version > 1 {
 					return nil
 				}
 				if r.answer = scenario.answer; scenario.moves {
-					r.gateway.Map.Learn(&protocol.Config{Version: 2})
+					r.gateway.Map.Learn(&pb.Config{Version: 2})
 				}
 				return scenario.staging
 			}

@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"quorate/internal/api"
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 // updateBytes is the memory that an update takes on its way to the replicas, apart from its name.
@@ -21,7 +21,7 @@ const updateBytes = 256
 func (g *Gateway) receive(s *session) error {
 	in := wire.NewReader(s)
 	var unpaid int64
-	p, err := wire.ReadPush(in, func(p *wire.Push, u *protocol.Update) error {
+	p, err := wire.ReadPush(in, func(p *wire.Push, u *pb.Update) error {
 		if len(p.Updates) > g.limits.MaxUpdates {
 			return g.tooManyUpdates()
 		}
@@ -38,10 +38,10 @@ func (g *Gateway) receive(s *session) error {
 	}
 	w := &write{
 		repo: s.repo, prefixes: s.prefixes, options: p.Options,
-		push: &protocol.Push{Pusher: s.pusher, Updates: p.Updates},
+		push: &pb.Push{Pusher: s.pusher, Updates: p.Updates},
 	}
 	if s.transfer {
-		w.push.Op, w.push.Pusher = protocol.Op_OP_UPDATE, s.pusher+api.ImportSuffix
+		w.push.Op, w.push.Pusher = pb.Op_OP_UPDATE, s.pusher+api.ImportSuffix
 	}
 	if err == nil {
 		err = s.memory.take(sessionBytes + unpaid + int64(p.OptionBytes))
@@ -60,21 +60,21 @@ func (g *Gateway) receive(s *session) error {
 	w.submitting = pulse.begin
 	answer := g.write(s.ctx, w)
 	pulse.stop()
-	if len(s.prefixes) > 0 && answer.Outcome.GetVerdict() == protocol.Verdict_STALE {
+	if len(s.prefixes) > 0 && answer.Outcome.GetVerdict() == pb.Verdict_STALE {
 		g.retries.Lost(s.race())
 	}
 	return report(s, p, answer, w.message)
 }
 
 // report tells a pusher how its push ended.
-func report(s *session, p *wire.Push, answer client.Answer, message string) error {
+func report(s *session, p *wire.Push, answer router.Answer, message string) error {
 	r := wire.Report{Message: message}
 	switch {
-	case answer.Status == client.Unknown && p.SideBand:
+	case answer.Status == router.Unknown && p.SideBand:
 		return s.answer(p.AppendMessage(nil, wire.BandError, errUnknown.Error()))
-	case answer.Status == client.Unknown:
+	case answer.Status == router.Unknown:
 		return errUnknown
-	case answer.Outcome.GetVerdict() != protocol.Verdict_ACCEPTED:
+	case answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED:
 		if r.Reason = reasons(p.Updates, answer); !p.Report {
 			return errors.New("push failed: " + reasonOf(answer))
 		}
@@ -86,26 +86,26 @@ func report(s *session, p *wire.Push, answer client.Answer, message string) erro
 }
 
 // reasons returns what each reference of a failed push is told.
-func reasons(updates []*protocol.Update, answer client.Answer) func(ref string) string {
+func reasons(updates []*pb.Update, answer router.Answer) func(ref string) string {
 	culprits := map[string]string{}
 	for _, seen := range answer.Outcome.GetSeen() {
 		if culprits[seen.Name] = "stale info: now at " + hex.EncodeToString(seen.Id); len(seen.Id) == 0 {
 			culprits[seen.Name] = "stale info: it does not exist"
 		}
 	}
-	if !slices.ContainsFunc(updates, func(u *protocol.Update) bool { return culprits[u.Ref] != "" }) {
-		named := slices.IndexFunc(updates, func(u *protocol.Update) bool { return u.Ref == answer.Outcome.GetRef() })
+	if !slices.ContainsFunc(updates, func(u *pb.Update) bool { return culprits[u.Ref] != "" }) {
+		named := slices.IndexFunc(updates, func(u *pb.Update) bool { return u.Ref == answer.Outcome.GetRef() })
 		culprits[updates[max(named, 0)].Ref] = reasonOf(answer)
 	}
 	return func(ref string) string { return cmp.Or(culprits[ref], "atomic push failed") }
 }
 
-func reasonOf(answer client.Answer) string {
-	if answer.Status != client.Decided {
+func reasonOf(answer router.Answer) string {
+	if answer.Status != router.Decided {
 		return answer.Reason
 	}
 	reason := cmp.Or(answer.Outcome.Reason, verdictName(answer.Outcome.Verdict))
-	if answer.Outcome.Verdict == protocol.Verdict_STALE && !strings.HasPrefix(reason, "stale info") {
+	if answer.Outcome.Verdict == pb.Verdict_STALE && !strings.HasPrefix(reason, "stale info") {
 		return "stale info: " + reason
 	}
 	return reason

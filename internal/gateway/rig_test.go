@@ -21,37 +21,38 @@ import (
 
 	"quorate/internal/auth/authtest"
 	"quorate/internal/bulk"
-	"quorate/internal/client"
 	"quorate/internal/config"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/express"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 // cluster stands for the replicas of one repository. It believes any pack.
 type cluster struct {
-	client.Cluster
+	router.Cluster
 	Bulk
 
 	mu       sync.Mutex
 	position uint64
-	meta     *protocol.Meta
+	meta     *pb.Meta
 	refs     map[string][]byte
 	// answer, if set, is given to every push.
-	answer *client.Answer
+	answer *router.Answer
 	// onStage, if set, is called as a pack is staged, and says how that ends.
-	onStage func(*protocol.Config) error
+	onStage func(*pb.Config) error
 	// large makes every fetch too large for a message.
 	large bool
 	reads int
 	// locates counts what it says, and pushes and staged hold what arrived.
 	locates int
-	pushes  []*protocol.Push
+	pushes  []*pb.Push
 	staged  [][]byte
 }
 
 // change is a write through some other gateway.
-func (c *cluster) change(edit func(*protocol.Meta, map[string][]byte)) {
+func (c *cluster) change(edit func(*pb.Meta, map[string][]byte)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.position++
@@ -60,31 +61,31 @@ func (c *cluster) change(edit func(*protocol.Meta, map[string][]byte)) {
 }
 
 func (c *cluster) set(ref string, id []byte) {
-	c.change(func(_ *protocol.Meta, refs map[string][]byte) { refs[ref] = id })
+	c.change(func(_ *pb.Meta, refs map[string][]byte) { refs[ref] = id })
 }
 
-func (c *cluster) configure(settings *protocol.Settings) {
-	c.change(func(meta *protocol.Meta, _ map[string][]byte) { meta.Settings = settings })
+func (c *cluster) configure(settings *pb.Settings) {
+	c.change(func(meta *pb.Meta, _ map[string][]byte) { meta.Settings = settings })
 }
 
-func (c *cluster) Locate(_ context.Context, repo string, _ *protocol.Read) (client.Place, error) {
+func (c *cluster) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.locates++
-	return client.Place{Repo: repo, Position: c.position}, nil
+	return router.Place{Repo: repo, Position: c.position}, nil
 }
 
-func (c *cluster) Read(context.Context, client.Place, *protocol.Read) (*protocol.Reading, error) {
+func (c *cluster) Read(context.Context, router.Place, *pb.Read) (*pb.Reading, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var digest protocol.Digest
 	c.reads++
-	reading := &protocol.Reading{Large: c.large}
+	reading := &pb.Reading{Large: c.large}
 	for name, id := range c.refs {
 		digest.Change(name, nil, id)
-		reading.Refs = append(reading.Refs, &protocol.Ref{Name: name, Id: id})
+		reading.Refs = append(reading.Refs, &pb.Ref{Name: name, Id: id})
 	}
-	reading.State = &protocol.State{Position: c.position, Meta: c.meta, Digest: digest.Bytes()}
+	reading.State = &pb.State{Position: c.position, Meta: c.meta, Digest: digest.Bytes()}
 	return reading, nil
 }
 
@@ -93,7 +94,7 @@ func (*cluster) UploadPack(_ context.Context, _ bulk.Source, _ bulk.Upload, w io
 	return err
 }
 
-func (c *cluster) Push(_ string, push *protocol.Push, _ []byte) client.Answer {
+func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pushes = append(c.pushes, push)
@@ -101,18 +102,18 @@ func (c *cluster) Push(_ string, push *protocol.Push, _ []byte) client.Answer {
 	case c.answer != nil:
 		return *c.answer
 	case push.Generation != c.meta.Generation:
-		return decided(&protocol.Outcome{Verdict: protocol.Verdict_WRONG_GENERATION}, c.position)
+		return decided(&pb.Outcome{Verdict: pb.Verdict_WRONG_GENERATION}, c.position)
 	case !push.OldSettings.EqualVT(c.meta.Settings):
-		return decided(&protocol.Outcome{Verdict: protocol.Verdict_STALE}, c.position)
+		return decided(&pb.Outcome{Verdict: pb.Verdict_STALE}, c.position)
 	}
 	for _, u := range push.Updates {
 		c.refs[u.Ref] = u.New
 	}
 	c.position++
-	return decided(&protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED}, c.position)
+	return decided(&pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, c.position)
 }
 
-func (c *cluster) Stage(_ context.Context, group *protocol.Config, _ string, _ uint64, push *protocol.Push, pack bulk.Spool) error {
+func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64, push *pb.Push, pack bulk.Spool) error {
 	defer pack.Close()
 	data, err := io.ReadAll(io.NewSectionReader(pack, 0, int64(push.Pack.Size)))
 	c.mu.Lock()
@@ -141,14 +142,14 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	}
 	c := &cluster{
 		position: 1, refs: map[string][]byte{},
-		meta: &protocol.Meta{Generation: 1, Shelf: 1, Head: "refs/heads/main", Settings: &protocol.Settings{}},
+		meta: &pb.Meta{Generation: 1, Shelf: 1, Head: "refs/heads/main", Settings: &pb.Settings{}},
 	}
 	access, admin := authtest.NewAccess(t)
 	g := New(Options{
 		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access,
 		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
 	})
-	g.Map.Learn(&protocol.Config{Version: 1})
+	g.Map.Learn(&pb.Config{Version: 1})
 	server := httptest.NewUnstartedServer(g)
 	lane := express.New(server.Config, isGit)
 	server.Start()
@@ -210,13 +211,13 @@ func (r *rig) advertisement() string {
 }
 
 // push returns the report, with its packets' lengths.
-func (r *rig) push(pack []byte, updates ...*protocol.Update) string {
+func (r *rig) push(pack []byte, updates ...*pb.Update) string {
 	status, text := r.do(http.MethodPost, pushPath, pushBody(pack, updates...))
 	require.Equal(r.t, http.StatusOK, status, text)
 	return text
 }
 
-func pushBody(pack []byte, updates ...*protocol.Update) (body []byte) {
+func pushBody(pack []byte, updates ...*pb.Update) (body []byte) {
 	value := func(id []byte) []byte { return append(id, wire.ZeroID(max(20-len(id), 0))...) }
 	capabilities := "\x00report-status-v2 side-band-64k"
 	for _, u := range updates {
@@ -227,7 +228,7 @@ func pushBody(pack []byte, updates ...*protocol.Update) (body []byte) {
 
 func id(n byte) []byte { return bytes.Repeat([]byte{n}, 20) }
 
-func create(ref string) *protocol.Update { return &protocol.Update{Ref: ref, New: id(1)} }
+func create(ref string) *pb.Update { return &pb.Update{Ref: ref, New: id(1)} }
 
 // packOf returns what looks like a pack of that many objects and bytes between header and checksum.
 func packOf(objects uint32, size int) []byte {

@@ -17,11 +17,11 @@ import (
 	"quorate/internal/api"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
-	"quorate/internal/client"
 	"quorate/internal/config"
+	"quorate/internal/consensus/router"
 	"quorate/internal/control"
 	"quorate/internal/gateway/express"
-	"quorate/internal/gateway/page"
+	"quorate/internal/gateway/statuspage"
 	"quorate/internal/telemetry"
 )
 
@@ -65,7 +65,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if ctl.Ready(ctx) != nil {
 		return stopCause(ctx)
 	}
-	cluster := client.Connect(client.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Log: slog.Default()})
+	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Log: slog.Default()})
 	defer cluster.Close()
 	streams := bulk.NewClient(bulk.ClientOptions{TLS: peers, Address: ctl.Address, Log: slog.Default()})
 	defer streams.Close()
@@ -80,7 +80,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		git: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.
 		api:    http.NewCrossOriginProtection().Handler(rest),
-		page:   page.New(page.Options{Gateway: cfg.Name, Activity: &g.Activity, Access: access, Status: rest.Admin().Status}),
+		page:   statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: &g.Activity, Access: access, Status: rest.Admin().Status}),
 		groups: ctl.Map(), upFor: cluster.UpFor,
 	})
 	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 const (
@@ -30,12 +30,12 @@ type shares struct {
 type share struct {
 	lineage uint64
 	// reading is set before ready is closed, if it has a pack or says that the pack is large.
-	reading *protocol.Reading
+	reading *pb.Reading
 	ready   chan struct{}
 }
 
 // claim returns the share of a fetch, and whether it is new and so the caller's to fill.
-func (s *shares) claim(place client.Place, fetch *protocol.Fetch) (_ *share, isNew bool) {
+func (s *shares) claim(place router.Place, fetch *pb.Fetch) (_ *share, isNew bool) {
 	request, _ := fetch.MarshalVT() // Generated code fails only for foreign message types.
 	key := sha256.Sum256(append([]byte(place.Repo+"\x00"), request...))
 	s.mu.Lock()
@@ -53,7 +53,7 @@ func (s *shares) claim(place client.Place, fetch *protocol.Fetch) (_ *share, isN
 	return fresh, true
 }
 
-func (s *shares) fill(fresh *share, reading *protocol.Reading) {
+func (s *shares) fill(fresh *share, reading *pb.Reading) {
 	if size := len(reading.GetFetched().GetPack()); size > 0 || reading.GetLarge() {
 		fresh.reading = reading
 		s.mu.Lock()
@@ -81,7 +81,7 @@ func (s *shares) age() {
 
 // fetchSmall has a replica answer a plain fetch, unless one has just answered the same.
 // Only the session that brings a pack counts it as its memory.
-func (g *Gateway) fetchSmall(s *session, place client.Place, read *protocol.Read) (*protocol.Reading, error) {
+func (g *Gateway) fetchSmall(s *session, place router.Place, read *pb.Read) (*pb.Reading, error) {
 	shared, isNew := g.shares.claim(place, read.GetFetch())
 	if !isNew {
 		if reading := g.reuse(s.ctx, place, shared); reading != nil {
@@ -101,7 +101,7 @@ func (g *Gateway) fetchSmall(s *session, place client.Place, read *protocol.Read
 
 // reuse returns a share's pack with a state that is current for place, or nil.
 // Objects never change, so an older pack is right unless they have been disowned since.
-func (g *Gateway) reuse(ctx context.Context, place client.Place, shared *share) *protocol.Reading {
+func (g *Gateway) reuse(ctx context.Context, place router.Place, shared *share) *pb.Reading {
 	<-shared.ready // The read is bounded.
 	if shared.reading == nil || shared.reading.State.Position >= place.Position {
 		return shared.reading
@@ -113,5 +113,5 @@ func (g *Gateway) reuse(ctx context.Context, place client.Place, shared *share) 
 	if then := shared.reading.State.Meta; err != nil || view.State.Meta.GetGeneration() != then.Generation || view.State.Meta.PurgedMs != then.PurgedMs {
 		return nil
 	}
-	return &protocol.Reading{State: view.State, Fetched: shared.reading.Fetched, Large: shared.reading.Large}
+	return &pb.Reading{State: view.State, Fetched: shared.reading.Fetched, Large: shared.reading.Large}
 }

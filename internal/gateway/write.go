@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"quorate/internal/bulk"
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -24,12 +25,12 @@ const (
 type write struct {
 	repo string
 	// push is what the client asked for. Each submission is made from it.
-	push     *protocol.Push
+	push     *pb.Push
 	pack     pack
 	prefixes []string
 	options  []string
 	// approved is the pre-receive webhook that has said yes.
-	approved *protocol.Webhook
+	approved *pb.Webhook
 	// message is that webhook's word to the pusher.
 	message string
 	// submitting, unless nil, is called before each submission.
@@ -37,14 +38,14 @@ type write struct {
 }
 
 // Write implements api.Repos.
-func (g *Gateway) Write(ctx context.Context, repo string, push *protocol.Push) client.Answer {
+func (g *Gateway) Write(ctx context.Context, repo string, push *pb.Push) router.Answer {
 	return g.write(ctx, &write{repo: repo, push: push})
 }
 
 // write is the one way to change a repository.
-func (g *Gateway) write(ctx context.Context, w *write) (answer client.Answer) {
+func (g *Gateway) write(ctx context.Context, w *write) (answer router.Answer) {
 	defer func(start time.Time) { g.record(w, answer, time.Since(start)) }(time.Now())
-	if op := w.push.Op; op != protocol.Op_OP_PUSH && op != protocol.Op_OP_UPDATE {
+	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
 		w.push.Rules = g.rules(nil)
 		return g.Cluster.Push(w.repo, w.push, nil)
 	}
@@ -57,7 +58,7 @@ func (g *Gateway) write(ctx context.Context, w *write) (answer client.Answer) {
 // update applies a valid change of references. A cached view may say "go on",
 // as the replicas check that its generation and settings still hold. Only a
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
-func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
+func (g *Gateway) update(ctx context.Context, w *write) router.Answer {
 	if view := g.refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.pack.about.GetStaged() && w.judge(view) == nil {
 		if answer, final := g.submit(w, view.State.Meta); final {
 			return answer
@@ -69,9 +70,9 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 			return failed(err)
 		}
 		rejection := w.judge(view)
-		if w.push.Key != "" && view.State.Exists() && (rejection != nil || preReceive(view) != nil) {
+		if w.push.Key != "" && protocol.Exists(view.State) && (rejection != nil || preReceive(view) != nil) {
 			// An earlier push with this key has the last word. Meant for no generation, w can only learn its answer.
-			if answer, final := g.submit(w, &protocol.Meta{Generation: math.MaxUint64}); final {
+			if answer, final := g.submit(w, &pb.Meta{Generation: math.MaxUint64}); final {
 				return answer
 			}
 		}
@@ -95,7 +96,7 @@ func (g *Gateway) update(ctx context.Context, w *write) client.Answer {
 
 // submit has the replicas vote on w. The answer is not final if meta, by which
 // w was let through, no longer holds, or if the pack may fare better staged, or staged anew.
-func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, final bool) {
+func (g *Gateway) submit(w *write, meta *pb.Meta) (answer router.Answer, final bool) {
 	push := g.submission(w)
 	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
 	if w.submitting != nil {
@@ -103,22 +104,22 @@ func (g *Gateway) submit(w *write, meta *protocol.Meta) (answer client.Answer, f
 	}
 	answer = g.Cluster.Push(w.repo, push, w.pack.inline)
 	switch o := answer.Outcome; o.GetVerdict() {
-	case protocol.Verdict_WRONG_GENERATION:
+	case pb.Verdict_WRONG_GENERATION:
 		return answer, false
-	case protocol.Verdict_STALE:
+	case pb.Verdict_STALE:
 		return answer, o.Ref != "" || len(o.Seen) > 0
-	case protocol.Verdict_INVALID:
-		if o.Ref == "" && push.Pack.Inline() {
+	case pb.Verdict_INVALID:
+		if o.Ref == "" && protocol.IsInline(push.Pack) {
 			w.pack.demote()
 			return answer, false
 		}
 	}
-	return answer, answer.Status != client.Refused || !g.stranded(w)
+	return answer, answer.Status != router.Refused || !g.stranded(w)
 }
 
-func (g *Gateway) submission(w *write) *protocol.Push {
+func (g *Gateway) submission(w *write) *pb.Push {
 	p := w.push
-	return &protocol.Push{
+	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key,
 		Pack: w.pack.about, Rules: g.rules(w.pack.about),
 	}
@@ -126,22 +127,22 @@ func (g *Gateway) submission(w *write) *protocol.Push {
 
 // rules returns how a push with that pack is checked. The replicas inflate
 // the pack anyway, so a tight limit finds a costly one at no cost to the rest.
-func (g *Gateway) rules(pack *protocol.Pack) *protocol.Rules {
+func (g *Gateway) rules(pack *pb.Pack) *pb.Rules {
 	l := g.limits
-	rules := &protocol.Rules{
+	rules := &pb.Rules{
 		Version: g.Rules(), MaxObjectBytes: l.MaxObjectBytes, MaxObjects: l.MaxObjects,
 		MaxDeltaDepth: l.MaxDeltaDepth, MaxExpandedBytes: l.MaxExpandedBytes, MaxTreeDepth: l.MaxTreeDepth,
 	}
-	if pack.Inline() && (l.MaxExpandedBytes == 0 || l.MaxExpandedBytes > maxInlineExpandedBytes) {
+	if protocol.IsInline(pack) && (l.MaxExpandedBytes == 0 || l.MaxExpandedBytes > maxInlineExpandedBytes) {
 		rules.MaxExpandedBytes = maxInlineExpandedBytes
 	}
 	return rules
 }
 
-var noSettings = &protocol.Settings{}
+var noSettings = &pb.Settings{}
 
 // stage hands a spooled pack to the replicas, once for each configuration of their group.
-func (g *Gateway) stage(ctx context.Context, w *write, place client.Place) error {
+func (g *Gateway) stage(ctx context.Context, w *write, place router.Place) error {
 	if !w.pack.about.GetStaged() || w.pack.stagedFor != nil && !g.stranded(w) {
 		return nil
 	}
@@ -154,17 +155,17 @@ func (g *Gateway) stranded(w *write) bool {
 	return w.pack.stagedFor != nil && w.pack.stagedFor != g.Map.Config(w.pack.stagedFor.Group)
 }
 
-func decided(outcome *protocol.Outcome, position uint64) client.Answer {
-	return client.Answer{Status: client.Decided, Outcome: outcome, Position: position}
+func decided(outcome *pb.Outcome, position uint64) router.Answer {
+	return router.Answer{Status: router.Decided, Outcome: outcome, Position: position}
 }
 
 // failed returns the answer to a push that err stopped before it could apply.
-func failed(err error) client.Answer {
+func failed(err error) router.Answer {
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
-		return decided(&protocol.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}, 0)
+		return decided(&pb.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}, 0)
 	}
 	if clientsFault(err) {
-		return decided(&protocol.Outcome{Verdict: protocol.Verdict_INVALID, Reason: err.Error()}, 0)
+		return decided(&pb.Outcome{Verdict: pb.Verdict_INVALID, Reason: err.Error()}, 0)
 	}
-	return client.Answer{Status: client.Refused, Reason: err.Error()}
+	return router.Answer{Status: router.Refused, Reason: err.Error()}
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 var (
@@ -17,7 +17,7 @@ var (
 // Rejection is a fault of the push, which every sound replica finds alike.
 type Rejection struct {
 	// Verdict is INVALID, or CONFLICT from a landing.
-	Verdict protocol.Verdict
+	Verdict pb.Verdict
 	Reason  string
 }
 
@@ -25,7 +25,7 @@ func (r *Rejection) Error() string { return r.Reason }
 
 // Invalid returns the rejection of a push that is malformed, dangerous or over a limit.
 func Invalid(format string, args ...any) error {
-	return &Rejection{Verdict: protocol.Verdict_INVALID, Reason: fmt.Sprintf(format, args...)}
+	return &Rejection{Verdict: pb.Verdict_INVALID, Reason: fmt.Sprintf(format, args...)}
 }
 
 // Missing lists objects that a push needs and this replica lacks.

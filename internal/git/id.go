@@ -10,7 +10,7 @@ import (
 	"encoding/hex"
 	"hash"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // Format is a repository's hash function. Convert a protocol.ObjectFormat to get one.
@@ -18,8 +18,8 @@ type Format uint8
 
 // The formats.
 const (
-	SHA1   = Format(protocol.ObjectFormat_SHA1)
-	SHA256 = Format(protocol.ObjectFormat_SHA256)
+	SHA1   = Format(pb.ObjectFormat_SHA1)
+	SHA256 = Format(pb.ObjectFormat_SHA256)
 )
 
 // Size returns the length of an id in bytes.

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/call"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -36,15 +37,15 @@ const (
 type Disk interface {
 	// GroupDigest returns the sum of protocol.GroupTerm over a group. It does not block.
 	GroupDigest(group uint32) uint64
-	List(group uint32) ([]*protocol.Summary, error)
+	List(group uint32) ([]*pb.Summary, error)
 	// Mark names the disk. It does not block.
-	Mark() *protocol.Mark
+	Mark() *pb.Mark
 }
 
 // Replica is what a Finder needs of the replica, whose Env it shares.
 type Replica interface {
 	// Learn says that source has published more of a repository.
-	Learn(ahead *protocol.Summary, source string)
+	Learn(ahead *pb.Summary, source string)
 	// Backlog counts the repositories that await repair.
 	Backlog() int
 	// Unsettled returns the repositories that are stale or have a recorded
@@ -125,22 +126,22 @@ func (f *Finder) Changed(node string, up bool) {
 }
 
 // Receive handles a message addressed to the finder.
-func (f *Finder) Receive(from protocol.Peer, m *protocol.Message) {
-	answer := func(body protocol.Body) { f.Env.Send(from.Node, m.Answer(body)) }
+func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
+	answer := func(body protocol.Body) { f.Env.Send(from.Node, protocol.AnswerTo(m, body)) }
 	switch body := m.Body.(type) {
-	case *protocol.Message_Compare:
+	case *pb.Message_Compare:
 		f.list(body.Compare, answer)
-	case *protocol.Message_Survey:
+	case *pb.Message_Survey:
 		if body.Survey.Glance {
 			f.glance(answer)
 		} else {
 			f.survey(body.Survey.Alike, answer)
 		}
-	case *protocol.Message_Listed:
-		repos := slices.DeleteFunc(slices.Clone(body.Listed.Repos), func(s *protocol.Summary) bool {
-			return !f.Map.Config(f.Map.Group(s.Repo)).Believes(from, nil)
+	case *pb.Message_Listed:
+		repos := slices.DeleteFunc(slices.Clone(body.Listed.Repos), func(s *pb.Summary) bool {
+			return !protocol.Believes(f.Map.Config(f.Map.Group(s.Repo)), from, nil)
 		})
-		f.calls.Deliver(from, &protocol.Message{Id: m.Id, Body: &protocol.Message_Listed{Listed: &protocol.Listed{Repos: repos, Resume: body.Listed.Resume}}})
+		f.calls.Deliver(from, &pb.Message{Id: m.Id, Body: &pb.Message_Listed{Listed: &pb.Listed{Repos: repos, Resume: body.Listed.Resume}}})
 	default:
 		f.calls.Deliver(from, m)
 	}
@@ -202,15 +203,15 @@ func (f *Finder) ask(c *comparison) {
 	for i, group := range c.groups {
 		digests[i] = f.Disk.GroupDigest(group)
 	}
-	m := &protocol.Message{
-		To: protocol.Role_REPAIR, From: protocol.Role_REPAIR,
-		Body: &protocol.Message_Compare{Compare: &protocol.Compare{Groups: c.groups, Digests: digests}},
+	m := &pb.Message{
+		To: pb.Role_REPAIR, From: pb.Role_REPAIR,
+		Body: &pb.Message_Compare{Compare: &pb.Compare{Groups: c.groups, Digests: digests}},
 	}
 	patience := comparePatience
 	if f.Env.UpFor(c.peer) == 0 {
 		patience = retryGap // One that is still starting drops the question, and the next comparison waits for this one.
 	}
-	f.calls.Ask(c.peer, m, patience, func(answer *protocol.Message) {
+	f.calls.Ask(c.peer, m, patience, func(answer *pb.Message) {
 		if listed := answer.GetListed(); listed != nil {
 			c.paging = true
 			f.differences(c, listed)
@@ -223,8 +224,8 @@ func (f *Finder) ask(c *comparison) {
 }
 
 // differences tells the replica of each listed repository in which the peer is ahead.
-func (f *Finder) differences(c *comparison, listed *protocol.Listed) {
-	var ahead []*protocol.Summary
+func (f *Finder) differences(c *comparison, listed *pb.Listed) {
+	var ahead []*pb.Summary
 	var err error
 	f.Env.Go(func() { ahead, err = f.aheadOfMine(listed.Repos) }, func() {
 		for _, theirs := range ahead {
@@ -244,7 +245,7 @@ func (f *Finder) differences(c *comparison, listed *protocol.Listed) {
 	})
 }
 
-func (f *Finder) aheadOfMine(theirs []*protocol.Summary) (ahead []*protocol.Summary, err error) {
+func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead []*pb.Summary, err error) {
 	listed, mine := map[uint32]bool{}, map[string]uint64{}
 	for _, s := range theirs {
 		if group := f.Map.Group(s.Repo); !listed[group] {
@@ -265,13 +266,13 @@ func (f *Finder) aheadOfMine(theirs []*protocol.Summary) (ahead []*protocol.Summ
 }
 
 // list answers a peer's comparison.
-func (f *Finder) list(theirs *protocol.Compare, answer func(protocol.Body)) {
+func (f *Finder) list(theirs *pb.Compare, answer func(protocol.Body)) {
 	if f.listing >= maxBudget || f.putsOff() {
-		answer(protocol.Refuse(protocol.Why_BUSY, ""))
+		answer(protocol.Refuse(pb.Why_BUSY, ""))
 		return
 	}
 	f.listing++
-	listed := &protocol.Listed{}
+	listed := &pb.Listed{}
 	var err error
 	f.Env.Go(func() {
 		for i, group := range theirs.Groups {
@@ -282,7 +283,7 @@ func (f *Finder) list(theirs *protocol.Compare, answer func(protocol.Body)) {
 				listed.Resume = group
 				return
 			}
-			var repos []*protocol.Summary
+			var repos []*pb.Summary
 			if repos, err = f.Disk.List(group); err != nil {
 				return
 			}
@@ -290,9 +291,9 @@ func (f *Finder) list(theirs *protocol.Compare, answer func(protocol.Body)) {
 		}
 	}, func() {
 		if f.listing--; err != nil {
-			answer(protocol.Refuse(protocol.Why_ABSTAIN, err.Error()))
+			answer(protocol.Refuse(pb.Why_ABSTAIN, err.Error()))
 		} else {
-			answer(&protocol.Message_Listed{Listed: listed})
+			answer(&pb.Message_Listed{Listed: listed})
 		}
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
 )
 
 // Urgency orders repairs, the most urgent first.

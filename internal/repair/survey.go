@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -24,7 +25,7 @@ func (f *Finder) glance(answer func(protocol.Body)) {
 			digests[peer] += f.Disk.GroupDigest(group)
 		}
 	}
-	answer(&protocol.Message_Surveyed{Surveyed: &protocol.Surveyed{Disk: f.Disk.Mark().Disk, Digests: digests}})
+	answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: f.Disk.Mark().Disk, Digests: digests}})
 }
 
 // survey compares the node now with every peer that is not known to be alike, and counts its stale replicas.
@@ -41,7 +42,7 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 		maps.Copy(targets, f.Replica.Unsettled())
 		report := func() {
 			stale := slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(repo string) bool { return f.Replica.Reached(repo, targets[repo]) })
-			answer(&protocol.Message_Surveyed{Surveyed: &protocol.Surveyed{
+			answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{
 				Disk: f.Disk.Mark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
 			}})
 		}

@@ -13,15 +13,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 // madePush is a commit of one file, whose size has a median of 1.3 KB and a mean of 8 KB.
 type madePush struct {
-	push *protocol.Push
+	push *pb.Push
 	pack []byte
 }
 
@@ -41,17 +42,17 @@ func makePush(random *rand.ChaCha8, ref string, parent git.ID) madePush {
 	}
 	commit := add(git.Commit, []byte(text+"author A <a@example.com> 1 +0000\ncommitter A <a@example.com> 1 +0000\n\nwork\n"))
 	_, _ = w.Close()
-	return madePush{&protocol.Push{
-		Id: blob[:16:16], Pusher: "someone", Rules: &protocol.Rules{Version: 1}, Pack: protocol.InlinePack(out.Bytes()),
-		Updates: []*protocol.Update{{Ref: ref, Old: parent.Bytes(), New: commit.Bytes()}},
+	return madePush{&pb.Push{
+		Id: blob[:16:16], Pusher: "someone", Rules: &pb.Rules{Version: 1}, Pack: protocol.InlinePack(out.Bytes()),
+		Updates: []*pb.Update{{Ref: ref, Old: parent.Bytes(), New: commit.Bytes()}},
 	}, out.Bytes()}
 }
 
 // commitEntry does what a replica does for the pushes of one entry.
 func commitEntry(s *Store, repo string, pushes []madePush) error {
-	var votes []*protocol.Voted
+	var votes []*pb.Voted
 	var checks []replica.Checked
-	var state *protocol.State
+	var state *pb.State
 	for _, made := range pushes {
 		v, err := s.View(repo)
 		if err != nil {
@@ -59,7 +60,7 @@ func commitEntry(s *Store, repo string, pushes []madePush) error {
 		}
 		ref := made.push.Updates[0].Ref
 		if old, _ := v.Ref(ref); old == nil {
-			_ = v.Refs(ref+"/", func(*protocol.Ref) bool { return false })
+			_ = v.Refs(ref+"/", func(*pb.Ref) bool { return false })
 		}
 		check, err := v.Check(made.push, made.pack, nil)
 		state = v.Row().State
@@ -68,10 +69,10 @@ func commitEntry(s *Store, repo string, pushes []madePush) error {
 			return err
 		}
 		checks = append(checks, check)
-		votes = append(votes, &protocol.Voted{Push: made.push, Vote: made.push.Pack.Hash, Outcome: &protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED}})
+		votes = append(votes, &pb.Voted{Push: made.push, Vote: made.push.Pack.Hash, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}})
 	}
-	entry, state := state.Next(votes, time.Now().UnixMilli())
-	if err := s.Record(repo, &protocol.Recorded{Epoch: epoch, Entry: entry}, checks); err != nil {
+	entry, state := protocol.NextEntry(state, votes, time.Now().UnixMilli())
+	if err := s.Record(repo, &pb.Recorded{Epoch: epoch, Entry: entry}, checks); err != nil {
 		return err
 	}
 	return s.Publish(repo, state, entry, checks)
@@ -102,8 +103,8 @@ func BenchmarkPush(b *testing.B) {
 				entries[entry], tips[line] = append(entries[entry], made), git.IDOf(made.push.Updates[0].New)
 			}
 			for repo := range min(shape.repos, b.N) {
-				meta := &protocol.Meta{Generation: 1, Shelf: 1, Head: main}
-				require.NoError(b, n.propose(fmt.Sprint(repo), &protocol.Push{}, &protocol.Outcome{Meta: meta}, nil).publish())
+				meta := &pb.Meta{Generation: 1, Shelf: 1, Head: main}
+				require.NoError(b, n.propose(fmt.Sprint(repo), &pb.Push{}, &pb.Outcome{Meta: meta}, nil).publish())
 			}
 			n.restart()
 			b.ReportAllocs()
@@ -134,7 +135,7 @@ func BenchmarkRead(b *testing.B) {
 	n.create(demo, git.SHA1)
 	require.NoError(b, n.update(demo, durably, func(c *change) error {
 		for i := range 30_000 {
-			c.setRef(&protocol.Ref{Name: fmt.Sprint("refs/heads/", i), Id: make([]byte, git.SHA1.Size())})
+			c.setRef(&pb.Ref{Name: fmt.Sprint("refs/heads/", i), Id: make([]byte, git.SHA1.Size())})
 		}
 		return nil
 	}))
@@ -159,8 +160,8 @@ func BenchmarkOpen(b *testing.B) {
 		b.Run(fmt.Sprint(repos, " repositories"), func(b *testing.B) {
 			n, made := newNode(b, Options{}), makePush(rand.NewChaCha8([32]byte{}), main, git.ID{})
 			for i := range repos {
-				meta, name := &protocol.Meta{Generation: 1, Shelf: 1, Head: main}, fmt.Sprint(i)
-				require.NoError(b, n.propose(name, &protocol.Push{}, &protocol.Outcome{Meta: meta}, nil).publish())
+				meta, name := &pb.Meta{Generation: 1, Shelf: 1, Head: main}, fmt.Sprint(i)
+				require.NoError(b, n.propose(name, &pb.Push{}, &pb.Outcome{Meta: meta}, nil).publish())
 				p, err := n.check(name, made.push, made.pack)
 				require.NoError(b, errors.Join(err, p.publish()))
 			}

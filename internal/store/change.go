@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // durability says whether a write waits for the disk.
@@ -100,7 +100,7 @@ func (c *change) show(end uint64) {
 }
 
 // setRow sets the row. Packs and checks belong to its recorded entry.
-func (c *change) setRow(row *protocol.Row, packs []uint64, checks []*checked) {
+func (c *change) setRow(row *pb.Row, packs []uint64, checks []*checked) {
 	if !c.listed {
 		c.batch.set(namedKey(nameKeys, c.r.name), nil)
 	}
@@ -116,11 +116,11 @@ func (c *change) ensureListed() {
 }
 
 func (c *change) markWrong() {
-	c.setRow(&protocol.Row{State: c.row.State, Recorded: c.row.Recorded, Wrong: true}, c.recordedPacks, c.recordedChecks)
+	c.setRow(&pb.Row{State: c.row.State, Recorded: c.row.Recorded, Wrong: true}, c.recordedPacks, c.recordedChecks)
 }
 
 // setRef sets a reference, or deletes one that has no id.
-func (c *change) setRef(ref *protocol.Ref) {
+func (c *change) setRef(ref *pb.Ref) {
 	if c.refs == c.was.refs {
 		c.refs = c.refs.Clone()
 	}
@@ -134,7 +134,7 @@ func (c *change) setRef(ref *protocol.Ref) {
 }
 
 // setRefs replaces all the references, and writes only those that differ.
-func (c *change) setRefs(refs []*protocol.Ref) {
+func (c *change) setRefs(refs []*pb.Ref) {
 	doomed := map[string]bool{}
 	for _, ref := range c.allRefs() {
 		doomed[ref.Name] = true
@@ -146,7 +146,7 @@ func (c *change) setRefs(refs []*protocol.Ref) {
 		}
 	}
 	for name := range doomed {
-		c.setRef(&protocol.Ref{Name: name})
+		c.setRef(&pb.Ref{Name: name})
 	}
 }
 
@@ -250,7 +250,7 @@ func (c *change) setPurge(purge *StoredPurge) {
 }
 
 // adopt does what a change of meta demands of references and objects.
-func (c *change) adopt(meta *protocol.Meta) {
+func (c *change) adopt(meta *pb.Meta) {
 	if meta.GetShelf() != c.shelf() && c.shelf() != 0 {
 		c.setRefs(nil)
 		c.dropObjects(meta.GetShelf())

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 )
@@ -39,7 +40,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	}
 	defer v.Close()
 	row := v.Row()
-	if !row.State.Exists() {
+	if !protocol.Exists(row.State) {
 		return Exported{}, fmt.Errorf("%s holds no repository %q", dir, repo)
 	}
 	if err := v.layOut(out, copyFile); err != nil {

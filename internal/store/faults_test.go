@@ -17,10 +17,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store/wal"
 )
 
@@ -364,7 +364,7 @@ func TestASnapshotReplacesAnEarlierShelfAndKeepsNoStaleRecord(t *testing.T) {
 	n.copyFrom(peer)
 	require.NotNil(t, n.row(demo).Recorded, "the position is the same")
 
-	peer.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
+	peer.alter(demo, func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 })
 	tip := peer.grow(demo, gittest.New(t, git.SHA1), 2)
 	snapshot := snapshotOf(t, peer.view(demo), 0)
 	require.ErrorIs(t, n.Install(demo, snapshot), replica.ErrRecheck, "its objects are not here")
@@ -382,7 +382,7 @@ func TestImportRefusesAPackThatIsNotConnected(t *testing.T) {
 	n, client := started(t, Options{})
 	client.Commit("skipped", "a", "skipped")
 	tip := client.Commit("sent", "b", "sent")
-	err := n.Import(t.Context(), demo, 1, protocol.ObjectFormat_SHA1, strings.NewReader(string(client.Pack("HEAD", "^HEAD~"))))
+	err := n.Import(t.Context(), demo, 1, pb.ObjectFormat_SHA1, strings.NewReader(string(client.Pack("HEAD", "^HEAD~"))))
 	require.ErrorAs(t, err, new(*git.Missing))
 	require.False(t, n.has(tip))
 }
@@ -459,7 +459,7 @@ func TestAddedHistoryShowsOnlyOnceItsSnapshotIsInstalled(t *testing.T) {
 			n := newNode(t, Options{})
 			n.copyFrom(peer)
 			for range 5 {
-				peer.alter(demo, func(m *protocol.Meta) { m.Delivered++ })
+				peer.alter(demo, func(m *pb.Meta) { m.Delivered++ })
 			}
 			snapshot := snapshotOf(t, peer.view(demo), 0)
 			require.Error(t, n.AddHistory(demo, snapshot.Entries[1:3]), "one is published")

@@ -12,10 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 // Each folder under testdata was written by the first version with that format,
@@ -48,7 +49,7 @@ func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
 }
 
 func (n *node) names() (names []string) {
-	require.NoError(n.t, n.Repos("", "", func(name string, _ *protocol.Row) bool {
+	require.NoError(n.t, n.Repos("", "", func(name string, _ *pb.Row) bool {
 		names = append(names, name)
 		return true
 	}))
@@ -65,13 +66,13 @@ func (n *node) publishRecorded(name string) {
 	push := entry.Pushes[0].Push
 	var data []byte
 	var err error
-	if push.Pack.Inline() {
+	if protocol.IsInline(push.Pack) {
 		data, err = v.Pack(entry.Position, push)
 		require.NoError(n.t, err)
 	}
 	check, err := v.Check(push, data, nil)
 	require.NoError(n.t, err)
-	state, follows := v.Row().State.Apply(entry)
+	state, follows := protocol.ApplyEntry(v.Row().State, entry)
 	require.True(n.t, follows)
 	require.NoError(n.t, n.Publish(name, state, entry, []replica.Checked{check}))
 }
@@ -96,14 +97,14 @@ func (n *node) describeRepo(out io.Writer, name string) {
 	defer v.Close()
 	row := v.Row()
 	fmt.Fprintf(out, "\n%s: group %d exists %t wrong %t purging %t packs %d recent %d\n",
-		name, n.group(name), row.State.Exists(), row.Wrong, n.purgeOf(name) != nil, len(v.h.packs), len(v.h.recents.objects))
+		name, n.group(name), protocol.Exists(row.State), row.Wrong, n.purgeOf(name) != nil, len(v.h.packs), len(v.h.recents.objects))
 	for _, ref := range v.h.allRefs() {
 		fmt.Fprintf(out, "ref %s %x^%x\n", ref.Name, ref.Id, ref.Peeled)
 	}
-	var state *protocol.State
-	follow := func(what string, e *protocol.Entry) {
+	var state *pb.State
+	follow := func(what string, e *pb.Entry) {
 		var follows bool
-		state, follows = state.Apply(e)
+		state, follows = protocol.ApplyEntry(state, e)
 		require.True(n.t, follows)
 		voted := e.Pushes[0]
 		require.Equal(n.t, voted.Vote, protocol.VoteOn(name, 0, voted.Push, voted.Outcome))
@@ -111,7 +112,7 @@ func (n *node) describeRepo(out io.Writer, name string) {
 		require.NoError(n.t, err)
 		fmt.Fprintf(out, "%s %d %x keyed %d\n", what, e.Position, e.Id, keyedAt)
 	}
-	require.NoError(n.t, v.Entries(0, func(e *protocol.Entry) bool {
+	require.NoError(n.t, v.Entries(0, func(e *pb.Entry) bool {
 		follow("entry", e)
 		return true
 	}))
@@ -157,7 +158,7 @@ func writeFrozen(t *testing.T, to string) {
 		p.commit()
 	}
 	begin("deleted", git.SHA1)
-	n.alter("deleted", func(m *protocol.Meta) { m.DeletedMs = time.Now().UnixMilli() })
+	n.alter("deleted", func(m *pb.Meta) { m.DeletedMs = time.Now().UnixMilli() })
 	begin("wrong", git.SHA1)
 	require.NoError(t, n.MarkWrong("wrong"))
 	n.restart()
@@ -169,7 +170,7 @@ func writeFrozen(t *testing.T, to string) {
 	require.NoError(t, n.runHead("team/sha1", clients["team/sha1"]).record())
 	require.NoError(t, n.stageHead("team/sha256", clients["team/sha256"]).record())
 	begin("purged", git.SHA1)
-	n.alter("purged", func(m *protocol.Meta) { m.Shelf, m.DeletedMs = 0, time.Now().UnixMilli() })
+	n.alter("purged", func(m *pb.Meta) { m.Shelf, m.DeletedMs = 0, time.Now().UnixMilli() })
 	require.NoError(t, n.Sync())
 
 	require.NoError(t, os.CopyFS(to, os.DirFS(n.path())))

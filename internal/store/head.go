@@ -6,14 +6,14 @@ import (
 
 	"github.com/google/btree"
 
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // head is a repository after one write. Nothing in it changes.
 type head struct {
-	row *protocol.Row
+	row *pb.Row
 	// listed says that the database has a row.
 	listed bool
 	// recordedPacks is StoredRow.Packs.
@@ -21,7 +21,7 @@ type head struct {
 	// recordedChecks is what Record was given; nil if that was before the head was loaded.
 	recordedChecks []*checked
 
-	refs *btree.BTreeG[*protocol.Ref]
+	refs *btree.BTreeG[*pb.Ref]
 	// newest holds the last published entries: those that the database lacks,
 	// and those that readers are likely to ask for. Updates counts theirs.
 	newest  []loggedEntry
@@ -71,17 +71,17 @@ func (h *head) forget(old func(loggedEntry) bool) {
 }
 
 // noFreeList keeps the trees from sharing nodes, or each holding a list of its own.
-var noFreeList = btree.NewFreeListG[*protocol.Ref](0)
+var noFreeList = btree.NewFreeListG[*pb.Ref](0)
 
-func newRefs() *btree.BTreeG[*protocol.Ref] {
-	return btree.NewWithFreeListG(8, func(a, b *protocol.Ref) bool { return a.Name < b.Name }, noFreeList)
+func newRefs() *btree.BTreeG[*pb.Ref] {
+	return btree.NewWithFreeListG(8, func(a, b *pb.Ref) bool { return a.Name < b.Name }, noFreeList)
 }
 
-func emptyRow() *protocol.Row { return &protocol.Row{State: &protocol.State{}} }
+func emptyRow() *pb.Row { return &pb.Row{State: &pb.State{}} }
 
-func (h *head) meta() *protocol.Meta { return h.row.State.GetMeta() }
-func (h *head) shelf() uint64        { return h.meta().GetShelf() }
-func (h *head) format() git.Format   { return git.Format(h.meta().GetFormat()) }
+func (h *head) meta() *pb.Meta     { return h.row.State.GetMeta() }
+func (h *head) shelf() uint64      { return h.meta().GetShelf() }
+func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
 
 // weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.
 func (h *head) weight() int {
@@ -92,9 +92,9 @@ func (h *head) weight() int {
 	return weight
 }
 
-func (h *head) allRefs() []*protocol.Ref {
-	refs := make([]*protocol.Ref, 0, h.refs.Len())
-	h.refs.Ascend(func(ref *protocol.Ref) bool {
+func (h *head) allRefs() []*pb.Ref {
+	refs := make([]*pb.Ref, 0, h.refs.Len())
+	h.refs.Ascend(func(ref *pb.Ref) bool {
 		refs = append(refs, ref)
 		return true
 	})
@@ -137,7 +137,7 @@ func (s *Store) loadHead(r *repo) (*head, error) {
 			}
 			h.recents.add(numberOfKey(key), objects)
 		default:
-			ref := &protocol.Ref{Name: string(rest), Id: slices.Clone(value)}
+			ref := &pb.Ref{Name: string(rest), Id: slices.Clone(value)}
 			if size := h.format().Size(); len(value) > size {
 				ref.Id, ref.Peeled = ref.Id[:size:size], ref.Id[size:]
 			}

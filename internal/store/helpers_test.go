@@ -11,11 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/stock"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	main       = "refs/heads/main"
 )
 
-var epoch = &protocol.Epoch{Version: 1, Round: 1, Node: "node1"}
+var epoch = &pb.Epoch{Version: 1, Round: 1, Node: "node1"}
 
 // node drives a store as a replica does. Unless ScrubEvery is set, housekeeping runs only when a test calls it.
 type node struct {
@@ -67,7 +68,7 @@ func (n *node) view(repo string) *View {
 	return v
 }
 
-func (n *node) row(repo string) *protocol.Row {
+func (n *node) row(repo string) *pb.Row {
 	row, err := n.Row(repo)
 	require.NoError(n.t, err)
 	return row
@@ -91,22 +92,22 @@ func (n *node) has(id git.ID) bool {
 type proposal struct {
 	n      *node
 	repo   string
-	state  *protocol.State
-	entry  *protocol.Entry
+	state  *pb.State
+	entry  *pb.Entry
 	checks []replica.Checked
 }
 
-func (n *node) propose(repo string, push *protocol.Push, outcome *protocol.Outcome, check replica.Checked) proposal {
-	outcome.Verdict = protocol.Verdict_ACCEPTED
-	voted := &protocol.Voted{Push: push, Outcome: outcome, Vote: protocol.VoteOn(repo, 0, push, outcome)}
-	entry, state := n.row(repo).State.Next([]*protocol.Voted{voted}, n.now.UnixMilli())
+func (n *node) propose(repo string, push *pb.Push, outcome *pb.Outcome, check replica.Checked) proposal {
+	outcome.Verdict = pb.Verdict_ACCEPTED
+	voted := &pb.Voted{Push: push, Outcome: outcome, Vote: protocol.VoteOn(repo, 0, push, outcome)}
+	entry, state := protocol.NextEntry(n.row(repo).State, []*pb.Voted{voted}, n.now.UnixMilli())
 	return proposal{n, repo, state, entry, []replica.Checked{check}}
 }
 
-func (p proposal) push() *protocol.Push { return p.entry.Pushes[0].Push }
-func (p proposal) publish() error       { return p.n.Publish(p.repo, p.state, p.entry, p.checks) }
+func (p proposal) push() *pb.Push { return p.entry.Pushes[0].Push }
+func (p proposal) publish() error { return p.n.Publish(p.repo, p.state, p.entry, p.checks) }
 func (p proposal) record() error {
-	return p.n.Record(p.repo, &protocol.Recorded{Epoch: epoch, Entry: p.entry}, p.checks)
+	return p.n.Record(p.repo, &pb.Recorded{Epoch: epoch, Entry: p.entry}, p.checks)
 }
 
 func (p proposal) commit() proposal {
@@ -116,24 +117,24 @@ func (p proposal) commit() proposal {
 }
 
 // alter commits a change of meta.
-func (n *node) alter(repo string, edit func(*protocol.Meta)) {
+func (n *node) alter(repo string, edit func(*pb.Meta)) {
 	meta := n.row(repo).State.Meta.CloneVT()
 	if meta == nil {
-		meta = &protocol.Meta{Generation: 1, Shelf: 1, Head: main}
+		meta = &pb.Meta{Generation: 1, Shelf: 1, Head: main}
 	}
 	edit(meta)
-	n.propose(repo, &protocol.Push{Op: protocol.Op_OP_CONFIGURE}, &protocol.Outcome{Meta: meta}, nil).commit()
+	n.propose(repo, &pb.Push{Op: pb.Op_OP_CONFIGURE}, &pb.Outcome{Meta: meta}, nil).commit()
 }
 
 func (n *node) create(repo string, format git.Format) {
-	n.alter(repo, func(m *protocol.Meta) { m.Format = protocol.ObjectFormat(format) })
+	n.alter(repo, func(m *pb.Meta) { m.Format = pb.ObjectFormat(format) })
 }
 
 // pushOf returns a push that sets a reference, from whatever it holds.
-func (n *node) pushOf(repo, ref string, id git.ID, data []byte) *protocol.Push {
-	push := &protocol.Push{
-		Id: []byte(rand.Text()), Rules: &protocol.Rules{Version: protocol.RulesVersion},
-		Updates: []*protocol.Update{{Ref: ref, Old: n.ref(repo, ref).Bytes(), New: id.Bytes()}},
+func (n *node) pushOf(repo, ref string, id git.ID, data []byte) *pb.Push {
+	push := &pb.Push{
+		Id: []byte(rand.Text()), Rules: &pb.Rules{Version: protocol.RulesVersion},
+		Updates: []*pb.Update{{Ref: ref, Old: n.ref(repo, ref).Bytes(), New: id.Bytes()}},
 	}
 	if data != nil {
 		push.Pack = protocol.InlinePack(data)
@@ -141,7 +142,7 @@ func (n *node) pushOf(repo, ref string, id git.ID, data []byte) *protocol.Push {
 	return push
 }
 
-func (n *node) check(repo string, push *protocol.Push, data []byte) (proposal, error) {
+func (n *node) check(repo string, push *pb.Push, data []byte) (proposal, error) {
 	v, err := n.Read(repo)
 	require.NoError(n.t, err)
 	defer v.Close()
@@ -149,14 +150,14 @@ func (n *node) check(repo string, push *protocol.Push, data []byte) (proposal, e
 	if err != nil {
 		return proposal{}, err
 	}
-	outcome := &protocol.Outcome{}
+	outcome := &pb.Outcome{}
 	if u := push.Updates[0]; len(u.New) > 0 {
 		_, peeled, err := check.Target(u.New)
 		if err != nil {
 			return proposal{}, err
 		}
 		if peeled != nil {
-			outcome.Tags = []*protocol.Ref{{Name: u.Ref, Id: u.New, Peeled: peeled}}
+			outcome.Tags = []*pb.Ref{{Name: u.Ref, Id: u.New, Peeled: peeled}}
 		}
 	}
 	return n.propose(repo, push, outcome, check), nil
@@ -214,9 +215,9 @@ func started(t *testing.T, options Options) (*node, *gittest.Repo) {
 }
 
 // snapshotOf returns a view's snapshot with the entries past after.
-func snapshotOf(t testing.TB, v *View, after uint64) *protocol.Snapshot {
+func snapshotOf(t testing.TB, v *View, after uint64) *pb.Snapshot {
 	snapshot := v.Snapshot()
-	require.NoError(t, v.History(after, func(page []*protocol.Entry) error {
+	require.NoError(t, v.History(after, func(page []*pb.Entry) error {
 		snapshot.Entries = append(snapshot.Entries, page...)
 		return nil
 	}))

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/store/wal"
 )
 
@@ -42,7 +43,7 @@ func (v *View) kept(after uint64, each func(*StoredEntry) bool) error {
 }
 
 // Entries implements replica.View.
-func (v *View) Entries(after uint64, each func(*protocol.Entry) bool) error {
+func (v *View) Entries(after uint64, each func(*pb.Entry) bool) error {
 	stopped := false
 	err := v.kept(after, func(stored *StoredEntry) bool {
 		if stored.Entry.Position != after+1 {
@@ -69,7 +70,7 @@ func (v *View) entry(position uint64) (found *StoredEntry, err error) {
 }
 
 // Keyed implements replica.View.
-func (v *View) Keyed(key string) (*protocol.Voted, uint64, error) {
+func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
 	for _, logged := range slices.Backward(v.h.newest) {
 		if voted := keyedIn(logged.Entry, key); voted != nil {
 			return voted, logged.Entry.Position, nil
@@ -90,7 +91,7 @@ func (v *View) Keyed(key string) (*protocol.Voted, uint64, error) {
 	return nil, 0, err
 }
 
-func keyedIn(entry *protocol.Entry, key string) *protocol.Voted {
+func keyedIn(entry *pb.Entry, key string) *pb.Voted {
 	for _, v := range slices.Backward(entry.GetPushes()) {
 		if key != "" && v.Push.Key == key {
 			return v
@@ -100,7 +101,7 @@ func keyedIn(entry *protocol.Entry, key string) *protocol.Voted {
 }
 
 // Pack implements replica.View.
-func (v *View) Pack(position uint64, push *protocol.Push) ([]byte, error) {
+func (v *View) Pack(position uint64, push *pb.Push) ([]byte, error) {
 	var address uint64
 	if position == v.h.row.State.Position+1 {
 		address = v.h.recordedPack(push, 0)
@@ -116,7 +117,7 @@ func (v *View) Pack(position uint64, push *protocol.Push) ([]byte, error) {
 	if err := v.s.log.ReadAt(data, address); err != nil && !errors.Is(err, wal.ErrGone) {
 		return nil, err
 	}
-	if !push.Pack.Describes(data) {
+	if !protocol.DescribesPack(push.Pack, data) {
 		return nil, replica.ErrNoPack
 	}
 	return data, nil
@@ -130,7 +131,7 @@ func (s *Store) trim(name string) error {
 		if err != nil {
 			return err
 		}
-		var old []*protocol.Entry
+		var old []*pb.Entry
 		err = v.kept(0, func(stored *StoredEntry) bool {
 			if stored.Entry.TimeMs < cutoff {
 				old = append(old, stored.Entry)
@@ -150,7 +151,7 @@ func (s *Store) trim(name string) error {
 	}
 }
 
-func (c *change) trim(old []*protocol.Entry) error {
+func (c *change) trim(old []*pb.Entry) error {
 	keys, last := c.r.keys, old[len(old)-1].Position
 	c.batch.deleteRange(keys.numbered(entryPart, old[0].Position), keys.numbered(entryPart, last+1))
 	for _, entry := range old {

@@ -15,11 +15,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/wake"
 )
 
@@ -158,7 +158,7 @@ func TestAPruneKeepsWhatHistoryNames(t *testing.T) {
 func (n *node) askForPurge() {
 	meta := n.row(demo).State.Meta.CloneVT()
 	meta.PurgedMs++
-	n.propose(demo, &protocol.Push{Op: protocol.Op_OP_PRUNE}, &protocol.Outcome{Meta: meta}, nil).commit()
+	n.propose(demo, &pb.Push{Op: pb.Op_OP_PRUNE}, &pb.Outcome{Meta: meta}, nil).commit()
 }
 
 func TestAPurgeSparesWhatIsForcedAwayAfterIt(t *testing.T) {
@@ -174,7 +174,7 @@ func TestAPurgeSparesWhatIsForcedAwayAfterIt(t *testing.T) {
 	copied, v := newNode(t, Options{}), n.view(demo)
 	var objects bytes.Buffer
 	require.NoError(t, v.WritePack(t.Context(), &objects, [][]byte{after.Bytes()}, nil))
-	require.NoError(t, copied.Import(t.Context(), demo, v.h.shelf(), protocol.ObjectFormat_SHA1, &objects))
+	require.NoError(t, copied.Import(t.Context(), demo, v.h.shelf(), pb.ObjectFormat_SHA1, &objects))
 	snapshot := snapshotOf(t, v, 0)
 	require.NoError(t, copied.Install(demo, snapshot))
 	require.NoError(t, copied.purge())
@@ -204,7 +204,7 @@ func TestAStagedPackReliesOnTheBasesOfItsDeltas(t *testing.T) {
 		p := n.stageOnGarbage(client)
 		n.askForPurge()
 		require.NoError(t, n.repack(demo, n.purgeOf(demo)))
-		p = n.propose(demo, p.push(), &protocol.Outcome{}, p.checks[0])
+		p = n.propose(demo, p.push(), &pb.Outcome{}, p.checks[0])
 		require.ErrorIs(t, p.record(), replica.ErrRecheck)
 	})
 	t.Run("published during one", func(t *testing.T) {
@@ -213,7 +213,7 @@ func TestAStagedPackReliesOnTheBasesOfItsDeltas(t *testing.T) {
 		n.askForPurge()
 		v, folded, err := n.beginPrune(n.view(demo).r, true)
 		require.NoError(t, err)
-		n.propose(demo, p.push(), &protocol.Outcome{}, p.checks[0]).commit()
+		n.propose(demo, p.push(), &pb.Outcome{}, p.checks[0]).commit()
 		require.ErrorIs(t, n.completePrune(v, n.purgeOf(demo), folded), errOvertaken)
 		n.requireSound(demo)
 	})
@@ -243,7 +243,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 	const secret = "the password is swordfish"
 	for name, purge := range map[string]func(*node){
 		"unreachable objects": (*node).askForPurge,
-		"a whole repository":  func(n *node) { n.alter(demo, func(m *protocol.Meta) { m.Shelf, m.DeletedMs = 0, 1 }) },
+		"a whole repository":  func(n *node) { n.alter(demo, func(m *pb.Meta) { m.Shelf, m.DeletedMs = 0, 1 }) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, client := started(t, Options{})
@@ -277,7 +277,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 
 func TestAPackStagedForANewShelfSurvivesThePurgeOfTheOld(t *testing.T) {
 	n, client := started(t, Options{})
-	n.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
+	n.alter(demo, func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 })
 	require.Eventually(t, func() bool { return time.Now().UnixMilli() > n.purgeOf(demo).TimeMs }, patience, time.Millisecond)
 	p := n.stageHead(demo, client)
 	require.NoError(t, n.purge())

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // Row implements replica.Store. Its State is never nil.
-func (s *Store) Row(repo string) (*protocol.Row, error) {
+func (s *Store) Row(repo string) (*pb.Row, error) {
 	if h := s.repos.peek(repo); h != nil {
 		return h.row, nil
 	}
@@ -21,7 +21,7 @@ func (s *Store) Row(repo string) (*protocol.Row, error) {
 }
 
 // scanRows reads the rows under a prefix as the database has them.
-func (s *Store) scanRows(prefix []byte, each func(name string, row *protocol.Row)) error {
+func (s *Store) scanRows(prefix []byte, each func(name string, row *pb.Row)) error {
 	nameAt := len(groupKey(rowKeys, 0))
 	return s.db.between(prefix, prefixEnd(prefix), func(key, value []byte) error {
 		stored := StoredRow{Row: emptyRow()}
@@ -34,10 +34,10 @@ func (s *Store) scanRows(prefix []byte, each func(name string, row *protocol.Row
 }
 
 // List implements replica.Store.
-func (s *Store) List(group uint32) ([]*protocol.Summary, error) {
+func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 	unapplied := s.log.Unapplied()
-	rows := map[string]*protocol.Row{}
-	if err := s.scanRows(groupKey(rowKeys, group), func(name string, row *protocol.Row) { rows[name] = row }); err != nil {
+	rows := map[string]*pb.Row{}
+	if err := s.scanRows(groupKey(rowKeys, group), func(name string, row *pb.Row) { rows[name] = row }); err != nil {
 		return nil, err
 	}
 	for _, name := range unapplied {
@@ -52,10 +52,10 @@ func (s *Store) List(group uint32) ([]*protocol.Summary, error) {
 			rows[name] = row
 		}
 	}
-	summaries := make([]*protocol.Summary, 0, len(rows))
+	summaries := make([]*pb.Summary, 0, len(rows))
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
 		row := rows[name]
-		summaries = append(summaries, &protocol.Summary{
+		summaries = append(summaries, &pb.Summary{
 			Repo: name, Position: row.State.Position, Id: row.State.Id, Recorded: row.Recorded != nil, Wrong: row.Wrong,
 		})
 	}
@@ -65,7 +65,7 @@ func (s *Store) List(group uint32) ([]*protocol.Summary, error) {
 // Repos calls each, in order of name and until it returns false, for the rows
 // whose names start with prefix and come after another. It leaves out a
 // repository of which nothing is durable yet.
-func (s *Store) Repos(prefix, after string, each func(name string, row *protocol.Row) bool) error {
+func (s *Store) Repos(prefix, after string, each func(name string, row *pb.Row) bool) error {
 	lower, upper := namedKey(nameKeys, max(prefix, after+"\x00")), prefixEnd(namedKey(nameKeys, prefix))
 	if slices.Compare(lower, upper) >= 0 {
 		return nil
@@ -82,7 +82,7 @@ func (s *Store) Repos(prefix, after string, each func(name string, row *protocol
 
 // Tombstones lists the repositories that were deleted before a time and still have contents.
 func (s *Store) Tombstones(before time.Time) (names []string, err error) {
-	err = s.scanRows([]byte{rowKeys}, func(name string, row *protocol.Row) {
+	err = s.scanRows([]byte{rowKeys}, func(name string, row *pb.Row) {
 		if meta := row.State.Meta; meta.GetShelf() != 0 && meta.DeletedMs != 0 && meta.DeletedMs < before.UnixMilli() {
 			names = append(names, name)
 		}

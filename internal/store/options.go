@@ -7,7 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // minHistory leaves a margin for clocks that differ.
@@ -29,7 +30,7 @@ type Options struct {
 	Purged func(repo string)
 	// Undelivered is told of each state that has events for a webhook, at Open
 	// too, and of the state that follows one. It must not block.
-	Undelivered func(repo string, state *protocol.State)
+	Undelivered func(repo string, state *pb.State)
 	// Busy reports that live latency is high, so that housekeeping yields.
 	Busy func() bool
 	// Turn returns this node's index among a repository's replicas, and their

@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/wal"
 )
 
@@ -38,7 +38,7 @@ type vintage struct {
 }
 
 // doomedBy reports whether the copy may hold objects that were destroyed on the way to a state.
-func (v vintage) doomedBy(now *protocol.State) bool {
+func (v vintage) doomedBy(now *pb.State) bool {
 	return now.GetMeta().GetPurgedMs() > v.purgedMs || destroyedAShelf(now) && (v.shelf == 0 || v.shelf != now.Meta.Shelf)
 }
 
@@ -46,7 +46,7 @@ type census map[string]vintage
 
 // PurgeOrphans has the orphans purged whose repositories have been purged or pruned.
 // Current returns the cluster's state of one, or nil if it cannot tell now.
-func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *protocol.State) error {
+func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *pb.State) error {
 	asides, err := os.ReadDir(s.path(asideDir))
 	if s.options.readOnly {
 		return err
@@ -62,7 +62,7 @@ func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *pro
 	return err
 }
 
-func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func(string) *protocol.State) error {
+func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func(string) *pb.State) error {
 	repos, err := readCensus(dir)
 	saved := len(repos)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -79,7 +79,7 @@ func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func
 }
 
 // purgeAmong durably orders the purges that are due, and takes their names out of repos.
-func (s *Store) purgeAmong(ctx context.Context, repos census, current func(string) *protocol.State) error {
+func (s *Store) purgeAmong(ctx context.Context, repos census, current func(string) *pb.State) error {
 	for name, copied := range repos {
 		row, err := s.Row(name)
 		if err = cmp.Or(err, ctx.Err()); err != nil {

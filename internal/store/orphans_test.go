@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
@@ -37,10 +37,10 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 			}
 		},
 	} {
-		for how, destroy := range map[string]func(*protocol.Meta){
-			"purged":  func(m *protocol.Meta) { m.Shelf = 0 },
-			"pruned":  func(m *protocol.Meta) { m.PurgedMs = 5 },
-			"renewed": func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 },
+		for how, destroy := range map[string]func(*pb.Meta){
+			"purged":  func(m *pb.Meta) { m.Shelf = 0 },
+			"pruned":  func(m *pb.Meta) { m.PurgedMs = 5 },
+			"renewed": func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 },
 		} {
 			t.Run(name+", "+how, func(t *testing.T) {
 				n, client := started(t, Options{})
@@ -51,7 +51,7 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 				cluster := newNode(t, Options{})
 				asked := 0
 				round := func() {
-					require.NoError(t, n.PurgeOrphans(t.Context(), func(repo string) *protocol.State {
+					require.NoError(t, n.PurgeOrphans(t.Context(), func(repo string) *pb.State {
 						asked++
 						return cluster.row(repo).State
 					}))
@@ -72,7 +72,7 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 }
 
 func TestADiskThatWasSetAsideKeepsWhatItHadPrunedItself(t *testing.T) {
-	pruned := &protocol.State{Born: 3, Meta: &protocol.Meta{Shelf: 7, PurgedMs: 5}}
+	pruned := &pb.State{Born: 3, Meta: &pb.Meta{Shelf: 7, PurgedMs: 5}}
 	require.False(t, vintage{shelf: 7, purgedMs: 5}.doomedBy(pruned))
 	require.True(t, vintage{shelf: 7, purgedMs: 4}.doomedBy(pruned))
 	require.False(t, vintage{}.doomedBy(nil))

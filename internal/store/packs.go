@@ -11,9 +11,9 @@ import (
 	"runtime/debug"
 	"slices"
 
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // A pack's files share a name. Only the first two are always there.
@@ -143,7 +143,7 @@ func writePack(base string, source *pack.Source, ids []git.ID) error {
 // it durable but not yet listed. The caller holds one of the repository's
 // locks until it is, which keeps a sweep away.
 func (s *Store) newPack(r *repo, shelf uint64, format git.Format, write func(base string) error) (p packFile, err error) {
-	p.StoredPack = &StoredPack{Name: "pack-" + uniqueName(), Shelf: shelf, Format: protocol.ObjectFormat(format)}
+	p.StoredPack = &StoredPack{Name: "pack-" + uniqueName(), Shelf: shelf, Format: pb.ObjectFormat(format)}
 	base, folder := s.baseOf(r, p), s.folderOf(r.name)
 	defer func() {
 		if err != nil {

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/stock"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 // inProcess bounds the work that is done for a peer or a check without stock Git.
@@ -21,7 +21,7 @@ var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 
 // Import durably adds a peer's pack, which may be thin, to a shelf, which need
 // not be the published one. It fails unless all that the pack refers to is in it or on that shelf.
-func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format protocol.ObjectFormat, data io.Reader) error {
+func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pb.ObjectFormat, data io.Reader) error {
 	raw := s.path(tempDir, uniqueName())
 	spooled, err := os.OpenFile(raw+packExt, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -53,7 +53,7 @@ func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pr
 	if file.Len() == 0 {
 		return nil
 	}
-	if _, err := checker.CheckStaged(&protocol.Push{Rules: intake.Trusted}, file, nil); err != nil {
+	if _, err := checker.CheckStaged(&pb.Push{Rules: intake.Trusted}, file, nil); err != nil {
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
@@ -73,7 +73,7 @@ func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pr
 }
 
 // Lacks returns those of ids that a shelf does not hold. What it holds, it holds with all that it refers to.
-func (s *Store) Lacks(repo string, shelf uint64, format protocol.ObjectFormat, ids [][]byte) ([][]byte, error) {
+func (s *Store) Lacks(repo string, shelf uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
 	v, err := s.Read(repo)
 	if err != nil {
 		return nil, err
@@ -103,7 +103,7 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 		}
 	}
 	haves = v.h.held(haves)
-	fetched, err := fetch.Answer(source, &protocol.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true}, nil, inProcess)
+	fetched, err := fetch.Answer(source, &pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true}, nil, inProcess)
 	if err == nil {
 		_, err = w.Write(fetched.Pack)
 	}

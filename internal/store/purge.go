@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/wal"
 	"quorate/internal/wake"
 )
@@ -46,7 +46,7 @@ func (s *Store) purgeOf(name string) *StoredPurge {
 }
 
 // destroyedAShelf reports whether a repository is purged, or may have been before its present generation.
-func destroyedAShelf(state *protocol.State) bool {
+func destroyedAShelf(state *pb.State) bool {
 	return state.GetBorn() > 1 || state.GetBorn() == 1 && state.Meta.Shelf == 0
 }
 

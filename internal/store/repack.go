@@ -11,9 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -291,7 +292,7 @@ func (v *View) writeNamed(file io.Writer) error {
 	w := bufio.NewWriter(file)
 	err = v.kept(purged, func(stored *StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
-			for _, u := range voted.Applied() {
+			for _, u := range protocol.AppliedUpdates(voted) {
 				if id := git.IDOf(u.Old); !id.IsZero() && v.h.holds(v.h.shelf(), id) {
 					_, _ = w.Write(append(id.AppendHex(w.AvailableBuffer()), '\n')) // Flush returns the first error.
 				}
@@ -309,7 +310,7 @@ func (v *View) lastPurge() (position uint64, err error) {
 	}
 	err = v.kept(0, func(stored *StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
-			if voted.Push.Op == protocol.Op_OP_PRUNE && voted.Outcome.Verdict == protocol.Verdict_ACCEPTED {
+			if voted.Push.Op == pb.Op_OP_PRUNE && voted.Outcome.Verdict == pb.Verdict_ACCEPTED {
 				position = stored.Entry.Position
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // scrubRest is how many times the length of a visit the scrub rests, at least.
@@ -36,7 +36,7 @@ func (s *Store) scrubLoop() {
 
 func (s *Store) scrubNext(place *StoredScrub) error {
 	next := ""
-	err := s.Repos("", place.After, func(name string, _ *protocol.Row) bool {
+	err := s.Repos("", place.After, func(name string, _ *pb.Row) bool {
 		next = name
 		return false
 	})

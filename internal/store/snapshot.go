@@ -4,24 +4,24 @@ import (
 	"bytes"
 	"fmt"
 
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 // historyPageBytes of entries are read at a time. A busy repository keeps gigabytes.
 const historyPageBytes = 1 << 20
 
 // Snapshot returns the state and the references, with no entries.
-func (v *View) Snapshot() *protocol.Snapshot {
-	return &protocol.Snapshot{State: v.h.row.State, Refs: v.h.allRefs()}
+func (v *View) Snapshot() *pb.Snapshot {
+	return &pb.Snapshot{State: v.h.row.State, Refs: v.h.allRefs()}
 }
 
 // History calls each for pages of the entries past after that are still kept.
 // There may be gaps. It holds no iterator meanwhile, so each may be slow.
-func (v *View) History(after uint64, each func([]*protocol.Entry) error) error {
+func (v *View) History(after uint64, each func([]*pb.Entry) error) error {
 	for {
-		var page []*protocol.Entry
+		var page []*pb.Entry
 		size := 0
 		err := v.kept(after, func(stored *StoredEntry) bool {
 			page, size = append(page, stored.Entry), size+stored.Entry.SizeVT()
@@ -39,7 +39,7 @@ func (v *View) History(after uint64, each func([]*protocol.Entry) error) error {
 
 // AddHistory durably stores a chain of committed entries from past the published
 // position: those of a snapshot that are too many for Install. No view shows them before that.
-func (s *Store) AddHistory(repo string, entries []*protocol.Entry) error {
+func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
 	if err := s.space.admit(0); err != nil {
 		return err
 	}
@@ -53,20 +53,20 @@ func (s *Store) AddHistory(repo string, entries []*protocol.Entry) error {
 }
 
 // AddedHistory is History for what AddHistory has stored, up to a position.
-func (v *View) AddedHistory(last uint64, each func([]*protocol.Entry) error) error {
-	ahead := View{s: v.s, r: v.r, h: &head{row: &protocol.Row{State: &protocol.State{Position: last}}}}
+func (v *View) AddedHistory(last uint64, each func([]*pb.Entry) error) error {
+	ahead := View{s: v.s, r: v.r, h: &head{row: &pb.Row{State: &pb.State{Position: last}}}}
 	return ahead.History(v.h.row.State.Position, each)
 }
 
 // Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
-func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
+func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 	if err := s.space.admitSmall(); err != nil {
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
 		old, state := c.row, snapshot.State
 		if state == nil {
-			state = &protocol.State{}
+			state = &pb.State{}
 		}
 		for _, ref := range snapshot.Refs {
 			if len(ref.Id) > 0 && !c.holds(state.Meta.GetShelf(), git.IDOf(ref.Id)) {
@@ -92,16 +92,16 @@ func (s *Store) Install(repo string, snapshot *protocol.Snapshot) error {
 			return err
 		}
 		if state.Position == old.State.Position {
-			c.setRow(&protocol.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
+			c.setRow(&pb.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
 		} else {
-			c.setRow(&protocol.Row{State: state}, nil, nil)
+			c.setRow(&pb.Row{State: state}, nil, nil)
 		}
 		return nil
 	})
 }
 
 // addHistory adds entries that follow the one with a position and an id. Those already here stay only if they lead up to it.
-func (c *change) addHistory(position uint64, id []byte, entries []*protocol.Entry) error {
+func (c *change) addHistory(position uint64, id []byte, entries []*pb.Entry) error {
 	if state := c.row.State; !bytes.Equal(id, state.Id) {
 		var before StoredEntry
 		lower, upper, stale := c.r.keys.part(entryPart, 0), prefixEnd(c.r.keys), state.Position > 0

@@ -10,10 +10,10 @@ import (
 	"io"
 	"os"
 
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 // spoolStepBytes of a pack are synced at a time. One sync of gigabytes would
@@ -25,7 +25,7 @@ const spoolStepBytes = 8 << 20
 // staged, it waits for that and may leave data unread. A *git.Rejection is
 // the push's fault. After a *git.Missing the pack is kept, though not
 // durably, and View.Check tries again.
-func (s *Store) Stage(ctx context.Context, repo string, push *protocol.Push, data io.Reader) error {
+func (s *Store) Stage(ctx context.Context, repo string, push *pb.Push, data io.Reader) error {
 	return s.stage(ctx, repo, push, func(p *stagedPack) error {
 		defer p.dropPartial()
 		return s.receive(p, push.Pack, 0, data)
@@ -34,12 +34,12 @@ func (s *Store) Stage(ctx context.Context, repo string, push *protocol.Push, dat
 
 // Resume is Stage for a copy whose data starts at an offset, which is at most
 // what Received says. If the copy is cut off, what arrived stays for the next.
-func (s *Store) Resume(ctx context.Context, repo string, push *protocol.Push, offset uint64, data io.Reader) error {
+func (s *Store) Resume(ctx context.Context, repo string, push *pb.Push, offset uint64, data io.Reader) error {
 	return s.stage(ctx, repo, push, func(p *stagedPack) error { return s.receive(p, push.Pack, offset, data) })
 }
 
 // Received returns how many bytes of a pack Resume can do without. That is never all.
-func (s *Store) Received(ctx context.Context, repo string, pack *protocol.Pack) (uint64, error) {
+func (s *Store) Received(ctx context.Context, repo string, pack *pb.Pack) (uint64, error) {
 	p, err := s.staging.take(ctx, repo, pack)
 	if err != nil {
 		return 0, err
@@ -53,7 +53,7 @@ func (s *Store) Received(ctx context.Context, repo string, pack *protocol.Pack) 
 	return 0, nil
 }
 
-func (s *Store) stage(ctx context.Context, repo string, push *protocol.Push, receive func(*stagedPack) error) error {
+func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive func(*stagedPack) error) error {
 	if len(push.Pack.GetHash()) != sha256.Size {
 		return errors.New("the push describes no pack")
 	}
@@ -90,7 +90,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *protocol.Push, rec
 }
 
 // receive adds data to the first offset bytes of p's partial file, and makes that its raw one.
-func (s *Store) receive(p *stagedPack, pack *protocol.Pack, offset uint64, data io.Reader) error {
+func (s *Store) receive(p *stagedPack, pack *pb.Pack, offset uint64, data io.Reader) error {
 	if err := s.space.admit(pack.Size - offset); err != nil {
 		p.dropPartial()
 		return err
@@ -136,7 +136,7 @@ func (s *Store) spool(file *os.File, data io.Reader) (size uint64, _ error) {
 }
 
 // finishStaging checks a raw pack. It goes on if the sender leaves, as the run will want the result.
-func (v *View) finishStaging(repo intake.Repo, push *protocol.Push, p *stagedPack) error {
+func (v *View) finishStaging(repo intake.Repo, push *pb.Push, p *stagedPack) error {
 	err := repo.Stage(v.s.ctx, push.Rules, p.raw+packExt)
 	if missing := (*git.Missing)(nil); errors.As(err, &missing) {
 		_, _ = os.Remove(p.raw+indexExt), os.Remove(p.raw+edgeExt)
@@ -159,7 +159,7 @@ func (v *View) finishStaging(repo intake.Repo, push *protocol.Push, p *stagedPac
 	return err
 }
 
-func (v *View) checkStaged(repo intake.Repo, push *protocol.Push, earlier *intake.Checked, result *checked) error {
+func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Checked, result *checked) error {
 	p, err := v.s.staging.take(v.s.ctx, v.r.name, push.Pack)
 	if err != nil {
 		return err
@@ -188,7 +188,7 @@ func (v *View) checkStaged(repo intake.Repo, push *protocol.Push, earlier *intak
 }
 
 // Staged returns a staged pack as the client sent it, or replica.ErrNoPack. It waits for a Stage in progress.
-func (s *Store) Staged(ctx context.Context, repo string, pack *protocol.Pack) (io.ReadCloser, error) {
+func (s *Store) Staged(ctx context.Context, repo string, pack *pb.Pack) (io.ReadCloser, error) {
 	p, err := s.staging.take(ctx, repo, pack)
 	if err != nil {
 		return nil, err

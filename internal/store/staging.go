@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 // stagedLifetime is how long a staged pack that is not recorded stays after its last use.
@@ -65,12 +65,12 @@ type staging struct {
 	byKey map[string]*stagedPack
 }
 
-func stagedKey(repo string, pack *protocol.Pack) string {
+func stagedKey(repo string, pack *pb.Pack) string {
 	return fileName(repo) + "-" + hex.EncodeToString(pack.GetHash())
 }
 
 // take waits for its turn at a pack, of which nothing may have arrived. The caller releases it.
-func (g *staging) take(ctx context.Context, repo string, pack *protocol.Pack) (*stagedPack, error) {
+func (g *staging) take(ctx context.Context, repo string, pack *pb.Pack) (*stagedPack, error) {
 	for key := stagedKey(repo, pack); ; {
 		g.mu.Lock()
 		p := g.byKey[key]
@@ -168,7 +168,7 @@ func (s *Store) dropOneStaged(p *stagedPack, owner string, doomed func(*stagedPa
 	if r.written.Load() > s.log.Applied().Address {
 		err = s.Sync()
 	}
-	needed := err != nil || slices.ContainsFunc(r.head.Load().row.Recorded.GetEntry().GetPushes(), func(v *protocol.Voted) bool {
+	needed := err != nil || slices.ContainsFunc(r.head.Load().row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool {
 		return stagedKey(owner, v.Push.Pack) == p.key
 	})
 	s.staging.mu.Lock()

@@ -22,10 +22,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store/wal"
 )
 
@@ -61,7 +62,7 @@ type Store struct {
 	close   func() error
 
 	// boot holds the disk id and the start counter.
-	boot       atomic.Pointer[protocol.Mark]
+	boot       atomic.Pointer[pb.Mark]
 	digests    []atomic.Uint64
 	existing   atomic.Int64
 	unfinished []string
@@ -69,7 +70,7 @@ type Store struct {
 	eras atomic.Uint64
 
 	mu       sync.Mutex
-	promises map[uint32]*protocol.Epoch
+	promises map[uint32]*pb.Epoch
 }
 
 var _ replica.Store = (*Store)(nil)
@@ -78,7 +79,7 @@ var _ replica.Store = (*Store)(nil)
 // read-only until it is closed, and every write fails with ErrFull.
 func Open(options Options) (*Store, error) {
 	s := &Store{
-		options: options.withDefaults(), promises: map[uint32]*protocol.Epoch{},
+		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{},
 		objects: pack.NewCache(objectCacheBytes), graph: graph.NewCache(),
 	}
 	s.temp = s.path(tempDir)
@@ -137,13 +138,13 @@ func (s *Store) open() (err error) {
 }
 
 func (s *Store) loadNode() error {
-	boot := &protocol.Mark{}
+	boot := &pb.Mark{}
 	if _, err := s.db.get([]byte{bootKey}, boot); err != nil {
 		return err
 	}
 	s.boot.Store(boot)
 	return s.db.scan([]byte{promiseKeys}, func(group, value []byte) error {
-		epoch := &protocol.Epoch{}
+		epoch := &pb.Epoch{}
 		s.promises[groupOfKey(group)] = epoch
 		return s.db.decode(value, epoch)
 	})
@@ -151,7 +152,7 @@ func (s *Store) loadNode() error {
 
 func (s *Store) loadRows() error {
 	s.digests = make([]atomic.Uint64, s.options.Groups)
-	return s.scanRows([]byte{rowKeys}, func(name string, row *protocol.Row) {
+	return s.scanRows([]byte{rowKeys}, func(name string, row *pb.Row) {
 		s.account(name, nil, row.State)
 		if row.Recorded != nil || row.Wrong {
 			s.unfinished = append(s.unfinished, name)
@@ -160,14 +161,14 @@ func (s *Store) loadRows() error {
 }
 
 // account keeps up what depends on every repository's state.
-func (s *Store) account(name string, from, to *protocol.State) {
+func (s *Store) account(name string, from, to *pb.State) {
 	s.digests[s.group(name)].Add(protocol.GroupTerm(name, to.GetPosition()) - protocol.GroupTerm(name, from.GetPosition()))
-	if to.Exists() && !from.Exists() {
+	if protocol.Exists(to) && !protocol.Exists(from) {
 		s.existing.Add(1)
-	} else if from.Exists() && !to.Exists() {
+	} else if protocol.Exists(from) && !protocol.Exists(to) {
 		s.existing.Add(-1)
 	}
-	if s.options.Undelivered != nil && (from.Undelivered() || to.Undelivered()) {
+	if s.options.Undelivered != nil && (protocol.HasUndelivered(from) || protocol.HasUndelivered(to)) {
 		s.options.Undelivered(name, to)
 	}
 }
@@ -175,9 +176,9 @@ func (s *Store) account(name string, from, to *protocol.State) {
 func (s *Store) group(name string) uint32 { return protocol.GroupOf(name, s.options.Groups) }
 
 // Mark says how far the disk has durably come. Disk is zero on an empty disk.
-func (s *Store) Mark() *protocol.Mark {
+func (s *Store) Mark() *pb.Mark {
 	boot := s.boot.Load()
-	return &protocol.Mark{Disk: boot.Disk, Starts: boot.Starts, Writes: s.log.Applied().Writes}
+	return &pb.Mark{Disk: boot.Disk, Starts: boot.Starts, Writes: s.log.Applied().Writes}
 }
 
 // Start durably sets the disk id and raises the start counter. Only then does
@@ -190,7 +191,7 @@ func (s *Store) Start(disk uint64) error {
 		s.workers.Go(s.awaitRoom)
 		return nil
 	}
-	boot := &protocol.Mark{Disk: disk, Starts: s.boot.Load().Starts + 1}
+	boot := &pb.Mark{Disk: disk, Starts: s.boot.Load().Starts + 1}
 	if err := s.setDurably([]byte{bootKey}, boot); err != nil {
 		return asFull(err)
 	}
@@ -202,7 +203,7 @@ func (s *Store) Start(disk uint64) error {
 }
 
 // Promise implements replica.Store.
-func (s *Store) Promise(group uint32, epoch *protocol.Epoch) error {
+func (s *Store) Promise(group uint32, epoch *pb.Epoch) error {
 	err := s.setDurably(groupKey(promiseKeys, group), epoch)
 	if err == nil {
 		s.mu.Lock()
@@ -230,7 +231,7 @@ func (s *Store) Sync() error {
 }
 
 // Promises returns every group's promise.
-func (s *Store) Promises() map[uint32]*protocol.Epoch {
+func (s *Store) Promises() map[uint32]*pb.Epoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.promises)

@@ -11,11 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/stock"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 func TestPushesAndTagsSurviveARestart(t *testing.T) {
@@ -64,7 +65,7 @@ func TestAViewDoesNotChange(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, old.Bytes(), id)
 	require.Equal(t, []uint64{1, 2}, positions(t, v, 0))
-	fetched, err := v.Fetch(&protocol.Fetch{Wants: [][]byte{tip.Bytes()}, Done: true})
+	fetched, err := v.Fetch(&pb.Fetch{Wants: [][]byte{tip.Bytes()}, Done: true})
 	require.NoError(t, err)
 	require.Equal(t, tip.Bytes(), fetched.Unknown)
 	require.NoError(t, v.Verify(t.Context()))
@@ -122,7 +123,7 @@ func TestPublishingAnotherEntryDropsTheRecordedOne(t *testing.T) {
 	require.False(t, n.has(lost))
 	data, err := n.view(demo).Pack(winner.entry.Position, winner.push())
 	require.NoError(t, err)
-	require.True(t, winner.push().Pack.Describes(data))
+	require.True(t, protocol.DescribesPack(winner.push().Pack, data))
 	n.requireSound(demo)
 }
 
@@ -133,12 +134,12 @@ func TestALandingStoresTheObjectsThatItMade(t *testing.T) {
 	head := client.Commit("aside", "new", "aside")
 	data := client.Pack("HEAD", "^HEAD~")
 	push := n.pushOf(demo, main, head, data)
-	push.Op = protocol.Op_OP_LAND
+	push.Op = pb.Op_OP_LAND
 	check, err := n.view(demo).Check(push, data, nil)
 	require.NoError(t, err)
 	landed, err := check.Land(tip.Bytes())
 	require.NoError(t, err)
-	n.propose(demo, push, &protocol.Outcome{Landed: &protocol.Update{Ref: main, Old: tip.Bytes(), New: landed}}, check).commit()
+	n.propose(demo, push, &pb.Outcome{Landed: &pb.Update{Ref: main, Old: tip.Bytes(), New: landed}}, check).commit()
 
 	n.restart()
 	require.Equal(t, git.IDOf(landed), n.ref(demo, main))
@@ -149,7 +150,7 @@ func TestNothingShowsAcrossRepositoriesOrShelves(t *testing.T) {
 	n, _ := started(t, Options{})
 	tip := n.ref(demo, main)
 	n.create(demo+"~fork", git.SHA1)
-	n.alter(demo, func(m *protocol.Meta) { m.Generation, m.Shelf = 2, 2 })
+	n.alter(demo, func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 })
 	for range 2 {
 		for _, repo := range []string{demo, demo + "~fork"} {
 			require.Zero(t, n.ref(repo, main))
@@ -161,7 +162,7 @@ func TestNothingShowsAcrossRepositoriesOrShelves(t *testing.T) {
 }
 
 func positions(t *testing.T, v *View, after uint64) (all []uint64) {
-	require.NoError(t, v.Entries(after, func(e *protocol.Entry) bool {
+	require.NoError(t, v.Entries(after, func(e *pb.Entry) bool {
 		all = append(all, e.Position)
 		return true
 	}))
@@ -206,19 +207,19 @@ func TestListsShowWritesThatAreNotDurableYet(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, Options{})
 	n.create("p~b", git.SHA1)
-	n.alter("p~c", func(m *protocol.Meta) { m.DeletedMs = 1000 })
-	require.NoError(t, n.propose("p~a", &protocol.Push{}, &protocol.Outcome{Meta: &protocol.Meta{Generation: 1}}, nil).publish())
+	n.alter("p~c", func(m *pb.Meta) { m.DeletedMs = 1000 })
+	require.NoError(t, n.propose("p~a", &pb.Push{}, &pb.Outcome{Meta: &pb.Meta{Generation: 1}}, nil).publish())
 
 	list, err := n.List(n.group("p"))
 	require.NoError(t, err)
 	require.Len(t, list, 3)
 	for i, name := range []string{"p~a", "p~b", "p~c"} {
-		require.True(t, list[i].EqualVT(&protocol.Summary{Repo: name, Position: 1, Id: n.row(name).State.Id}))
+		require.True(t, list[i].EqualVT(&pb.Summary{Repo: name, Position: 1, Id: n.row(name).State.Id}))
 	}
 
 	require.NoError(t, n.Sync())
 	var names []string
-	require.NoError(t, n.Repos("p~", "p~a", func(name string, _ *protocol.Row) bool {
+	require.NoError(t, n.Repos("p~", "p~a", func(name string, _ *pb.Row) bool {
 		names = append(names, name)
 		return true
 	}))
@@ -316,7 +317,7 @@ func TestACheckWaitsForAStageInProgress(t *testing.T) {
 func TestStageKeepsNothingOfABadPack(t *testing.T) {
 	n, _ := started(t, Options{})
 	junk := []byte("PACK and then nothing like one, for as long as a pack must be")
-	push := &protocol.Push{Pack: protocol.InlinePack(junk), Rules: &protocol.Rules{Version: 1}}
+	push := &pb.Push{Pack: protocol.InlinePack(junk), Rules: &pb.Rules{Version: 1}}
 	require.ErrorContains(t, n.Stage(t.Context(), demo, push, bytes.NewReader(junk[1:])), "not the one")
 	require.ErrorAs(t, n.Stage(t.Context(), demo, push, bytes.NewReader(junk)), new(*git.Rejection))
 	require.Empty(t, append(n.glob("tmp/*"), n.glob("staged/*")...))

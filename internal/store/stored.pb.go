@@ -11,7 +11,7 @@ package store
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	protocol "quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -26,7 +26,7 @@ const (
 
 type StoredRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Row   *protocol.Row          `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	Row   *pb.Row                `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	// For each push of the recorded entry, the log address of its inline pack, or zero.
 	Packs         []uint64 `protobuf:"varint,2,rep,packed,name=packs,proto3" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -63,7 +63,7 @@ func (*StoredRow) Descriptor() ([]byte, []int) {
 	return file_internal_store_stored_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *StoredRow) GetRow() *protocol.Row {
+func (x *StoredRow) GetRow() *pb.Row {
 	if x != nil {
 		return x.Row
 	}
@@ -79,7 +79,7 @@ func (x *StoredRow) GetPacks() []uint64 {
 
 type StoredEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Entry *protocol.Entry        `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *pb.Entry              `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// As in StoredRow. The log may have let go of them.
 	Packs         []uint64 `protobuf:"varint,2,rep,packed,name=packs,proto3" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -116,7 +116,7 @@ func (*StoredEntry) Descriptor() ([]byte, []int) {
 	return file_internal_store_stored_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *StoredEntry) GetEntry() *protocol.Entry {
+func (x *StoredEntry) GetEntry() *pb.Entry {
 	if x != nil {
 		return x.Entry
 	}
@@ -135,7 +135,7 @@ type StoredPack struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Shelf   uint64                 `protobuf:"varint,2,opt,name=shelf,proto3" json:"shelf,omitempty"`
-	Format  protocol.ObjectFormat  `protobuf:"varint,3,opt,name=format,proto3,enum=quorate.protocol.ObjectFormat" json:"format,omitempty"`
+	Format  pb.ObjectFormat        `protobuf:"varint,3,opt,name=format,proto3,enum=quorate.protocol.ObjectFormat" json:"format,omitempty"`
 	Bytes   uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Objects uint64                 `protobuf:"varint,5,opt,name=objects,proto3" json:"objects,omitempty"`
 	// It has a bitmap and a commit-graph beside it.
@@ -192,11 +192,11 @@ func (x *StoredPack) GetShelf() uint64 {
 	return 0
 }
 
-func (x *StoredPack) GetFormat() protocol.ObjectFormat {
+func (x *StoredPack) GetFormat() pb.ObjectFormat {
 	if x != nil {
 		return x.Format
 	}
-	return protocol.ObjectFormat(0)
+	return pb.ObjectFormat(0)
 }
 
 func (x *StoredPack) GetBytes() uint64 {
@@ -400,7 +400,7 @@ var File_internal_store_stored_proto protoreflect.FileDescriptor
 
 const file_internal_store_stored_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/store/stored.proto\x12\rquorate.store\x1a\x1dinternal/protocol/state.proto\"J\n" +
+	"\x1binternal/store/stored.proto\x12\rquorate.store\x1a*internal/consensus/protocol/pb/state.proto\"J\n" +
 	"\tStoredRow\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.quorate.protocol.RowR\x03row\x12\x14\n" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
@@ -442,15 +442,15 @@ func file_internal_store_stored_proto_rawDescGZIP() []byte {
 
 var file_internal_store_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_store_stored_proto_goTypes = []any{
-	(*StoredRow)(nil),          // 0: quorate.store.StoredRow
-	(*StoredEntry)(nil),        // 1: quorate.store.StoredEntry
-	(*StoredPack)(nil),         // 2: quorate.store.StoredPack
-	(*StoredPacks)(nil),        // 3: quorate.store.StoredPacks
-	(*StoredPurge)(nil),        // 4: quorate.store.StoredPurge
-	(*StoredScrub)(nil),        // 5: quorate.store.StoredScrub
-	(*protocol.Row)(nil),       // 6: quorate.protocol.Row
-	(*protocol.Entry)(nil),     // 7: quorate.protocol.Entry
-	(protocol.ObjectFormat)(0), // 8: quorate.protocol.ObjectFormat
+	(*StoredRow)(nil),    // 0: quorate.store.StoredRow
+	(*StoredEntry)(nil),  // 1: quorate.store.StoredEntry
+	(*StoredPack)(nil),   // 2: quorate.store.StoredPack
+	(*StoredPacks)(nil),  // 3: quorate.store.StoredPacks
+	(*StoredPurge)(nil),  // 4: quorate.store.StoredPurge
+	(*StoredScrub)(nil),  // 5: quorate.store.StoredScrub
+	(*pb.Row)(nil),       // 6: quorate.protocol.Row
+	(*pb.Entry)(nil),     // 7: quorate.protocol.Entry
+	(pb.ObjectFormat)(0), // 8: quorate.protocol.ObjectFormat
 }
 var file_internal_store_stored_proto_depIdxs = []int32{
 	6, // 0: quorate.store.StoredRow.row:type_name -> quorate.protocol.Row

@@ -10,7 +10,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	protocol "quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -26,10 +26,10 @@ func (m *StoredRow) CloneVT() *StoredRow {
 	}
 	r := new(StoredRow)
 	if rhs := m.Row; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Row }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Row }); ok {
 			r.Row = vtpb.CloneVT()
 		} else {
-			r.Row = proto.Clone(rhs).(*protocol.Row)
+			r.Row = proto.Clone(rhs).(*pb.Row)
 		}
 	}
 	if rhs := m.Packs; rhs != nil {
@@ -54,10 +54,10 @@ func (m *StoredEntry) CloneVT() *StoredEntry {
 	}
 	r := new(StoredEntry)
 	if rhs := m.Entry; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Entry }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Entry }); ok {
 			r.Entry = vtpb.CloneVT()
 		} else {
-			r.Entry = proto.Clone(rhs).(*protocol.Entry)
+			r.Entry = proto.Clone(rhs).(*pb.Entry)
 		}
 	}
 	if rhs := m.Packs; rhs != nil {
@@ -166,7 +166,7 @@ func (this *StoredRow) EqualVT(that *StoredRow) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Row).(interface{ EqualVT(*protocol.Row) bool }); ok {
+	if equal, ok := interface{}(this.Row).(interface{ EqualVT(*pb.Row) bool }); ok {
 		if !equal.EqualVT(that.Row) {
 			return false
 		}
@@ -198,7 +198,7 @@ func (this *StoredEntry) EqualVT(that *StoredEntry) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Entry).(interface{ EqualVT(*protocol.Entry) bool }); ok {
+	if equal, ok := interface{}(this.Entry).(interface{ EqualVT(*pb.Entry) bool }); ok {
 		if !equal.EqualVT(that.Entry) {
 			return false
 		}
@@ -927,7 +927,7 @@ func (m *StoredRow) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Row == nil {
-				m.Row = &protocol.Row{}
+				m.Row = &pb.Row{}
 			}
 			if unmarshal, ok := interface{}(m.Row).(interface {
 				UnmarshalVT([]byte) error
@@ -1098,7 +1098,7 @@ func (m *StoredEntry) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Entry == nil {
-				m.Entry = &protocol.Entry{}
+				m.Entry = &pb.Entry{}
 			}
 			if unmarshal, ok := interface{}(m.Entry).(interface {
 				UnmarshalVT([]byte) error
@@ -1304,7 +1304,7 @@ func (m *StoredPack) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Format |= protocol.ObjectFormat(b&0x7F) << shift
+				m.Format |= pb.ObjectFormat(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,11 +12,12 @@ import (
 	"regexp"
 	"slices"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
-	"quorate/internal/protocol"
 )
 
 // Verify recomputes the digest from the references, and checks every object's
@@ -29,9 +30,9 @@ func (v *View) Verify(ctx context.Context) error {
 }
 
 func (v *View) verifyRefs() error {
-	if state := v.h.row.State; !state.Sealed() {
+	if state := v.h.row.State; !protocol.IsSealed(state) {
 		return fmt.Errorf("%w: its state does not match its entry id", git.ErrDamaged)
-	} else if !state.Holds(v.h.allRefs()) {
+	} else if !protocol.MatchesDigest(state, v.h.allRefs()) {
 		return fmt.Errorf("%w: its references do not match its digest", git.ErrDamaged)
 	}
 	return nil
@@ -88,7 +89,7 @@ func (v *View) verifyRecents(tips [][]byte) error {
 		return nil
 	}
 	tips = slices.CompactFunc(slices.SortedFunc(slices.Values(tips), bytes.Compare), bytes.Equal)
-	fetched, err := fetch.Answer(source, &protocol.Fetch{Wants: tips, Done: true}, nil, inProcess)
+	fetched, err := fetch.Answer(source, &pb.Fetch{Wants: tips, Done: true}, nil, inProcess)
 	if len(fetched.GetUnknown()) > 0 {
 		return fmt.Errorf("%w: object %x is missing", git.ErrDamaged, fetched.Unknown)
 	}

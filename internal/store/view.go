@@ -3,13 +3,13 @@ package store
 import (
 	"strings"
 
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 )
 
 // View implements replica.View. One that stays open for more than some seconds
@@ -52,17 +52,17 @@ func (v *View) Close() {
 }
 
 // Row implements replica.View. Its State is never nil.
-func (v *View) Row() *protocol.Row { return v.h.row }
+func (v *View) Row() *pb.Row { return v.h.row }
 
 // Ref implements replica.View.
 func (v *View) Ref(name string) ([]byte, error) {
-	ref, _ := v.h.refs.Get(&protocol.Ref{Name: name})
+	ref, _ := v.h.refs.Get(&pb.Ref{Name: name})
 	return ref.GetId(), nil
 }
 
 // Refs implements replica.View.
-func (v *View) Refs(prefix string, each func(*protocol.Ref) bool) error {
-	v.h.refs.AscendGreaterOrEqual(&protocol.Ref{Name: prefix}, func(ref *protocol.Ref) bool {
+func (v *View) Refs(prefix string, each func(*pb.Ref) bool) error {
+	v.h.refs.AscendGreaterOrEqual(&pb.Ref{Name: prefix}, func(ref *pb.Ref) bool {
 		return strings.HasPrefix(ref.Name, prefix) && each(ref)
 	})
 	return nil
@@ -96,14 +96,14 @@ type checked struct {
 }
 
 // Expect implements replica.View.
-func (v *View) Expect(pushes []*protocol.Push, packs [][]byte) {
+func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 	if source, err := v.source(); err == nil && v.ahead == nil { // Check meets the error again.
 		v.ahead = intake.ScanAhead(source, pushes, packs)
 	}
 }
 
 // Check implements replica.View.
-func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
+func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
 	// A vote for what cannot be recorded would make the push unknown, where it should be refused.
 	if len(push.Updates) > 0 {
 		if err := v.s.space.admit(0); err != nil {
@@ -133,16 +133,16 @@ func (v *View) Check(push *protocol.Push, data []byte, earlier replica.Checked) 
 }
 
 // Fetch implements replica.View.
-func (v *View) Fetch(request *protocol.Fetch) (*protocol.Fetched, error) {
+func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
 	return v.fetch(request, fetch.Small)
 }
 
 // FetchLarger is Fetch for an answer that need not fit a message.
-func (v *View) FetchLarger(request *protocol.Fetch) (*protocol.Fetched, error) {
+func (v *View) FetchLarger(request *pb.Fetch) (*pb.Fetched, error) {
 	return v.fetch(request, inProcess)
 }
 
-func (v *View) fetch(request *protocol.Fetch, budget fetch.Budget) (*protocol.Fetched, error) {
+func (v *View) fetch(request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
 	source, err := v.source()
 	if err != nil {
 		return nil, err
@@ -168,7 +168,7 @@ func (v *View) Ancestors(branch string) (ids [][]byte, err error) {
 }
 
 func (v *View) tags(each func(tag, peeled git.ID)) error {
-	return v.Refs("refs/tags/", func(ref *protocol.Ref) bool {
+	return v.Refs("refs/tags/", func(ref *pb.Ref) bool {
 		if len(ref.Peeled) > 0 {
 			each(git.IDOf(ref.Id), git.IDOf(ref.Peeled))
 		}

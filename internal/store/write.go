@@ -9,17 +9,18 @@ import (
 	"slices"
 	"unsafe"
 
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
-	"quorate/internal/replica"
 	"quorate/internal/store/wal"
 )
 
 // Record implements replica.Store.
-func (s *Store) Record(repo string, recorded *protocol.Recorded, checks []replica.Checked) error {
+func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Checked) error {
 	admit := s.space.admitSmall()
-	if slices.ContainsFunc(recorded.Entry.Pushes, func(v *protocol.Voted) bool { return len(v.Push.Updates) > 0 }) {
+	if slices.ContainsFunc(recorded.Entry.Pushes, func(v *pb.Voted) bool { return len(v.Push.Updates) > 0 }) {
 		admit = s.space.admit(0)
 	}
 	if admit != nil {
@@ -28,14 +29,14 @@ func (s *Store) Record(repo string, recorded *protocol.Recorded, checks []replic
 	return s.update(repo, durably, func(c *change) error {
 		own, packs, err := c.takeIn(recorded.Entry, checks)
 		if err == nil {
-			c.setRow(&protocol.Row{State: c.row.State, Recorded: recorded, Wrong: c.row.Wrong}, packs, own)
+			c.setRow(&pb.Row{State: c.row.State, Recorded: recorded, Wrong: c.row.Wrong}, packs, own)
 		}
 		return err
 	})
 }
 
 // Publish implements replica.Store.
-func (s *Store) Publish(repo string, state *protocol.State, entry *protocol.Entry, checks []replica.Checked) error {
+func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []replica.Checked) error {
 	if err := s.space.admitSmall(); err != nil {
 		return err
 	}
@@ -48,24 +49,24 @@ func (s *Store) Publish(repo string, state *protocol.State, entry *protocol.Entr
 			return err
 		}
 		c.adopt(state.Meta)
-		for ref := range entry.Refs() {
+		for ref := range protocol.RefsSetBy(entry) {
 			c.setRef(ref)
 		}
 		c.entry = &StoredEntry{Entry: entry, Packs: packs}
 		c.putEntry(c.entry)
-		c.setRow(&protocol.Row{State: state, Wrong: c.row.Wrong}, nil, nil)
+		c.setRow(&pb.Row{State: state, Wrong: c.row.Wrong}, nil, nil)
 		return c.publishObjects(own)
 	})
 }
 
 // takeIn makes sure that an entry's checks still hold and that its inline
 // packs are in the log, once, and returns their addresses.
-func (c *change) takeIn(entry *protocol.Entry, checks []replica.Checked) ([]*checked, []uint64, error) {
+func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, []uint64, error) {
 	own, packs := make([]*checked, len(entry.Pushes)), make([]uint64, len(entry.Pushes))
 	for i, v := range entry.Pushes {
 		packs[i] = c.recordedPack(v.Push, i)
 		if i >= len(checks) || checks[i] == nil {
-			if v.Push.Pack != nil && len(v.Applied()) > 0 {
+			if v.Push.Pack != nil && len(protocol.AppliedUpdates(v)) > 0 {
 				return nil, nil, replica.ErrRecheck
 			}
 			continue
@@ -99,12 +100,12 @@ func (h *head) upholds(one *checked) bool {
 
 // recordedPack returns the address of a push's inline pack if the recorded
 // entry has it, or zero. Hint is its likely place there.
-func (h *head) recordedPack(push *protocol.Push, hint int) uint64 {
+func (h *head) recordedPack(push *pb.Push, hint int) uint64 {
 	return packAddress(h.row.Recorded.GetEntry(), h.recordedPacks, push, hint)
 }
 
-func packAddress(entry *protocol.Entry, addresses []uint64, push *protocol.Push, hint int) uint64 {
-	if push.Pack.Inline() {
+func packAddress(entry *pb.Entry, addresses []uint64, push *pb.Push, hint int) uint64 {
+	if protocol.IsInline(push.Pack) {
 		for i := range addresses {
 			i = (i + hint) % len(addresses)
 			if addresses[i] != 0 && bytes.Equal(entry.Pushes[i].Push.Pack.GetHash(), push.Pack.Hash) {
@@ -133,7 +134,7 @@ func (c *change) publishObjects(checks []*checked) error {
 	var apartAt []int
 	seen := map[git.ID]bool{}
 	for i, one := range checks {
-		if one == nil || c.entry.Entry.Pushes[i].Outcome.Verdict != protocol.Verdict_ACCEPTED {
+		if one == nil || c.entry.Entry.Pushes[i].Outcome.Verdict != pb.Verdict_ACCEPTED {
 			continue
 		}
 		if one.staged != nil {

@@ -6,7 +6,8 @@ import (
 	"testing"
 
 	"quorate/internal/auth"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // BenchmarkExchange sends 1.5 KB and gets a short answer, with so many in flight.
@@ -17,10 +18,12 @@ func BenchmarkExchange(b *testing.B) {
 			request, room := carrying(1, make([]byte, 1500)), make(chan struct{}, inFlight)
 			var server atomic.Pointer[process]
 			server.Store(n.start("b", auth.Node, func(o *Options) {
-				o.Receive = func(from protocol.Peer, m *protocol.Message) { server.Load().Send(from.Node, m.Answer(protocol.Yes)) }
+				o.Receive = func(from protocol.Peer, m *pb.Message) {
+					server.Load().Send(from.Node, protocol.AnswerTo(m, protocol.Yes))
+				}
 			}))
 			a := n.start("a", auth.Node, func(o *Options) {
-				o.Receive = func(protocol.Peer, *protocol.Message) { <-room }
+				o.Receive = func(protocol.Peer, *pb.Message) { <-room }
 			})
 			a.awaitUp("b")
 			b.ReportAllocs()

@@ -10,7 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/wake"
 )
 
@@ -122,7 +123,7 @@ func (c *conn) read() error {
 	r := bufio.NewReaderSize(c.tls, readBufferBytes)
 	from := protocol.Peer{Node: p.name}
 	var h header
-	var mark *protocol.Mark
+	var mark *pb.Mark
 	for {
 		if err := h.read(r); err != nil {
 			return err
@@ -132,7 +133,7 @@ func (c *conn) read() error {
 			h.serving = 0
 		} else if from.Disk = h.disk; opts.Heard != nil {
 			if mark == nil || mark.Writes != h.writes || mark.Starts != h.starts || mark.Disk != h.disk {
-				mark = &protocol.Mark{Disk: h.disk, Starts: h.starts, Writes: h.writes}
+				mark = &pb.Mark{Disk: h.disk, Starts: h.starts, Writes: h.writes}
 			}
 			opts.Heard(p.name, mark)
 		}
@@ -165,9 +166,9 @@ func (c *conn) read() error {
 }
 
 // fromClient reports whether m, and any message that it asks to have relayed, is a client's own.
-func fromClient(m *protocol.Message) bool {
+func fromClient(m *pb.Message) bool {
 	for ; m != nil; m = m.GetRelay().GetMessage() {
-		if m.From != protocol.Role_CLIENT || m.GetRelay().GetForwarded() {
+		if m.From != pb.Role_CLIENT || m.GetRelay().GetForwarded() {
 			return false
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/auth"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
 )
 
 const (

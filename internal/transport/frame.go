@@ -9,7 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // On the wire, each side sends a hello and then batches. A batch is a header
@@ -139,7 +140,7 @@ func write(w io.Writer, b []byte) error {
 }
 
 // readMessage returns a message that shares no memory with r.
-func readMessage(r *bufio.Reader) (*protocol.Message, error) {
+func readMessage(r *bufio.Reader) (*pb.Message, error) {
 	b, err := r.Peek(lengthBytes)
 	for err == nil && order.Uint32(b) == filler {
 		_, _ = r.Discard(lengthBytes) // It is in the buffer.
@@ -167,6 +168,6 @@ func readMessage(r *bufio.Reader) (*protocol.Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := new(protocol.Message)
+	m := new(pb.Message)
 	return m, m.UnmarshalVT(b[lengthBytes:])
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 func TestNodeIsUpOnlyWhileServing(t *testing.T) {
@@ -157,7 +158,7 @@ func TestSlowReceiverIsNotSilence(t *testing.T) {
 	a := n.start("a", auth.Node)
 	b := n.start("b", auth.Node, func(o *Options) {
 		receive := o.Receive
-		o.Receive = func(from protocol.Peer, m *protocol.Message) {
+		o.Receive = func(from protocol.Peer, m *pb.Message) {
 			receive(from, m)
 			if m.Id == 1 {
 				time.Sleep(2 * closeTicks * tick)

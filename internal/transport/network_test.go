@@ -14,7 +14,8 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 const patience = 20 * time.Second
@@ -43,7 +44,7 @@ func (n *network) listen(name string) net.Listener {
 
 type delivery struct {
 	from    protocol.Peer
-	message *protocol.Message
+	message *pb.Message
 	// writes is from the last mark heard.
 	writes uint64
 }
@@ -65,8 +66,8 @@ func (n *network) start(name string, role auth.Role, adjust ...func(*Options)) *
 	var heard atomic.Uint64
 	opts := Options{
 		Name: name, TLS: n.ca.TLS(name, role), Address: n.address, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)),
-		Receive: func(from protocol.Peer, m *protocol.Message) { p.inbox <- delivery{from, m, heard.Load()} },
-		Heard:   func(_ string, mark *protocol.Mark) { heard.Store(mark.Writes) },
+		Receive: func(from protocol.Peer, m *pb.Message) { p.inbox <- delivery{from, m, heard.Load()} },
+		Heard:   func(_ string, mark *pb.Mark) { heard.Store(mark.Writes) },
 		Changed: func(node string, up bool) {
 			p.mu.Lock()
 			defer p.mu.Unlock()
@@ -74,7 +75,7 @@ func (n *network) start(name string, role auth.Role, adjust ...func(*Options)) *
 		},
 	}
 	if role == auth.Node {
-		opts.Mark = func() *protocol.Mark { return &protocol.Mark{Disk: 7, Writes: p.writes.Load()} }
+		opts.Mark = func() *pb.Mark { return &pb.Mark{Disk: 7, Writes: p.writes.Load()} }
 	}
 	for _, change := range adjust {
 		change(&opts)
@@ -115,10 +116,10 @@ func (p *process) awaitChanges(node string, want ...bool) {
 	}, patience, time.Millisecond)
 }
 
-func numbered(id uint64) *protocol.Message { return &protocol.Message{Id: id} }
+func numbered(id uint64) *pb.Message { return &pb.Message{Id: id} }
 
-func carrying(id uint64, pack []byte) *protocol.Message {
-	return &protocol.Message{Id: id, Body: &protocol.Message_Submit{Submit: &protocol.Submit{Pack: pack}}}
+func carrying(id uint64, pack []byte) *pb.Message {
+	return &pb.Message{Id: id, Body: &pb.Message_Submit{Submit: &pb.Submit{Pack: pack}}}
 }
 
 // link stands in front of a node, and can lose or slow either direction.

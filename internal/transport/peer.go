@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/wake"
 )
 
@@ -21,7 +21,7 @@ const (
 )
 
 type queued struct {
-	message *protocol.Message
+	message *pb.Message
 	size    int
 }
 
@@ -95,7 +95,7 @@ func (p *peer) use() {
 	}
 }
 
-func (p *peer) enqueue(m *protocol.Message) {
+func (p *peer) enqueue(m *pb.Message) {
 	size := m.SizeVT()
 	if size > MaxMessageBytes {
 		p.t.opts.Log.Error("dropped a message that is too large", "peer", p.name, "repo", m.Repo, "bytes", size)

@@ -16,7 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // Options configures a Transport. Callbacks may run concurrently for different
@@ -28,13 +29,13 @@ type Options struct {
 	// Address returns a node's host and port, or "" for any other name.
 	Address func(node string) string
 	// Mark returns how far this node's disk has come. It is nil in a gateway.
-	Mark func() *protocol.Mark
+	Mark func() *pb.Mark
 	// Receive is given each message, in the order of its connection.
-	Receive func(from protocol.Peer, m *protocol.Message)
+	Receive func(from protocol.Peer, m *pb.Message)
 	// Changed, if set, is told when a node, this one included, goes up or down.
 	Changed func(node string, up bool)
 	// Heard, if set, is given a node's mark before the messages that came with it.
-	Heard func(node string, mark *protocol.Mark)
+	Heard func(node string, mark *pb.Mark)
 	Log   *slog.Logger
 }
 
@@ -76,9 +77,9 @@ func New(opts Options) *Transport {
 
 // Send queues m for a process, which may be this one. It may be lost. Send
 // neither blocks nor calls back.
-func (t *Transport) Send(to string, m *protocol.Message) {
+func (t *Transport) Send(to string, m *pb.Message) {
 	p := t.peer(to)
-	if p.enqueue(m); m.Asks() {
+	if p.enqueue(m); protocol.AwaitsAnswer(m) {
 		p.want()
 	} else {
 		p.use() // Nothing comes back for it, so a ping and its answer would always follow.
@@ -147,7 +148,7 @@ func (t *Transport) others(yield func(*peer) bool) {
 func (t *Transport) now() time.Duration { return time.Since(t.started) + time.Hour }
 
 // mark returns nil in a gateway.
-func (t *Transport) mark() *protocol.Mark {
+func (t *Transport) mark() *pb.Mark {
 	if t.opts.Mark == nil {
 		return nil
 	}

@@ -13,7 +13,8 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 func TestMessagesOfEverySizeArriveInOrderAndOwnTheirBytes(t *testing.T) {
@@ -68,7 +69,7 @@ func TestSendToSelfDoesNotCallBack(t *testing.T) {
 	var held sync.Mutex
 	got := make(chan protocol.Peer, 1)
 	a := newNetwork(t).start("a", auth.Node, func(o *Options) {
-		o.Receive = func(from protocol.Peer, _ *protocol.Message) {
+		o.Receive = func(from protocol.Peer, _ *pb.Message) {
 			held.Lock()
 			defer held.Unlock()
 			got <- from
@@ -86,19 +87,19 @@ func TestNodeAnswersAGatewayOnItsConnection(t *testing.T) {
 	gateway.Send("node", numbered(1))
 	d := node.next()
 	require.Equal(t, protocol.Peer{Node: "gateway"}, d.from)
-	node.Send(d.from.Node, d.message.Answer(protocol.Yes))
+	node.Send(d.from.Node, protocol.AnswerTo(d.message, protocol.Yes))
 	require.NotNil(t, gateway.next().message.GetDone())
 	require.Zero(t, node.UpFor("gateway"))
 }
 
 func TestGatewayMaySendOnlyAsAClient(t *testing.T) {
-	relay := func(r *protocol.Relay) *protocol.Message {
-		return &protocol.Message{Body: &protocol.Message_Relay{Relay: r}}
+	relay := func(r *pb.Relay) *pb.Message {
+		return &pb.Message{Body: &pb.Message_Relay{Relay: r}}
 	}
-	for name, m := range map[string]*protocol.Message{
-		"directly":            {From: protocol.Role_COORDINATOR},
-		"through a relay":     relay(&protocol.Relay{Message: &protocol.Message{From: protocol.Role_REPLICA}}),
-		"posing as the relay": relay(&protocol.Relay{Forwarded: true, Message: numbered(1)}),
+	for name, m := range map[string]*pb.Message{
+		"directly":            {From: pb.Role_COORDINATOR},
+		"through a relay":     relay(&pb.Relay{Message: &pb.Message{From: pb.Role_REPLICA}}),
+		"posing as the relay": relay(&pb.Relay{Forwarded: true, Message: numbered(1)}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
@@ -212,7 +213,7 @@ func TestOverflowDropsAndShowsAsABreak(t *testing.T) {
 	a := n.start("a", auth.Node)
 	b := n.start("b", auth.Node, func(o *Options) {
 		receive := o.Receive
-		o.Receive = func(from protocol.Peer, m *protocol.Message) {
+		o.Receive = func(from protocol.Peer, m *pb.Message) {
 			stuck.Lock()
 			defer stuck.Unlock()
 			receive(from, numbered(m.Id))

@@ -17,7 +17,7 @@ import (
 	"quorate/internal/auth/authtest"
 	"quorate/internal/control"
 	"quorate/internal/gateway/activity"
-	"quorate/internal/gateway/page"
+	"quorate/internal/gateway/statuspage"
 	"quorate/test/harness"
 )
 
@@ -48,7 +48,7 @@ func TestAnOpenPageFollowsPushesADeadNodeAndItsOwnGatewaysEnd(t *testing.T) {
 
 func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	access, admin := authtest.NewAccess(t)
-	server := httptest.NewServer(page.New(page.Options{
+	server := httptest.NewServer(statuspage.New(statuspage.Options{
 		Gateway: "gateway7", Access: access, Activity: tenBusyMinutes(),
 		Status: func(context.Context) *control.Status { return fleet() },
 	}))

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api"
-	"quorate/internal/bench"
+	"quorate/internal/dev/bench"
 	"quorate/internal/store/storetest"
 	"quorate/test/harness"
 )

@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api"
-	"quorate/internal/bench"
-	"quorate/internal/bench/content"
-	"quorate/internal/bench/report"
+	"quorate/internal/dev/bench"
+	"quorate/internal/dev/bench/content"
+	"quorate/internal/dev/bench/report"
 	"quorate/test/harness"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api"
-	"quorate/internal/bench"
+	"quorate/internal/dev/bench"
 	"quorate/test/harness"
 )
 

@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/backup"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/transfer"
 	"quorate/test/harness"
 )
 
 // report runs a transfer that must succeed.
-func report(t *testing.T, c *harness.Cluster, args ...string) (r transfer.Report) {
+func report(t *testing.T, c *harness.Cluster, args ...string) (r backup.Report) {
 	t.Helper()
 	require.NoError(t, json.Unmarshal([]byte(c.Quorate(append(args, "--json")...)), &r))
 	return r
@@ -57,7 +57,7 @@ func TestImport(t *testing.T) {
 				c, source, name := shared.For(t), varied(t, format), kind+"/"+format.String()
 				require.Equal(t, 1, report(t, c, "import", name, scheme+source.Dir).Changed)
 				require.Equal(t, listing(source, "."), listing(source, c.Remote(0, name)))
-				require.Equal(t, transfer.Report{Unchanged: 1, Failed: []transfer.Failure{}}, report(t, c, "import", name, scheme+source.Dir))
+				require.Equal(t, backup.Report{Unchanged: 1, Failed: []backup.Failure{}}, report(t, c, "import", name, scheme+source.Dir))
 
 				c.Quorate("repo", "settings", name, "--hidden=refs/pull/")
 				rewrite(source)

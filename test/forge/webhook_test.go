@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api"
-	"quorate/internal/courier"
+	"quorate/internal/feed"
+	"quorate/internal/feed/webhook"
 	"quorate/internal/git/gittest"
-	"quorate/internal/webhook"
 	"quorate/test/harness"
 )
 
@@ -58,7 +58,7 @@ func (l *listener) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
-	var delivery courier.Delivery
+	var delivery feed.Delivery
 	assert.NoError(l, json.Unmarshal(body, &delivery))
 	assert.Equal(l, "post-receive", r.Header.Get(webhook.EventHeader))
 	assert.Equal(l, webhook.Sign(hookSecret, body), r.Header.Get(webhook.SignatureHeader))

@@ -16,11 +16,11 @@ import (
 
 	"quorate/internal/api"
 	"quorate/internal/api/apiclient"
+	"quorate/internal/dev/local"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/local"
-	"quorate/internal/process"
 	"quorate/internal/provision"
+	"quorate/internal/server/process"
 )
 
 // Cluster is a cluster that ends with its test. It has cluster.json's fields as of the last Up.

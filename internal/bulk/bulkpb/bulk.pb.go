@@ -11,7 +11,7 @@ package bulkpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	protocol "quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -117,7 +117,7 @@ func (x *Chunk) GetOffset() uint64 {
 type StageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            *ReadRequest           `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Push          *protocol.Push         `protobuf:"bytes,2,opt,name=push,proto3" json:"push,omitempty"`
+	Push          *pb.Push               `protobuf:"bytes,2,opt,name=push,proto3" json:"push,omitempty"`
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -160,7 +160,7 @@ func (x *StageRequest) GetAt() *ReadRequest {
 	return nil
 }
 
-func (x *StageRequest) GetPush() *protocol.Push {
+func (x *StageRequest) GetPush() *pb.Push {
 	if x != nil {
 		return x.Push
 	}
@@ -178,8 +178,8 @@ type Staged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disk  uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Set if the pack is rejected.
-	Verdict       protocol.Verdict `protobuf:"varint,2,opt,name=verdict,proto3,enum=quorate.protocol.Verdict" json:"verdict,omitempty"`
-	Reason        string           `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Verdict       pb.Verdict `protobuf:"varint,2,opt,name=verdict,proto3,enum=quorate.protocol.Verdict" json:"verdict,omitempty"`
+	Reason        string     `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,11 +221,11 @@ func (x *Staged) GetDisk() uint64 {
 	return 0
 }
 
-func (x *Staged) GetVerdict() protocol.Verdict {
+func (x *Staged) GetVerdict() pb.Verdict {
 	if x != nil {
 		return x.Verdict
 	}
-	return protocol.Verdict(0)
+	return pb.Verdict(0)
 }
 
 func (x *Staged) GetReason() string {
@@ -367,7 +367,7 @@ func (x *UploadRequest) GetImpatient() bool {
 type CopyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repo  string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Pack  *protocol.Pack         `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	Pack  *pb.Pack               `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
 	// How much of the pack the caller has.
 	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -411,7 +411,7 @@ func (x *CopyRequest) GetRepo() string {
 	return ""
 }
 
-func (x *CopyRequest) GetPack() *protocol.Pack {
+func (x *CopyRequest) GetPack() *pb.Pack {
 	if x != nil {
 		return x.Pack
 	}
@@ -723,7 +723,7 @@ func (x *ListRequest) GetDeleted() bool {
 type Repo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	State         *protocol.State        `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	State         *pb.State              `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Fault         string                 `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -766,7 +766,7 @@ func (x *Repo) GetName() string {
 	return ""
 }
 
-func (x *Repo) GetState() *protocol.State {
+func (x *Repo) GetState() *pb.State {
 	if x != nil {
 		return x.State
 	}
@@ -828,7 +828,7 @@ var File_internal_bulk_bulkpb_bulk_proto protoreflect.FileDescriptor
 
 const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/bulk/bulkpb/bulk.proto\x12\fquorate.bulk\x1a\x1dinternal/protocol/state.proto\"\a\n" +
+	"\x1finternal/bulk/bulkpb/bulk.proto\x12\fquorate.bulk\x1a*internal/consensus/protocol/pb/state.proto\"\a\n" +
 	"\x05Empty\"3\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
@@ -910,25 +910,25 @@ func file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP() []byte {
 
 var file_internal_bulk_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_bulk_bulkpb_bulk_proto_goTypes = []any{
-	(*Empty)(nil),             // 0: quorate.bulk.Empty
-	(*Chunk)(nil),             // 1: quorate.bulk.Chunk
-	(*StageRequest)(nil),      // 2: quorate.bulk.StageRequest
-	(*Staged)(nil),            // 3: quorate.bulk.Staged
-	(*ReadRequest)(nil),       // 4: quorate.bulk.ReadRequest
-	(*UploadRequest)(nil),     // 5: quorate.bulk.UploadRequest
-	(*CopyRequest)(nil),       // 6: quorate.bulk.CopyRequest
-	(*ObjectsRequest)(nil),    // 7: quorate.bulk.ObjectsRequest
-	(*Milestone)(nil),         // 8: quorate.bulk.Milestone
-	(*Milestones)(nil),        // 9: quorate.bulk.Milestones
-	(*VerifyRequest)(nil),     // 10: quorate.bulk.VerifyRequest
-	(*ListRequest)(nil),       // 11: quorate.bulk.ListRequest
-	(*Repo)(nil),              // 12: quorate.bulk.Repo
-	(*Repos)(nil),             // 13: quorate.bulk.Repos
-	(*protocol.Push)(nil),     // 14: quorate.protocol.Push
-	(protocol.Verdict)(0),     // 15: quorate.protocol.Verdict
-	(*protocol.Pack)(nil),     // 16: quorate.protocol.Pack
-	(*protocol.State)(nil),    // 17: quorate.protocol.State
-	(*protocol.Snapshot)(nil), // 18: quorate.protocol.Snapshot
+	(*Empty)(nil),          // 0: quorate.bulk.Empty
+	(*Chunk)(nil),          // 1: quorate.bulk.Chunk
+	(*StageRequest)(nil),   // 2: quorate.bulk.StageRequest
+	(*Staged)(nil),         // 3: quorate.bulk.Staged
+	(*ReadRequest)(nil),    // 4: quorate.bulk.ReadRequest
+	(*UploadRequest)(nil),  // 5: quorate.bulk.UploadRequest
+	(*CopyRequest)(nil),    // 6: quorate.bulk.CopyRequest
+	(*ObjectsRequest)(nil), // 7: quorate.bulk.ObjectsRequest
+	(*Milestone)(nil),      // 8: quorate.bulk.Milestone
+	(*Milestones)(nil),     // 9: quorate.bulk.Milestones
+	(*VerifyRequest)(nil),  // 10: quorate.bulk.VerifyRequest
+	(*ListRequest)(nil),    // 11: quorate.bulk.ListRequest
+	(*Repo)(nil),           // 12: quorate.bulk.Repo
+	(*Repos)(nil),          // 13: quorate.bulk.Repos
+	(*pb.Push)(nil),        // 14: quorate.protocol.Push
+	(pb.Verdict)(0),        // 15: quorate.protocol.Verdict
+	(*pb.Pack)(nil),        // 16: quorate.protocol.Pack
+	(*pb.State)(nil),       // 17: quorate.protocol.State
+	(*pb.Snapshot)(nil),    // 18: quorate.protocol.Snapshot
 }
 var file_internal_bulk_bulkpb_bulk_proto_depIdxs = []int32{
 	4,  // 0: quorate.bulk.StageRequest.at:type_name -> quorate.bulk.ReadRequest

@@ -13,7 +13,7 @@ import (
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
-	protocol "quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 // This is a compile-time assertion to ensure that this generated file
@@ -46,10 +46,10 @@ type BulkClient interface {
 	Stage(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StageRequest, Staged], error)
 	// These two send their headers once the replica is at the least position.
 	UploadPack(ctx context.Context, in *UploadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
-	Refs(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[protocol.Snapshot], error)
+	Refs(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error)
 	CopyPack(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// The parts of a snapshot add up, and the last has the state.
-	Snapshot(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[protocol.Snapshot], error)
+	Snapshot(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error)
 	// Plan says how to cut a long copy into packs that each stand on those before.
 	Plan(ctx context.Context, in *ObjectsRequest, opts ...grpc.CallOption) (*Milestones, error)
 	// Objects sends one pack, or nothing if the node has none of the wants.
@@ -118,13 +118,13 @@ func (c *bulkClient) UploadPack(ctx context.Context, in *UploadRequest, opts ...
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Bulk_UploadPackClient = grpc.ServerStreamingClient[Chunk]
 
-func (c *bulkClient) Refs(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
+func (c *bulkClient) Refs(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[2], Bulk_Refs_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ReadRequest, protocol.Snapshot]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ReadRequest, pb.Snapshot]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (c *bulkClient) Refs(ctx context.Context, in *ReadRequest, opts ...grpc.Cal
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_RefsClient = grpc.ServerStreamingClient[protocol.Snapshot]
+type Bulk_RefsClient = grpc.ServerStreamingClient[pb.Snapshot]
 
 func (c *bulkClient) CopyPack(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -156,13 +156,13 @@ func (c *bulkClient) CopyPack(ctx context.Context, in *CopyRequest, opts ...grpc
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Bulk_CopyPackClient = grpc.ServerStreamingClient[Chunk]
 
-func (c *bulkClient) Snapshot(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[protocol.Snapshot], error) {
+func (c *bulkClient) Snapshot(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[4], Bulk_Snapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ReadRequest, protocol.Snapshot]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ReadRequest, pb.Snapshot]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (c *bulkClient) Snapshot(ctx context.Context, in *ReadRequest, opts ...grpc
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_SnapshotClient = grpc.ServerStreamingClient[protocol.Snapshot]
+type Bulk_SnapshotClient = grpc.ServerStreamingClient[pb.Snapshot]
 
 func (c *bulkClient) Plan(ctx context.Context, in *ObjectsRequest, opts ...grpc.CallOption) (*Milestones, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -244,10 +244,10 @@ type BulkServer interface {
 	Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error
 	// These two send their headers once the replica is at the least position.
 	UploadPack(*UploadRequest, grpc.ServerStreamingServer[Chunk]) error
-	Refs(*ReadRequest, grpc.ServerStreamingServer[protocol.Snapshot]) error
+	Refs(*ReadRequest, grpc.ServerStreamingServer[pb.Snapshot]) error
 	CopyPack(*CopyRequest, grpc.ServerStreamingServer[Chunk]) error
 	// The parts of a snapshot add up, and the last has the state.
-	Snapshot(*ReadRequest, grpc.ServerStreamingServer[protocol.Snapshot]) error
+	Snapshot(*ReadRequest, grpc.ServerStreamingServer[pb.Snapshot]) error
 	// Plan says how to cut a long copy into packs that each stand on those before.
 	Plan(context.Context, *ObjectsRequest) (*Milestones, error)
 	// Objects sends one pack, or nothing if the node has none of the wants.
@@ -276,13 +276,13 @@ func (UnimplementedBulkServer) Stage(grpc.ClientStreamingServer[StageRequest, St
 func (UnimplementedBulkServer) UploadPack(*UploadRequest, grpc.ServerStreamingServer[Chunk]) error {
 	return status.Error(codes.Unimplemented, "method UploadPack not implemented")
 }
-func (UnimplementedBulkServer) Refs(*ReadRequest, grpc.ServerStreamingServer[protocol.Snapshot]) error {
+func (UnimplementedBulkServer) Refs(*ReadRequest, grpc.ServerStreamingServer[pb.Snapshot]) error {
 	return status.Error(codes.Unimplemented, "method Refs not implemented")
 }
 func (UnimplementedBulkServer) CopyPack(*CopyRequest, grpc.ServerStreamingServer[Chunk]) error {
 	return status.Error(codes.Unimplemented, "method CopyPack not implemented")
 }
-func (UnimplementedBulkServer) Snapshot(*ReadRequest, grpc.ServerStreamingServer[protocol.Snapshot]) error {
+func (UnimplementedBulkServer) Snapshot(*ReadRequest, grpc.ServerStreamingServer[pb.Snapshot]) error {
 	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
 }
 func (UnimplementedBulkServer) Plan(context.Context, *ObjectsRequest) (*Milestones, error) {
@@ -377,11 +377,11 @@ func _Bulk_Refs_Handler(srv interface{}, stream grpc.ServerStream) error {
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(BulkServer).Refs(m, &grpc.GenericServerStream[ReadRequest, protocol.Snapshot]{ServerStream: stream})
+	return srv.(BulkServer).Refs(m, &grpc.GenericServerStream[ReadRequest, pb.Snapshot]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_RefsServer = grpc.ServerStreamingServer[protocol.Snapshot]
+type Bulk_RefsServer = grpc.ServerStreamingServer[pb.Snapshot]
 
 func _Bulk_CopyPack_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(CopyRequest)
@@ -399,11 +399,11 @@ func _Bulk_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(BulkServer).Snapshot(m, &grpc.GenericServerStream[ReadRequest, protocol.Snapshot]{ServerStream: stream})
+	return srv.(BulkServer).Snapshot(m, &grpc.GenericServerStream[ReadRequest, pb.Snapshot]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_SnapshotServer = grpc.ServerStreamingServer[protocol.Snapshot]
+type Bulk_SnapshotServer = grpc.ServerStreamingServer[pb.Snapshot]
 
 func _Bulk_Plan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ObjectsRequest)

@@ -10,7 +10,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	protocol "quorate/internal/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -65,10 +65,10 @@ func (m *StageRequest) CloneVT() *StageRequest {
 	r := new(StageRequest)
 	r.At = m.At.CloneVT()
 	if rhs := m.Push; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Push }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Push }); ok {
 			r.Push = vtpb.CloneVT()
 		} else {
-			r.Push = proto.Clone(rhs).(*protocol.Push)
+			r.Push = proto.Clone(rhs).(*pb.Push)
 		}
 	}
 	if rhs := m.Data; rhs != nil {
@@ -157,10 +157,10 @@ func (m *CopyRequest) CloneVT() *CopyRequest {
 	r.Repo = m.Repo
 	r.Offset = m.Offset
 	if rhs := m.Pack; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Pack }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Pack }); ok {
 			r.Pack = vtpb.CloneVT()
 		} else {
-			r.Pack = proto.Clone(rhs).(*protocol.Pack)
+			r.Pack = proto.Clone(rhs).(*pb.Pack)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -310,10 +310,10 @@ func (m *Repo) CloneVT() *Repo {
 	r.Name = m.Name
 	r.Fault = m.Fault
 	if rhs := m.State; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.State }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
 		} else {
-			r.State = proto.Clone(rhs).(*protocol.State)
+			r.State = proto.Clone(rhs).(*pb.State)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -397,7 +397,7 @@ func (this *StageRequest) EqualVT(that *StageRequest) bool {
 	if !this.At.EqualVT(that.At) {
 		return false
 	}
-	if equal, ok := interface{}(this.Push).(interface{ EqualVT(*protocol.Push) bool }); ok {
+	if equal, ok := interface{}(this.Push).(interface{ EqualVT(*pb.Push) bool }); ok {
 		if !equal.EqualVT(that.Push) {
 			return false
 		}
@@ -504,7 +504,7 @@ func (this *CopyRequest) EqualVT(that *CopyRequest) bool {
 	if this.Repo != that.Repo {
 		return false
 	}
-	if equal, ok := interface{}(this.Pack).(interface{ EqualVT(*protocol.Pack) bool }); ok {
+	if equal, ok := interface{}(this.Pack).(interface{ EqualVT(*pb.Pack) bool }); ok {
 		if !equal.EqualVT(that.Pack) {
 			return false
 		}
@@ -687,7 +687,7 @@ func (this *Repo) EqualVT(that *Repo) bool {
 	if this.Name != that.Name {
 		return false
 	}
-	if equal, ok := interface{}(this.State).(interface{ EqualVT(*protocol.State) bool }); ok {
+	if equal, ok := interface{}(this.State).(interface{ EqualVT(*pb.State) bool }); ok {
 		if !equal.EqualVT(that.State) {
 			return false
 		}
@@ -2059,7 +2059,7 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Push == nil {
-				m.Push = &protocol.Push{}
+				m.Push = &pb.Push{}
 			}
 			if unmarshal, ok := interface{}(m.Push).(interface {
 				UnmarshalVT([]byte) error
@@ -2191,7 +2191,7 @@ func (m *Staged) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Verdict |= protocol.Verdict(b&0x7F) << shift
+				m.Verdict |= pb.Verdict(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2622,7 +2622,7 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Pack == nil {
-				m.Pack = &protocol.Pack{}
+				m.Pack = &pb.Pack{}
 			}
 			if unmarshal, ok := interface{}(m.Pack).(interface {
 				UnmarshalVT([]byte) error
@@ -3414,7 +3414,7 @@ func (m *Repo) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.State == nil {
-				m.State = &protocol.State{}
+				m.State = &pb.State{}
 			}
 			if unmarshal, ok := interface{}(m.State).(interface {
 				UnmarshalVT([]byte) error

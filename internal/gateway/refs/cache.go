@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/bulk"
-	"quorate/internal/client"
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 const (
@@ -38,12 +38,12 @@ var (
 
 // Lister fetches a listing that is too long for a message. A *bulk.Client is one.
 type Lister interface {
-	Refs(context.Context, bulk.Source) (*protocol.State, []*protocol.Ref, error)
+	Refs(context.Context, bulk.Source) (*pb.State, []*pb.Ref, error)
 }
 
 // Cache holds the views of the repositories used last. It is safe for concurrent use.
 type Cache struct {
-	cluster  client.Cluster
+	cluster  router.Cluster
 	lister   Lister
 	maxBytes int64
 	listings chan struct{}
@@ -71,7 +71,7 @@ type refresh struct {
 }
 
 // New returns a cache of about maxBytes. A single repository may exceed that.
-func New(cluster client.Cluster, lister Lister, maxBytes int64) *Cache {
+func New(cluster router.Cluster, lister Lister, maxBytes int64) *Cache {
 	c := &Cache{cluster: cluster, lister: lister, maxBytes: maxBytes, listings: make(chan struct{}, maxLongListings)}
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ string, e *entry) { c.bytes -= e.bytes }) // Only a size below 1 fails.
 	return c
@@ -88,16 +88,16 @@ func (c *Cache) Peek(repo string) *View {
 }
 
 // NextRead returns the read that At would make to bring the cached view up to date.
-func (c *Cache) NextRead(repo string) *protocol.Read {
+func (c *Cache) NextRead(repo string) *pb.Read {
 	return changesSince(cmp.Or(c.Peek(repo), unused))
 }
 
-func changesSince(old *View) *protocol.Read {
-	return &protocol.Read{What: &protocol.Read_Refs{Refs: &protocol.ReadRefs{Have: old.State.Position}}}
+func changesSince(old *View) *pb.Read {
+	return &pb.Read{What: &pb.Read_Refs{Refs: &pb.ReadRefs{Have: old.State.Position}}}
 }
 
 // At returns a view at the place's position or later.
-func (c *Cache) At(ctx context.Context, place client.Place) (*View, error) {
+func (c *Cache) At(ctx context.Context, place router.Place) (*View, error) {
 	for place.Position > 0 {
 		c.mu.Lock()
 		e, ok := c.entries.Get(place.Repo)
@@ -132,7 +132,7 @@ func (c *Cache) At(ctx context.Context, place client.Place) (*View, error) {
 }
 
 // read returns a view at place, and the delta from old if it came of one.
-func (c *Cache) read(ctx context.Context, place client.Place, old *View) (*View, *protocol.Reading, error) {
+func (c *Cache) read(ctx context.Context, place router.Place, old *View) (*View, *pb.Reading, error) {
 	if old.lineage != place.Lineage {
 		old = unused
 	}
@@ -165,12 +165,12 @@ func (c *Cache) read(ctx context.Context, place client.Place, old *View) (*View,
 }
 
 // Source returns where a bulk stream may serve a read at place.
-func Source(place client.Place) bulk.Source {
+func Source(place router.Place) bulk.Source {
 	return bulk.Source{Repo: place.Repo, Min: place.Position, Nodes: place.Nodes}
 }
 
 // finish ends e's refresh, and makes room for its result.
-func (c *Cache) finish(repo string, e *entry, view *View, delta *protocol.Reading, err error) {
+func (c *Cache) finish(repo string, e *entry, view *View, delta *pb.Reading, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.refresh.err = err

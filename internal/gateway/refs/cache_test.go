@@ -21,17 +21,18 @@ import (
 	"pgregory.net/rapid"
 
 	"quorate/internal/bulk"
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 // replica is the naive twin of a view: a map, and every change ever made.
 type replica struct {
-	client.Cluster
-	refs    map[string]*protocol.Ref
+	router.Cluster
+	refs    map[string]*pb.Ref
 	digest  protocol.Digest
-	entries [][]*protocol.Ref
+	entries [][]*pb.Ref
 	lineage uint64
 
 	large, dropChange       bool
@@ -40,7 +41,7 @@ type replica struct {
 }
 
 func newReplica() *replica {
-	return &replica{refs: map[string]*protocol.Ref{}, entries: [][]*protocol.Ref{nil}}
+	return &replica{refs: map[string]*pb.Ref{}, entries: [][]*pb.Ref{nil}}
 }
 
 func id(seed int) []byte {
@@ -48,7 +49,7 @@ func id(seed int) []byte {
 	return sum[:]
 }
 
-func (r *replica) apply(changes ...*protocol.Ref) {
+func (r *replica) apply(changes ...*pb.Ref) {
 	for _, change := range changes {
 		r.digest.Change(change.Name, r.refs[change.Name].GetId(), change.Id)
 		if r.refs[change.Name] = change; change.Id == nil {
@@ -59,51 +60,51 @@ func (r *replica) apply(changes ...*protocol.Ref) {
 }
 
 func (r *replica) fill(count int) *replica {
-	changes := make([]*protocol.Ref, count)
+	changes := make([]*pb.Ref, count)
 	for i := range changes {
-		changes[i] = &protocol.Ref{Name: fmt.Sprintf("refs/heads/team%d/topic-%d", i%97, i), Id: id(i)}
+		changes[i] = &pb.Ref{Name: fmt.Sprintf("refs/heads/team%d/topic-%d", i%97, i), Id: id(i)}
 	}
 	r.apply(changes...)
 	return r
 }
 
-func (r *replica) place(repo string) client.Place {
-	return client.Place{Repo: repo, Position: uint64(len(r.entries)), Lineage: r.lineage}
+func (r *replica) place(repo string) router.Place {
+	return router.Place{Repo: repo, Position: uint64(len(r.entries)), Lineage: r.lineage}
 }
 
-func (r *replica) state() *protocol.State {
-	meta := &protocol.Meta{Generation: 1, Shelf: 1, Head: "refs/heads/main"}
-	return &protocol.State{Position: uint64(len(r.entries)), Digest: r.digest.Bytes(), Meta: meta, Born: 1}
+func (r *replica) state() *pb.State {
+	meta := &pb.Meta{Generation: 1, Shelf: 1, Head: "refs/heads/main"}
+	return &pb.State{Position: uint64(len(r.entries)), Digest: r.digest.Bytes(), Meta: meta, Born: 1}
 }
 
-func (r *replica) sorted() (all []*protocol.Ref) {
+func (r *replica) sorted() (all []*pb.Ref) {
 	for _, name := range slices.Sorted(maps.Keys(r.refs)) {
 		all = append(all, r.refs[name])
 	}
 	return all
 }
 
-func (r *replica) Read(_ context.Context, _ client.Place, read *protocol.Read) (*protocol.Reading, error) {
+func (r *replica) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Reading, error) {
 	if read.GetAncestors() != nil {
 		r.ancestors.Add(1)
-		return &protocol.Reading{State: r.state(), Ancestors: [][]byte{id(-1)}}, nil
+		return &pb.Reading{State: r.state(), Ancestors: [][]byte{id(-1)}}, nil
 	}
 	if r.reads.Add(1); r.hold != nil {
 		<-r.hold
 	}
 	switch have := read.GetRefs().Have; {
 	case r.large:
-		return &protocol.Reading{State: r.state(), Large: true}, nil
+		return &pb.Reading{State: r.state(), Large: true}, nil
 	case have == 0:
-		return &protocol.Reading{State: r.state(), Refs: r.sorted()}, nil
+		return &pb.Reading{State: r.state(), Refs: r.sorted()}, nil
 	case r.dropChange:
-		return &protocol.Reading{State: r.state(), Delta: true}, nil
+		return &pb.Reading{State: r.state(), Delta: true}, nil
 	default:
-		return &protocol.Reading{State: r.state(), Delta: true, Refs: slices.Concat(r.entries[have:]...)}, nil
+		return &pb.Reading{State: r.state(), Delta: true, Refs: slices.Concat(r.entries[have:]...)}, nil
 	}
 }
 
-func (r *replica) Refs(context.Context, bulk.Source) (*protocol.State, []*protocol.Ref, error) {
+func (r *replica) Refs(context.Context, bulk.Source) (*pb.State, []*pb.Ref, error) {
 	r.bulks.Add(1)
 	return r.state(), r.sorted(), nil
 }
@@ -137,14 +138,14 @@ func TestListingsMatchANaiveTwin(t *testing.T) {
 			before := r.view(t, c)
 			was := slices.Collect(before.From(""))
 			for _, name := range rapid.SliceOf(names).Draw(t, "changed") {
-				r.apply(rapid.SampledFrom([]*protocol.Ref{
+				r.apply(rapid.SampledFrom([]*pb.Ref{
 					{Name: name}, {Name: name, Id: id(len(r.entries))}, {Name: name, Id: id(1), Peeled: id(2)},
 				}).Draw(t, "change"))
 			}
 			deleted := prefixes.Draw(t, "deleted")
 			for _, ref := range r.sorted() {
 				if hasAny(ref.Name, deleted) {
-					r.apply(&protocol.Ref{Name: ref.Name})
+					r.apply(&pb.Ref{Name: ref.Name})
 				}
 			}
 			view, asked, hidden := r.view(t, c), prefixes.Draw(t, "asked"), prefixes.Draw(t, "hidden")
@@ -189,7 +190,7 @@ func TestAnUpdateReplacesOneChunk(t *testing.T) {
 	c := New(r, r, 1<<30)
 	old := map[*node]bool{}
 	r.view(t, c).root.chunks("", pastAll, func(chunk *node, _ string) bool { old[chunk] = true; return true })
-	r.apply(&protocol.Ref{Name: "refs/heads/team5/topic-5", Id: id(0)})
+	r.apply(&pb.Ref{Name: "refs/heads/team5/topic-5", Id: id(0)})
 	fresh := 0
 	r.view(t, c).root.chunks("", pastAll, func(chunk *node, _ string) bool {
 		if !old[chunk] {
@@ -206,13 +207,13 @@ func TestADeltaThatMissesAChangeIsReplacedByAFullListing(t *testing.T) {
 	c := New(r, r, 1<<30)
 	r.view(t, c)
 	r.dropChange = true
-	r.apply(&protocol.Ref{Name: "refs/heads/main", Id: id(7)})
+	r.apply(&pb.Ref{Name: "refs/heads/main", Id: id(7)})
 	require.Equal(t, id(7), r.view(t, c).Lookup("refs/heads/main"))
 }
 
 func TestAListingThatDoesNotMatchItsDigestIsNotServed(t *testing.T) {
 	r := newReplica().fill(10)
-	r.refs["refs/heads/forged"] = &protocol.Ref{Name: "refs/heads/forged", Id: id(1)}
+	r.refs["refs/heads/forged"] = &pb.Ref{Name: "refs/heads/forged", Id: id(1)}
 	c := New(r, r, 1<<30)
 	_, err := c.At(t.Context(), r.place("r"))
 	require.ErrorIs(t, err, errDigest)
@@ -230,7 +231,7 @@ func TestANewLineageIsNotComparedWithTheOld(t *testing.T) {
 	r := newReplica().fill(10).fill(20)
 	c := New(r, r, 1<<30)
 	r.view(t, c)
-	r.refs, r.digest, r.entries, r.lineage = map[string]*protocol.Ref{}, protocol.Digest{}, r.entries[:1], 1
+	r.refs, r.digest, r.entries, r.lineage = map[string]*pb.Ref{}, protocol.Digest{}, r.entries[:1], 1
 	require.Empty(t, slices.Collect(r.view(t, c).From("")))
 }
 
@@ -264,10 +265,10 @@ func TestTheLeastRecentlyUsedRepositoriesMakeRoom(t *testing.T) {
 func TestHeadFallsBackUntilTheDefaultBranchExists(t *testing.T) {
 	r := newReplica()
 	c := New(r, r, 1<<30)
-	r.apply(&protocol.Ref{Name: "refs/tags/v1", Id: id(1)})
+	r.apply(&pb.Ref{Name: "refs/tags/v1", Id: id(1)})
 	require.Equal(t, Ref{Name: "refs/heads/main"}, r.view(t, c).Head())
 	for _, name := range []string{"refs/heads/dev", "refs/heads/master", "refs/heads/main"} {
-		r.apply(&protocol.Ref{Name: name, Id: id(1)})
+		r.apply(&pb.Ref{Name: name, Id: id(1)})
 		require.Equal(t, name, r.view(t, c).Head().Name)
 	}
 }
@@ -278,7 +279,7 @@ func TestHavesLieAtGrowingDistances(t *testing.T) {
 	const moves = 200
 	for i := range moves {
 		r.view(t, c)
-		r.apply(&protocol.Ref{Name: "refs/heads/main", Id: id(i)})
+		r.apply(&pb.Ref{Name: "refs/heads/main", Id: id(i)})
 	}
 	haves := []byte(c.Haves(r.place("r"), r.view(t, c)))
 	require.LessOrEqual(t, bytes.Count(haves, []byte(".have")), 10)
@@ -334,7 +335,7 @@ func benchmarkSizes(b *testing.B, step func(b *testing.B, view *View)) {
 }
 
 func BenchmarkUpdate(b *testing.B) {
-	change := []*protocol.Ref{{Name: "refs/heads/team5/topic-5", Id: id(0)}}
+	change := []*pb.Ref{{Name: "refs/heads/team5/topic-5", Id: id(0)}}
 	benchmarkSizes(b, func(_ *testing.B, view *View) { update(view.root, change, &protocol.Digest{}) })
 }
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/client"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -48,7 +48,7 @@ type tip struct {
 }
 
 // follow takes note of the step from one view to the next. Delta is nil if the way there is not known.
-func (h *haves) follow(from, to *View, delta *protocol.Reading) {
+func (h *haves) follow(from, to *View, delta *pb.Reading) {
 	before, after := from.State.GetMeta(), to.State.GetMeta()
 	if delta == nil || before.GetPurgedMs() != after.GetPurgedMs() || (from.head.ID != "" && from.head.Name != to.head.Name) {
 		h.restart(to)
@@ -90,7 +90,7 @@ func (h *haves) render() string {
 }
 
 // Haves returns the .have packets that go with the push advertisement of v, which is at place.
-func (c *Cache) Haves(place client.Place, v *View) string {
+func (c *Cache) Haves(place router.Place, v *View) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e, ok := c.entries.Peek(place.Repo)
@@ -116,13 +116,13 @@ func (c *Cache) Haves(place client.Place, v *View) string {
 	return h.render()
 }
 
-func (c *Cache) readAncestors(place client.Place, h *haves, reading chan struct{}, v *View) {
+func (c *Cache) readAncestors(place router.Place, h *haves, reading chan struct{}, v *View) {
 	defer close(reading)
 	ctx, cancel := context.WithTimeout(context.Background(), ancestorsTimeout)
 	defer cancel()
 	place.Position = v.State.Position
-	what := &protocol.Read_Ancestors{Ancestors: &protocol.ReadAncestors{Branch: v.head.Name}}
-	answer, err := c.cluster.Read(ctx, place, &protocol.Read{What: what})
+	what := &pb.Read_Ancestors{Ancestors: &pb.ReadAncestors{Branch: v.head.Name}}
+	answer, err := c.cluster.Read(ctx, place, &pb.Read{What: what})
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

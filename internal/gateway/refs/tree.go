@@ -8,8 +8,9 @@ import (
 	"strings"
 	"sync"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/wire"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -29,8 +30,8 @@ type Ref struct {
 }
 
 // Raw returns the reference with its ids as bytes.
-func (r Ref) Raw() *protocol.Ref {
-	return &protocol.Ref{Name: r.Name, Id: rawID(r.ID), Peeled: rawID(r.Peeled)}
+func (r Ref) Raw() *pb.Ref {
+	return &pb.Ref{Name: r.Name, Id: rawID(r.ID), Peeled: rawID(r.Peeled)}
 }
 
 // node is part of an immutable B-tree of references, so a new version shares
@@ -109,7 +110,7 @@ func (n *node) chunks(name, limit string, each func(chunk *node, limit string) b
 
 // update returns root with changes, which are in order and name no reference
 // twice, and accounts for them in digest. An empty tree is an empty chunk.
-func update(root *node, changes []*protocol.Ref, digest *protocol.Digest) *node {
+func update(root *node, changes []*pb.Ref, digest *protocol.Digest) *node {
 	level := root.apply(changes, digest)
 	for len(level) > 1 {
 		level = parents(level)
@@ -121,7 +122,7 @@ func update(root *node, changes []*protocol.Ref, digest *protocol.Digest) *node 
 }
 
 // apply returns the nodes that take the place of n.
-func (n *node) apply(changes []*protocol.Ref, digest *protocol.Digest) []*node {
+func (n *node) apply(changes []*pb.Ref, digest *protocol.Digest) []*node {
 	if n.children == nil {
 		return n.merge(changes, digest)
 	}
@@ -157,7 +158,7 @@ func parents(children []*node) (nodes []*node) {
 	return nodes
 }
 
-func (n *node) merge(changes []*protocol.Ref, digest *protocol.Digest) []*node {
+func (n *node) merge(changes []*pb.Ref, digest *protocol.Digest) []*node {
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
 	for ref, line := range n.refs(0) {
@@ -198,7 +199,7 @@ type builder struct {
 
 var builders = sync.Pool{New: func() any { return &builder{} }}
 
-func (b *builder) change(ref *protocol.Ref, old []byte, digest *protocol.Digest) {
+func (b *builder) change(ref *pb.Ref, old []byte, digest *protocol.Digest) {
 	digest.Change(ref.Name, old, ref.Id)
 	if len(ref.Id) > 0 {
 		b.lines = wire.AppendID(b.lines, "", ref.Id, " ", ref.Name, "\n")

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 )
 
 // Branches is the prefix of every branch.
@@ -18,18 +19,18 @@ var errDigest = errors.New("a replica's references do not match its digest")
 // View is a repository's references at one position. It never changes.
 type View struct {
 	// State is at position 0 for a name never used.
-	State *protocol.State
+	State *pb.State
 
 	lineage uint64
 	root    *node
 	head    Ref
 }
 
-var unused = &View{State: &protocol.State{}, root: &node{}}
+var unused = &View{State: &pb.State{}, root: &node{}}
 
 // next returns the view at state, given what changed since v, in order of change.
-func (v *View) next(state *protocol.State, lineage uint64, changes []*protocol.Ref) (*View, error) {
-	if !state.Exists() {
+func (v *View) next(state *pb.State, lineage uint64, changes []*pb.Ref) (*View, error) {
+	if !protocol.Exists(state) {
 		// A tombstone keeps its digest, for an undelete, but shows nothing.
 		return &View{State: state, lineage: lineage, root: unused.root}, nil
 	}
@@ -46,9 +47,9 @@ func (v *View) next(state *protocol.State, lineage uint64, changes []*protocol.R
 }
 
 // latest returns the last change to each reference, in order of name.
-func latest(changes []*protocol.Ref) []*protocol.Ref {
+func latest(changes []*pb.Ref) []*pb.Ref {
 	changes = slices.Clone(changes)
-	byName := func(a, b *protocol.Ref) int { return strings.Compare(a.Name, b.Name) }
+	byName := func(a, b *pb.Ref) int { return strings.Compare(a.Name, b.Name) }
 	if !slices.IsSortedFunc(changes, byName) {
 		slices.SortStableFunc(changes, byName)
 	}

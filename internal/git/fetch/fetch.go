@@ -4,9 +4,10 @@ package fetch
 import (
 	"bytes"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // Tags calls each for every reference under refs/tags/ that names an annotated
@@ -34,7 +35,7 @@ const (
 
 // Answer answers one round of a fetch, or returns git.ErrLarge. With Done and
 // no haves, the pack holds all that the wants reach. Tags is called only for include-tag.
-func Answer(stored *pack.Source, request *protocol.Fetch, tags Tags, budget Budget) (*protocol.Fetched, error) {
+func Answer(stored *pack.Source, request *pb.Fetch, tags Tags, budget Budget) (*pb.Fetched, error) {
 	if len(request.Wants) > budget.Objects || len(request.Haves) > budget.Objects {
 		return nil, git.ErrLarge
 	}
@@ -45,10 +46,10 @@ func Answer(stored *pack.Source, request *protocol.Fetch, tags Tags, budget Budg
 		if known, err := s.want(git.IDOf(want)); err != nil {
 			return nil, err
 		} else if !known {
-			return &protocol.Fetched{Unknown: want}, nil
+			return &pb.Fetched{Unknown: want}, nil
 		}
 	}
-	answer := &protocol.Fetched{}
+	answer := &pb.Fetched{}
 	for _, have := range request.Haves {
 		if known, err := s.have(git.IDOf(have)); err != nil {
 			return nil, err

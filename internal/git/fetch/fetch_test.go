@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 func raw(ids ...git.ID) (list [][]byte) {
@@ -22,7 +22,7 @@ func raw(ids ...git.ID) (list [][]byte) {
 	return list
 }
 
-func answer(t testing.TB, store *gittest.Store, request *protocol.Fetch) *protocol.Fetched {
+func answer(t testing.TB, store *gittest.Store, request *pb.Fetch) *pb.Fetched {
 	fetched, err := fetch.Answer(&store.Source, request, nil, fetch.Small)
 	require.NoError(t, err)
 	return fetched
@@ -68,7 +68,7 @@ func TestGitCompletesItsHistoryFromTheAnswer(t *testing.T) {
 		store := server.Store("main")
 		for round := range 30 {
 			want := ids[random.IntN(len(ids))]
-			request := &protocol.Fetch{Wants: raw(want), Done: true, Thin: round%2 == 0}
+			request := &pb.Fetch{Wants: raw(want), Done: true, Thin: round%2 == 0}
 			client := gittest.New(t, format)
 			for range round % 3 {
 				have := ids[random.IntN(len(ids))]
@@ -99,7 +99,7 @@ func wide(t testing.TB) (store *gittest.Store, before, after git.ID) {
 
 func TestOneChangeToAWideTreeIsASmallAnswer(t *testing.T) {
 	store, before, after := wide(t)
-	fetched := answer(t, store, &protocol.Fetch{Wants: raw(after), Haves: raw(before), Thin: true})
+	fetched := answer(t, store, &pb.Fetch{Wants: raw(after), Haves: raw(before), Thin: true})
 	require.Equal(t, raw(before), fetched.Common)
 	require.Equal(t, 3, count(t, git.SHA1, fetched.Pack))
 	require.Less(t, len(fetched.Pack), 500)
@@ -109,11 +109,11 @@ func TestOneChangeToAWideTreeIsASmallAnswer(t *testing.T) {
 func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
 	store, _, after := wide(t)
 	stranger := gittest.Hash(git.SHA1, gittest.Blob("elsewhere"))
-	fetched := answer(t, store, &protocol.Fetch{Wants: raw(after), Haves: raw(stranger)})
+	fetched := answer(t, store, &pb.Fetch{Wants: raw(after), Haves: raw(stranger)})
 	require.Empty(t, fetched.Common)
 	require.Empty(t, fetched.Pack)
 
-	fetched = answer(t, store, &protocol.Fetch{Wants: raw(after, stranger), Done: true})
+	fetched = answer(t, store, &pb.Fetch{Wants: raw(after, stranger), Done: true})
 	require.Equal(t, stranger.Bytes(), fetched.Unknown)
 	require.Empty(t, fetched.Pack)
 }
@@ -121,7 +121,7 @@ func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
 func TestAFetchOverBudgetGivesUp(t *testing.T) {
 	store, _, after := wide(t)
 	for _, budget := range []fetch.Budget{{Objects: 100, Bytes: 1 << 20}, {Objects: 5000, Bytes: 10 << 10}, {Objects: 5000, Bytes: 100}} {
-		_, err := fetch.Answer(&store.Source, &protocol.Fetch{Wants: raw(after), Done: true}, nil, budget)
+		_, err := fetch.Answer(&store.Source, &pb.Fetch{Wants: raw(after), Done: true}, nil, budget)
 		require.ErrorIs(t, err, git.ErrLarge)
 	}
 }
@@ -138,7 +138,7 @@ func TestTagsFollowOnlyWhatIsSent(t *testing.T) {
 		each(repo.ID("outer"), tip)
 		return nil
 	}
-	request := &protocol.Fetch{Wants: raw(tip), Haves: raw(old), IncludeTag: true}
+	request := &pb.Fetch{Wants: raw(tip), Haves: raw(old), IncludeTag: true}
 	fetched, err := fetch.Answer(&repo.Store("old", "outer").Source, request, tags, fetch.Small)
 	require.NoError(t, err)
 	require.Equal(t, 3, count(t, git.SHA1, fetched.Pack))
@@ -151,6 +151,6 @@ func TestTagsFollowOnlyWhatIsSent(t *testing.T) {
 func BenchmarkOneCommitOfAWideTree(b *testing.B) {
 	store, before, after := wide(b)
 	for b.Loop() {
-		answer(b, store, &protocol.Fetch{Wants: raw(after), Haves: raw(before), Thin: true})
+		answer(b, store, &pb.Fetch{Wants: raw(after), Haves: raw(before), Thin: true})
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // scansAhead bounds the packs that wait inflated.
@@ -21,7 +21,7 @@ type Ahead struct {
 }
 
 type expected struct {
-	push *protocol.Push
+	push *pb.Push
 	data []byte
 }
 
@@ -31,7 +31,7 @@ type scanned struct {
 }
 
 // ScanAhead starts on packs, each of which belongs to the push at its index.
-func ScanAhead(source *pack.Source, pushes []*protocol.Push, packs [][]byte) *Ahead {
+func ScanAhead(source *pack.Source, pushes []*pb.Push, packs [][]byte) *Ahead {
 	ctx, stop := context.WithCancel(context.Background())
 	a := &Ahead{scans: make(chan scanned, scansAhead), stop: stop}
 	for i, push := range pushes {
@@ -48,13 +48,13 @@ func ScanAhead(source *pack.Source, pushes []*protocol.Push, packs [][]byte) *Ah
 	return a
 }
 
-func scanNow(source *pack.Source, push *protocol.Push, data []byte) scanned {
+func scanNow(source *pack.Source, push *pb.Push, data []byte) scanned {
 	j := &job{ctx: context.Background(), source: source}
 	return scanned{j, j.start(push.GetRules(), data)}
 }
 
 // scan returns the scan of a pack, and drops those of the pushes before it. A nil Ahead has none ready.
-func (a *Ahead) scan(source *pack.Source, push *protocol.Push, data []byte) scanned {
+func (a *Ahead) scan(source *pack.Source, push *pb.Push, data []byte) scanned {
 	if a != nil {
 		same := func(e expected) bool { return e.push == push && len(e.data) == len(data) && &e.data[0] == &data[0] }
 		if at := slices.IndexFunc(a.left, same); at >= 0 {

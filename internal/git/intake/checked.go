@@ -5,11 +5,11 @@ import (
 	"iter"
 	"slices"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 // Checked is a push's objects, on top of what they may refer to. It implements replica.Checked.
 type Checked struct {
 	repo   Repo
-	push   *protocol.Push
+	push   *pb.Push
 	limits limits
 	// before reads the published objects and the earlier pushes', and all reads this push's too.
 	before, all pack.Source
@@ -50,7 +50,7 @@ type object struct {
 	git.Packed
 }
 
-func (r Repo) begin(push *protocol.Push, earlier *Checked) (*Checked, error) {
+func (r Repo) begin(push *pb.Push, earlier *Checked) (*Checked, error) {
 	limits, err := limitsOf(push.GetRules(), 0)
 	if err != nil {
 		return nil, err

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // server is a repository that takes in pushes.
@@ -34,7 +34,7 @@ func emptyServer(t testing.TB) *server { return newServer(t, gittest.NewStore(t,
 // accept checks and publishes an inline pack.
 func (s *server) accept(data []byte) *intake.Checked {
 	s.t.Helper()
-	checked, err := s.Check(&protocol.Push{}, data, nil)
+	checked, err := s.Check(&pb.Push{}, data, nil)
 	require.NoError(s.t, err)
 	s.Publish(checked.Objects())
 	return checked
@@ -46,7 +46,7 @@ func (s *server) save(data []byte) string {
 	return path
 }
 
-func (s *server) checkStaged(push *protocol.Push, data []byte) (*intake.Checked, *pack.File, error) {
+func (s *server) checkStaged(push *pb.Push, data []byte) (*intake.Checked, *pack.File, error) {
 	path := s.save(data)
 	if err := s.Stage(s.t.Context(), push.Rules, path); err != nil {
 		return nil, nil, err
@@ -57,9 +57,9 @@ func (s *server) checkStaged(push *protocol.Push, data []byte) (*intake.Checked,
 }
 
 // judge returns what the server says to a pack, which must be the same inline and staged.
-func (s *server) judge(rules *protocol.Rules, data []byte) error {
+func (s *server) judge(rules *pb.Rules, data []byte) error {
 	s.t.Helper()
-	push := &protocol.Push{Rules: rules}
+	push := &pb.Push{Rules: rules}
 	_, inline := s.Check(push, data, nil)
 	_, _, staged := s.checkStaged(push, data)
 	require.Equal(s.t, verdict(inline), verdict(staged), "inline: %v, staged: %v", inline, staged)

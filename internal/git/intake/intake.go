@@ -9,10 +9,10 @@ package intake
 import (
 	"runtime/debug"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // Repo is a repository that takes in pushes.
@@ -27,7 +27,7 @@ type Repo struct {
 
 // Check takes in a push with its inline pack, which may be empty and is kept.
 // Earlier is the accepted push before this one in the run, or nil.
-func (r Repo) Check(push *protocol.Push, data []byte, earlier *Checked) (*Checked, error) {
+func (r Repo) Check(push *pb.Push, data []byte, earlier *Checked) (*Checked, error) {
 	c, err := r.begin(push, earlier)
 	if err != nil || len(data) == 0 {
 		return c, err
@@ -50,7 +50,7 @@ func (r Repo) Check(push *protocol.Push, data []byte, earlier *Checked) (*Checke
 }
 
 // start scans a pack. It reads no object of the repository.
-func (j *job) start(rules *protocol.Rules, data []byte) (err error) {
+func (j *job) start(rules *pb.Rules, data []byte) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	if j.limits, err = limitsOf(rules, len(data)); err != nil {
 		return err

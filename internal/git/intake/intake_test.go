@@ -15,11 +15,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 func version(n int) git.Object {
@@ -58,7 +59,7 @@ func TestAStagedThinPackIsCompletedAsGitWouldIndexIt(t *testing.T) {
 		repo.Git("tag", "-m", "release", "v1")
 		sent := repo.Pack("v1", "^main~")
 
-		checked, file, err := s.checkStaged(&protocol.Push{}, sent)
+		checked, file, err := s.checkStaged(&pb.Push{}, sent)
 		require.NoError(t, err)
 		require.True(t, file.Has(repo.ID("main~:file")))
 		repo.Git("verify-pack", file.Path())
@@ -94,7 +95,7 @@ func TestWhatIsMissingIsNamedAndAStagedPackStaysAsItWas(t *testing.T) {
 	require.Equal(t, want, s.judge(nil, thin))
 	require.Equal(t, want, s.judge(nil, gittest.Pack(git.SHA1, gittest.Tree(gittest.Entry("100644 a", id(version(0)))))))
 
-	checked, err := s.Check(&protocol.Push{}, nil, nil)
+	checked, err := s.Check(&pb.Push{}, nil, nil)
 	require.NoError(t, err)
 	_, _, err = checked.Target(id(version(0)).Bytes())
 	require.Equal(t, want, err)
@@ -118,7 +119,7 @@ func TestTheVerdictDoesNotDependOnWhichOfThePacksObjectsAreStoredAlready(t *test
 	for _, stored := range []git.Object{version(0), version(1)} {
 		s.Add(stored)
 		require.NoError(t, s.judge(nil, chain))
-		require.ErrorContains(t, s.judge(&protocol.Rules{MaxDeltaDepth: 1}, chain), "max_delta_depth")
+		require.ErrorContains(t, s.judge(&pb.Rules{MaxDeltaDepth: 1}, chain), "max_delta_depth")
 	}
 	require.ErrorContains(t, s.judge(nil, cycle), "cycle")
 }
@@ -153,13 +154,13 @@ func TestEachLimitAdmitsItsValueAndNamesItselfPastIt(t *testing.T) {
 	expanded := 4*size + 3*uint64(len(pack.Diff(version(0).Data, version(1).Data, math.MaxInt)))
 	for name, test := range map[string]struct {
 		data        []byte
-		fits, tight *protocol.Rules
+		fits, tight *pb.Rules
 	}{
-		"max_objects":        {chain, &protocol.Rules{MaxObjects: 4}, &protocol.Rules{MaxObjects: 3}},
-		"max_object_bytes":   {chain, &protocol.Rules{MaxObjectBytes: size}, &protocol.Rules{MaxObjectBytes: size - 1}},
-		"max_expanded_bytes": {chain, &protocol.Rules{MaxExpandedBytes: expanded}, &protocol.Rules{MaxExpandedBytes: expanded - 1}},
-		"max_delta_depth":    {chain, &protocol.Rules{MaxDeltaDepth: 3}, &protocol.Rules{MaxDeltaDepth: 2}},
-		"max_tree_depth":     {deep, &protocol.Rules{MaxTreeDepth: 3}, &protocol.Rules{MaxTreeDepth: 2}},
+		"max_objects":        {chain, &pb.Rules{MaxObjects: 4}, &pb.Rules{MaxObjects: 3}},
+		"max_object_bytes":   {chain, &pb.Rules{MaxObjectBytes: size}, &pb.Rules{MaxObjectBytes: size - 1}},
+		"max_expanded_bytes": {chain, &pb.Rules{MaxExpandedBytes: expanded}, &pb.Rules{MaxExpandedBytes: expanded - 1}},
+		"max_delta_depth":    {chain, &pb.Rules{MaxDeltaDepth: 3}, &pb.Rules{MaxDeltaDepth: 2}},
+		"max_tree_depth":     {deep, &pb.Rules{MaxTreeDepth: 3}, &pb.Rules{MaxTreeDepth: 2}},
 	} {
 		s := emptyServer(t)
 		require.NoError(t, s.judge(test.fits, test.data), name)
@@ -169,7 +170,7 @@ func TestEachLimitAdmitsItsValueAndNamesItselfPastIt(t *testing.T) {
 }
 
 func TestRulesFromALaterVersionAreTheReplicasFault(t *testing.T) {
-	_, err := emptyServer(t).Check(&protocol.Push{Rules: &protocol.Rules{Version: protocol.RulesVersion + 1}}, nil, nil)
+	_, err := emptyServer(t).Check(&pb.Push{Rules: &pb.Rules{Version: protocol.RulesVersion + 1}}, nil, nil)
 	require.Equal(t, "fault", verdict(err))
 }
 
@@ -215,7 +216,7 @@ func TestAPackOfVeryManyObjectsKeepsItsTablesOutOfTheHeap(t *testing.T) {
 			w.Object(git.ID{}, git.Blob, fmt.Append(nil, n))
 		}
 	})
-	_, file, err := s.checkStaged(&protocol.Push{}, data)
+	_, file, err := s.checkStaged(&pb.Push{}, data)
 	require.NoError(t, err)
 	require.Equal(t, count, file.Len())
 	require.True(t, file.Has(id(gittest.Blob("399999"))))
@@ -270,7 +271,7 @@ func TestChainsOfStoredDeltasStayShort(t *testing.T) {
 func TestAPushSeesOnlyThePushesThatItWasCheckedOn(t *testing.T) {
 	s := emptyServer(t)
 	check := func(n int, earlier *intake.Checked) *intake.Checked {
-		checked, err := s.Check(&protocol.Push{}, gittest.Pack(git.SHA1, version(n)), earlier)
+		checked, err := s.Check(&pb.Push{}, gittest.Pack(git.SHA1, version(n)), earlier)
 		require.NoError(t, err)
 		return checked
 	}
@@ -283,7 +284,7 @@ func TestAPushSeesOnlyThePushesThatItWasCheckedOn(t *testing.T) {
 		require.Empty(t, checked.Edge())
 		return versions
 	}
-	staged, _, err := s.checkStaged(&protocol.Push{}, gittest.Pack(git.SHA1, version(0)))
+	staged, _, err := s.checkStaged(&pb.Push{}, gittest.Pack(git.SHA1, version(0)))
 	require.NoError(t, err)
 	one := check(1, staged)
 	two, three := check(2, one), check(3, one)
@@ -306,7 +307,7 @@ func FuzzCheck(f *testing.F) {
 	s.Add(version(0))
 	s.Cache = nil
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checked, err := s.Check(&protocol.Push{Rules: &protocol.Rules{MaxExpandedBytes: 1 << 20}}, reseal(git.SHA1, data), nil)
+		checked, err := s.Check(&pb.Push{Rules: &pb.Rules{MaxExpandedBytes: 1 << 20}}, reseal(git.SHA1, data), nil)
 		if err != nil {
 			require.NotEqual(t, "fault", verdict(err), err)
 			return
@@ -340,7 +341,7 @@ func BenchmarkCheckSmallPush(b *testing.B) {
 	data := repo.Pack("main", "^main~")
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := s.Check(&protocol.Push{}, data, nil); err != nil {
+		if _, err := s.Check(&pb.Push{}, data, nil); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -369,10 +370,10 @@ func TestNamingEachTagOfAChainCostsFewLookups(t *testing.T) {
 
 func TestPacksScannedAheadMeetTheirOwnVerdicts(t *testing.T) {
 	s := emptyServer(t)
-	var pushes []*protocol.Push
+	var pushes []*pb.Push
 	var packs [][]byte
 	for n := range 30 {
-		pushes = append(pushes, &protocol.Push{})
+		pushes = append(pushes, &pb.Push{})
 		packs = append(packs, gittest.WritePack(git.SHA1, 1, func(w *pack.Writer) { w.Object(id(version(n)), git.Blob, version(n).Data) }))
 	}
 	packs[1], packs[3] = nil, packs[3][:len(packs[3])-1]

@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"math"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // What a zero in protocol.Rules stands for. Replicas vote on these: a change
@@ -26,7 +27,7 @@ const (
 )
 
 // Trusted are the rules for objects from another replica, which have passed some limits before.
-var Trusted = &protocol.Rules{
+var Trusted = &pb.Rules{
 	MaxObjectBytes: math.MaxUint64, MaxObjects: math.MaxUint64, MaxExpandedBytes: math.MaxUint64,
 	MaxDeltaDepth: pack.MaxChain, MaxTreeDepth: math.MaxUint32,
 }
@@ -36,7 +37,7 @@ type limits struct {
 	deltaDepth, treeDepth               uint32
 }
 
-func limitsOf(rules *protocol.Rules, packBytes int) (limits, error) {
+func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
 	if rules.GetVersion() > protocol.RulesVersion {
 		return limits{}, fmt.Errorf("this build cannot check by rules of version %d", rules.Version)
 	}

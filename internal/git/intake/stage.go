@@ -13,16 +13,16 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // Stage checks the pack of any size at path, NAME.pack, all but whether its
 // edge is stored. It appends the bases that a thin pack lacks, writes NAME.idx
 // and NAME.edge beside it, and syncs the three, though not the folder. After a
 // *git.Missing the pack is as it was. The files are the caller's to remove.
-func (r Repo) Stage(ctx context.Context, rules *protocol.Rules, path string) (err error) {
+func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	received, err := pack.Map(path)
 	if err != nil {
@@ -156,7 +156,7 @@ func writeSynced(path string, write func(io.Writer) error) error {
 
 // CheckStaged is Check for a pack that Stage has accepted, and that the caller
 // keeps open while it uses the result's methods.
-func (r Repo) CheckStaged(push *protocol.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
+func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
 	if c, err = r.begin(push, earlier); err != nil {
 		return nil, err
 	}

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -179,5 +179,5 @@ func (l Landing) rewrite(c commit, tree, parent git.ID) []byte {
 }
 
 func conflict(format string, args ...any) error {
-	return &git.Rejection{Verdict: protocol.Verdict_CONFLICT, Reason: fmt.Sprintf(format, args...)}
+	return &git.Rejection{Verdict: pb.Verdict_CONFLICT, Reason: fmt.Sprintf(format, args...)}
 }

@@ -10,17 +10,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
-	"quorate/internal/protocol"
 )
 
-func landing(head git.ID) *protocol.Push {
-	return &protocol.Push{
-		Op: protocol.Op_OP_LAND, Pusher: "bot", TimeMs: 1800000000_999,
-		Updates: []*protocol.Update{{Ref: "refs/heads/main", New: head.Bytes()}},
+func landing(head git.ID) *pb.Push {
+	return &pb.Push{
+		Op: pb.Op_OP_LAND, Pusher: "bot", TimeMs: 1800000000_999,
+		Updates: []*pb.Update{{Ref: "refs/heads/main", New: head.Bytes()}},
 	}
 }
 
@@ -87,7 +87,7 @@ func (s scene) requireConflict(reason string) {
 	_, err := s.land()
 	var rejection *git.Rejection
 	require.ErrorAs(s.t, err, &rejection)
-	require.Equal(s.t, protocol.Verdict_CONFLICT, rejection.Verdict)
+	require.Equal(s.t, pb.Verdict_CONFLICT, rejection.Verdict)
 	require.True(s.t, strings.HasSuffix(rejection.Reason, reason), rejection.Reason)
 }
 

@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/land"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 // storm is a repository in which bots each change a file of their own, in a
@@ -46,7 +46,7 @@ func (s *storm) readme() []byte {
 func hash(object git.Object) git.ID { return gittest.Hash(git.SHA1, object) }
 
 type push struct {
-	*protocol.Push
+	*pb.Push
 	data []byte
 }
 

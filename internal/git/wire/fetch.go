@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // FetchCapabilities is what ReadWants and AppendFetched support in protocol 0.
@@ -50,7 +50,7 @@ type Request struct {
 	Symrefs, Peel, Unborn bool
 
 	// Fetch holds what a replica needs to answer a plain fetch.
-	Fetch protocol.Fetch
+	Fetch pb.Fetch
 	// General says that the fetch needs more than that: it is shallow or
 	// filtered, or comes from a client of an older dialect.
 	General bool
@@ -234,13 +234,13 @@ func (q *Request) Check(idBytes int) error {
 }
 
 // AppendFetched adds the answer to one round of a fetch that is not General.
-func (q *Request) AppendFetched(dst []byte, f *protocol.Fetched) []byte {
+func (q *Request) AppendFetched(dst []byte, f *pb.Fetched) []byte {
 	dst, _ = q.StreamFetched(dst, f, nil) // Only writing can fail.
 	return dst
 }
 
 // StreamFetched is AppendFetched, but if dst would have to grow for a packet of the pack, it first empties it into w.
-func (q *Request) StreamFetched(dst []byte, f *protocol.Fetched, w io.Writer) ([]byte, error) {
+func (q *Request) StreamFetched(dst []byte, f *pb.Fetched, w io.Writer) ([]byte, error) {
 	if len(f.Unknown) > 0 {
 		return AppendError(dst, fmt.Sprintf("upload-pack: not our ref %x", f.Unknown)), nil
 	}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // PushCapabilities is what ReadPush and Report support.
@@ -19,7 +19,7 @@ const (
 // Push is what a pusher sends before its pack.
 type Push struct {
 	// Updates have no id where the client sent zeros.
-	Updates []*protocol.Update
+	Updates []*pb.Update
 	// IDBytes is the length of every id.
 	IDBytes int
 	Options []string
@@ -32,7 +32,7 @@ type Push struct {
 
 // ReadPush reads a push up to its pack. It calls admit for each update
 // once that is in the push, and stops at an error. Even then it returns what it has read.
-func ReadPush(r *Reader, admit func(*Push, *protocol.Update) error) (*Push, error) {
+func ReadPush(r *Reader, admit func(*Push, *pb.Update) error) (*Push, error) {
 	p := &Push{}
 	_, err := r.Section(func(line []byte) error {
 		// Replicas find out for themselves whether they have a shallow client's history.
@@ -79,7 +79,7 @@ func (p *Push) choose(capabilities []byte) {
 	}
 }
 
-func (p *Push) parseUpdate(line []byte) (*protocol.Update, error) {
+func (p *Push) parseUpdate(line []byte) (*pb.Update, error) {
 	from, rest, _ := bytes.Cut(line, []byte(" "))
 	to, name, _ := bytes.Cut(rest, []byte(" "))
 	if p.IDBytes == 0 {
@@ -88,7 +88,7 @@ func (p *Push) parseUpdate(line []byte) (*protocol.Update, error) {
 	if len(from) != 2*p.IDBytes || len(to) != len(from) || len(name) == 0 {
 		return nil, malformed("expected old, new and name", line)
 	}
-	u := &protocol.Update{Ref: string(name)}
+	u := &pb.Update{Ref: string(name)}
 	var err error
 	if u.Old, err = parseValue(from); err == nil {
 		u.New, err = parseValue(to)
@@ -119,7 +119,7 @@ type Report struct {
 	// Reason says why the push failed, for one of its references. Nil means that it succeeded.
 	Reason func(ref string) string
 	// Landed is what became of a push of one update that the server rewrote.
-	Landed *protocol.Update
+	Landed *pb.Update
 	// Message is shown to the pusher.
 	Message string
 }

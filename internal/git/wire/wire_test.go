@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/protocol"
 )
 
 var (
@@ -37,7 +37,7 @@ func packets(lines ...string) []byte {
 
 func reader(lines ...string) *Reader { return NewReader(bytes.NewReader(packets(lines...))) }
 
-func admitAll(*Push, *protocol.Update) error { return nil }
+func admitAll(*Push, *pb.Update) error { return nil }
 
 func TestAPushIsReadUpToItsPack(t *testing.T) {
 	in := NewReader(bytes.NewReader(append(packets(
@@ -45,7 +45,7 @@ func TestAPushIsReadUpToItsPack(t *testing.T) {
 		two+" "+zero+" refs/heads/b\n", FlushPacket, "ci.skip", FlushPacket), "PACK"...)))
 	p, err := ReadPush(in, admitAll)
 	require.NoError(t, err)
-	require.Equal(t, []*protocol.Update{{Ref: "refs/heads/a", New: idOne}, {Ref: "refs/heads/b", Old: idTwo}}, p.Updates)
+	require.Equal(t, []*pb.Update{{Ref: "refs/heads/a", New: idOne}, {Ref: "refs/heads/b", Old: idTwo}}, p.Updates)
 	require.Equal(t, []string{"ci.skip"}, p.Options)
 	require.True(t, p.Report && p.ReportV2 && p.SideBand && p.HasPack())
 	rest, err := io.ReadAll(in)
@@ -72,7 +72,7 @@ func TestMalformedPushes(t *testing.T) {
 }
 
 func TestAReasonCannotForgeALineOrMoveTheCursor(t *testing.T) {
-	p := &Push{Updates: []*protocol.Update{{Ref: "refs/heads/a"}}, Report: true}
+	p := &Push{Updates: []*pb.Update{{Ref: "refs/heads/a"}}, Report: true}
 	report := p.AppendReport(nil, Report{Reason: func(string) string { return "no\nok refs/heads/a\x1b[2J\x00" }})
 	require.Equal(t, string(packets("unpack ok\n", "ng refs/heads/a no ok refs/heads/a[2J\n", FlushPacket)), string(report))
 }
@@ -105,7 +105,7 @@ func TestARoundIsAnsweredAsStockGitAnswersIt(t *testing.T) {
 			q, err := readFetch(version == "2", request)
 			require.NoError(t, err)
 			require.False(t, q.General)
-			fetched := &protocol.Fetched{}
+			fetched := &pb.Fetched{}
 			if round[0] == have {
 				fetched.Common = [][]byte{base.Bytes()}
 			}
@@ -155,7 +155,7 @@ func FuzzRequests(f *testing.F) {
 		}
 		for _, v2 := range []bool{false, true} {
 			if q, err := readFetch(v2, request); err == nil {
-				splitAnswer(t, q.AppendFetched(nil, &protocol.Fetched{Common: q.Fetch.Haves, Pack: request}))
+				splitAnswer(t, q.AppendFetched(nil, &pb.Fetched{Common: q.Fetch.Haves, Pack: request}))
 			}
 		}
 	})

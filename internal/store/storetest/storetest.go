@@ -2,7 +2,7 @@
 package storetest
 
 import (
-	"quorate/internal/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store"
 )
 
@@ -20,7 +20,7 @@ func SetRef(dataDir, repo, ref string, id []byte) error {
 	}
 	defer v.Close()
 	snapshot := v.Snapshot()
-	snapshot.Refs = append(snapshot.Refs, &protocol.Ref{Name: ref, Id: id})
+	snapshot.Refs = append(snapshot.Refs, &pb.Ref{Name: ref, Id: id})
 	if err := s.Install(repo, snapshot); err != nil {
 		return err
 	}

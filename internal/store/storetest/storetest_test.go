@@ -6,9 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/protocol"
 	"quorate/internal/store"
 )
 
@@ -17,12 +18,12 @@ func TestAnAlteredReferenceIsReadAndFailsVerify(t *testing.T) {
 	first, second := client.Commit("first").Bytes(), client.Commit("second").Bytes()
 	s, err := store.Open(options)
 	require.NoError(t, err)
-	require.NoError(t, s.Import(t.Context(), "demo", 1, protocol.ObjectFormat_SHA1, bytes.NewReader(client.Pack("HEAD"))))
-	_, state := (*protocol.State)(nil).Next([]*protocol.Voted{{
-		Push:    &protocol.Push{Updates: []*protocol.Update{{Ref: "refs/heads/main", New: second}}},
-		Outcome: &protocol.Outcome{Verdict: protocol.Verdict_ACCEPTED, Meta: &protocol.Meta{Generation: 1, Shelf: 1}},
+	require.NoError(t, s.Import(t.Context(), "demo", 1, pb.ObjectFormat_SHA1, bytes.NewReader(client.Pack("HEAD"))))
+	_, state := protocol.NextEntry((*pb.State)(nil), []*pb.Voted{{
+		Push:    &pb.Push{Updates: []*pb.Update{{Ref: "refs/heads/main", New: second}}},
+		Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: &pb.Meta{Generation: 1, Shelf: 1}},
 	}}, 0)
-	require.NoError(t, s.Install("demo", &protocol.Snapshot{State: state, Refs: []*protocol.Ref{{Name: "refs/heads/main", Id: second}}}))
+	require.NoError(t, s.Install("demo", &pb.Snapshot{State: state, Refs: []*pb.Ref{{Name: "refs/heads/main", Id: second}}}))
 	require.NoError(t, s.Close())
 
 	require.NoError(t, SetRef(options.Dir, "demo", "refs/heads/main", first))

@@ -1,0 +1,241 @@
+package backup
+
+import (
+	"bufio"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"quorate/internal/api"
+	"quorate/internal/git"
+)
+
+// A backup has a folder NAME.git for each repository. No part of a name ends
+// in .git, so these never nest. Renaming the manifest into place is the commit:
+// a bundle is durable before a manifest names it, and removed only after.
+const (
+	repoSuffix     = ".git"
+	manifestName   = "manifest.json"
+	partialPrefix  = "partial-"
+	manifestLayout = 1
+)
+
+// manifest is one repository in a backup.
+type manifest struct {
+	Layout int `json:"layout"`
+	api.Description
+	// Bundles each build on those before. The last lists every reference; with none, there is no reference.
+	Bundles []bundle `json:"bundles"`
+}
+
+type bundle struct {
+	File   string `json:"file"`
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+// folder is a backup. No name and no link leads out of it.
+type folder struct {
+	*os.Root
+	lock *os.File
+}
+
+// openFolder takes a lock of a kind, so that no backup runs beside another, or beside a restore.
+func openFolder(dir string, kind int) (f folder, err error) {
+	if f.Root, err = os.OpenRoot(dir); err != nil {
+		return f, err
+	}
+	if f.lock, err = f.Open("."); err == nil && errors.Is(syscall.Flock(int(f.lock.Fd()), kind|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		err = fmt.Errorf("another backup or restore is using %s", dir)
+	}
+	if err != nil {
+		f.close()
+	}
+	return f, err
+}
+
+func (f folder) close() {
+	f.lock.Close()
+	f.Close()
+}
+
+func fileOf(repo, name string) string { return repo + repoSuffix + "/" + name }
+
+// repos lists the repositories that have a manifest, and whose names start with prefix.
+func (f folder) repos(prefix string) (names []string, _ error) {
+	err := fs.WalkDir(f.FS(), ".", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil && dir == "lost+found" {
+			return fs.SkipDir
+		}
+		name, isRepo := strings.CutSuffix(dir, repoSuffix)
+		if err != nil || !isRepo || !entry.IsDir() {
+			return err
+		}
+		if _, err := f.Stat(fileOf(name, manifestName)); !errors.Is(err, fs.ErrNotExist) && strings.HasPrefix(name, prefix) {
+			names = append(names, name)
+		}
+		return fs.SkipDir
+	})
+	return names, err
+}
+
+func (f folder) manifest(repo string) (m manifest, _ error) {
+	file := fileOf(repo, manifestName)
+	text, err := f.ReadFile(file)
+	if err != nil {
+		return m, err
+	}
+	switch err := json.Unmarshal(text, &m); {
+	case err != nil:
+		return m, fmt.Errorf("%s is damaged: %w", file, err)
+	case m.Layout != manifestLayout:
+		return m, fmt.Errorf("%s has layout %d, which this version cannot read", file, m.Layout)
+	case m.Name != repo:
+		return m, fmt.Errorf("%s is that of %q", file, m.Name)
+	}
+	return m, nil
+}
+
+func (f folder) putManifest(m manifest, name string) error {
+	return f.put(m.Name, func(w io.Writer) (string, error) {
+		encoder := json.NewEncoder(w)
+		encoder.SetIndent("", "  ")
+		return name, encoder.Encode(m)
+	})
+}
+
+// put durably adds a file to a repository's folder, under the name that write returns.
+func (f folder) put(repo string, write func(io.Writer) (string, error)) error {
+	partial := fileOf(repo, partialPrefix+rand.Text())
+	if err := f.makeDurably(path.Dir(partial)); err != nil {
+		return err
+	}
+	file, err := f.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(file, 64<<10)
+	name, err := write(buffered)
+	if err = errors.Join(err, buffered.Flush(), file.Sync(), file.Close()); err == nil {
+		err = f.Rename(partial, fileOf(repo, name))
+	}
+	if err != nil {
+		_ = f.Remove(partial) // Or the next run will.
+		return err
+	}
+	return f.sync(path.Dir(partial))
+}
+
+func (f folder) makeDurably(dir string) error {
+	if _, err := f.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.makeDurably(path.Dir(dir)); err != nil {
+		return err
+	}
+	if err := f.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return f.sync(path.Dir(dir))
+}
+
+func (f folder) sync(dir string) error {
+	file, err := f.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// putBundle writes a bundle of all references, whose pack may rely on the commits in needs.
+func (f folder) putBundle(m manifest, format git.Format, all refs, needs []string, pack func(io.Writer) error) (b bundle, _ error) {
+	header := []byte("# v2 git bundle\n")
+	if format != git.SHA1 {
+		header = fmt.Appendf(nil, "# v3 git bundle\n@object-format=%s\n", format)
+	}
+	for _, id := range needs {
+		header = fmt.Appendf(header, "-%s\n", id)
+	}
+	for _, name := range all.names() {
+		header = fmt.Appendf(header, "%s %s\n", all[name], name)
+	}
+	if id := all[m.Head]; id != "" {
+		header = fmt.Appendf(header, "%s HEAD\n", id)
+	}
+	err := f.put(m.Name, func(file io.Writer) (string, error) {
+		sum, size := sha256.New(), newCounter()
+		w := io.MultiWriter(file, sum, size)
+		_, err := w.Write(append(header, '\n'))
+		if err == nil {
+			err = pack(w)
+		}
+		b = bundle{Bytes: size.Load(), SHA256: hex.EncodeToString(sum.Sum(nil))}
+		b.File = fmt.Sprintf("%d-%03d-%.8s.bundle", m.Generation, len(m.Bundles)+1, b.SHA256)
+		return b.File, err
+	})
+	return b, err
+}
+
+// readBundle checks a bundle against its manifest, and calls use with its references and its pack.
+func (f folder) readBundle(repo string, b bundle, use func(refs, *io.SectionReader) error) error {
+	file, err := f.Open(fileOf(repo, b.File))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	in, all, at := bufio.NewReader(io.TeeReader(file, sum)), refs{}, int64(0)
+	for line := ""; line != "\n" && err == nil; at += int64(len(line)) {
+		line, err = in.ReadString('\n')
+		all.add(line)
+	}
+	if _, err := io.Copy(io.Discard, in); err != nil {
+		return err
+	}
+	if hex.EncodeToString(sum.Sum(nil)) != b.SHA256 {
+		return fmt.Errorf("%s is damaged: it does not match its checksum", fileOf(repo, b.File))
+	}
+	return use(all, io.NewSectionReader(file, at, b.Bytes-at))
+}
+
+// refs returns the references of a manifest.
+func (f folder) refs(m manifest) (all refs, err error) {
+	if len(m.Bundles) > 0 {
+		err = f.readBundle(m.Name, m.Bundles[len(m.Bundles)-1], func(listed refs, _ *io.SectionReader) error {
+			all = listed
+			return nil
+		})
+	}
+	return all, err
+}
+
+// whole reports whether all of a manifest's bundles are there, at their sizes.
+func (f folder) whole(m manifest) bool {
+	return !slices.ContainsFunc(m.Bundles, func(b bundle) bool {
+		info, err := f.Stat(fileOf(m.Name, b.File))
+		return err != nil || info.Size() != b.Bytes
+	})
+}
+
+// tidy removes what crashes left, and the bundles of m's generation that it does not name.
+func (f folder) tidy(m manifest) error {
+	entries, err := fs.ReadDir(f.FS(), m.Name+repoSuffix)
+	for _, entry := range entries {
+		name := entry.Name()
+		spare := strings.HasPrefix(name, fmt.Sprint(m.Generation, "-")) && !slices.ContainsFunc(m.Bundles, func(b bundle) bool { return b.File == name })
+		if spare || strings.HasPrefix(name, partialPrefix) {
+			err = errors.Join(err, f.Remove(fileOf(m.Name, name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"quorate/internal/api"
+)
+
+// Import makes a repository like source, which is a URL or a path. If source
+// is a folder of repositories, each goes under name, which may then be empty.
+func (t *Transfer) Import(ctx context.Context, name, source string) (Report, error) {
+	sources := map[string]string{name: source}
+	if info, err := os.Stat(source); err == nil && info.IsDir() && gitDir(source) == "" {
+		if sources, err = findRepos(name, source); err != nil {
+			return Report{}, err
+		}
+	} else if name == "" {
+		return Report{}, errors.New("that is not a folder of repositories: to import one repository, give NAME and then URL_OR_PATH")
+	}
+	return t.each(ctx, slices.Sorted(maps.Keys(sources)), func(ctx context.Context, name string) (bool, error) {
+		i := &importer{remote: remote{Transfer: t, name: name}}
+		err := i.run(ctx, sources[name])
+		return i.changed, err
+	})
+}
+
+// findRepos names each repository under dir by its path there, without .git.
+func findRepos(prefix, dir string) (map[string]string, error) {
+	found := map[string]string{}
+	err := fs.WalkDir(os.DirFS(dir), ".", func(inner string, entry fs.DirEntry, err error) error {
+		full := filepath.Join(dir, inner)
+		if err != nil || entry.Type().IsRegular() || gitDir(full) == "" {
+			return err
+		}
+		name := path.Join(prefix, strings.TrimSuffix(inner, ".git"))
+		if found[name] != "" {
+			return fmt.Errorf("%s and %s would both be named %s", found[name], full, name)
+		}
+		if found[name] = full; entry.IsDir() {
+			return fs.SkipDir
+		}
+		return nil
+	})
+	if err == nil && len(found) == 0 {
+		err = fmt.Errorf("there is no repository in %s", dir)
+	}
+	return found, err
+}
+
+// importer is one attempt to import one repository.
+type importer struct {
+	remote
+	// head and present are the cluster's. Head is empty if the repository does not exist.
+	head    string
+	present refs
+	changed bool
+}
+
+func (i *importer) run(ctx context.Context, source string) error {
+	switch there, err := i.Client.Describe(ctx, i.name, false); {
+	case err == nil:
+		if err := i.adopt(there.Summary); err != nil {
+			return err
+		}
+		if i.present, err = i.refs(ctx); err != nil {
+			return err
+		}
+	case !absent(err):
+		return err
+	}
+	mirror := func(from local) error { return i.mirror(ctx, from) }
+	if dir := gitDir(source); dir != "" {
+		return mirror(openLocal(dir))
+	}
+	o, err := newOrigin(source)
+	if err != nil {
+		return err
+	}
+	if len(i.present) == 0 {
+		return o.withClone(ctx, mirror)
+	}
+	listed, err := o.list(ctx)
+	if listed.head = cmp.Or(listed.head, i.head); err != nil || listed.head == i.head && maps.Equal(listed.refs, i.present) {
+		return err
+	}
+	return o.withUpdate(ctx, i.remote, i.present, listed.head, mirror)
+}
+
+func (i *importer) adopt(there api.Summary) (err error) {
+	i.head = there.Head
+	i.format, err = parseFormat(there.ObjectFormat)
+	return err
+}
+
+// mirror makes the cluster's repository like from, and then compares the two.
+func (i *importer) mirror(ctx context.Context, from local) error {
+	goal, err := from.contents(ctx)
+	if err != nil {
+		return err
+	}
+	if i.head == "" {
+		created, err := i.Client.Create(ctx, i.name, api.CreateRequest{DefaultBranch: goal.head, ObjectFormat: goal.format.String()})
+		if err != nil {
+			return err
+		}
+		if err := i.adopt(created); err != nil {
+			return err
+		}
+		i.changed = true
+	}
+	if goal.format != i.format {
+		return fmt.Errorf("the source is %s, but the cluster's repository is %s", goal.format, i.format)
+	}
+	updates := i.present.changes(goal.refs)
+	if err := i.spareOthers(ctx, from, updates); err != nil {
+		return err
+	}
+	// HEAD moves first, because its branch cannot be deleted.
+	if goal.head != "" && goal.head != i.head {
+		if _, err := i.Client.Configure(ctx, i.name, api.Settings{DefaultBranch: &goal.head}); err != nil {
+			return err
+		}
+		i.changed = true
+	}
+	if len(updates) == 0 {
+		return nil
+	}
+	i.changed = true
+	if err := send(ctx, from, i.remote, i.present, updates); err != nil {
+		return err
+	}
+	return i.compare(ctx, goal.refs)
+}
+
+// compare requires the cluster's references to be goal.
+func (r remote) compare(ctx context.Context, goal refs) error {
+	present, err := r.refs(ctx)
+	if differences := present.changes(goal); err == nil && len(differences) > 0 {
+		return fmt.Errorf("changed in the cluster meanwhile: %s", naming(differences))
+	}
+	return err
+}
+
+// spareOthers refuses updates that would undo what anything but an import has written.
+func (i *importer) spareOthers(ctx context.Context, from local, updates []update) error {
+	risky := slices.DeleteFunc(slices.Clone(updates), func(u update) bool { return u.old == "" || isSlice(u) })
+	if i.Force || len(risky) == 0 {
+		return nil
+	}
+	imported, err := i.imported(ctx)
+	if err != nil {
+		return err
+	}
+	risky = slices.DeleteFunc(risky, func(u update) bool { return imported[u.ref] == u.old || from.forward(ctx, u) })
+	if len(risky) > 0 {
+		return fmt.Errorf("the cluster has changes that the source lacks, in %s: give --force to overwrite them", naming(risky))
+	}
+	return nil
+}
+
+// imported returns the values that imports last gave to references, as far as the feed remembers.
+func (i *importer) imported(ctx context.Context) (refs, error) {
+	values := refs{}
+	for after := uint64(0); ; {
+		page, err := i.Client.Events(ctx, i.name, after, false)
+		if e, ok := errors.AsType[*api.Error](err); ok && e.Resume != nil {
+			after = *e.Resume
+			continue
+		}
+		for _, event := range page.Events {
+			for _, u := range event.Updates {
+				if strings.HasSuffix(event.Pusher, api.ImportSuffix) {
+					values[u.Ref] = *u.New
+				}
+			}
+		}
+		if after = page.Next; err != nil || after >= page.Position {
+			return values, err
+		}
+	}
+}

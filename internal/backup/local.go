@@ -1,0 +1,169 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"quorate/internal/git"
+	"quorate/internal/git/stock"
+)
+
+// local is a repository on this machine.
+type local struct{ stock.Git }
+
+// openLocal reads dir as it is stored: no graft hides a parent, and nothing is fetched on demand.
+func openLocal(dir string) local {
+	return local{stock.Git{Dir: dir, Config: []string{"protocol.allow=never"}, Env: []string{"GIT_GRAFT_FILE=" + filepath.Join(os.DevNull, "none")}}}
+}
+
+// gitDir returns the repository that is at path or is its .git, or nothing.
+func gitDir(path string) string {
+	switch {
+	case exists(path, "HEAD") && exists(path, "objects") && exists(path, "refs"):
+		return path
+	case exists(path, ".git"):
+		return filepath.Join(path, ".git")
+	}
+	return ""
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
+}
+
+// withScratch calls use with an empty bare repository, which it then removes.
+func withScratch(format git.Format, head string, use func(local) error) error {
+	dir, err := os.MkdirTemp("", "quorate-scratch-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if err := stock.Init(dir, format, head); err != nil {
+		return err
+	}
+	return use(openLocal(dir))
+}
+
+// contents is what a repository is to be made like.
+type contents struct {
+	format git.Format
+	// head is empty if HEAD names no branch.
+	head string
+	refs refs
+}
+
+func (l local) contents(ctx context.Context) (c contents, err error) {
+	// Unlike for-each-ref, this fails on a broken reference.
+	listing, err := l.Output(ctx, nil, "show-ref")
+	if err != nil && !answeredNo(err) {
+		return c, err
+	}
+	c.refs = parseRefs(listing)
+
+	// Processes are most of a small repository's cost, and a plain one's files say the rest.
+	text, _ := os.ReadFile(filepath.Join(l.Dir, "HEAD"))
+	c.head = strings.TrimSpace(strings.TrimPrefix(string(text), "ref: "))
+	if id := c.refs[c.head]; id != "" && strings.HasPrefix(c.head, branches) && !exists(l.Dir, "shallow") && !exists(l.Dir, "commondir") {
+		if len(id) == 2*git.SHA256.Size() {
+			c.format = git.SHA256
+		}
+		return c, nil
+	}
+	c.format, c.head, err = l.describe(ctx)
+	return c, err
+}
+
+func (l local) describe(ctx context.Context) (format git.Format, head string, _ error) {
+	about, err := l.Output(ctx, nil, "rev-parse", "--show-object-format", "--is-shallow-repository")
+	if err != nil {
+		return 0, "", err
+	}
+	name, shallow, _ := strings.Cut(strings.TrimSpace(string(about)), "\n")
+	if shallow != "false" {
+		return 0, "", errors.New("the source is a shallow clone, which lacks part of its history")
+	}
+	target, err := l.Output(ctx, nil, "symbolic-ref", "--quiet", "HEAD")
+	if err != nil && !answeredNo(err) {
+		return 0, "", err
+	}
+	if bytes.HasPrefix(target, []byte(branches)) {
+		head = strings.TrimSuffix(string(target), "\n")
+	}
+	format, err = parseFormat(name)
+	return format, head, err
+}
+
+func answeredNo(err error) bool {
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	return ok && exit.ExitCode() == 1
+}
+
+// holds returns those of ids that are here.
+func (l local) holds(ctx context.Context, ids []string) (held []string, err error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	out, err := l.Output(ctx, revisions(ids, nil), "cat-file", "--batch-check=%(objectname)", "--buffer")
+	for line := range strings.Lines(string(out)) {
+		if !strings.Contains(line, " ") {
+			held = append(held, strings.TrimSuffix(line, "\n"))
+		}
+	}
+	return held, err
+}
+
+// forward reports whether u is known to be a fast-forward of a branch.
+func (l local) forward(ctx context.Context, u update) bool {
+	return strings.HasPrefix(u.ref, branches) && u.new != "" &&
+		l.Command(ctx, "merge-base", "--is-ancestor", "--end-of-options", u.old, u.new).Run() == nil
+}
+
+// commits lists what wants reach and haves do not, parents first. Each is its id and then its parents'.
+func (l local) commits(ctx context.Context, wants, haves []string) ([]string, error) {
+	out, err := l.Output(ctx, revisions(wants, haves), "rev-list", "--stdin", "--topo-order", "--reverse", "--parents")
+	return strings.FieldsFunc(string(out), func(c rune) bool { return c == '\n' }), err
+}
+
+// pack spools a thin pack of what wants reach and haves do not.
+func (l local) pack(ctx context.Context, wants, haves []string, to *spool) error {
+	cmd := l.Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
+	cmd.Stdin, cmd.Stdout = bytes.NewReader(revisions(wants, haves)), to
+	if err := stock.Run(cmd); to.size <= to.limit {
+		return err
+	}
+	return errOverLimit
+}
+
+// takeIn stores a thin pack.
+func (l local) takeIn(ctx context.Context, pack io.Reader) error {
+	cmd := l.Command(ctx, "index-pack", "--stdin", "--fix-thin")
+	cmd.Stdin = pack
+	return stock.Run(cmd)
+}
+
+// setRefs gives a scratch repository its references.
+func (l local) setRefs(all refs) error {
+	var text []byte
+	for _, name := range all.names() {
+		text = fmt.Appendf(text, "%s %s\n", all[name], name)
+	}
+	return os.WriteFile(filepath.Join(l.Dir, "packed-refs"), text, 0o600)
+}
+
+func revisions(wants, haves []string) (text []byte) {
+	for _, id := range wants {
+		text = fmt.Appendf(text, "%s\n", id)
+	}
+	for _, id := range haves {
+		text = fmt.Appendf(text, "^%s\n", id)
+	}
+	return text
+}

@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"quorate/internal/git"
+	"quorate/internal/git/stock"
+)
+
+// origin is a source that Git must fetch from. Git runs with the user's own
+// configuration, credential helpers and SSH keys, but without the cluster's token.
+type origin struct {
+	url        string
+	flags, env []string
+}
+
+// helper hands Git the credentials that were in a URL, where its children's arguments would show them.
+const helper = `!f() { printf 'username=%s\npassword=%s\n' "$SOURCE_USER" "$SOURCE_PASSWORD"; }; f`
+
+func newOrigin(address string) (origin, error) {
+	o := origin{url: address, flags: []string{"-c", "gc.auto=0", "-c", "maintenance.auto=false", "-c", "core.hooksPath=" + os.DevNull}}
+	o.env = slices.DeleteFunc(os.Environ(), func(v string) bool {
+		name, _, _ := strings.Cut(v, "=")
+		return strings.HasPrefix(name, "QUORATE_") || name == "GIT_DIR" || name == "GIT_WORK_TREE" || name == "GIT_OBJECT_DIRECTORY"
+	})
+	if !strings.HasPrefix(address, "http://") && !strings.HasPrefix(address, "https://") {
+		return o, nil
+	}
+	u, err := url.Parse(address)
+	if err != nil {
+		return o, errors.New("the source's URL is not valid") // Its error would quote the password.
+	}
+	password, _ := u.User.Password()
+	if password = cmp.Or(password, os.Getenv("QUORATE_SOURCE_TOKEN")); u.User != nil || password != "" {
+		o.env = append(o.env, "SOURCE_USER="+cmp.Or(u.User.Username(), "git"), "SOURCE_PASSWORD="+password)
+		key := "credential." + u.Scheme + "://" + u.Host + ".helper="
+		u.User = nil
+		o.url, o.flags = u.String(), append(o.flags, "-c", key, "-c", key+helper)
+	}
+	return o, nil
+}
+
+func (o origin) git(ctx context.Context, args ...string) ([]byte, error) {
+	var out bytes.Buffer
+	cmd := exec.CommandContext(ctx, "git", slices.Concat(o.flags, args)...)
+	cmd.Env, cmd.Stdout, cmd.WaitDelay = o.env, &out, firstRetry
+	err := stock.Run(cmd)
+	if errors.Is(err, exec.ErrWaitDelay) { // A shared SSH connection may outlive Git.
+		err = nil
+	} else if err != nil {
+		_, said, _ := strings.Cut(err.Error(), strings.Join(cmd.Args, " ")+": ")
+		err = errors.New("reading the source: " + said)
+	}
+	return out.Bytes(), err
+}
+
+// list returns the references and HEAD, but cannot tell the format.
+func (o origin) list(ctx context.Context) (contents, error) {
+	listing, err := o.git(ctx, "ls-remote", "--symref", "--", o.url)
+	c := contents{refs: parseRefs(listing)}
+	for line := range strings.Lines(string(listing)) {
+		if rest, ok := strings.CutPrefix(line, "ref: "+branches); ok && strings.HasSuffix(rest, "\tHEAD\n") {
+			c.head = branches + strings.TrimSuffix(rest, "\tHEAD\n")
+		}
+	}
+	return c, err
+}
+
+// withClone calls use with a temporary mirror.
+func (o origin) withClone(ctx context.Context, use func(local) error) error {
+	return withScratch(git.SHA1, branches+"main", func(scratch local) error {
+		dir := filepath.Join(scratch.Dir, "clone")
+		if _, err := o.git(ctx, "clone", "--quiet", "--mirror", "--template=", "--", o.url, dir); err != nil {
+			return err
+		}
+		return use(openLocal(dir))
+	})
+}
+
+// withUpdate is withClone for a source that was imported before. The mirror
+// starts from the cluster's copy, so that the source sends only what is new.
+func (o origin) withUpdate(ctx context.Context, copied remote, present refs, head string, use func(local) error) error {
+	return withScratch(copied.format, head, func(scratch local) error {
+		pack, fetched := io.Pipe()
+		defer pack.Close()
+		go func() { fetched.CloseWithError(copied.fetch(ctx, present.ids(""), nil, fetched)) }()
+		if err := cmp.Or(scratch.takeIn(ctx, pack), scratch.setRefs(present)); err != nil {
+			return err
+		}
+		// Without --update-shallow Git skips a shallow source's references, and succeeds. With it, the source is refused.
+		if _, err := o.git(ctx, "--git-dir", scratch.Dir, "fetch", "--quiet", "--prune", "--no-tags", "--update-shallow", "--", o.url, "+refs/*:refs/*"); err != nil {
+			return err
+		}
+		return use(scratch)
+	})
+}

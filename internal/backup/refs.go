@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"quorate/internal/git"
+)
+
+const branches = "refs/heads/"
+
+// refs maps references to their values, in hexadecimal.
+type refs map[string]string
+
+// parseRefs reads lines of an id and a name. It leaves out HEAD, and what tags peel to.
+func parseRefs(text []byte) refs {
+	all := refs{}
+	for line := range bytes.Lines(text) {
+		all.add(string(line))
+	}
+	return all
+}
+
+func (r refs) add(line string) {
+	fields := strings.FieldsFunc(line, func(c rune) bool { return c == ' ' || c == '\t' || c == '\n' })
+	if len(fields) > 1 && fields[0] != "ref:" && git.ValidRefName(fields[1]) {
+		r[fields[1]] = fields[0]
+	}
+}
+
+func (r refs) names() []string { return slices.Sorted(maps.Keys(r)) }
+
+// ids returns, each once, the values of the references that start with prefix.
+func (r refs) ids(prefix string) (ids []string) {
+	for name, id := range r {
+		if strings.HasPrefix(name, prefix) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// update is a compare-and-swap. Empty is no value.
+type update struct{ ref, old, new string }
+
+// changes returns the updates that turn r into goal. Deletes come first, as they may free a name.
+func (r refs) changes(goal refs) (updates []update) {
+	for _, name := range r.names() {
+		if goal[name] == "" {
+			updates = append(updates, update{name, r[name], ""})
+		}
+	}
+	for _, name := range goal.names() {
+		if r[name] != goal[name] {
+			updates = append(updates, update{name, r[name], goal[name]})
+		}
+	}
+	return updates
+}
+
+func newValues(updates []update) (ids []string) {
+	for _, u := range updates {
+		if u.new != "" {
+			ids = append(ids, u.new)
+		}
+	}
+	return ids
+}
+
+// naming lists the first few references of some updates.
+func naming(updates []update) string {
+	const few = 3
+	var names []string
+	for _, u := range updates[:min(few, len(updates))] {
+		names = append(names, u.ref)
+	}
+	if len(updates) > few {
+		names = append(names, fmt.Sprintf("and %d more", len(updates)-few))
+	}
+	return strings.Join(names, ", ")
+}
+
+func parseFormat(name string) (git.Format, error) {
+	for _, format := range []git.Format{git.SHA1, git.SHA256} {
+		if format.String() == name {
+			return format, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown object format %q", name)
+}

@@ -1,0 +1,169 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+
+	"quorate/internal/git"
+	"quorate/internal/git/wire"
+)
+
+// errOverLimit is wrapped by the refusal of a push that might pass in smaller pieces.
+var errOverLimit = errors.New("too large for one push")
+
+// remote is a repository in the cluster.
+type remote struct {
+	*Transfer
+	name   string
+	format git.Format
+}
+
+func (t *Transfer) remote(name, format string) (remote, error) {
+	parsed, err := parseFormat(format)
+	return remote{t, name, parsed}, err
+}
+
+// ask sends a request and has read take the answer.
+func (r remote) ask(ctx context.Context, service string, request []byte, pack *io.SectionReader, read func(*wire.Reader) error) error {
+	body, size := io.Reader(bytes.NewReader(request)), int64(len(request))
+	if pack != nil {
+		body, size = io.MultiReader(body, io.TeeReader(pack, counter{&r.moved})), size+pack.Size()
+	}
+	answer, err := r.Client.Transfer(ctx, r.name, service, body, size)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	if err := read(wire.NewReader(bufio.NewReader(answer))); err != nil {
+		return err
+	}
+	_, _ = io.Copy(io.Discard, answer) // So that the connection is kept.
+	return nil
+}
+
+type counter struct{ *atomic.Int64 }
+
+func newCounter() counter { return counter{&atomic.Int64{}} }
+
+func (c counter) Write(p []byte) (int, error) {
+	c.Add(int64(len(p)))
+	return len(p), nil
+}
+
+func (r remote) command(name string) []byte {
+	return append(wire.Append(wire.Append(nil, "command=", name), "object-format=", r.format.String()), wire.DelimPacket...)
+}
+
+// refs lists the references, from one snapshot.
+func (r remote) refs(ctx context.Context) (refs, error) {
+	all := refs{}
+	return all, r.ask(ctx, "git-upload-pack", append(r.command(wire.CommandList), wire.FlushPacket...), nil, func(in *wire.Reader) error {
+		_, err := in.Section(func(line []byte) error {
+			if reason, ok := bytes.CutPrefix(line, []byte("ERR ")); ok {
+				return fmt.Errorf("%s: %w", reason, errTransient)
+			}
+			all.add(string(line))
+			return nil
+		})
+		return err
+	})
+}
+
+// fetch writes a thin pack of what wants reach and haves do not.
+func (r remote) fetch(ctx context.Context, wants, haves []string, to io.Writer) error {
+	if len(wants) == 0 {
+		_, err := to.Write(emptyPack(r.format))
+		return err
+	}
+	request := r.command(wire.CommandFetch)
+	for _, id := range wants {
+		request = wire.Append(request, "want ", id)
+	}
+	for _, id := range haves {
+		request = wire.Append(request, "have ", id)
+	}
+	for _, word := range []string{"thin-pack", "ofs-delta", "no-progress", "done"} {
+		request = wire.Append(request, word)
+	}
+	return r.ask(ctx, "git-upload-pack", append(request, wire.FlushPacket...), nil, func(in *wire.Reader) error {
+		if _, line, err := in.Line(); err != nil || string(line) != "packfile" {
+			return cmp.Or(err, fmt.Errorf("%s: %w", line, errTransient))
+		}
+		sum := wire.NewPackSum(r.format.Checksum())
+		err := readBand(in, io.MultiWriter(to, sum, counter{&r.moved}))
+		if err == nil && !sum.Whole() {
+			return fmt.Errorf("the pack does not match its checksum: %w", errTransient)
+		}
+		return err
+	})
+}
+
+// readBand copies the data band to its end.
+func readBand(in *wire.Reader, to io.Writer) error {
+	for {
+		kind, payload, err := in.Next()
+		switch {
+		case err != nil || kind != wire.Data:
+			return err
+		case len(payload) == 0 || wire.Band(payload[0]) == wire.BandProgress:
+		case wire.Band(payload[0]) != wire.BandData:
+			return fmt.Errorf("%s: %w", strings.TrimSpace(wire.Printable(string(payload))), errTransient)
+		default:
+			if _, err := to.Write(payload[1:]); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// push makes all the updates or none. Pack is nil if they need no objects.
+func (r remote) push(ctx context.Context, updates []update, pack *io.SectionReader) error {
+	var request, report bytes.Buffer
+	zero := strings.Repeat("0", 2*r.format.Size())
+	capabilities := "\x00report-status side-band-64k quiet atomic object-format=" + r.format.String()
+	for _, u := range updates {
+		request.Write(wire.Append(request.AvailableBuffer(), cmp.Or(u.old, zero), " ", cmp.Or(u.new, zero), " ", u.ref, capabilities))
+		capabilities = ""
+	}
+	request.WriteString(wire.FlushPacket)
+	if len(newValues(updates)) == 0 {
+		pack = nil
+	} else if pack == nil {
+		request.Write(emptyPack(r.format))
+	}
+	if err := r.ask(ctx, "git-receive-pack", request.Bytes(), pack, func(in *wire.Reader) error { return readBand(in, &report) }); err != nil {
+		return err
+	}
+	accepted := 0
+	_, err := wire.NewReader(&report).Section(func(line []byte) error {
+		word, rest, _ := strings.Cut(string(line), " ")
+		if word == "ok" {
+			accepted++
+		} else if ref, reason, _ := strings.Cut(rest, " "); word == "ng" && reason != "atomic push failed" {
+			return refusal(ref, reason)
+		}
+		return nil
+	})
+	if err == nil && accepted != len(updates) {
+		err = fmt.Errorf("the cluster accepted %d of %d references", accepted, len(updates))
+	}
+	return err
+}
+
+func refusal(ref, reason string) error {
+	has := func(text string) bool { return strings.Contains(reason, text) }
+	switch {
+	case strings.HasPrefix(reason, "busy: "), strings.HasPrefix(reason, "no quorum: "), strings.HasPrefix(reason, "stale info"):
+		return fmt.Errorf("%s: %s: %w", ref, reason, errTransient)
+	case has("max_pack_bytes"), has("max_objects"), has("max_expanded_bytes"):
+		return fmt.Errorf("%w: %s", errOverLimit, reason)
+	}
+	return fmt.Errorf("%s: %s", ref, reason)
+}

@@ -1,0 +1,157 @@
+// Package transfer moves repositories into and out of a cluster: import,
+// backup and restore. It is a client of the gateways, so every write is voted
+// on, and it speaks Git's protocol to them itself, so no other process sees the token.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/api/apiclient"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/wake"
+)
+
+const (
+	maxAttempts = 5
+	firstRetry  = 250 * time.Millisecond
+	progressGap = 2 * time.Second
+)
+
+// Transfer is one run of a command.
+type Transfer struct {
+	Client *apiclient.Client
+	// Parallel is how many repositories are worked on at once.
+	Parallel int
+	// SliceBytes is the size above which a history is sent in several pushes.
+	SliceBytes int64
+	// Force allows an import or a restore to overwrite what others wrote.
+	Force bool
+	// Progress is sent a line every few seconds.
+	Progress io.Writer
+
+	moved atomic.Int64
+}
+
+// Report is how a run ended.
+type Report struct {
+	Changed   int `json:"changed"`
+	Unchanged int `json:"unchanged"`
+	// Bytes counts the packs sent to and taken from the cluster.
+	Bytes  int64     `json:"bytes"`
+	Failed []Failure `json:"failed"`
+}
+
+// Failure is why one repository was not transferred.
+type Failure struct {
+	Name  string `json:"name"`
+	Error string `json:"error"`
+}
+
+// job transfers one repository. It may be repeated after a failure at any point.
+type job func(ctx context.Context, name string) (changed bool, err error)
+
+// errTransient is wrapped by a failure that may not happen again.
+var errTransient = errors.New("try again")
+
+// each runs a job for every name. One that fails stops no other.
+func (t *Transfer) each(ctx context.Context, names []string, do job) (Report, error) {
+	report, began := Report{Failed: []Failure{}}, time.Now()
+	var mu sync.Mutex
+	defer every(progressGap, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		fmt.Fprintf(t.Progress, "%v: %d of %d repositories, %d failed, %s\n", time.Since(began).Round(time.Second),
+			report.Changed+report.Unchanged+len(report.Failed), len(names), len(report.Failed), humanize.IBytes(uint64(t.moved.Load())))
+	})()
+	jobs, ctx := errgroup.WithContext(ctx)
+	jobs.SetLimit(t.Parallel)
+	for _, name := range names {
+		jobs.Go(func() error {
+			changed, err := persist(ctx, name, do)
+			if err != nil && ctx.Err() == nil && !t.reachable(ctx, err) {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err == nil && changed:
+				report.Changed++
+			case err == nil:
+				report.Unchanged++
+			case ctx.Err() != nil:
+				return errors.New("interrupted: run it again to go on")
+			default:
+				report.Failed = append(report.Failed, Failure{name, err.Error()})
+			}
+			return nil
+		})
+	}
+	err := jobs.Wait()
+	mu.Lock()
+	defer mu.Unlock()
+	report.Bytes = t.moved.Load()
+	slices.SortFunc(report.Failed, func(a, b Failure) int { return strings.Compare(a.Name, b.Name) })
+	return report, err
+}
+
+// reachable reports whether, after one job's failure, others can hope to succeed.
+func (t *Transfer) reachable(ctx context.Context, failure error) bool {
+	_, err := t.Client.URL(ctx)
+	return err == nil && apiclient.Status(failure) != http.StatusUnauthorized
+}
+
+// every calls fn at intervals until the function that it returns is called.
+func every(gap time.Duration, fn func()) (stop func()) {
+	ticker, stopped := time.NewTicker(gap), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				fn()
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}
+
+// persist repeats a job through a failover.
+func persist(ctx context.Context, name string, do job) (changed bool, err error) {
+	if err := cmp.Or(ctx.Err(), protocol.ValidRepoName(name)); err != nil {
+		return false, err
+	}
+	for attempt := range maxAttempts {
+		var more bool
+		more, err = do(ctx, name)
+		if changed = changed || more; !transient(err) || attempt == maxAttempts-1 {
+			break
+		}
+		if err := wake.After(ctx, firstRetry<<attempt); err != nil {
+			return changed, err
+		}
+	}
+	return changed, err
+}
+
+func transient(err error) bool {
+	_, network := errors.AsType[*net.OpError](err)
+	return network || errors.Is(err, errTransient) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) ||
+		apiclient.Status(err) > http.StatusInternalServerError
+}
+
+func absent(err error) bool { return apiclient.Status(err) == http.StatusNotFound }

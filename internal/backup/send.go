@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+)
+
+const (
+	// sliceRefs hold the slices of a history until its own references do, so an interrupted run need not send them again.
+	sliceRefs = "refs/quorate/slices/"
+	// maxUpdates is the most references in one push.
+	maxUpdates = 50_000
+)
+
+func isSlice(u update) bool { return strings.HasPrefix(u.ref, sliceRefs) }
+
+// sender pushes from a local repository to the cluster.
+type sender struct {
+	from local
+	to   remote
+	// haves are on both sides, with all that they reach.
+	haves []string
+	// cleanup deletes the slices' references.
+	cleanup []update
+	limit   int64
+}
+
+// send makes updates in the cluster, where the references are present.
+func send(ctx context.Context, from local, to remote, present refs, updates []update) (err error) {
+	s := sender{from: from, to: to, limit: to.SliceBytes}
+	if s.haves, err = from.holds(ctx, present.ids("")); err != nil {
+		return err
+	}
+	var others []update
+	for _, u := range updates {
+		if isSlice(u) && u.new == "" {
+			s.cleanup = append(s.cleanup, u)
+		} else {
+			others = append(others, u)
+		}
+	}
+	for some := range slices.Chunk(others, maxUpdates) {
+		if _, err = s.push(ctx, some, s.limit); errors.Is(err, errOverLimit) {
+			if err = s.sendHistory(ctx, newValues(some)); err == nil {
+				_, err = s.push(ctx, some, math.MaxInt64)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for some := range slices.Chunk(s.cleanup, maxUpdates) {
+		if err := to.push(ctx, some, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// push makes updates with one pack, and returns its size.
+func (s *sender) push(ctx context.Context, updates []update, limit int64) (int64, error) {
+	wants := newValues(updates)
+	if len(wants) == 0 {
+		return 0, s.to.push(ctx, updates, nil)
+	}
+	pack, err := newSpool(limit)
+	if err != nil {
+		return 0, err
+	}
+	defer pack.file.Close()
+	if err := s.from.pack(ctx, wants, s.haves, pack); err != nil {
+		return 0, err
+	}
+	switch err = s.to.push(ctx, updates, io.NewSectionReader(pack.file, 0, pack.size)); {
+	case errors.Is(err, errOverLimit):
+		s.limit = min(s.limit, pack.size/2) // The cluster's limit is lower than ours.
+	case err == nil:
+		s.haves = append(s.haves, wants...)
+	}
+	return pack.size, err
+}
+
+// sendHistory sends the commits that wants reach, oldest first. How many fit
+// in a slice is found by trying: a pack is given up as soon as it is too large.
+func (s *sender) sendHistory(ctx context.Context, wants []string) error {
+	commits, err := s.from.commits(ctx, wants, s.haves)
+	if err != nil {
+		return err
+	}
+	for count := len(commits) / 2; len(commits) > 0; {
+		count = min(max(count, 1), len(commits))
+		updates, limit := holding(commits[:count]), s.limit
+		if count == 1 {
+			limit = math.MaxInt64 // It cannot be cut, but the cluster may take it.
+		}
+		size, err := int64(0), errOverLimit
+		if len(updates) <= maxUpdates {
+			size, err = s.push(ctx, updates, limit)
+		}
+		if errors.Is(err, errOverLimit) && count > 1 {
+			count /= 2
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, u := range updates {
+			s.cleanup = append(s.cleanup, update{u.ref, u.new, ""})
+		}
+		if commits = commits[count:]; size < s.limit/3 {
+			count *= 2
+		}
+	}
+	return nil
+}
+
+// holding returns the updates that make a slice's commits reachable.
+func holding(commits []string) (updates []update) {
+	tips := map[string]bool{}
+	for _, commit := range commits {
+		ids := strings.Fields(commit)
+		tips[ids[0]] = true
+		for _, parent := range ids[1:] {
+			delete(tips, parent)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(tips)) {
+		updates = append(updates, update{sliceRefs + id, "", id})
+	}
+	return updates
+}

@@ -1,0 +1,194 @@
+// Package call matches answers to the requests that await them, and says when one is late.
+package call
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// minWake spaces the timers, however many calls fall due.
+	minWake = 2 * time.Millisecond
+	// watchGap is how often the nodes that calls wait for are asked about.
+	// The transport notices silence quickly only in those.
+	watchGap = 40 * time.Millisecond
+)
+
+// Call is an open request.
+type Call struct {
+	// Node, if set, is the one node that can answer: the call is late as soon as it goes down.
+	Node string
+	// Among, if set, lists the nodes that were asked. The comings and goings of others do not concern the call.
+	Among []string
+	// Answer receives each answer until the call is closed.
+	Answer func(from protocol.Peer, m *pb.Message)
+	// Late is called once each time the call falls due. The call stays open.
+	Late func()
+
+	id  uint64
+	due time.Time
+	// place is one more than its index in the table's heap, or zero if it is not due to be late.
+	place int
+}
+
+// ID is what the call's messages must carry.
+func (c *Call) ID() uint64 { return c.id }
+
+// Table holds the open calls of one Env. It keeps no timer when idle.
+type Table struct {
+	env    protocol.Env
+	lastID uint64
+	open   map[uint64]*Call
+	byDue  dueHeap
+	// wakeAt is when the timer that counts will fire, or zero if there is none.
+	wakeAt   time.Time
+	watching bool
+}
+
+// NewTable starts its ids at random, so that an answer to an earlier process matches nothing.
+func NewTable(env protocol.Env) *Table {
+	return &Table{env: env, lastID: env.Random() >> 1, open: map[uint64]*Call{}}
+}
+
+// Open registers c, which falls due after wait, and returns its id.
+func (t *Table) Open(c *Call, wait time.Duration) uint64 {
+	t.lastID++
+	c.id = t.lastID
+	t.open[c.id] = c
+	t.Wait(c, wait)
+	return c.id
+}
+
+// Wait makes an open call fall due after wait, instead of whenever it would have.
+func (t *Table) Wait(c *Call, wait time.Duration) {
+	if t.open[c.id] != c {
+		return
+	}
+	now := t.env.Now()
+	if c.due = now.Add(wait); c.place == 0 {
+		heap.Push(&t.byDue, c)
+	} else {
+		heap.Fix(&t.byDue, c.place-1)
+	}
+	t.wakeLater(now)
+	t.watchLater()
+}
+
+// Hurry makes c fall due after wait, unless it does sooner.
+func (t *Table) Hurry(c *Call, wait time.Duration) {
+	if c.place == 0 || t.env.Now().Add(wait).Before(c.due) {
+		t.Wait(c, wait)
+	}
+}
+
+// Close ends c. It may be closed already.
+func (t *Table) Close(c *Call) {
+	delete(t.open, c.id)
+	t.unschedule(c)
+}
+
+func (t *Table) unschedule(c *Call) {
+	if c.place != 0 {
+		heap.Remove(&t.byDue, c.place-1)
+	}
+}
+
+// Ask sends m to one node and calls done once: with the answer, or with nil
+// if none comes within wait or the node goes down.
+func (t *Table) Ask(node string, m *pb.Message, wait time.Duration, done func(*pb.Message)) {
+	t.env.Send(node, t.Expect(node, m, wait, done))
+}
+
+// Expect is Ask for a caller that sends the returned message itself.
+func (t *Table) Expect(node string, m *pb.Message, wait time.Duration, done func(*pb.Message)) *pb.Message {
+	c := &Call{Node: node}
+	c.Answer = func(_ protocol.Peer, answer *pb.Message) {
+		t.Close(c)
+		done(answer)
+	}
+	c.Late = func() { c.Answer(protocol.Peer{}, nil) }
+	m.Id = t.Open(c, wait)
+	return m
+}
+
+// Deliver hands an answer to its call, if that is still open.
+func (t *Table) Deliver(from protocol.Peer, m *pb.Message) {
+	if c := t.open[m.Id]; c != nil {
+		c.Answer(from, m)
+	}
+}
+
+// Changed makes late the calls that a node's coming or going bears on: those
+// that wait for it alone if it went down, and those sent to it among others either way.
+func (t *Table) Changed(node string, up bool) {
+	for _, c := range slices.Clone(t.byDue) {
+		several := c.Node == "" && (c.Among == nil || slices.Contains(c.Among, node))
+		if c.place != 0 && (several || c.Node == node && !up) {
+			t.unschedule(c)
+			c.Late()
+		}
+	}
+}
+
+func (t *Table) wakeLater(now time.Time) {
+	if len(t.byDue) == 0 || !t.wakeAt.IsZero() && !t.byDue[0].due.Before(t.wakeAt) {
+		return
+	}
+	due := t.byDue[0].due
+	t.wakeAt = due
+	t.env.After(max(due.Sub(now), minWake), func() {
+		if !t.wakeAt.Equal(due) {
+			return
+		}
+		now := t.env.Now()
+		// Each call at most once, even one that makes itself due again at once.
+		for left := len(t.byDue); left > 0 && len(t.byDue) > 0 && !t.byDue[0].due.After(now); left-- {
+			heap.Pop(&t.byDue).(*Call).Late()
+		}
+		t.wakeAt = time.Time{}
+		t.wakeLater(now)
+	})
+}
+
+func (t *Table) watchLater() {
+	if t.watching || len(t.byDue) == 0 {
+		return
+	}
+	t.watching = true
+	t.env.After(watchGap, func() {
+		for _, c := range t.byDue {
+			if c.Node != "" {
+				t.env.UpFor(c.Node)
+			}
+		}
+		t.watching = false
+		t.watchLater()
+	})
+}
+
+// dueHeap implements heap.Interface, whose methods cannot be typed.
+type dueHeap []*Call
+
+func (h dueHeap) Len() int           { return len(h) }
+func (h dueHeap) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
+
+func (h dueHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].place, h[j].place = i+1, j+1
+}
+
+func (h *dueHeap) Push(c any) {
+	*h = append(*h, c.(*Call))
+	c.(*Call).place = len(*h)
+}
+
+func (h *dueHeap) Pop() any {
+	last := len(*h) - 1
+	c := (*h)[last]
+	c.place, (*h)[last], *h = 0, nil, (*h)[:last]
+	return c
+}

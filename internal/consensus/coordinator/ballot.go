@@ -1,0 +1,230 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// Bounds on one chain of landings, which the replicas replay one after another.
+	maxChainPushes = 256
+	maxChainBytes  = 4 << 20
+	// lateVotesFor is how long a decided ballot still listens for a dissenter.
+	lateVotesFor = time.Second
+	// seekPackFor is how long a ballot goes on once a majority is known to lack its pack.
+	seekPackFor = 1500 * time.Millisecond
+)
+
+// ballot is one vote of the replicas: on a push, or on a chain of landings.
+type ballot struct {
+	*repo
+	poll   poll
+	pushes []*push
+	// before is the number of the last submission that arrived before the ballot was sent.
+	before uint64
+	cast   []castVote
+	// lender is a node that has objects which others found missing.
+	lender string
+	// packless lists the replicas that could not get a staged pack.
+	packless []protocol.Peer
+	// winner is set once a majority agrees.
+	winner *pb.Vote
+}
+
+type castVote struct {
+	by protocol.Peer
+	*pb.Vote
+}
+
+// hold has the replicas run a push whose turn has come.
+func (r *repo) hold(first *push) {
+	if !r.Env.Now().Before(first.deadline) {
+		r.finish(first, protocol.Refuse(pb.Why_BUSY, "the push waited too long for its turn"))
+		return
+	}
+	b := &ballot{repo: r, pushes: r.chain(first), before: r.arrivals}
+	pushes, packs := make([]*pb.Push, len(b.pushes)), make([][]byte, len(b.pushes))
+	for i, p := range b.pushes {
+		p.voting, pushes[i], packs[i] = true, p.Push, p.pack
+	}
+	b.poll = poll{repo: r.name, heard: b.heard, expired: b.expired, deadline: first.deadline}
+	b.poll.question = func(string) protocol.Body {
+		return &pb.Message_Run{Run: &pb.Run{
+			Position: r.state.Position, Id: r.state.Id, Pushes: pushes, Packs: packs, Lender: b.lender,
+		}}
+	}
+	r.open(&b.poll)
+}
+
+// chain returns first and, if it is a landing, the landings that wait only for it.
+func (r *repo) chain(first *push) []*push {
+	chain, size := []*push{first}, first.bytes
+	if first.Op != pb.Op_OP_LAND || len(first.Updates) != 1 {
+		return chain
+	}
+	ref := first.Updates[0].Ref
+	for p := range r.turns.behind(ref) {
+		size += p.bytes
+		if p.Op != pb.Op_OP_LAND || len(p.Updates) != 1 || p.Updates[0].Ref != ref || p.blocked > 1 ||
+			len(chain) == maxChainPushes || size > maxChainBytes {
+			break
+		}
+		chain = append(chain, p)
+	}
+	return chain
+}
+
+func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
+	vote := castVote{from, m.GetVote()}
+	if b.winner != nil {
+		b.dissent(vote)
+		if len(b.poll.inFlight) == 0 {
+			b.poll.close()
+		}
+		return true
+	}
+	// An abstention withdraws a vote too, or a replica that has found itself wrong would keep the ballot split.
+	b.cast = slices.DeleteFunc(b.cast, func(v castVote) bool { return v.by == from })
+	if m.GetRefusal().GetWhy() == pb.Why_NEED_PACKS {
+		b.lacksPack(from)
+	}
+	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
+		return false
+	}
+	b.cast = append(b.cast, vote)
+	if protocol.HasMajority(b.config, func(member *pb.Member) bool {
+		return slices.ContainsFunc(b.cast, func(v castVote) bool { return v.by.Is(member) && bytes.Equal(v.Hash, vote.Hash) })
+	}) {
+		b.decide(vote.Vote)
+		return true
+	}
+	if slices.ContainsFunc(b.cast, func(v castVote) bool { return !bytes.Equal(v.Hash, vote.Hash) }) {
+		b.split()
+		return false
+	}
+	return true
+}
+
+// lacksPack cuts the ballot short if too few can find its staged pack, as when a move
+// has left that behind. A large push's patience would keep the turn for minutes.
+func (b *ballot) lacksPack(replica protocol.Peer) {
+	if !slices.Contains(b.packless, replica) {
+		b.packless = append(b.packless, replica)
+	}
+	soon := b.Env.Now().Add(seekPackFor)
+	if soon.Before(b.poll.deadline) && !protocol.HasMajority(b.config, func(m *pb.Member) bool { return !protocol.IsAmong(m, b.packless) }) {
+		b.poll.deadline = soon
+	}
+}
+
+// split has replicas that disagree, with no majority yet, mend themselves and vote again.
+func (b *ballot) split() {
+	objectsOnly := slices.ContainsFunc(b.cast, castVote.missesObjects)
+	for _, v := range b.cast {
+		b.poll.await(v.by.Node)
+		if !objectsOnly {
+			b.Env.Send(v.by.Node, b.message(b.name, &pb.Message_Dissent{Dissent: &pb.Dissent{}}))
+		} else if !v.missesObjects() {
+			b.lender = v.by.Node
+		}
+	}
+}
+
+// missesObjects marks a vote that may differ only because replicas prune at different times.
+func (v castVote) missesObjects() bool {
+	return slices.ContainsFunc(v.Votes, func(v *pb.Voted) bool { return v.Outcome.Verdict == pb.Verdict_MISSING_OBJECT })
+}
+
+// dissent tells a replica that was outvoted.
+func (b *ballot) dissent(v castVote) {
+	if v.Vote == nil || bytes.Equal(v.Hash, b.winner.Hash) || v.missesObjects() || (castVote{Vote: b.winner}).missesObjects() {
+		return
+	}
+	outvoted.Inc()
+	b.Log.Warn("replica outvoted", "repo", b.name, "node", v.by.Node, "push", protocol.PushID(b.pushes[0].Id))
+	b.Env.Send(v.by.Node, b.message(b.name, &pb.Message_Dissent{Dissent: &pb.Dissent{Outvoted: true}}))
+}
+
+func (b *ballot) decide(winner *pb.Vote) {
+	b.winner = winner
+	for _, v := range b.cast {
+		b.dissent(v)
+	}
+	if b.poll.awaited = nil; len(b.poll.inFlight) == 0 {
+		b.poll.close()
+	}
+	b.poll.deadline = b.Env.Now().Add(lateVotesFor)
+
+	b.rejectLosers(b.pushes[0], winner.Votes[0].Outcome)
+	if slices.ContainsFunc(b.votes(), protocol.JoinsEntry) {
+		b.accepted = append(b.accepted, b)
+	} else {
+		b.conclude()
+	}
+	b.proceed()
+}
+
+// votes pairs the winning outcomes with their pushes, which a vote does not repeat.
+func (b *ballot) votes() []*pb.Voted {
+	votes := make([]*pb.Voted, len(b.pushes))
+	for i, v := range b.winner.Votes {
+		votes[i] = &pb.Voted{Push: b.pushes[i].Push, Outcome: v.Outcome, Vote: v.Vote}
+	}
+	return votes
+}
+
+// conclude answers the ballot's pushes. A landing that clashed with an earlier
+// one of its chain is told only now, when that one has committed.
+func (b *ballot) conclude() {
+	for i, p := range b.pushes {
+		b.finish(p, result(b.winner.Votes[i].Outcome, b.state.Position))
+	}
+}
+
+func (b *ballot) expired() {
+	if b.winner != nil {
+		return
+	}
+	for _, p := range b.pushes {
+		b.finish(p, protocol.Refuse(pb.Why_EXPIRED, ""))
+	}
+	b.proceed()
+}
+
+// rejectLosers answers, without running them, the waiting pushes that expect
+// other values than a majority just saw. Only those that arrived before the
+// ballot was sent qualify: for a later one, what was seen may be in the past.
+func (b *ballot) rejectLosers(ran *push, outcome *pb.Outcome) {
+	sawRefs := outcome.Verdict == pb.Verdict_ACCEPTED || len(outcome.Seen) > 0
+	if !sawRefs || ran.Op == pb.Op_OP_LAND {
+		return
+	}
+	for _, u := range ran.Updates {
+		var seen *pb.Ref
+		for p := range b.turns.behind(u.Ref) {
+			if p.arrival > b.before {
+				break
+			}
+			if seen == nil {
+				seen = valueSeen(u, outcome)
+			}
+			if p.Op != pb.Op_OP_LAND && p.Key == "" && slices.ContainsFunc(p.Updates, func(theirs *pb.Update) bool {
+				return theirs.Ref == seen.Name && !bytes.Equal(theirs.Old, seen.Id)
+			}) {
+				losers.Inc()
+				b.finish(p, result(&pb.Outcome{Verdict: pb.Verdict_STALE, Ref: seen.Name, Seen: []*pb.Ref{seen}}, b.state.Position))
+			}
+		}
+	}
+}
+
+func valueSeen(u *pb.Update, outcome *pb.Outcome) *pb.Ref {
+	if i := slices.IndexFunc(outcome.Seen, func(r *pb.Ref) bool { return r.Name == u.Ref }); i >= 0 {
+		return outcome.Seen[i]
+	}
+	return &pb.Ref{Name: u.Ref, Id: u.Old}
+}

@@ -1,0 +1,108 @@
+// Package coordinator orders a group's pushes, tallies the replicas' votes and
+// commits entries. It lives in memory, does no I/O, and treats the replica on
+// its own node as one voter like the others.
+//
+// A push walks through these files:
+//
+//	reign.go   the node has claimed the group in an epoch   (rule 1)
+//	repo.go    and settled the repository                   (rule 2)
+//	turns.go   the push waits for its references            (rule 5)
+//	ballot.go  the replicas run it and vote                 (rules 6, 7, 10)
+//	entry.go   a majority records it, and it is answered    (rules 8, 9)
+//
+// resolve.go tells what became of a push whose answer was lost (rule 11), and
+// move.go brings new members up to date (rule 15). The rules are those of
+// docs/protocol.md.
+package coordinator
+
+import (
+	"container/list"
+	"log/slog"
+
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Options is what a coordinator is made from.
+type Options struct {
+	Env  protocol.Env
+	Self string
+	Map  *protocol.Map
+	Log  *slog.Logger
+	// Moved reports, perhaps repeatedly, that the new members of a joint
+	// configuration hold everything durably. It must not block.
+	Moved func(*pb.Config)
+}
+
+// Coordinator coordinates some of a node's groups. Call it only from its Env's events.
+type Coordinator struct {
+	Options
+	calls  *call.Table
+	reigns map[uint32]*reign
+	// arrivals counts submissions, so that a round knows which came before it.
+	arrivals uint64
+	// heldBytes is the size of all unanswered submissions.
+	heldBytes int
+	// recent lists the settled repositories, last used first.
+	recent   list.List
+	sweeping bool
+	// unadopted is the id of the last entry that too few replicas could record again, as when its only pack is damaged.
+	unadopted []byte
+	moves     moves
+}
+
+// New returns a coordinator that leads nothing until it is asked to.
+func New(o Options) *Coordinator {
+	return &Coordinator{
+		Options: o, calls: call.NewTable(o.Env), reigns: map[uint32]*reign{},
+		moves: moves{joint: map[uint32]bool{}},
+	}
+}
+
+// request is a message that awaits an answer.
+type request struct {
+	from protocol.Peer
+	// via is the node that relayed it, if one did.
+	via string
+	*pb.Message
+}
+
+// Receive handles a message addressed to the coordinator.
+func (c *Coordinator) Receive(from protocol.Peer, m *pb.Message) { c.ReceiveVia("", from, m) }
+
+// ReceiveVia handles a message whose answer must go back through the node that relayed it.
+func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) {
+	req := request{from, via, m}
+	switch m.Body.(type) {
+	case *pb.Message_Lead:
+		c.lead(req)
+	case *pb.Message_Submit:
+		c.submit(req)
+	case *pb.Message_Resolve:
+		c.resolve(req)
+	case *pb.Message_Advance:
+		c.advance(req)
+	default:
+		c.calls.Deliver(from, m)
+	}
+}
+
+// Changed tells the coordinator that a node came up or went down.
+func (c *Coordinator) Changed(node string, up bool) { c.calls.Changed(node, up) }
+
+// Idle reports whether no push awaits its answer.
+func (c *Coordinator) Idle() bool { return c.heldBytes == 0 }
+
+func (c *Coordinator) answer(req request, epoch *pb.Epoch, body protocol.Body) {
+	m := protocol.AnswerTo(req.Message, body)
+	if m.Epoch = epoch; req.via == "" {
+		c.Env.Send(req.from.Node, m)
+	} else {
+		c.Env.Send(req.via, protocol.Relayed(m, req.from.Node, false))
+	}
+}
+
+func (c *Coordinator) refuse(req request, why pb.Why, detail string) {
+	c.answer(req, nil, protocol.Refuse(why, detail))
+}

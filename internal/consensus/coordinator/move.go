@@ -1,0 +1,185 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	maxMovingGroups = 64
+	// maxSecuring bounds the repositories of one group that are being copied.
+	maxSecuring = 8
+	// maxRousing bounds the claims in progress for the sake of moves.
+	maxRousing = 128
+	// securePatience ends an attempt at a move. The replica goes on copying, and the next attempt finds it further.
+	securePatience = 15 * time.Second
+	tendGap        = time.Second
+)
+
+// moves is the coordinator's work on joint configurations.
+type moves struct {
+	// joint holds this node's groups that are moving.
+	joint map[uint32]bool
+	// toRouse lists the groups to look at in this pass over them.
+	toRouse []uint32
+	rousing int
+	tending bool
+	queued  []*reign
+	running int
+}
+
+type moveState int
+
+const (
+	moveIdle moveState = iota
+	moveQueued
+	moveRunning
+	moveDone
+)
+
+// MapChanged tells the coordinator which groups have a new configuration.
+func (c *Coordinator) MapChanged(groups []uint32) {
+	for _, group := range groups {
+		config := c.Map.Config(group)
+		if c.current(group, nil); !protocol.IsJoint(config) || !slices.Contains(protocol.NodesOf(config), c.Self) {
+			delete(c.moves.joint, group)
+			continue
+		}
+		c.moves.joint[group] = true
+		c.moves.toRouse = append(c.moves.toRouse, group)
+	}
+	c.rouse()
+}
+
+// rouse sees to it that each moving group has a coordinator, even an idle
+// group. A reign in a joint configuration then does the move.
+func (c *Coordinator) rouse() {
+	m := &c.moves
+	for ; len(m.toRouse) > 0 && m.rousing < maxRousing; m.toRouse = m.toRouse[1:] {
+		config := c.Map.Config(m.toRouse[0])
+		nodes := protocol.NodesOf(config)
+		first := slices.IndexFunc(nodes, func(node string) bool { return c.Env.UpFor(node) > 0 })
+		switch g := c.current(config.Group, nil); {
+		case !protocol.IsJoint(config):
+		case g != nil && g.move == moveDone:
+			c.Moved(config)
+		case g != nil && g.leading:
+			g.queueMove()
+		case g == nil && first >= 0 && nodes[first] == c.Self:
+			m.rousing++
+			c.calls.Ask(c.Self, leadRequest(config, nil, false), claimPatience, func(answer *pb.Message) {
+				if answer.GetRefusal().GetWhy() == pb.Why_LOYAL {
+					c.Env.Send(answer.Epoch.GetNode(), leadRequest(config, answer.Epoch, false))
+				}
+				m.rousing--
+				c.rouse()
+			})
+		}
+	}
+	if !m.tending && len(m.joint) > 0 {
+		m.tending = true
+		c.Env.After(tendGap, func() {
+			if m.tending = false; len(m.toRouse) == 0 {
+				m.toRouse = slices.Sorted(maps.Keys(m.joint))
+			}
+			c.rouse()
+		})
+	}
+}
+
+func (g *reign) queueMove() {
+	if g.move == moveIdle && !slices.ContainsFunc(protocol.Additions(g.config), func(m *pb.Member) bool { return g.Env.UpFor(m.Node) == 0 }) {
+		g.move, g.moves.queued = moveQueued, append(g.moves.queued, g)
+		g.startMoves()
+	}
+}
+
+func (c *Coordinator) startMoves() {
+	for m := &c.moves; len(m.queued) > 0 && m.running < maxMovingGroups; {
+		g := m.queued[0]
+		if m.queued = m.queued[1:]; !g.ended {
+			m.running++
+			g.move = moveRunning
+			g.listRepos()
+		}
+	}
+}
+
+// leaveMove gives up the reign's place among the running moves.
+func (g *reign) leaveMove() {
+	if g.move == moveRunning {
+		g.move = moveIdle
+		g.moves.running--
+		g.startMoves()
+	}
+}
+
+// listRepos learns the group's repositories from a majority. Each of those has
+// promised this epoch, so any repository that they omit has nothing committed
+// in an earlier one, and never will.
+func (g *reign) listRepos() {
+	var answered []protocol.Peer
+	names := map[string]bool{}
+	p := g.reignPoll(&pb.Message_List{List: &pb.List{}})
+	p.heard = func(from protocol.Peer, m *pb.Message) bool {
+		if m.GetListed() == nil {
+			return false
+		}
+		for _, s := range m.GetListed().Repos {
+			names[s.Repo] = true
+		}
+		if answered = append(answered, from); protocol.IsQuorum(g.config, answered) {
+			p.close()
+			(&copying{reign: g, left: slices.Sorted(maps.Keys(names))}).more()
+		}
+		return true
+	}
+	g.open(p)
+}
+
+// copying is one attempt to have the new members hold every repository durably.
+type copying struct {
+	*reign
+	left   []string
+	active int
+	failed bool
+}
+
+func (c *copying) more() {
+	for len(c.left) > 0 && c.active < maxSecuring && !c.ended {
+		r := c.repo(c.left[0])
+		c.left, c.active = c.left[1:], c.active+1
+		r.wait(waiter{met: func() bool { return true }, done: func() { c.secure(r) }})
+	}
+	if c.active > 0 || c.ended {
+		return
+	}
+	if c.leaveMove(); !c.failed {
+		c.move = moveDone
+		c.Moved(c.config)
+	}
+}
+
+func (c *copying) secure(r *repo) {
+	done := func() {
+		c.active--
+		c.more()
+	}
+	p := &poll{
+		repo: r.name, deadline: c.Env.Now().Add(securePatience),
+		question: always(&pb.Message_Secure{Secure: &pb.Secure{Position: r.state.Position, Id: r.state.Id}}),
+		expired: func() {
+			c.failed = true
+			done()
+		},
+	}
+	c.gather(p, func(holders []protocol.Peer) bool {
+		holds := func(m *pb.Member) bool { return protocol.IsAmong(m, holders) }
+		return protocol.IsMajority(c.config.Next, holds) &&
+			!slices.ContainsFunc(protocol.Additions(c.config), func(m *pb.Member) bool { return !holds(m) })
+	}, done)
+}

@@ -1,0 +1,162 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// A lost message is rare, and a second copy of a large one is costly.
+	firstResend = 100 * time.Millisecond
+	lastResend  = 2 * time.Second
+	// An abstention usually ends within an fsync or two.
+	firstRetry = 2 * time.Millisecond
+	lastRetry  = 100 * time.Millisecond
+	// stuckAfter is the gap between resends from which a coordinator looks for an heir.
+	stuckAfter = 500 * time.Millisecond
+)
+
+// poll puts one question to every member of a group, and asks those again
+// that are silent or abstain, until it is closed or the reign ends.
+type poll struct {
+	call.Call
+	reign *reign
+	repo  string
+	// question returns what to send to a node now.
+	question func(node string) protocol.Body
+	// heard takes a member's answer, and reports whether to stop asking it.
+	heard func(from protocol.Peer, m *pb.Message) bool
+	// expired is called, with the poll closed, if it is still open at deadline.
+	expired  func()
+	deadline time.Time
+
+	awaited  []string
+	inFlight []string // The awaited nodes that have not abstained since they were asked.
+	resendAt time.Time
+	resend   time.Duration
+	retry    time.Duration
+}
+
+func always(body protocol.Body) func(string) protocol.Body {
+	return func(string) protocol.Body { return body }
+}
+
+func (g *reign) open(p *poll) {
+	p.reign, p.Among, p.awaited = g, g.nodes, slices.Clone(g.nodes)
+	p.resend, p.retry = firstResend, firstRetry
+	p.resendAt = g.Env.Now().Add(p.resend)
+	p.Answer, p.Late = p.receive, p.late
+	g.calls.Open(&p.Call, p.resend)
+	for _, node := range p.awaited {
+		p.ask(node)
+	}
+}
+
+func (p *poll) close() { p.reign.calls.Close(&p.Call) }
+
+func (p *poll) ask(node string) {
+	p.await(node)
+	if !slices.Contains(p.inFlight, node) {
+		p.inFlight = append(p.inFlight, node)
+	}
+	m := p.reign.message(p.repo, p.question(node))
+	m.Id = p.ID()
+	p.reign.Env.Send(node, m)
+}
+
+// await has node asked again at the next retry.
+func (p *poll) await(node string) {
+	if !slices.Contains(p.awaited, node) {
+		p.awaited = append(p.awaited, node)
+	}
+}
+
+func (p *poll) receive(from protocol.Peer, m *pb.Message) {
+	g := p.reign
+	switch {
+	case g.ended:
+		p.close()
+	case m.GetRefusal().GetWhy() == pb.Why_OUTDATED:
+		g.Map.Learn(m.GetRefusal().Config)
+		g.successor = m.Epoch
+		g.end(pb.Why_NOT_COORDINATOR)
+	case protocol.HasMember(g.config, from):
+		p.inFlight = without(p.inFlight, from.Node)
+		if p.heard(from, m) {
+			p.awaited = without(p.awaited, from.Node)
+		} else {
+			p.retrySoon()
+		}
+	}
+}
+
+func (p *poll) retrySoon() {
+	p.reign.calls.Hurry(&p.Call, p.retry)
+	p.retry = min(2*p.retry, lastRetry)
+}
+
+func (p *poll) late() {
+	g, now := p.reign, p.reign.Env.Now()
+	switch {
+	case !g.sound():
+		p.close()
+		return
+	case !now.Before(p.deadline):
+		p.close()
+		p.expired()
+		return
+	case !now.Before(p.resendAt):
+		p.resend = min(2*p.resend, lastResend)
+		p.resendAt, p.inFlight = now.Add(p.resend), nil
+	}
+	if p.resend > stuckAfter {
+		p.stepAside()
+	}
+	for _, node := range p.awaited {
+		if g.Env.UpFor(node) == 0 {
+			p.inFlight = without(p.inFlight, node) // Ask as soon as it is back.
+		} else if !slices.Contains(p.inFlight, node) {
+			p.ask(node)
+		}
+	}
+	g.calls.Wait(&p.Call, min(p.resendAt.Sub(now), p.deadline.Sub(now)))
+}
+
+// stepAside offers the group to a member that has answered, if this node can
+// count neither on its own disk nor on its link to a third. The others would
+// stay loyal to it, though they may be a majority without it.
+func (p *poll) stepAside() {
+	g := p.reign
+	down := func(node string) bool { return g.Env.UpFor(node) == 0 }
+	heir := slices.IndexFunc(g.nodes, func(node string) bool { return !down(node) && !slices.Contains(p.awaited, node) })
+	if heir >= 0 && slices.Contains(p.awaited, g.Self) && slices.ContainsFunc(p.awaited, down) {
+		g.Env.Send(g.nodes[heir], leadRequest(g.config, g.epoch, true))
+	}
+}
+
+// gather asks every member for a plain yes, and calls done once enough have said it.
+func (g *reign) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
+	var agreed []protocol.Peer
+	p.heard = func(from protocol.Peer, m *pb.Message) bool {
+		if m.GetDone() == nil {
+			return false
+		}
+		if agreed = append(agreed, from); enough(agreed) {
+			p.close()
+			done()
+		}
+		return true
+	}
+	g.open(p)
+}
+
+func without(nodes []string, node string) []string {
+	if i := slices.Index(nodes, node); i >= 0 {
+		return slices.Delete(nodes, i, i+1)
+	}
+	return nodes
+}

@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Bounds on unanswered pushes. A repository gets only a part of the node's, so
+// that a storm on one leaves room for its neighbours.
+const (
+	maxRepoPushes = 4096
+	maxRepoBytes  = 48 << 20
+	maxHeldBytes  = 192 << 20
+	// pushOverheadBytes stands for the bookkeeping of one push.
+	pushOverheadBytes = 2 << 10
+)
+
+// push is a submission that has not been answered.
+type push struct {
+	*pb.Push
+	pack  []byte
+	asker request
+	// arrival is the push's number among the coordinator's submissions.
+	arrival  uint64
+	deadline time.Time
+	bytes    int
+
+	// tickets are its places in the queues, and blocked counts those not yet granted.
+	tickets []ticket
+	blocked int
+	// voting is set once the push is in a ballot, and gone once it has left its queues.
+	voting, gone bool
+}
+
+func (c *Coordinator) submit(req request) {
+	g := c.leading(req, req.Epoch)
+	if g == nil {
+		return
+	}
+	s := req.GetSubmit()
+	if protocol.CompareEpochs(req.Epoch, g.epoch) != 0 || g.banned[string(s.Push.Id)] || c.Env.UpFor(c.Self) == 0 {
+		c.answer(req, g.epoch, protocol.Refuse(pb.Why_NOT_COORDINATOR, ""))
+		return
+	}
+	r, size := g.repo(req.Repo), s.SizeVT()+pushOverheadBytes
+	if len(r.pending) >= maxRepoPushes || r.pendingBytes >= maxRepoBytes || c.heldBytes >= maxHeldBytes {
+		overloads.Inc()
+		c.refuse(req, pb.Why_BUSY, "too many pushes are waiting")
+		return
+	}
+	c.arrivals++
+	p := &push{
+		Push: s.Push, pack: s.Pack, asker: req, arrival: c.arrivals, bytes: size,
+		deadline: c.Env.Now().Add(time.Duration(s.PatienceMs) * time.Millisecond),
+	}
+	r.pending[string(p.Id)] = p
+	r.pendingBytes += size
+	g.pushes++
+	c.heldBytes += size
+	r.turns.join(p)
+	r.proceed()
+}
+
+// finish answers a push and gives up its turn.
+func (r *repo) finish(p *push, answer protocol.Body) {
+	r.answer(p.asker, r.successor, answer)
+	delete(r.pending, string(p.Id))
+	r.pendingBytes -= p.bytes
+	r.pushes--
+	r.heldBytes -= p.bytes
+	r.turns.leave(p)
+}
+
+func result(outcome *pb.Outcome, position uint64) protocol.Body {
+	return &pb.Message_Result{Result: &pb.Result{Outcome: outcome, Position: position}}
+}

@@ -1,0 +1,49 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// The naive twin: a push has its turn exactly when no earlier one that is still here conflicts with it.
+func TestTurnComesWhenNoEarlierPushConflicts(t *testing.T) {
+	names := rapid.SliceOfNDistinct(rapid.StringMatching("refs/heads/[abc](/[ab])?"), 0, 3, rapid.ID)
+	rapid.Check(t, func(t *rapid.T) {
+		var queues turns
+		var present []*push
+		t.Repeat(map[string]func(*rapid.T){
+			"join": func(t *rapid.T) {
+				p := &push{Push: &pb.Push{Op: pb.Op_OP_DELETE}}
+				for _, ref := range names.Draw(t, "refs") {
+					p.Op, p.Updates = pb.Op_OP_PUSH, append(p.Updates, &pb.Update{Ref: ref})
+				}
+				queues.join(p)
+				present = append(present, p)
+			},
+			"leave": func(t *rapid.T) {
+				if len(present) > 0 {
+					i := rapid.IntRange(0, len(present)-1).Draw(t, "which")
+					queues.leave(present[i])
+					present = slices.Delete(present, i, i+1)
+				}
+			},
+			"": func(t *rapid.T) {
+				for p := queues.next(); p != nil; p = queues.next() {
+					p.voting = true
+				}
+				earlier := protocol.Footprint{}
+				for _, p := range present {
+					require.Equal(t, !earlier.Conflicts(p.Push), p.voting)
+					earlier.Add(p.Push)
+				}
+				require.Equal(t, len(present) == 0, len(queues.queues) == 0)
+			},
+		})
+	})
+}

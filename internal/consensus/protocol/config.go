@@ -1,0 +1,136 @@
+package protocol
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"quorate/internal/consensus/protocol/pb"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// IsJoint reports whether the group is moving.
+func IsJoint(c *pb.Config) bool { return len(c.GetNext()) > 0 }
+
+// HasMajority reports whether the members for which yes holds are a majority:
+// in a joint configuration, of the old members and of the new.
+func HasMajority(c *pb.Config, yes func(*pb.Member) bool) bool {
+	return IsMajority(c.GetMembers(), yes) && (!IsJoint(c) || IsMajority(c.Next, yes))
+}
+
+// IsMajority reports whether yes holds for more than half of members.
+func IsMajority(members []*pb.Member, yes func(*pb.Member) bool) bool {
+	n := 0
+	for _, m := range members {
+		if yes(m) {
+			n++
+		}
+	}
+	return 2*n > len(members)
+}
+
+// IsQuorum reports whether peers include a majority.
+func IsQuorum(c *pb.Config, peers []Peer) bool {
+	return HasMajority(c, func(m *pb.Member) bool { return IsAmong(m, peers) })
+}
+
+// Reachable reports whether a majority seems to be up. A disk that is being replaced is not, though its node is.
+func Reachable(c *pb.Config, env Env) bool {
+	return HasMajority(c, func(m *pb.Member) bool {
+		replaced := slices.ContainsFunc(c.Next, func(next *pb.Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
+		return !replaced && env.UpFor(m.Node) > 0
+	})
+}
+
+// HasMember reports whether p is an old or a new member.
+func HasMember(c *pb.Config, p Peer) bool {
+	return slices.ContainsFunc(c.GetMembers(), p.Is) || slices.ContainsFunc(c.GetNext(), p.Is)
+}
+
+// Additions returns the members that a joint configuration adds.
+func Additions(c *pb.Config) []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(c.Next), func(m *pb.Member) bool { return slices.ContainsFunc(c.Members, m.EqualVT) })
+}
+
+// Believes reports whether a peer's word on what is committed is about this lineage.
+// A disk from before a reopening has the name of a member, but another id and an older epoch.
+func Believes(c *pb.Config, p Peer, epoch *pb.Epoch) bool {
+	return c.GetLineage() == 0 || HasMember(c, p) || epoch.GetVersion() >= c.Version
+}
+
+// NodesOf returns each member's node once, the group's home first.
+func NodesOf(c *pb.Config) []string {
+	nodes := make([]string, 0, len(c.GetMembers())+1)
+	for _, members := range [][]*pb.Member{c.GetMembers(), c.GetNext()} {
+		for _, m := range members {
+			if !slices.Contains(nodes, m.Node) {
+				nodes = append(nodes, m.Node)
+			}
+		}
+	}
+	return nodes
+}
+
+// GroupOf returns the group of a repository in a cluster of that many groups.
+// A fork, named parent~anything, lives beside its parent.
+func GroupOf(repo string, groups uint32) uint32 {
+	parent, _, _ := strings.Cut(repo, "~")
+	return uint32(xxhash.Sum64String(parent) % uint64(groups))
+}
+
+// Map is a process's cache of every group's configuration. It is safe for concurrent use.
+type Map struct {
+	configs []atomic.Pointer[pb.Config]
+}
+
+// NewMap returns a map that knows no configuration yet.
+func NewMap(groups uint32) *Map { return &Map{configs: make([]atomic.Pointer[pb.Config], groups)} }
+
+// Groups returns the number of groups in the cluster.
+func (m *Map) Groups() uint32 { return uint32(len(m.configs)) }
+
+// Group returns the group of a repository.
+func (m *Map) Group(repo string) uint32 { return GroupOf(repo, m.Groups()) }
+
+// Config returns the newest known configuration of a group, or nil.
+func (m *Map) Config(group uint32) *pb.Config {
+	if group >= m.Groups() {
+		return nil
+	}
+	return m.configs[group].Load()
+}
+
+// Learn keeps c if it is newer than what the map has, and reports whether it was.
+func (m *Map) Learn(c *pb.Config) bool {
+	if c == nil || c.Group >= m.Groups() {
+		return false
+	}
+	for slot := &m.configs[c.Group]; ; {
+		old := slot.Load()
+		if old.GetVersion() >= c.Version {
+			return false
+		}
+		if slot.CompareAndSwap(old, c) {
+			return true
+		}
+	}
+}
+
+// IsAmong reports whether one of peers is the member.
+func IsAmong(m *pb.Member, peers []Peer) bool { return slices.Contains(peers, Peer{m.Node, m.Disk}) }
+
+// Shared returns, for each of node's peers, the groups that both are in, in order.
+func (m *Map) Shared(node string) map[string][]uint32 {
+	shared := map[string][]uint32{}
+	is := func(member *pb.Member) bool { return member.Node == node }
+	for group := range m.Groups() {
+		if c := m.Config(group); slices.ContainsFunc(c.GetMembers(), is) || slices.ContainsFunc(c.GetNext(), is) {
+			for _, peer := range NodesOf(c) {
+				shared[peer] = append(shared[peer], group)
+			}
+		}
+	}
+	delete(shared, node)
+	return shared
+}

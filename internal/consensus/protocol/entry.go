@@ -1,0 +1,193 @@
+package protocol
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"iter"
+	"log/slog"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Exists reports whether the repository has been created and not deleted.
+func Exists(s *pb.State) bool {
+	return s.GetMeta().GetGeneration() != 0 && s.Meta.DeletedMs == 0
+}
+
+// IsSealed reports whether the id vouches for everything else in s.
+func IsSealed(s *pb.State) bool { return s.GetPosition() == 0 || bytes.Equal(s.Id, seal(s)) }
+
+func seal(s *pb.State) []byte {
+	h := make(hasher, 0, 256)
+	return h.number(s.Position).number(s.Born).bytes(s.Body).bytes(s.Digest).message(s.Meta).sum()
+}
+
+// NextEntry returns the entry that applies pushes to s, and the state that it leads to.
+func NextEntry(s *pb.State, pushes []*pb.Voted, timeMs int64) (*pb.Entry, *pb.State) {
+	next := &pb.State{Position: s.GetPosition() + 1, Meta: s.GetMeta(), Born: s.GetBorn()}
+	digest := ParseDigest(s.GetDigest())
+	body := make(hasher, 0, 256).bytes(s.GetId()).number(uint64(timeMs))
+	for _, v := range pushes {
+		body = body.bytes(v.Vote)
+		if meta := v.Outcome.Meta; meta != nil {
+			if meta.Shelf != next.Meta.GetShelf() {
+				digest = Digest{}
+			}
+			if meta.Generation != next.Meta.GetGeneration() {
+				next.Born = next.Position
+			}
+			next.Meta = meta
+		}
+		for _, u := range AppliedUpdates(v) {
+			digest.Change(u.Ref, u.Old, u.New)
+		}
+	}
+	if next.Meta != s.GetMeta() && owesNothing(next, s, pushes) {
+		next.Meta = next.Meta.CloneVT()
+		next.Meta.Delivered = next.Position
+	}
+	next.Digest, next.Body = digest.Bytes(), body.sum()
+	next.Id = seal(next)
+	return &pb.Entry{
+		Position: next.Position, Parent: s.GetId(), Id: next.Id, Digest: next.Digest,
+		TimeMs: timeMs, Pushes: pushes,
+	}, next
+}
+
+// HasUndelivered reports whether a post-receive webhook may have events to hear.
+func HasUndelivered(s *pb.State) bool {
+	return s.GetMeta().GetSettings().GetPostReceive() != nil && Exists(s) && s.Meta.Delivered < s.Position
+}
+
+// owesNothing reports whether the entry from parent to s moves the webhook's
+// cursor past itself. A new webhook or generation starts there; and otherwise
+// each entry that raised the cursor would call for another.
+func owesNothing(s *pb.State, parent *pb.State, pushes []*pb.Voted) bool {
+	switch {
+	case !HasUndelivered(s):
+		return false
+	case s.Born == s.Position || parent.Meta.Settings.GetPostReceive() == nil:
+		return true
+	}
+	return s.Meta.Delivered == parent.Position && !slices.ContainsFunc(pushes, func(v *pb.Voted) bool { return len(AppliedUpdates(v)) > 0 })
+}
+
+// ApplyEntry returns the state that e leads to, or false if e does not follow from s.
+func ApplyEntry(s *pb.State, e *pb.Entry) (*pb.State, bool) {
+	_, next := NextEntry(s, e.Pushes, e.TimeMs)
+	return next, bytes.Equal(next.Id, e.Id)
+}
+
+// AppliedUpdates returns what the push did to references.
+func AppliedUpdates(v *pb.Voted) []*pb.Update {
+	switch {
+	case v.Outcome.Verdict != pb.Verdict_ACCEPTED:
+		return nil
+	case v.Outcome.Landed != nil:
+		return []*pb.Update{v.Outcome.Landed}
+	default:
+		return v.Push.Updates
+	}
+}
+
+// JoinsEntry reports whether the push belongs in an entry: it was accepted, or its
+// key obliges the repository to remember the rejection.
+func JoinsEntry(v *pb.Voted) bool {
+	switch v.Outcome.Verdict {
+	case pb.Verdict_ACCEPTED:
+		return true
+	case pb.Verdict_REPEATED, pb.Verdict_NO_REPOSITORY, pb.Verdict_WRONG_GENERATION, pb.Verdict_INVALID, pb.Verdict_MISSING_OBJECT:
+		return false
+	case pb.Verdict_STALE:
+		return v.Push.Key != "" && len(v.Outcome.Seen) > 0
+	default:
+		return v.Push.Key != ""
+	}
+}
+
+// RefsSetBy yields the references that e sets, in order. A deleted one has no id.
+func RefsSetBy(e *pb.Entry) iter.Seq[*pb.Ref] {
+	return func(yield func(*pb.Ref) bool) {
+		for _, v := range e.Pushes {
+			tags := v.Outcome.Tags // In the order of the updates.
+			for _, u := range AppliedUpdates(v) {
+				ref := &pb.Ref{Name: u.Ref, Id: u.New}
+				if len(tags) > 0 && tags[0].Name == u.Ref {
+					ref, tags = tags[0], tags[1:]
+				}
+				if !yield(ref) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// VoteOn hashes what a replica was asked, what it saw and what it decided. A
+// reference that the outcome does not list as seen held its expected value.
+func VoteOn(repo string, generation uint64, p *pb.Push, o *pb.Outcome) []byte {
+	h := make(hasher, 0, 512).text(repo).number(generation).message(p).number(uint64(o.Verdict)).text(o.Ref)
+	for _, refs := range [][]*pb.Ref{o.Seen, o.Tags} {
+		h = h.number(uint64(len(refs)))
+		for _, r := range refs {
+			h = h.message(r)
+		}
+	}
+	return h.message(o.Landed).message(o.Meta).number(o.FirstPosition).sum()
+}
+
+// VoteOnAll folds the votes on a run's pushes into one.
+func VoteOnAll(votes []*pb.Voted) []byte {
+	if len(votes) == 1 {
+		return votes[0].Vote
+	}
+	var h hasher
+	for _, v := range votes {
+		h = h.bytes(v.Vote)
+	}
+	return h.sum()
+}
+
+// hasher gathers fields so that no two sequences of them read alike.
+type hasher []byte
+
+// encodable is a message without maps, which is encoded in field order.
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (h hasher) number(n uint64) hasher { return binary.AppendUvarint(h, n) }
+func (h hasher) bytes(b []byte) hasher  { return append(h.number(uint64(len(b))), b...) }
+func (h hasher) text(s string) hasher   { return append(h.number(uint64(len(s))), s...) }
+
+func (h hasher) message(m encodable) hasher {
+	size := m.SizeVT()
+	h = append(h.number(uint64(size)), make([]byte, size)...)
+	_, _ = m.MarshalToSizedBufferVT(h[len(h)-size:]) // Generated code fails only for foreign message types.
+	return h
+}
+
+func (h hasher) sum() []byte {
+	sum := sha256.Sum256(h)
+	return sum[:]
+}
+
+// PushID shows a push's id in logs.
+type PushID []byte
+
+// LogValue implements slog.LogValuer.
+func (id PushID) LogValue() slog.Value { return slog.StringValue(hex.EncodeToString(id)) }
+
+// WithID returns a copy of p for one submission, made at the given time unless p has its own.
+func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
+	return &pb.Push{
+		Id: id, Op: p.Op, Pusher: p.Pusher, TimeMs: cmp.Or(p.TimeMs, at.UnixMilli()), Generation: p.Generation,
+		Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key, Meta: p.Meta, OldSettings: p.OldSettings,
+	}
+}

@@ -1,0 +1,67 @@
+package protocol
+
+import (
+	"time"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Env is all that a coordinator, replica, repairer or client knows of the
+// world, so that the simulator runs the code that ships. Each of them has an
+// Env of its own, which calls it one event at a time. No method blocks.
+type Env interface {
+	// Now measures waits and stamps entries. Safety never depends on it.
+	Now() time.Time
+	Random() uint64
+	// After calls fn as an event once d has passed.
+	After(d time.Duration, fn func())
+	// Go runs work, which may block and must not touch the caller's state,
+	// and then calls done as an event.
+	Go(work, done func())
+	// Send queues m for a process, which may be this one. It may be lost.
+	Send(to string, m *pb.Message)
+	// UpFor returns how long node has been serving and answering this process
+	// without a break, or zero if it is not. It is a guess, and may be wrong.
+	UpFor(node string) time.Duration
+}
+
+// Peer is the sender of a message. A gateway has no disk.
+type Peer struct {
+	Node string
+	Disk uint64
+}
+
+// Is reports whether p is the member m.
+func (p Peer) Is(m *pb.Member) bool { return p.Node == m.Node && p.Disk == m.Disk }
+
+// Body is the content of a message.
+type Body = pb.Body
+
+// AnswerTo returns the message that answers m with body.
+func AnswerTo(m *pb.Message, body Body) *pb.Message {
+	return &pb.Message{Id: m.Id, To: m.From, From: m.To, Group: m.Group, Body: body}
+}
+
+// AwaitsAnswer reports whether the sender of m may be waiting for an answer.
+func AwaitsAnswer(m *pb.Message) bool {
+	switch m.Body.(type) {
+	case *pb.Message_Refusal, *pb.Message_Done, *pb.Message_Standing, *pb.Message_Result, *pb.Message_Vote, *pb.Message_Reading, *pb.Message_Fenced,
+		*pb.Message_Settled, *pb.Message_Listed, *pb.Message_Pulled, *pb.Message_Mark, *pb.Message_Surveyed, *pb.Message_Publish, *pb.Message_Dissent:
+		return false
+	default:
+		return true
+	}
+}
+
+// Refuse returns the body of a refusal.
+func Refuse(why pb.Why, detail string) Body {
+	return &pb.Message_Refusal{Refusal: &pb.Refusal{Why: why, Detail: detail}}
+}
+
+// Yes is the body of a plain yes.
+var Yes Body = &pb.Message_Done{Done: &pb.Done{}}
+
+// Relayed wraps m for a relaying node to send to peer or, if forwarded, as that node's copy from peer.
+func Relayed(m *pb.Message, peer string, forwarded bool) *pb.Message {
+	return &pb.Message{Body: &pb.Message_Relay{Relay: &pb.Relay{Peer: peer, Forwarded: forwarded, Message: m}}}
+}

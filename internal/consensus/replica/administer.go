@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+func appliesToTombstone(op pb.Op) bool {
+	return op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE
+}
+
+// administer decides a push that is about the repository as a whole.
+func administer(state *pb.State, push *pb.Push) *pb.Outcome {
+	meta, asked := state.GetMeta().CloneVT(), push.Meta
+	// Taken from the time, so that a repository restored into another cluster does not repeat one.
+	nextGeneration := max(meta.GetGeneration()+1, uint64(max(push.TimeMs, 0)))
+	now := max(push.TimeMs, 1)
+	switch op := push.Op; {
+	case protocol.Exists(state) && (op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_EXPIRE):
+		return reject(pb.Verdict_EXISTS, "", "the repository exists")
+	case op == pb.Op_OP_CREATE:
+		meta = &pb.Meta{
+			Generation: nextGeneration, Shelf: nextGeneration,
+			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
+		}
+	case meta.GetShelf() == 0:
+		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
+	case op == pb.Op_OP_DELETE:
+		meta.DeletedMs = now
+	case op == pb.Op_OP_UNDELETE:
+		meta.Generation, meta.DeletedMs = nextGeneration, 0
+	case op == pb.Op_OP_EXPIRE && meta.DeletedMs > asked.GetDeletedMs():
+		return reject(pb.Verdict_DENIED, "", "the repository was deleted too recently")
+	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
+		meta = &pb.Meta{Generation: meta.Generation, DeletedMs: now}
+	case op == pb.Op_OP_PRUNE:
+		meta.PurgedMs = max(meta.PurgedMs+1, now)
+	case op == pb.Op_OP_CONFIGURE:
+		if asked.GetHead() != "" {
+			meta.Head = asked.Head
+		}
+		if asked.GetSettings() != nil {
+			meta.Settings = asked.Settings
+		}
+	case op == pb.Op_OP_DELIVERED:
+		meta.Delivered = max(meta.Delivered, asked.GetDelivered())
+	default:
+		return reject(pb.Verdict_INVALID, "", "unknown operation %d", op)
+	}
+	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}
+}

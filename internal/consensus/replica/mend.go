@@ -1,0 +1,298 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/repair"
+)
+
+const (
+	// A pull goes to a second source as well after pullHedge, as the first may have a stalled disk.
+	pullHedge, pullPatience = 200 * time.Millisecond, 2 * time.Second
+	// How far behind a replica may be and catch up by entries. It has to run
+	// landings one at a time, so it would never gain on a storm of them.
+	maxReplayedPushes, maxReplayedLandings = 200_000, 2048
+	// wantedFor is how long a repository counts as busy after a push.
+	wantedFor = time.Second
+	// stuckAfter is how long pushes may ask at one position before the replica takes it that they wait for it.
+	stuckAfter = 100 * time.Millisecond
+	// seekFor is how long a replica seeks a position that no peer can supply. It
+	// may be gone with a lost majority; if not, the next comparison names it again.
+	seekFor = time.Minute
+	// retryPause follows a round in which no source could help.
+	retryPause = 50 * time.Millisecond
+)
+
+// mending is the state of a repository's repair.
+type mending struct {
+	// unflagged is set while row.Wrong has yet to be written.
+	unflagged bool
+	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
+	needSnapshot bool
+	pulling      bool
+	nextPage     *nextPage
+	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
+	attempts  int
+	unhelpful string
+	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
+	wantedAt, wantedSince time.Time
+	checkedAt             time.Time
+}
+
+func (p *repo) want() {
+	if p.wantedAt = p.Env.Now(); p.wantedSince.IsZero() {
+		p.wantedSince = p.wantedAt
+	}
+}
+
+// nextPage is a pull that starts once due is published, so that it travels while the page before it is run.
+type nextPage struct {
+	source     string
+	after, due uint64
+}
+
+// stale reports whether the replica needs a peer's help. One that is an entry
+// or two behind on the live stream does not.
+func (p *repo) stale() bool {
+	next := p.offers[p.published()+1]
+	return p.row.Wrong || p.known.GetPosition() > p.published() && (next == nil || !next.committed)
+}
+
+// review keeps the repository in the repair queue for as long as it is stale,
+// and holds its place in the budget until what was fetched has been applied.
+func (p *repo) review() {
+	if next := p.nextPage; next != nil && p.published() >= next.due {
+		if p.nextPage = nil; !p.pulling && !p.row.Wrong && p.published() < next.after {
+			p.pull(next.source, next.after, 1)
+		}
+	}
+	stale := p.stale()
+	switch {
+	case !stale && !p.repairs.Has(p.name), p.pulling, p.busy && p.repairs.Running(p.name):
+	case !stale || !p.group.member() || p.paused() || p.busy:
+		p.repairs.Remove(p.name)
+	default:
+		p.repairs.Add(p.name, p.urgency())
+	}
+}
+
+func (p *repo) urgency() repair.Urgency {
+	nodes := protocol.NodesOf(p.Map.Config(p.group.id))
+	scarce := slices.ContainsFunc(nodes, func(node string) bool { return p.Env.UpFor(node) == 0 })
+	// With every node up, another replica may still be stale, or its disk new, full or stalled.
+	stuck := !p.wantedSince.IsZero() && p.wantedAt.Sub(p.wantedSince) >= stuckAfter
+	switch wanted := p.Env.Now().Sub(p.wantedAt) < wantedFor; {
+	case wanted && (scarce || stuck):
+		return repair.Awaited
+	case scarce:
+		return repair.Scarce
+	case wanted:
+		return repair.Busy
+	default:
+		return repair.Rest
+	}
+}
+
+// others returns the group's other nodes that are up, the likeliest source first.
+func (p *repo) others() []string {
+	nodes := slices.DeleteFunc(protocol.NodesOf(p.Map.Config(p.group.id)), func(node string) bool {
+		return node == p.Self || p.Env.UpFor(node) == 0
+	})
+	if i := slices.Index(nodes, p.source); i > 0 {
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+	}
+	return nodes
+}
+
+// mend makes one attempt at repair. The queue calls it when the budget allows.
+func (p *repo) mend() {
+	p.followLineage()
+	sources := p.others()
+	switch {
+	case p.busy || !p.stale() || !p.group.member():
+		p.repairs.Remove(p.name)
+	case len(sources) == 0:
+		p.fruitless("", 1)
+		p.repairs.Remove(p.name)
+	case (p.row.Wrong || p.needSnapshot) && p.identified(p.nextSource(sources)):
+		p.snapshot(p.nextSource(sources), len(sources))
+	default:
+		p.pull(p.nextSource(sources), p.published(), len(sources))
+	}
+}
+
+// identified reports whether a snapshot from node would be of this lineage. If that is not known, the answer to a pull tells.
+func (p *repo) identified(node string) bool {
+	return protocol.Believes(p.Map.Config(p.group.id), protocol.Peer{Node: node, Disk: p.disks[node]}, nil)
+}
+
+// nextSource moves on from one that did not help, however the list has changed since.
+func (p *repo) nextSource(sources []string) string {
+	if p.attempts == 0 {
+		return sources[0]
+	}
+	return sources[(slices.Index(sources, p.unhelpful)+1)%len(sources)]
+}
+
+func (p *repo) fruitless(source string, sources int) {
+	p.unhelpful = source
+	if p.Env.Now().Sub(p.knownAt) > seekFor {
+		p.known = nil
+	}
+	if p.attempts++; p.attempts%sources == 0 {
+		p.pause(min(time.Duration(p.attempts/sources)*retryPause, 2*time.Second))
+	}
+}
+
+func (p *repo) pull(source string, after uint64, sources int) {
+	p.pulling = true
+	pull := &pb.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited}
+	p.askSources(source, pull, func(source string, answer *pb.Message) {
+		if p.pulling = false; p.place == nil {
+			return
+		}
+		switch pulled := answer.GetPulled(); {
+		case len(pulled.GetParcels()) > 0:
+			repairs.WithLabelValues("entries").Inc()
+			p.attempts, p.needSnapshot = 0, tooFarBehind(pulled)
+			p.learn(pulled.Published.Position, pulled.Published.Id, source)
+			for _, parcel := range pulled.Parcels {
+				p.heard(&pb.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
+				if o := p.accept(parcel); o != nil {
+					o.committed = true
+				}
+			}
+			if last := after + uint64(len(pulled.Parcels)); last < pulled.Published.Position && !p.needSnapshot {
+				p.nextPage = &nextPage{source: source, after: last, due: after}
+			}
+		case answer.GetRefusal().GetWhy() == pb.Why_TRIMMED:
+			p.needSnapshot = p.published() == after
+		default:
+			p.fruitless(source, sources)
+		}
+		p.advance()
+	})
+}
+
+// askSources calls done once: with the first entries to come, or else with what the first source said.
+func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, answer *pb.Message)) {
+	var refusal *pb.Message
+	awaited := 0
+	ask := func(source string) {
+		awaited++
+		m := &pb.Message{
+			To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: p.group.id, Repo: p.name, Body: &pb.Message_Pull{Pull: pull},
+		}
+		p.calls.Ask(source, m, pullPatience, func(answer *pb.Message) {
+			if source == first {
+				refusal = answer
+			}
+			switch awaited--; {
+			case awaited < 0:
+			case len(answer.GetPulled().GetParcels()) > 0:
+				awaited = 0
+				done(source, answer)
+			case awaited == 0:
+				done(first, refusal)
+			}
+		})
+	}
+	ask(first)
+	if others := slices.DeleteFunc(p.others(), func(node string) bool { return node == first }); len(others) > 0 {
+		p.Env.After(pullHedge, func() {
+			if awaited > 0 {
+				ask(others[0])
+			}
+		})
+	}
+}
+
+// tooFarBehind estimates from the entries pulled whether a snapshot would be the quicker way through the rest.
+func tooFarBehind(pulled *pb.Pulled) bool {
+	var pushes, landings, last uint64
+	for _, parcel := range pulled.Parcels {
+		for _, v := range parcel.Entry.Pushes {
+			if pushes++; v.Push.Op == pb.Op_OP_LAND {
+				landings++
+			}
+		}
+		last = parcel.Entry.Position
+	}
+	left, page := pulled.Published.Position-last, uint64(len(pulled.Parcels))
+	return left*landings/page > maxReplayedLandings || left*pushes/page > maxReplayedPushes
+}
+
+var errUnsound = errors.New("the snapshot does not match its digest, or is behind")
+
+func (p *repo) snapshot(source string, sources int) {
+	mine := p.row
+	var state *pb.State
+	p.exclusively(func() error {
+		snapshot, err := p.Peers.Snapshot(source, p.name, mine)
+		if err != nil {
+			return err
+		}
+		if state = snapshot.State; !protocol.IsSealed(state) || !protocol.MatchesDigest(state, snapshot.Refs) || state.GetPosition() < mine.State.GetPosition() {
+			return errUnsound
+		}
+		return p.Store.Install(p.name, snapshot)
+	}, func(err error) {
+		if p.needSnapshot = false; err != nil {
+			p.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
+			p.fruitless(source, sources)
+			return
+		}
+		repairs.WithLabelValues("snapshot").Inc()
+		// Damage found during the copy of a replica that was merely behind has not been mended.
+		row := &pb.Row{State: state, Wrong: p.unflagged}
+		if state.GetPosition() == mine.State.GetPosition() {
+			row.Recorded = mine.Recorded
+			p.fruitless(source, sources)
+		} else {
+			p.attempts = 0
+		}
+		if mine.Wrong {
+			p.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
+			p.attempts, p.pausedUntil = 0, time.Time{}
+			for _, o := range p.offers {
+				o.checked, o.next = nil, nil
+			}
+		}
+		p.setRow(row)
+		p.expireOffers(p.changedAt)
+	})
+}
+
+// Learn implements repair.Replica.
+func (r *Replica) Learn(ahead *pb.Summary, source string) {
+	p := r.repo(ahead.Repo)
+	p.learn(ahead.Position, ahead.Id, source)
+	p.advance()
+}
+
+// Backlog implements repair.Replica.
+func (r *Replica) Backlog() int { return r.repairs.Len() }
+
+// Reached implements repair.Replica.
+func (r *Replica) Reached(name string, position uint64) bool {
+	p := r.repos[name]
+	return p == nil || !p.group.member() || p.row != nil && !p.row.Wrong && p.published() >= position
+}
+
+// Unsettled implements repair.Replica.
+func (r *Replica) Unsettled() map[string]uint64 {
+	targets := map[string]uint64{}
+	for _, name := range slices.AppendSeq(r.repairs.Names(), maps.Keys(r.watched)) {
+		if p := r.repos[name]; p.row == nil || p.stale() {
+			targets[name] = p.known.GetPosition()
+		} else if p.row.Recorded != nil && p.group.member() {
+			targets[name] = p.published() + 1
+		}
+	}
+	return targets
+}

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// group is the replica's promise to one group.
+type group struct {
+	*Replica
+	id uint32
+	// Work from an epoch below promised is refused. Work from promised waits
+	// until durable has caught up, which it does only after every record from
+	// earlier epochs has ended. So a new coordinator sees all such records.
+	promised, durable *pb.Epoch
+	waiting           []request
+	promising         bool
+	recording         int
+
+	// loaded holds the repositories in memory, and writes counts those that are being written or mended.
+	loaded map[string]*repo
+	writes int
+	// leaving is set while the group's data is being deleted.
+	leaving, dropping bool
+}
+
+func (r *Replica) group(id uint32) *group {
+	g := r.groups[id]
+	if g == nil {
+		g = &group{Replica: r, id: id}
+		r.groups[id] = g
+	}
+	return g
+}
+
+// obeys reports whether req may be handled now. If not, it is refused, or
+// handled again once its epoch is durably promised.
+func (g *group) obeys(req request) bool {
+	switch {
+	case protocol.CompareEpochs(req.Epoch, g.promised) < 0, req.Epoch.Version < g.Map.Config(g.id).GetVersion() && !g.member():
+		g.refuse(req, pb.Why_OUTDATED)
+	case g.leaving:
+		g.abstain(req)
+	case protocol.CompareEpochs(req.Epoch, g.durable) == 0:
+		return true
+	default:
+		g.promised = req.Epoch
+		g.waiting = g.postpone(g.waiting, req)
+		g.proceed()
+	}
+	return false
+}
+
+// proceed takes the group's next step, if nothing in progress forbids it.
+func (g *group) proceed() {
+	switch {
+	case g.promising || g.recording > 0:
+	case g.promised != g.durable:
+		g.promising = true
+		epoch := g.promised
+		g.write(func() error { return g.Store.Promise(g.id, epoch) }, func(err error) {
+			if err != nil {
+				g.failed("promise", "", err)
+				g.resume(&g.waiting, g.abstain)
+				g.left(err)
+				g.Env.After(failurePause, g.promiseAgain)
+				return
+			}
+			g.promising, g.durable = false, epoch
+			g.resume(&g.waiting, g.redeliver)
+			g.proceed()
+		})
+	case g.leaving && !g.dropping && g.writes == 0:
+		g.drop()
+	}
+}
+
+// promiseAgain ends the pause after a promise that could not be written.
+func (g *group) promiseAgain() {
+	if g.promising = false; len(g.waiting) > 0 || g.leaving {
+		g.proceed()
+	}
+}
+
+// canvass says whether the replica would welcome a new coordinator.
+func (g *group) canvass(req request) {
+	present := g.promised.GetNode()
+	switch {
+	case req.Epoch.Version < g.promised.GetVersion():
+		g.refuse(req, pb.Why_OUTDATED)
+	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node && g.Env.UpFor(present) > 0:
+		g.refuse(req, pb.Why_LOYAL)
+	default:
+		g.answer(req, protocol.Yes)
+	}
+}
+
+func (g *group) list(req request) {
+	work(g.Replica, func() ([]*pb.Summary, error) { return g.Store.List(g.id) }, func(repos []*pb.Summary, err error) {
+		if err != nil {
+			g.failed("list", "", err)
+			g.abstain(req)
+			return
+		}
+		g.answer(req, &pb.Message_Listed{Listed: &pb.Listed{Repos: repos}})
+	})
+}
+
+// settle tells a new coordinator what is published and recorded. A replica
+// that is stale answers too, and one that has lost a pack still names the entry.
+func (p *repo) settle(req request) {
+	settled := &pb.Settled{Row: p.row}
+	answer := func() { p.answer(req, &pb.Message_Settled{Settled: settled}) }
+	if p.row.Recorded == nil {
+		answer()
+		return
+	}
+	look(p, func(v View) ([][]byte, error) { return packsOf(v, settled.Row.Recorded.Entry, nil) }, func(packs [][]byte, _ error) {
+		settled.Packs = packs
+		answer()
+	})
+}
+
+// secure answers once the replica holds a committed position durably.
+func (p *repo) secure(req request, s *pb.Secure) {
+	p.learn(s.Position, s.Id, req.from.Node)
+	p.awaitFor(req, s.Position, func() {
+		p.write(p.Store.Sync, func(err error) {
+			if err != nil {
+				p.abstain(req)
+			} else {
+				p.answer(req, protocol.Yes)
+			}
+		})
+	})
+}
+
+// member reports whether the replica should hold the group. A promise newer
+// than the map comes from a coordinator that knows better.
+func (g *group) member() bool {
+	config := g.Map.Config(g.id)
+	return !g.leaving && (g.promised.GetVersion() > config.GetVersion() || slices.Contains(protocol.NodesOf(config), g.Self))
+}
+
+// Leave deletes a group's data if the node is no longer a member. It first
+// promises the version that removed it, so that it never tells anyone with an
+// older map that the repositories do not exist. Holds says whether the store
+// has published anything of the group. It reports whether nothing is left.
+func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
+	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && len(g.loaded) == 0) {
+		return g == nil || !g.leaving
+	}
+	if g := r.group(id); !g.leaving && !g.member() {
+		g.leaving = true
+		g.promised = protocol.MaxEpoch(g.promised, &pb.Epoch{Version: r.Map.Config(id).Version})
+		g.proceed()
+	}
+	return false
+}
+
+func (g *group) drop() {
+	g.dropping = true
+	g.write(func() error { return g.Store.Drop(g.id) }, func(err error) {
+		if err != nil {
+			g.failed("drop", "", err)
+		}
+		for _, name := range slices.Sorted(maps.Keys(g.loaded)) {
+			g.loaded[name].evict()
+		}
+		g.left(err)
+	})
+}
+
+// left ends an attempt to leave, if there is one, and has another follow if it failed.
+func (g *group) left(err error) {
+	if g.leaving && err != nil {
+		g.Env.After(failurePause, func() { g.Leave(g.id, true) })
+	}
+	g.leaving, g.dropping = false, false
+}

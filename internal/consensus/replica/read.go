@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+const (
+	// maxReads bounds the reads being served.
+	maxReads = 1024
+	// A listing or a page of entries beyond these does not go in a message.
+	maxListedRefs   = 8192
+	maxDeltaEntries = 4096
+	maxPageBytes    = 4 << 20
+)
+
+// probe says how far the replica has published and recorded. Without a rider it
+// answers from memory, so a stale replica and one with a stalled or full disk can too.
+func (p *repo) probe(req request, probe *pb.Probe) {
+	answer := func(reading *pb.Reading) {
+		if probe.MapVersion < p.group.promised.GetVersion() {
+			p.refuse(req, pb.Why_OUTDATED)
+			return
+		}
+		p.answer(req, &pb.Message_Standing{Standing: &pb.Standing{
+			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(), Reading: reading,
+		}})
+	}
+	switch {
+	case probe.Min > 0:
+		p.await(waiter{position: probe.Min, done: func(bool) { answer(nil) }})
+	case probe.Rider == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
+		answer(nil)
+	default:
+		p.serve(probe.Rider, func(reading *pb.Reading, _ pb.Why) {
+			if p.place == nil { // The node has left the group meanwhile, and row says nothing.
+				p.abstain(req)
+			} else {
+				answer(reading)
+			}
+		})
+	}
+}
+
+func (p *repo) read(req request, read *pb.Read) {
+	answer := func(reading *pb.Reading, why pb.Why) {
+		if reading == nil {
+			p.refuse(req, why)
+		} else {
+			p.answer(req, &pb.Message_Reading{Reading: reading})
+		}
+	}
+	if read.GetInspect() != nil {
+		answer(&pb.Reading{State: p.row.State, Stale: p.stale()}, pb.Why_WHY_NONE)
+		return
+	}
+	p.awaitFor(req, read.Min, func() { p.serve(read, answer) })
+}
+
+// serve gives done a sound replica's answer to read, or why there is none.
+func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
+	unchanged := read.GetRefs() != nil && protocol.Exists(p.row.State) && read.GetRefs().Have == p.published()
+	switch {
+	case read.What == nil || unchanged:
+		done(&pb.Reading{State: p.row.State, Delta: unchanged}, pb.Why_WHY_NONE)
+		return
+	case p.reads >= maxReads:
+		done(nil, pb.Why_BUSY)
+		return
+	}
+	p.reads++
+	look(p, func(v View) (*pb.Reading, error) { return serveFrom(v, read) }, func(reading *pb.Reading, err error) {
+		switch p.reads--; {
+		case errors.Is(err, ErrTrimmed):
+			done(nil, pb.Why_TRIMMED)
+		case err != nil || p.row.Wrong:
+			p.trialFailed(err)
+			done(nil, pb.Why_ABSTAIN)
+		default:
+			done(reading, pb.Why_WHY_NONE)
+		}
+	})
+}
+
+// serveFrom answers a read from one snapshot.
+func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
+	r := &pb.Reading{State: v.Row().State}
+	if v.Row().Wrong || r.State.GetPosition() < read.Min {
+		return nil, errWrong
+	}
+	var err error
+	switch what := read.What.(type) {
+	case *pb.Read_Refs:
+		if r.Refs, r.Delta = changesSince(v, what.Refs.Have); !r.Delta {
+			r.Refs, r.Large, err = listing(v)
+		}
+	case *pb.Read_Entries:
+		r.Entries, err = page(v, what.Entries.After, int(what.Entries.Limit))
+	case *pb.Read_Find:
+		r.Found, err = find(v, what.Find)
+	case *pb.Read_Ancestors:
+		r.Ancestors, err = v.Ancestors(what.Ancestors.Branch)
+	case *pb.Read_Fetch:
+		if protocol.Exists(r.State) {
+			if r.Fetched, err = v.Fetch(what.Fetch); errors.Is(err, git.ErrLarge) {
+				r.Large, err = true, nil
+			}
+		}
+	}
+	return r, err
+}
+
+// changesSince returns the references set after a position, if that is cheaper than listing all.
+func changesSince(v View, have uint64) (refs []*pb.Ref, ok bool) {
+	state := v.Row().State
+	if !protocol.Exists(state) || have < state.Born || have > state.Position || state.Position-have > maxDeltaEntries {
+		return nil, false
+	}
+	if have == state.Position {
+		return nil, true
+	}
+	err := v.Entries(have, func(e *pb.Entry) bool {
+		for ref := range protocol.RefsSetBy(e) {
+			refs = append(refs, ref)
+		}
+		return len(refs) <= maxListedRefs
+	})
+	return refs, err == nil && len(refs) <= maxListedRefs
+}
+
+func listing(v View) (refs []*pb.Ref, large bool, err error) {
+	if !protocol.Exists(v.Row().State) {
+		return nil, false, nil
+	}
+	err = v.Refs("", func(ref *pb.Ref) bool {
+		refs = append(refs, ref)
+		return len(refs) <= maxListedRefs
+	})
+	switch {
+	case len(refs) > maxListedRefs:
+		return nil, true, err
+	case err == nil && !protocol.MatchesDigest(v.Row().State, refs):
+		return nil, false, errDigest
+	}
+	return refs, false, err
+}
+
+var errDigest = fmt.Errorf("%w: the references do not match their digest", git.ErrDamaged)
+
+func page(v View, after uint64, limit int) (entries []*pb.Entry, err error) {
+	if after >= v.Row().State.GetPosition() {
+		return nil, nil
+	}
+	size := 0
+	err = v.Entries(after, func(e *pb.Entry) bool {
+		entries, size = append(entries, e), size+e.SizeVT()
+		return len(entries) < limit && size < maxPageBytes
+	})
+	return entries, err
+}
+
+func find(v View, asked *pb.FindPush) (found *pb.Result, err error) {
+	if asked.Since >= v.Row().State.GetPosition() {
+		return nil, nil
+	}
+	err = v.Entries(asked.Since, func(e *pb.Entry) bool {
+		for _, voted := range e.Pushes {
+			if bytes.Equal(voted.Push.Id, asked.Id) {
+				found = &pb.Result{Outcome: voted.Outcome, Position: e.Position}
+			}
+		}
+		return found == nil
+	})
+	return found, err
+}

@@ -1,0 +1,231 @@
+// Package replica is one node's copies of its repositories: it promises,
+// votes, records, publishes and serves. Its decisions do no I/O. They hand
+// work on the Store to the Env, and go on when that is done.
+//
+//	promise.go  which epoch the replica obeys           (rules 1, 2, 15)
+//	vote.go     a run, and the vote on it               (rule 6)
+//	judge.go    what a run decides
+//	stream.go   entries, recorded and published in order (rules 8, 9)
+//	replay.go   entries whose runs it missed
+//	read.go     positions and reads                     (rule 12)
+//	mend.go     catching up, and snapshots              (rules 13, 14)
+//	source.go   serving a peer that catches up          (rule 13)
+//	wrong.go    being outvoted or found damaged         (rules 7, 13)
+//
+// The rules are those of docs/protocol.md.
+package replica
+
+import (
+	"container/list"
+	"log/slog"
+
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/repair"
+)
+
+// maxHeldBytes bounds the packs, entries and requests that wait in memory, as
+// they do when the disk stalls. Beyond it the replica abstains, and catches up later.
+const maxHeldBytes = 192 << 20
+
+// requestOverheadBytes stands for the bookkeeping of one request.
+const requestOverheadBytes = 1 << 10
+
+// Options is what a replica is made from.
+type Options struct {
+	Env   protocol.Env
+	Self  string
+	Map   *protocol.Map
+	Log   *slog.Logger
+	Store Store
+	Peers Peers
+	// Promises and Unfinished are what the store held when it opened: each
+	// group's promise, and the repositories with a recorded entry or the wrong flag.
+	Promises   map[uint32]*pb.Epoch
+	Unfinished []string
+	// Gauge is told how long records take, and paces repair.
+	Gauge *repair.Gauge
+	// Advance asks the group's coordinator to commit up to a position. It must not block.
+	Advance func(repo string, position uint64)
+	// Damaged says that the disk as a whole cannot be trusted. It must not block.
+	Damaged func(error)
+}
+
+// Replica is a node's voter. Call it only from its Env's events.
+type Replica struct {
+	Options
+	calls  *call.Table
+	groups map[uint32]*group
+	repos  map[string]*repo
+	// recent lists the repositories in memory, last used first.
+	recent list.List
+	// watched holds the repositories with something that may need a timeout.
+	watched  map[string]*repo
+	sweeping bool
+	evicting bool
+	repairs  *repair.Queue
+	// disks has the disk that each node last spoke from, if that was about a reopened group.
+	disks map[string]uint64
+
+	heldBytes int
+	// reads and pulls count those being served.
+	reads, pulls int
+}
+
+// New returns a replica, which starts to finish what its store left unfinished.
+func New(o Options) *Replica {
+	r := &Replica{
+		Options: o, calls: call.NewTable(o.Env),
+		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{}, disks: map[string]uint64{},
+	}
+	r.repairs = repair.NewQueue(o.Env, o.Gauge, func(name string) { r.repos[name].mend() })
+	for id, epoch := range o.Promises {
+		r.groups[id] = &group{Replica: r, id: id, promised: epoch, durable: epoch}
+	}
+	for _, name := range o.Unfinished {
+		r.repo(name).watch()
+	}
+	return r
+}
+
+// request is a message that awaits an answer.
+type request struct {
+	from protocol.Peer
+	*pb.Message
+}
+
+func (req request) bytes() int { return req.SizeVT() + requestOverheadBytes }
+
+// Receive handles a message addressed to the replica.
+func (r *Replica) Receive(from protocol.Peer, m *pb.Message) {
+	req := request{from, m}
+	if r.Map.Config(m.Group).GetLineage() > 0 {
+		r.disks[from.Node] = from.Disk
+	}
+	switch m.Body.(type) {
+	case *pb.Message_Pulled, *pb.Message_Refusal:
+		if r.believes(req) {
+			r.calls.Deliver(from, m)
+		}
+	case *pb.Message_Canvass:
+		r.group(m.Group).canvass(req)
+	case *pb.Message_Claim:
+		r.Map.Learn(m.GetClaim().Config)
+		if r.group(m.Group).obeys(req) {
+			r.answer(req, protocol.Yes)
+		}
+	case *pb.Message_List:
+		if g := r.group(m.Group); g.obeys(req) {
+			g.list(req)
+		}
+	default:
+		r.repo(m.Repo).receive(req)
+	}
+}
+
+func (p *repo) receive(req request) {
+	if p.row == nil {
+		p.inbox = p.postpone(p.inbox, req)
+		return
+	}
+	switch body := req.Body.(type) {
+	case *pb.Message_Probe:
+		p.probe(req, body.Probe)
+	case *pb.Message_Read:
+		p.read(req, body.Read)
+	case *pb.Message_Pull:
+		p.servePull(req, body.Pull)
+	case *pb.Message_Publish:
+		if p.believes(req) {
+			p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
+		}
+	case *pb.Message_Dissent:
+		if p.believes(req) {
+			p.dissent(body.Dissent)
+		}
+	default:
+		if p.group.obeys(req) {
+			p.obey(req)
+		}
+	}
+	p.advance()
+}
+
+func (r *Replica) believes(req request) bool {
+	return protocol.Believes(r.Map.Config(req.Group), req.from, req.Epoch)
+}
+
+// obey handles a request from the promised epoch.
+func (p *repo) obey(req request) {
+	switch body := req.Body.(type) {
+	case *pb.Message_Settle:
+		p.settle(req)
+	case *pb.Message_Run:
+		p.vote(req, body.Run)
+	case *pb.Message_Record:
+		p.offer(req, body.Record.Parcel)
+	case *pb.Message_Secure:
+		p.secure(req, body.Secure)
+	}
+}
+
+// Changed tells the replica that a node came up or went down.
+func (r *Replica) Changed(node string, up bool) { r.calls.Changed(node, up) }
+
+// Idle reports whether the replica holds nothing for later, and has no read or repair in progress.
+func (r *Replica) Idle() bool { return r.heldBytes == 0 && r.reads+r.pulls+r.repairs.Len() == 0 }
+
+// postpone adds req to a list for later, if there is room.
+func (r *Replica) postpone(later []request, req request) []request {
+	if r.heldBytes >= maxHeldBytes {
+		r.abstain(req)
+		return later
+	}
+	r.heldBytes += req.bytes()
+	return append(later, req)
+}
+
+// resume passes postponed requests to handle.
+func (r *Replica) resume(later *[]request, handle func(request)) {
+	requests := *later
+	*later = nil
+	for _, req := range requests {
+		r.heldBytes -= req.bytes()
+		handle(req)
+	}
+}
+
+func (r *Replica) redeliver(req request) { r.Receive(req.from, req.Message) }
+
+func (r *Replica) answer(req request, body protocol.Body) {
+	m := protocol.AnswerTo(req.Message, body)
+	m.Epoch = r.group(req.Group).promised
+	r.Env.Send(req.from.Node, m)
+}
+
+func (r *Replica) refuse(req request, why pb.Why) {
+	if req.Id == 0 { // Nobody waits for an answer.
+		return
+	}
+	refusal := &pb.Refusal{Why: why}
+	if why == pb.Why_OUTDATED {
+		refusal.Config = r.Map.Config(req.Group)
+	}
+	r.answer(req, &pb.Message_Refusal{Refusal: refusal})
+}
+
+func (r *Replica) abstain(req request) { r.refuse(req, pb.Why_ABSTAIN) }
+
+// work runs fn away from the events, and passes its results to done as one.
+func work[T any](r *Replica, fn func() (T, error), done func(T, error)) {
+	var value T
+	var err error
+	r.Env.Go(func() { value, err = fn() }, func() { done(value, err) })
+}
+
+// write is work that has only an error to give.
+func (r *Replica) write(fn func() error, done func(error)) {
+	var err error
+	r.Env.Go(func() { err = fn() }, func() { done(err) })
+}

@@ -1,0 +1,281 @@
+package replica
+
+import (
+	"container/list"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+const (
+	sweepGap = 50 * time.Millisecond
+	// waitFor bounds a wait for a position. Whoever still cares asks again.
+	waitFor = 3 * time.Second
+	// lingerFor is how long an entry stays recorded before the replica asks what became of it.
+	lingerFor = time.Second
+	// failurePause spaces attempts on a disk that fails.
+	failurePause = 250 * time.Millisecond
+
+	// An idle repository is forgotten, at the price of reading its row again.
+	idleFor   = time.Minute
+	maxRecent = 50_000
+	evictGap  = time.Second
+)
+
+// repo is one repository while it is in use.
+type repo struct {
+	*Replica
+	name  string
+	group *group
+	// row is what the store holds, leaving out a write in progress. It is nil
+	// until it has been read, and requests wait in inbox. It is replaced, never changed.
+	row   *pb.Row
+	inbox []request
+
+	// known is the highest position known to be committed, and source a node that said so at knownAt.
+	known   *pb.Publish
+	source  string
+	knownAt time.Time
+	// lineage is the one in which known, offers and runs were heard of.
+	lineage uint64
+	// offers holds entries past the published position, by position.
+	offers map[uint64]*offer
+	// runs holds runs by the id of each of their pushes.
+	runs     map[string]*run
+	runBytes int
+	waiters  []waiter
+	// busy is set while the one write, replay or copy is in progress.
+	busy bool
+	// pausedUntil holds back the next of those after a failure.
+	pausedUntil time.Time
+	// changedAt is when row last changed, or the replica last asked about its recorded entry.
+	changedAt time.Time
+	mending
+
+	usedAt time.Time
+	place  *list.Element // Nil once the repository is forgotten.
+}
+
+// waiter waits for the replica to be sound and to have published a position.
+type waiter struct {
+	position uint64
+	since    time.Time
+	// committed is set if the position is known to exist.
+	committed bool
+	done      func(reached bool)
+}
+
+func (r *Replica) repo(name string) *repo {
+	p := r.repos[name]
+	if p == nil {
+		p = &repo{Replica: r, name: name, group: r.group(r.Map.Group(name))}
+		p.place = r.recent.PushFront(p)
+		r.repos[name] = p
+		if p.group.loaded == nil {
+			p.group.loaded = map[string]*repo{}
+		}
+		p.group.loaded[name] = p
+		r.evictLater()
+		p.load()
+	}
+	r.recent.MoveToFront(p.place)
+	p.usedAt = r.Env.Now()
+	p.followLineage()
+	return p
+}
+
+// followLineage has the survivor of a reopened group forget the commits that were lost with the others.
+func (p *repo) followLineage() {
+	if lineage := p.Map.Config(p.group.id).GetLineage(); lineage != p.lineage {
+		p.lineage, p.known = lineage, nil
+		p.discardAll()
+	}
+}
+
+func (p *repo) load() {
+	work(p.Replica, func() (*pb.Row, error) { return p.Store.Row(p.name) }, func(row *pb.Row, err error) {
+		if err == nil && !protocol.IsSealed(row.State) {
+			// The replica cannot say truthfully what it once acknowledged.
+			err = errors.New("the stored state of " + p.name + " does not match its id")
+			p.Damaged(err)
+		}
+		switch {
+		case err != nil:
+			p.failed("load", "", err)
+			p.evict()
+		case p.place != nil:
+			p.setRow(row)
+			p.heard(p.known)
+			p.resume(&p.inbox, p.receive)
+			p.advance()
+		}
+	})
+}
+
+func (p *repo) published() uint64 { return p.row.GetState().GetPosition() }
+
+// setRow takes note of a finished write, and wakes those who waited for it.
+func (p *repo) setRow(row *pb.Row) {
+	p.row, p.changedAt = row, p.Env.Now()
+	if row.Recorded != nil {
+		p.watch()
+	}
+	if !row.Wrong {
+		p.release(true, func(w waiter) bool { return w.position <= p.published() })
+	}
+}
+
+// release ends the waits that match.
+func (p *repo) release(reached bool, match func(waiter) bool) {
+	var ended []waiter
+	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
+		if !match(w) {
+			return false
+		}
+		ended = append(ended, w)
+		return true
+	})
+	for _, w := range ended {
+		p.heldBytes -= requestOverheadBytes
+		w.done(reached)
+	}
+}
+
+func (p *repo) await(w waiter) {
+	switch {
+	case p.row != nil && !p.row.Wrong && p.published() >= w.position:
+		w.done(true)
+	case p.row.GetWrong() || p.heldBytes >= maxHeldBytes:
+		w.done(false)
+	default:
+		w.since = p.Env.Now()
+		p.waiters = append(p.waiters, w)
+		p.heldBytes += requestOverheadBytes
+		p.watch()
+	}
+}
+
+// awaitFor calls serve once a committed position is reached, or else abstains from req.
+func (p *repo) awaitFor(req request, position uint64, serve func()) {
+	p.await(waiter{position: position, committed: true, done: func(reached bool) {
+		if reached {
+			serve()
+		} else {
+			p.abstain(req)
+		}
+	}})
+}
+
+// Await calls done once the replica is sound and has published a committed
+// position of a repository, or with false if that does not happen soon.
+func (r *Replica) Await(name string, position uint64, done func(reached bool)) {
+	r.repo(name).await(waiter{position: position, committed: true, done: done})
+}
+
+// look runs fn on a view of the repository, away from the events.
+func look[T any](p *repo, fn func(View) (T, error), done func(T, error)) {
+	work(p.Replica, func() (value T, err error) {
+		view, err := p.Store.View(p.name)
+		if err != nil {
+			return value, err
+		}
+		defer view.Close()
+		return fn(view)
+	}, func(value T, err error) {
+		if errors.Is(err, git.ErrDamaged) {
+			p.markWrong(err.Error())
+		}
+		done(value, err)
+	})
+}
+
+func (r *Replica) failed(step, repo string, err error) {
+	failures.WithLabelValues(step).Inc()
+	failureLog.Do(func() { r.Log.Error("the replica could not "+step, "repo", repo, "error", err) })
+}
+
+func (p *repo) watch() {
+	p.watched[p.name] = p
+	p.sweepLater()
+}
+
+func (r *Replica) sweepLater() {
+	if r.sweeping || len(r.watched) == 0 {
+		return
+	}
+	r.sweeping = true
+	r.Env.After(sweepGap, func() {
+		now := r.Env.Now()
+		for _, name := range slices.Sorted(maps.Keys(r.watched)) {
+			if p := r.watched[name]; p != nil && p.row != nil && !p.sweep(now) {
+				delete(r.watched, name)
+			}
+		}
+		r.sweeping = false
+		r.sweepLater()
+	})
+}
+
+// sweep ends what has waited too long, and reports whether anything still waits.
+func (p *repo) sweep(now time.Time) bool {
+	p.release(false, func(w waiter) bool { return now.Sub(w.since) > waitFor })
+	for _, w := range p.waiters {
+		if w.committed && now.Sub(w.since) >= sweepGap {
+			p.learn(w.position, nil, "") // The word to publish was lost.
+		}
+	}
+	p.expireRuns(now)
+	p.expireOffers(now)
+	lingers := p.row.Recorded != nil && p.group.member()
+	if lingers && !p.busy && now.Sub(p.changedAt) > lingerFor {
+		p.changedAt = now
+		p.Advance(p.name, p.published()+1)
+	}
+	p.advance()
+	return lingers || len(p.waiters)+len(p.runs)+len(p.offers) > 0 || now.Before(p.pausedUntil)
+}
+
+func (r *Replica) evictLater() {
+	if r.evicting || r.recent.Len() == 0 {
+		return
+	}
+	r.evicting = true
+	r.Env.After(evictGap, func() {
+		now := r.Env.Now()
+		for range r.recent.Len() {
+			p := r.recent.Back().Value.(*repo)
+			if now.Sub(p.usedAt) < idleFor && r.recent.Len() <= maxRecent {
+				break
+			}
+			if p.row == nil || p.busy || r.watched[p.name] != nil || r.repairs.Has(p.name) {
+				r.recent.MoveToFront(p.place)
+			} else {
+				p.evict()
+			}
+		}
+		r.evicting = false
+		r.evictLater()
+	})
+}
+
+func (p *repo) evict() {
+	if p.place == nil {
+		return
+	}
+	p.recent.Remove(p.place)
+	p.place = nil
+	if delete(p.group.loaded, p.name); len(p.group.loaded) == 0 {
+		p.group.loaded = nil // An idle group costs no memory.
+	}
+	delete(p.repos, p.name)
+	delete(p.watched, p.name)
+	p.repairs.Remove(p.name)
+	p.resume(&p.inbox, p.abstain)
+	p.release(false, func(waiter) bool { return true })
+	p.discardAll()
+}

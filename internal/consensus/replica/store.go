@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"errors"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Store is a replica's disk. It makes no decision of the protocol. Every
+// method may block and is safe for concurrent use, but the replica never has
+// two writes to one repository in progress. Nobody changes a message after
+// passing or receiving it, so both sides may keep them.
+//
+// Each write is atomic, and a crash keeps a prefix of the writes in the order
+// in which they returned. A durable write is on disk when it returns, with
+// all that returned before it began, and has raised the disk's write count.
+// A write that returns an error has not happened, though a crash may yet bring a durable one about.
+// An error that wraps git.ErrDamaged shows that one repository's data is unsound.
+type Store interface {
+	// Promise durably sets a group's promise.
+	Promise(group uint32, epoch *pb.Epoch) error
+	// Record durably sets the recorded entry, with its packs. Its objects stay
+	// invisible, and what they rely on is not pruned. Checked has one item a
+	// push, nil where the push brings and needs no objects.
+	Record(repo string, recorded *pb.Recorded, checked []Checked) error
+	// Publish applies the entry that leads to state: its references, its
+	// objects and the history. It drops the recorded entry, which may be
+	// another or none. It need not be durable. For some minutes View.Pack can
+	// still return the entry's packs.
+	Publish(repo string, state *pb.State, entry *pb.Entry, checked []Checked) error
+	// Install durably replaces the published state, whose objects Peers.Snapshot
+	// has brought, and clears the wrong flag. What a wrong replica held is set
+	// aside. The recorded entry stays only if the position does.
+	Install(repo string, snapshot *pb.Snapshot) error
+	// MarkWrong durably sets the wrong flag.
+	MarkWrong(repo string) error
+	// Sync is an empty durable write.
+	Sync() error
+	// Drop durably destroys every repository of a group. The promise stays.
+	Drop(group uint32) error
+
+	// Row returns a repository's row; for a name never used, an empty one.
+	Row(repo string) (*pb.Row, error)
+	// List returns every repository of a group that has a row, in order of name.
+	List(group uint32) ([]*pb.Summary, error)
+	// View returns one repository as it is now, whatever is written later.
+	View(repo string) (View, error)
+}
+
+// View is a snapshot of one repository, for one goroutine at a time.
+type View interface {
+	Row() *pb.Row
+	// Ref returns a reference's value, or nil.
+	Ref(name string) ([]byte, error)
+	// Refs calls each in order of name until it returns false.
+	Refs(prefix string, each func(*pb.Ref) bool) error
+	// Entries calls each for the published entries past after, in order, until
+	// it returns false. It returns ErrTrimmed if the first of them is gone.
+	Entries(after uint64, each func(*pb.Entry) bool) error
+	// Keyed returns the newest published push with that key and its position, or nil.
+	Keyed(key string) (*pb.Voted, uint64, error)
+	// Pack returns the inline pack of a push in the recorded or a published
+	// entry at position, or ErrNoPack.
+	Pack(position uint64, push *pb.Push) ([]byte, error)
+	// Check takes in a push's objects without making them visible: none, the
+	// inline pack, or the staged one (ErrNoPack if that is not here). Each must
+	// pass the push's rules, and all that they refer to must be published, in
+	// the pack, or in earlier: the accepted push before this one in the run or
+	// entry, and so on back. Nil if there is none.
+	Check(push *pb.Push, pack []byte, earlier Checked) (Checked, error)
+	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
+	Expect(pushes []*pb.Push, packs [][]byte)
+	// Fetch answers a small fetch from published objects, or returns git.ErrLarge.
+	Fetch(*pb.Fetch) (*pb.Fetched, error)
+	// Ancestors returns commits at growing distances behind a branch's tip, if it has one.
+	Ancestors(branch string) ([][]byte, error)
+	Close()
+}
+
+// Checked is a push's objects, on top of what they may refer to. Its methods
+// work until the view closes; Record and Publish accept it later too. It needs
+// no release. Errors are a *git.Rejection, a *git.Missing or a fault of this replica.
+type Checked interface {
+	// Target describes an object that a reference is to name.
+	Target(id []byte) (isCommit bool, peeled []byte, err error)
+	// Reaches reports whether ancestor is the commit tip or one of its ancestors.
+	Reaches(tip, ancestor []byte) (bool, error)
+	// Land replays on tip the commits of the push that tip does not reach, adds
+	// the objects that this makes, and returns the new tip.
+	Land(tip []byte) ([]byte, error)
+	// Bytes estimates the memory held.
+	Bytes() int
+}
+
+// Peers copies what is too large for a message from another node into the
+// store. Every method blocks, and gives up if the peer stops answering.
+type Peers interface {
+	// CopyPack stages here a pack that node has staged.
+	CopyPack(node, repo string, push *pb.Push) error
+	// Borrow stores those objects that node has published, with all that they refer to.
+	Borrow(node, repo string, shelf uint64, ids [][]byte) error
+	// Snapshot returns node's state, if that is sound and not behind mine, with
+	// the entries past my position. Every object that it reaches is then here,
+	// durably. If mine is wrong, objects already here are checked, not trusted.
+	Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error)
+}
+
+var (
+	// ErrTrimmed says that history does not reach back that far.
+	ErrTrimmed = errors.New("history does not reach that position")
+	// ErrNoPack says that the store does not have a push's pack.
+	ErrNoPack = errors.New("pack is not here")
+	// ErrRecheck says that Record or Publish found objects pruned since the check.
+	ErrRecheck = errors.New("objects changed since the check")
+)

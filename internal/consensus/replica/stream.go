@@ -1,0 +1,286 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+// Proposals from the coordinator and entries pulled from a peer form one
+// stream, which advance takes in order. An entry known to be committed is
+// published without an fsync of its own, so a replica that lags gains on the
+// others, and rejoins a repository that never goes quiet.
+
+// keepOfferFor is how long an entry waits for its turn. After that it is pulled.
+const keepOfferFor = 30 * time.Second
+
+var errDiverged = errors.New("an entry does not follow from this replica's state")
+
+// offer is an entry that the replica has been given but has not published.
+type offer struct {
+	*pb.Parcel
+	// committed is set once the entry is known to be.
+	committed bool
+	// asker is the coordinator that awaits an acknowledgement, if one does.
+	asker request
+	// checked is set once the replica's own runs have given the winning votes.
+	checked []Checked
+	// next is the state that the entry leads to, once that has been worked out.
+	next  *pb.State
+	bytes int
+	at    time.Time
+}
+
+// offer takes a coordinator's proposal.
+func (p *repo) offer(req request, parcel *pb.Parcel) {
+	e := parcel.Entry
+	p.learn(e.Position-1, e.Parent, req.from.Node)
+	p.want()
+	if e.Position <= p.published() {
+		p.acknowledge(req, bytes.Equal(e.Id, p.row.State.Id))
+	} else if o := p.accept(parcel); o == nil {
+		p.abstain(req)
+	} else {
+		o.asker, o.at = req, p.wantedAt
+	}
+}
+
+func (p *repo) acknowledge(req request, held bool) {
+	if req.Message == nil {
+		return
+	}
+	if held {
+		p.answer(req, protocol.Yes)
+	} else {
+		p.abstain(req)
+	}
+}
+
+// accept adds an entry to the stream, and returns its offer or, if it has no place there, nil.
+func (p *repo) accept(parcel *pb.Parcel) *offer {
+	e := parcel.Entry
+	o := p.offers[e.Position]
+	if o != nil && bytes.Equal(o.Entry.Id, e.Id) {
+		if len(parcel.Packs) > 0 && len(o.Packs) == 0 {
+			size := parcel.SizeVT()
+			o.Parcel, o.bytes, p.heldBytes = parcel, o.bytes+size, p.heldBytes+size
+		}
+		return o
+	}
+	if e.Position <= p.published() || o != nil && o.committed || p.heldBytes >= maxHeldBytes && e.Position > p.published()+1 {
+		return nil
+	}
+	p.discard(o)
+	o = &offer{Parcel: parcel, bytes: parcel.SizeVT() + requestOverheadBytes, at: p.Env.Now()}
+	if p.offers == nil {
+		p.offers = map[uint64]*offer{}
+	}
+	p.offers[e.Position] = o
+	p.heldBytes += o.bytes
+	p.watch()
+	o.committed = e.Position == p.known.GetPosition() && bytes.Equal(e.Id, p.known.Id)
+	return o
+}
+
+func (p *repo) discard(o *offer) {
+	if o != nil && p.offers[o.Entry.Position] == o {
+		delete(p.offers, o.Entry.Position)
+		p.heldBytes -= o.bytes
+	}
+}
+
+func (p *repo) discardAll() {
+	for _, o := range p.offers {
+		p.discard(o)
+	}
+	for _, n := range p.runs {
+		p.dropRun(n)
+	}
+}
+
+func (p *repo) expireOffers(now time.Time) {
+	for _, o := range p.offers {
+		if o.Entry.Position <= p.published() || !p.busy && now.Sub(o.at) > keepOfferFor {
+			p.discard(o)
+		}
+	}
+}
+
+// learn takes note that a position is committed. Its id may be unknown.
+func (p *repo) learn(position uint64, id []byte, source string) {
+	commit := &pb.Publish{Position: position, Id: id}
+	if position > p.known.GetPosition() {
+		p.wantedSince = time.Time{}
+	}
+	if position > p.known.GetPosition() || position == p.known.GetPosition() && id != nil {
+		p.known, p.knownAt = commit, p.usedAt
+		if source != "" {
+			p.source = source
+		}
+	}
+	if p.row != nil {
+		p.heard(commit)
+	}
+}
+
+// heard marks as committed the entry with that id, and so those before it.
+func (p *repo) heard(commit *pb.Publish) {
+	position, id := commit.GetPosition(), commit.GetId()
+	for ; position > p.published() && id != nil; position-- {
+		o := p.offers[position]
+		if o != nil && !bytes.Equal(o.Entry.Id, id) {
+			p.discard(o)
+			o = nil
+		}
+		if recorded := p.row.Recorded.GetEntry(); o == nil && bytes.Equal(recorded.GetId(), id) {
+			o = p.accept(&pb.Parcel{Entry: recorded})
+		}
+		if o == nil || o.committed {
+			return
+		}
+		o.committed, id = true, o.Entry.Parent
+	}
+	if position == p.published() && id != nil && !bytes.Equal(id, p.row.State.GetId()) {
+		p.markWrong(errDiverged.Error())
+	}
+}
+
+// advance starts the repository's next write, if it has one and none is in progress.
+func (p *repo) advance() {
+	if p.row == nil || p.place == nil || p.group.leaving {
+		return
+	}
+	if !p.busy && !p.paused() {
+		p.step()
+	}
+	p.review()
+}
+
+func (p *repo) step() {
+	o := p.offers[p.published()+1]
+	switch {
+	case p.unflagged:
+		p.flag()
+	case o == nil || p.row.Wrong || !o.committed && o.asker.Message == nil:
+	case !o.committed && protocol.CompareEpochs(o.asker.Epoch, p.group.promised) < 0:
+		// Checked at the last moment: a new coordinator that has been answered must not miss a record.
+		p.refuse(o.takeAsker(), pb.Why_OUTDATED)
+	case !o.committed && protocol.CompareEpochs(p.row.Recorded.GetEpoch(), o.asker.Epoch) == 0:
+		p.acknowledge(o.takeAsker(), bytes.Equal(p.row.Recorded.Entry.Id, o.Entry.Id))
+	case !p.ran(o):
+	case o.committed:
+		p.publish(o)
+	default:
+		p.record(o)
+	}
+}
+
+func (o *offer) takeAsker() (req request) {
+	req, o.asker = o.asker, request{}
+	return req
+}
+
+// exclusively runs the repository's one write, replay or copy.
+func (p *repo) exclusively(fn func() error, done func(error)) { p.write(fn, p.occupy(done)) }
+
+// occupy makes the repository busy until the function that it returns is called.
+func (p *repo) occupy(done func(error)) func(error) {
+	p.busy = true
+	p.group.writes++
+	return func(err error) {
+		p.busy = false
+		p.group.writes--
+		done(err)
+		p.group.proceed()
+		p.advance()
+	}
+}
+
+// follow works out the state that o leads to, away from the events.
+func follow(state, known *pb.State, e *pb.Entry) (*pb.State, error) {
+	if known != nil {
+		return known, nil
+	}
+	next, ok := protocol.ApplyEntry(state, e)
+	if !ok {
+		return nil, errDiverged
+	}
+	return next, nil
+}
+
+func (p *repo) record(o *offer) {
+	state, next, checked, since := p.row.State, o.next, o.checked, o.at
+	recorded := &pb.Recorded{Epoch: o.asker.Epoch, Entry: o.Entry}
+	p.group.recording++
+	p.exclusively(func() (err error) {
+		if next, err = follow(state, next, recorded.Entry); err != nil {
+			return err
+		}
+		return p.Store.Record(p.name, recorded, checked)
+	}, func(err error) {
+		p.group.recording--
+		if err != nil {
+			p.entryFailed("record", o, err)
+			return
+		}
+		o.next = next
+		p.setRow(&pb.Row{State: state, Recorded: recorded, Wrong: p.row.Wrong})
+		p.Gauge.Observe(p.changedAt, p.changedAt.Sub(since))
+		if o.asker.Message != nil && protocol.CompareEpochs(o.asker.Epoch, recorded.Epoch) == 0 {
+			p.answer(o.takeAsker(), protocol.Yes)
+		}
+	})
+}
+
+func (p *repo) publish(o *offer) {
+	state, next, checked, e := p.row.State, o.next, o.checked, o.Entry
+	p.exclusively(func() (err error) {
+		if next, err = follow(state, next, e); err != nil {
+			return err
+		}
+		return p.Store.Publish(p.name, next, e, checked)
+	}, func(err error) {
+		if err != nil {
+			p.entryFailed("publish", o, err)
+			return
+		}
+		p.acknowledge(o.takeAsker(), true)
+		p.discard(o)
+		p.dropRunsOf(e)
+		p.setRow(&pb.Row{State: next, Wrong: p.row.Wrong})
+	})
+}
+
+func (p *repo) dropRunsOf(e *pb.Entry) {
+	for _, v := range e.Pushes {
+		if n := p.runs[string(v.Push.Id)]; n != nil && n.verdicts != nil {
+			p.dropRun(n)
+		}
+	}
+}
+
+func (p *repo) entryFailed(step string, o *offer, err error) {
+	switch {
+	case errors.Is(err, ErrRecheck):
+		o.checked = nil
+		p.dropRunsOf(o.Entry)
+		return
+	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, git.ErrDamaged):
+		p.markWrong(err.Error())
+	case !errors.Is(err, errWrong):
+		p.failed(step, p.name, err)
+		p.pause(failurePause)
+	}
+	p.acknowledge(o.takeAsker(), false)
+}
+
+func (p *repo) pause(d time.Duration) {
+	p.pausedUntil = p.Env.Now().Add(d)
+	p.watch()
+}
+
+func (p *repo) paused() bool { return !p.pausedUntil.IsZero() && p.Env.Now().Before(p.pausedUntil) }

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+var errWrong = errors.New("the replica is marked wrong")
+
+// trial runs pushes away from the events, and fetches from other nodes what it lacks to judge them.
+type trial struct {
+	store  Store
+	peers  Peers
+	repo   string
+	pushes []*pb.Push
+	// others may have a staged pack, and lenders an object at a pack's edge.
+	others, lenders []string
+}
+
+func (p *repo) trial(pushes []*pb.Push) *trial {
+	t := &trial{store: p.Store, peers: p.Peers, repo: p.name, pushes: pushes}
+	if slices.ContainsFunc(pushes, func(push *pb.Push) bool { return push.Pack.GetStaged() }) {
+		t.others = p.others()
+	}
+	return t
+}
+
+// run judges the pushes. Prepare vets the view, and returns the inline packs.
+func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
+	// Each round but the last brings something that a push lacked. A pack may
+	// lack a thin base first, and only then be seen to lack more.
+	for rounds := 3 * len(t.pushes); ; rounds-- {
+		verdicts, shelf, err := t.once(prepare)
+		var lacking *lackingPack
+		switch {
+		case rounds == 0:
+		case errors.As(err, &lacking):
+			if slices.ContainsFunc(t.others, func(node string) bool { return t.peers.CopyPack(node, t.repo, lacking.push) == nil }) {
+				continue
+			}
+		case err == nil:
+			i := slices.IndexFunc(verdicts, func(v verdict) bool { return v.missing != nil })
+			if i >= 0 && t.borrow(shelf, verdicts[i].missing) {
+				continue
+			}
+		}
+		return verdicts, err
+	}
+}
+
+func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, shelf uint64, err error) {
+	view, err := t.store.View(t.repo)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer view.Close()
+	if view.Row().Wrong {
+		return nil, 0, errWrong
+	}
+	packs, err := prepare(view)
+	if err != nil {
+		return nil, 0, err
+	}
+	verdicts, err = judgeAll(view, t.repo, t.pushes, packs)
+	return verdicts, view.Row().State.GetMeta().GetShelf(), err
+}
+
+// borrow asks every lender, as one that has nothing to lend does not say so.
+func (t *trial) borrow(shelf uint64, ids [][]byte) (answered bool) {
+	for _, node := range t.lenders {
+		answered = t.peers.Borrow(node, t.repo, shelf, ids) == nil || answered
+	}
+	return answered
+}
+
+// trialFailed deals with a trial that gave no verdict.
+func (p *repo) trialFailed(err error) {
+	switch {
+	case errors.Is(err, git.ErrDamaged):
+		p.markWrong(err.Error())
+	case err != nil && !errors.Is(err, errTouched) && !errors.Is(err, errWrong) && !errors.Is(err, ErrNoPack):
+		p.failed("run", p.name, err)
+	}
+}
+
+// packsOf returns the inline packs of an entry, reading from the view those not in have.
+func packsOf(v View, e *pb.Entry, have [][]byte) ([][]byte, error) {
+	packs := make([][]byte, len(e.Pushes))
+	copy(packs, have)
+	for i, voted := range e.Pushes {
+		if len(packs[i]) == 0 && protocol.IsInline(voted.Push.Pack) && voted.Outcome.Verdict == pb.Verdict_ACCEPTED {
+			var err error
+			if packs[i], err = v.Pack(e.Position, voted.Push); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return packs, nil
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// keepRunFor is how long a run waits for its entry. After that the entry runs it again.
+	keepRunFor = 10 * time.Second
+	// maxWaitingRunBytes keeps a replica that lags a storm from taking the memory of its neighbours.
+	maxWaitingRunBytes = maxHeldBytes / 3
+)
+
+var errTouched = errors.New("a later entry touched the same references")
+
+// run is this replica's own run of a ballot's pushes. It locks and writes
+// nothing, and is kept only to save doing it again when the entry comes.
+type run struct {
+	*pb.Run
+	// asker is the latest request for the vote.
+	asker request
+	// started is set once the replica has reached the position, and verdicts once it has ended.
+	started  bool
+	verdicts []verdict
+	bytes    int
+	at       time.Time
+}
+
+func (p *repo) vote(req request, asked *pb.Run) {
+	p.learn(asked.Position, asked.Id, req.from.Node)
+	p.want()
+	p.Gauge.Pushed(p.wantedAt)
+	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil {
+		same.asker = req
+		return
+	}
+	if p.heldBytes >= maxHeldBytes || p.runBytes >= maxWaitingRunBytes && asked.Position > p.published()+1 {
+		p.abstain(req)
+		return
+	}
+	n := &run{Run: asked, asker: req, bytes: req.bytes(), at: p.wantedAt}
+	if p.runs == nil {
+		p.runs = map[string]*run{}
+	}
+	for _, push := range asked.Pushes {
+		p.dropRun(p.runs[string(push.Id)])
+	}
+	for _, push := range asked.Pushes {
+		p.runs[string(push.Id)] = n
+	}
+	p.holdRun(n.bytes)
+	p.watch()
+	p.await(waiter{position: asked.Position, done: func(reached bool) {
+		if reached {
+			p.start(n)
+		} else {
+			p.dropRun(n)
+			p.abstain(n.asker)
+		}
+	}})
+}
+
+func (p *repo) start(n *run) {
+	n.started = true
+	t := p.trial(n.Pushes)
+	if n.Lender != "" && n.Lender != p.Self {
+		t.lenders = []string{n.Lender}
+	}
+	work(p.Replica, func() ([]verdict, error) {
+		return t.run(func(v View) ([][]byte, error) { return n.Packs, untouchedSince(v, n.Position, n.Pushes) })
+	}, func(verdicts []verdict, err error) {
+		defer p.advance()
+		if err != nil {
+			p.dropRun(n)
+			if p.trialFailed(err); errors.Is(err, ErrNoPack) {
+				p.refuse(n.asker, pb.Why_NEED_PACKS)
+			} else {
+				p.abstain(n.asker)
+			}
+			return
+		}
+		p.answer(n.asker, &pb.Message_Vote{Vote: voteOf(verdicts)})
+		p.keep(n, verdicts)
+	})
+}
+
+// untouchedSince fails if a replica that is ahead would not see what the others see at position.
+func untouchedSince(v View, position uint64, pushes []*pb.Push) error {
+	if at := v.Row().State.GetPosition(); at == position {
+		return nil
+	} else if at < position { // The node left the group since it was asked, and the data is gone.
+		return errTouched
+	}
+	ours, touched := protocol.Footprint{}, false
+	for _, push := range pushes {
+		ours.Add(push)
+	}
+	err := v.Entries(position, func(e *pb.Entry) bool {
+		for _, later := range e.Pushes {
+			touched = touched || ours.Conflicts(later.Push)
+		}
+		return !touched
+	})
+	if touched || errors.Is(err, ErrTrimmed) {
+		return errTouched
+	}
+	return err
+}
+
+func voteOf(verdicts []verdict) *pb.Vote {
+	votes := make([]*pb.Voted, len(verdicts))
+	for i, v := range verdicts {
+		votes[i] = &pb.Voted{Outcome: v.Outcome, Vote: v.Vote}
+	}
+	return &pb.Vote{Hash: protocol.VoteOnAll(votes), Votes: votes}
+}
+
+// keep holds on to a finished run if it may end in an entry.
+func (p *repo) keep(n *run, verdicts []verdict) {
+	joins, size := false, 0
+	for _, v := range verdicts {
+		joins = joins || protocol.JoinsEntry(v.Voted)
+		if v.checked != nil {
+			size += v.checked.Bytes()
+		}
+	}
+	if !joins || p.runs[string(n.Pushes[0].Id)] != n {
+		p.dropRun(n)
+		return
+	}
+	n.verdicts, n.at = verdicts, p.Env.Now()
+	n.bytes += size
+	p.holdRun(size)
+}
+
+func (p *repo) dropRun(n *run) {
+	if n == nil || p.runs[string(n.Pushes[0].Id)] != n {
+		return
+	}
+	for _, push := range n.Pushes {
+		delete(p.runs, string(push.Id))
+	}
+	p.holdRun(-n.bytes)
+}
+
+func (p *repo) holdRun(bytes int) {
+	p.runBytes += bytes
+	p.heldBytes += bytes
+}
+
+func (p *repo) expireRuns(now time.Time) {
+	for _, n := range p.runs {
+		if n.verdicts != nil && now.Sub(n.at) > keepRunFor {
+			p.dropRun(n)
+		}
+	}
+}
+
+// recall returns what the kept runs have for an entry's pushes: their packs
+// and, if every one gave the winning vote, their objects. Running says that
+// one of them has not ended yet.
+func (p *repo) recall(e *pb.Entry) (packs [][]byte, checked []Checked, running bool) {
+	packs, checked = make([][]byte, len(e.Pushes)), make([]Checked, len(e.Pushes))
+	complete := true
+	var n *run
+	for i, at := 0, 0; i < len(e.Pushes); i++ {
+		won := e.Pushes[i]
+		if next := p.runs[string(won.Push.Id)]; next != n {
+			n, at = next, 0
+		}
+		if n == nil {
+			complete = false
+			continue
+		}
+		for !bytes.Equal(n.Pushes[at].Id, won.Push.Id) {
+			at = (at + 1) % len(n.Pushes)
+		}
+		packs[i] = n.Packs[at]
+		if n.verdicts != nil && bytes.Equal(n.verdicts[at].Vote, won.Vote) {
+			checked[i] = n.verdicts[at].checked
+		} else {
+			complete, running = false, running || n.started && n.verdicts == nil
+		}
+	}
+	if !complete {
+		checked = nil
+	}
+	return packs, checked, running
+}

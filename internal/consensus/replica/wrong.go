@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// recheckGap spaces a replica's checks of itself while a vote stays split.
+const recheckGap = time.Second
+
+// markWrong takes the replica out of votes and reads until it has a snapshot.
+func (p *repo) markWrong(reason string) {
+	if p.row == nil || p.row.Wrong || p.place == nil {
+		return
+	}
+	wrong.Inc()
+	p.Log.Warn("replica is wrong", "repo", p.name, "position", p.published(), "reason", reason)
+	p.row = &pb.Row{State: p.row.State, Recorded: p.row.Recorded, Wrong: true}
+	p.unflagged = true
+	for _, n := range p.runs {
+		p.dropRun(n)
+	}
+	p.release(false, func(waiter) bool { return true })
+	p.watch()
+}
+
+func (p *repo) flag() {
+	p.exclusively(func() error { return p.Store.MarkWrong(p.name) }, func(err error) {
+		if p.unflagged = err != nil; err != nil {
+			p.failed("flag", p.name, err)
+			p.pause(failurePause)
+		}
+	})
+}
+
+// dissent deals with a vote that differed from others'. With no majority to
+// say who is wrong, the digest does.
+func (p *repo) dissent(d *pb.Dissent) {
+	if !p.group.member() { // The flag would outlive the group's data.
+		return
+	}
+	if d.Outvoted {
+		p.markWrong("outvoted")
+		return
+	}
+	if now := p.Env.Now(); now.Sub(p.checkedAt) >= recheckGap {
+		p.checkedAt = now
+		look(p, func(v View) (protocol.Digest, error) {
+			var digest protocol.Digest
+			err := v.Refs("", func(ref *pb.Ref) bool {
+				digest.Change(ref.Name, nil, ref.Id)
+				return true
+			})
+			if err == nil && digest != protocol.ParseDigest(v.Row().State.GetDigest()) {
+				err = errDigest
+			}
+			return digest, err
+		}, func(protocol.Digest, error) { p.advance() })
+	}
+}
+
+// Suspect marks a repository wrong, as something outside the replica found it damaged.
+func (r *Replica) Suspect(name string) {
+	r.repo(name).receive(request{Message: &pb.Message{
+		Repo: name, Body: &pb.Message_Dissent{Dissent: &pb.Dissent{Outvoted: true}},
+	}})
+}

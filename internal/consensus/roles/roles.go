@@ -1,0 +1,142 @@
+// Package roles joins the parts of a node that take part in the protocol, and
+// hands each its messages. A real node and a simulated one run the same Set.
+package roles
+
+import (
+	"log/slog"
+	"slices"
+
+	"quorate/internal/consensus/coordinator"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/consensus/router"
+	"quorate/internal/repair"
+)
+
+// Loop is an Env into which events can be put.
+type Loop interface {
+	protocol.Env
+	// Do runs fn as an event. It may wait for the event in progress.
+	Do(fn func())
+}
+
+// Disk is a node's store, as the roles see it.
+type Disk interface {
+	replica.Store
+	repair.Disk
+	Promises() map[uint32]*pb.Epoch
+	Unfinished() []string
+}
+
+// Options is what a Set is made from.
+type Options struct {
+	Self string
+	Map  *protocol.Map
+	Log  *slog.Logger
+	// The coordinator has a loop of its own, so it works on whatever befalls
+	// the replica. A loop may enter only those listed after it.
+	CoordinatorLoop, ReplicaLoop, ClientLoop Loop
+
+	Disk  Disk
+	Peers replica.Peers
+	Gauge *repair.Gauge
+	// Moved and Damaged are those of coordinator.Options and replica.Options.
+	Moved   func(*pb.Config)
+	Damaged func(error)
+}
+
+// Set is a node's roles. Its methods may be called from any goroutine, and
+// its fields only from their loops.
+type Set struct {
+	Options
+	Coordinator *coordinator.Coordinator
+	Replica     *replica.Replica
+	Finder      *repair.Finder
+	// Client lets the node itself push and read, as a gateway does.
+	Client *router.Client
+}
+
+// Start starts the roles, once the node's disk has been examined.
+func Start(o Options) *Set {
+	s := &Set{Options: o, Client: router.New(o.ClientLoop, o.Map)}
+	s.Coordinator = coordinator.New(coordinator.Options{Env: o.CoordinatorLoop, Self: o.Self, Map: o.Map, Log: o.Log, Moved: o.Moved})
+	o.ReplicaLoop.Do(func() {
+		s.Replica = replica.New(replica.Options{
+			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, Gauge: o.Gauge,
+			Promises: o.Disk.Promises(), Unfinished: o.Disk.Unfinished(), Damaged: o.Damaged,
+			Advance: func(repo string, position uint64) {
+				o.ClientLoop.Do(func() { s.Client.Advance(repo, position, func() {}) })
+			},
+		})
+		s.Finder = repair.NewFinder(repair.Options{Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Disk: o.Disk, Replica: s.Replica})
+	})
+	return s
+}
+
+// Receive hands a message to its role. Those for the witness are not the set's.
+func (s *Set) Receive(from protocol.Peer, m *pb.Message) {
+	if relay := m.GetRelay(); relay != nil {
+		s.relay(from, relay)
+		return
+	}
+	switch m.To {
+	case pb.Role_COORDINATOR:
+		s.CoordinatorLoop.Do(func() { s.Coordinator.Receive(from, m) })
+	case pb.Role_REPLICA:
+		s.ReplicaLoop.Do(func() { s.Replica.Receive(from, m) })
+	case pb.Role_REPAIR:
+		s.ReplicaLoop.Do(func() { s.Finder.Receive(from, m) })
+	case pb.Role_CLIENT:
+		s.ClientLoop.Do(func() { s.Client.Receive(from, m) })
+	}
+}
+
+// relay carries messages between a client and a coordinator whose link is cut.
+// Without it, two gateways with different bad links would depose each other's coordinators.
+func (s *Set) relay(from protocol.Peer, relay *pb.Relay) {
+	inner := relay.Message
+	switch {
+	case inner.GetFrom() != pb.Role_CLIENT && inner.GetTo() != pb.Role_CLIENT:
+	case !relay.Forwarded:
+		s.ClientLoop.Do(func() { s.ClientLoop.Send(relay.Peer, protocol.Relayed(inner, from.Node, true)) })
+	case inner.GetTo() == pb.Role_CLIENT:
+		s.ClientLoop.Do(func() { s.Client.Receive(protocol.Peer{Node: relay.Peer}, inner) })
+	case inner.GetTo() == pb.Role_COORDINATOR:
+		s.CoordinatorLoop.Do(func() { s.Coordinator.ReceiveVia(from.Node, protocol.Peer{Node: relay.Peer}, inner) })
+	}
+}
+
+// Changed tells the roles that a node came up or went down.
+func (s *Set) Changed(node string, up bool) {
+	s.CoordinatorLoop.Do(func() { s.Coordinator.Changed(node, up) })
+	s.ClientLoop.Do(func() { s.Client.Changed(node, up) })
+	s.ReplicaLoop.Do(func() {
+		s.Replica.Changed(node, up)
+		s.Finder.Changed(node, up)
+	})
+}
+
+// MapChanged tells the roles which groups have a new configuration. Call it for all groups at the start.
+func (s *Set) MapChanged(groups []uint32) {
+	s.CoordinatorLoop.Do(func() { s.Coordinator.MapChanged(groups) })
+	s.ReplicaLoop.Do(func() {
+		s.Finder.MapChanged()
+		for _, group := range groups {
+			s.Replica.Leave(group, s.Disk.GroupDigest(group) != 0)
+		}
+	})
+}
+
+// Left reports whether the node holds nothing of those groups that it is not in. If it does, it leaves them.
+func (s *Set) Left(configs []*pb.Config) bool {
+	left := true
+	s.ReplicaLoop.Do(func() {
+		for _, c := range configs {
+			if !slices.Contains(protocol.NodesOf(c), s.Self) {
+				left = s.Replica.Leave(c.Group, s.Disk.GroupDigest(c.Group) != 0) && left
+			}
+		}
+	})
+	return left
+}

@@ -1,0 +1,69 @@
+// Package client is the gateway's half of the protocol: it finds a group's
+// coordinator, submits a push and resolves a lost answer (rules 4 and 11 of
+// docs/protocol.md), and finds a replica that may serve a read (rule 12).
+//
+// Client holds the decisions and does no I/O. Connection runs one on the
+// network, behind the blocking methods of Cluster.
+package router
+
+import (
+	"time"
+
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// readPatience bounds a Locate and a Read.
+const readPatience = 3 * time.Second
+
+// Client is called only from its Env's events, and calls back in later ones or at once.
+type Client struct {
+	env     protocol.Env
+	cluster *protocol.Map
+	calls   *call.Table
+	groups  map[uint32]*group
+	// locating holds, for each repository being probed, those who came too late for that probe.
+	locating map[string][]locator
+	located  recentPositions
+	// stranded counts the calls of Locate whose groups have no majority up.
+	stranded int
+	// roundTrip is a running mean of the time that a majority takes to answer a probe.
+	roundTrip time.Duration
+}
+
+// New returns a client that knows no coordinator yet.
+func New(env protocol.Env, cluster *protocol.Map) *Client {
+	return &Client{
+		env: env, cluster: cluster, calls: call.NewTable(env),
+		groups: map[uint32]*group{}, locating: map[string][]locator{},
+	}
+}
+
+// Receive handles a message addressed to the client.
+func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
+	if relay := m.GetRelay(); relay != nil {
+		from, m = protocol.Peer{Node: relay.Peer}, relay.Message
+	}
+	c.cluster.Learn(m.GetRefusal().GetConfig())
+	if m.Epoch != nil {
+		c.group(m.Group).note(m.Epoch)
+	}
+	c.calls.Deliver(from, m)
+}
+
+// Changed tells the client that a node came up or went down.
+func (c *Client) Changed(node string, up bool) { c.calls.Changed(node, up) }
+
+// slowAfter stretches a wait while all answers are slow. Asking again would only add to the load that makes them so.
+func (c *Client) slowAfter(calm time.Duration) time.Duration {
+	return min(calm+8*c.roundTrip, calm+time.Second)
+}
+
+func (c *Client) observe(roundTrip time.Duration) {
+	c.roundTrip += (min(roundTrip, 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
+}
+
+func (c *Client) message(to pb.Role, repo string, body protocol.Body) *pb.Message {
+	return &pb.Message{To: to, From: pb.Role_CLIENT, Group: c.cluster.Group(repo), Repo: repo, Body: body}
+}

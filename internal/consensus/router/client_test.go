@@ -1,0 +1,205 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// stage is an Env whose clock the test moves, with three nodes in every group.
+type stage struct {
+	*Client
+	now    time.Time
+	timers []timer
+	down   bool
+	// returned is a node that came up a second ago.
+	returned string
+	sent     []sent
+}
+
+type timer struct {
+	at time.Time
+	fn func()
+}
+
+type sent struct {
+	to string
+	*pb.Message
+}
+
+func newStage(groups uint32) *stage {
+	s, cluster := &stage{now: time.Unix(1e9, 0)}, protocol.NewMap(groups)
+	for group := range groups {
+		cluster.Learn(&pb.Config{Group: group, Version: 1, Members: []*pb.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 1}, {Node: "c", Disk: 1}}})
+	}
+	s.Client = New(s, cluster)
+	return s
+}
+
+func (s *stage) Now() time.Time { return s.now }
+func (*stage) Random() uint64   { return 0 }
+func (s *stage) After(d time.Duration, fn func()) {
+	s.timers = append(s.timers, timer{s.now.Add(d), fn})
+}
+func (*stage) Go(work, done func())            { work(); done() }
+func (s *stage) Send(to string, m *pb.Message) { s.sent = append(s.sent, sent{to, m}) }
+
+func (s *stage) UpFor(node string) time.Duration {
+	if s.down {
+		return 0
+	}
+	if node == s.returned {
+		return time.Second
+	}
+	return time.Hour
+}
+
+func (s *stage) pass(d time.Duration) {
+	for end := s.now.Add(d); s.now.Before(end); {
+		s.now = s.now.Add(time.Millisecond)
+		due := func(t timer) bool { return !t.at.After(s.now) }
+		for i := slices.IndexFunc(s.timers, due); i >= 0; i = slices.IndexFunc(s.timers, due) {
+			fn := s.timers[i].fn
+			s.timers = slices.Delete(s.timers, i, i+1)
+			fn()
+		}
+	}
+}
+
+// stand answers the nth probe that was sent, and its rider if it has one.
+func (s *stage) stand(n int, position uint64) {
+	standing := &pb.Standing{Position: position}
+	if s.sent[n].GetProbe().Rider != nil {
+		standing.Reading = &pb.Reading{State: &pb.State{Position: position}}
+	}
+	s.Receive(protocol.Peer{Node: s.sent[n].to, Disk: 1}, protocol.AnswerTo(s.sent[n].Message, &pb.Message_Standing{Standing: standing}))
+}
+
+// read starts a read, whose position the returned slice gets.
+func (s *stage) read(t *testing.T, repo string) *[]uint64 {
+	var served []uint64
+	s.Locate(repo, &pb.Read{}, func(place Place, err error) {
+		require.NoError(t, err)
+		s.Read(place, &pb.Read{}, func(reading *pb.Reading, err error) {
+			require.NoError(t, err)
+			served = append(served, reading.State.Position)
+		})
+	})
+	return &served
+}
+
+func TestAQuietRepositoryIsReadWithTwoQuestions(t *testing.T) {
+	s := newStage(1)
+	served := s.read(t, "r")
+	s.stand(0, 7)
+	require.Empty(t, *served, "one replica cannot prove that it is current")
+	s.stand(1, 7)
+	require.Equal(t, []uint64{7}, *served)
+	require.Len(t, s.sent, 2)
+}
+
+func TestANodeThatHasJustReturnedIsAskedLast(t *testing.T) {
+	s := newStage(1)
+	s.returned = "a"
+	s.read(t, "quiet")
+	s.pass(hedgeAfter)
+	require.Equal(t, []string{"b", "c", "a"}, []string{s.sent[0].to, s.sent[1].to, s.sent[2].to})
+}
+
+func TestAnEarlyReadingThatIsBehindIsReadAgain(t *testing.T) {
+	s := newStage(1)
+	served := s.read(t, "r")
+	s.stand(0, 6)
+	s.stand(1, 7)
+	require.Empty(t, *served)
+	require.Equal(t, s.sent[1].to, s.sent[2].to)
+	require.EqualValues(t, 7, s.sent[2].GetRead().GetMin())
+}
+
+func TestTheSparedReplicaIsAskedWhenAnotherIsLate(t *testing.T) {
+	s := newStage(1)
+	served := s.read(t, "r")
+	s.stand(0, 7)
+	s.pass(hedgeAfter)
+	s.stand(slices.IndexFunc(s.sent, func(m sent) bool { return m.to == "c" }), 7)
+	require.Equal(t, []uint64{7}, *served)
+}
+
+func TestAWideOutageKeepsOnlySoManyReadsWaiting(t *testing.T) {
+	s := newStage(1 << 14)
+	s.down = true
+	waiting := 0
+	for i := range 3 * maxStranded {
+		waiting++
+		s.Locate(fmt.Sprint("r", i), nil, func(_ Place, err error) {
+			require.ErrorIs(t, err, ErrNoQuorum)
+			waiting--
+		})
+	}
+	s.pass(probeGap)
+	require.Equal(t, maxStranded, waiting)
+	s.pass(readPatience + probeGap)
+	require.Zero(t, waiting)
+	require.Zero(t, s.stranded)
+}
+
+func TestANodeThatFallsSilentDuringItsSurveyMayStillAnswer(t *testing.T) {
+	s := newStage(1)
+	var surveys []Survey
+	s.Survey("a", &pb.Survey{}, func(survey Survey, err error) {
+		require.NoError(t, err)
+		surveys = append(surveys, survey)
+	})
+	s.down = true
+	s.Changed("a", false)
+	s.down = false
+	s.pass(surveyGap)
+	require.Len(t, s.sent, 2)
+	s.Receive(protocol.Peer{Node: "a"}, protocol.AnswerTo(s.sent[0], &pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: 1}}))
+	require.Equal(t, []Survey{{Disk: 1}}, surveys)
+}
+
+func TestAGroupThatIsReopenedDuringAProbeServesIt(t *testing.T) {
+	s := newStage(1)
+	s.down, s.group(0).lost = true, true
+	served := s.read(t, "r")
+	s.cluster.Learn(&pb.Config{Version: 2, Lineage: 1, Members: []*pb.Member{{Node: "a", Disk: 1}}})
+	s.pass(probeGap)
+	s.down = false
+	s.stand(len(s.sent)-1, 7)
+	s.Receive(protocol.Peer{Node: "a", Disk: 1}, protocol.AnswerTo(s.sent[len(s.sent)-1], &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 7}}}))
+	require.Equal(t, []uint64{7}, *served)
+}
+
+func TestAReopenedGroupIsNotReadFromAnOldDisk(t *testing.T) {
+	s := newStage(1)
+	s.cluster.Learn(&pb.Config{Version: 2, Lineage: 1, Members: []*pb.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 1}, {Node: "c", Disk: 2}}})
+	var place Place
+	s.Locate("r", nil, func(p Place, _ error) { place = p })
+	s.stand(0, 7)
+	s.stand(1, 7)
+	require.Equal(t, []string{"a", "b"}, place.Nodes)
+
+	served := false
+	s.Read(place, &pb.Read{}, func(*pb.Reading, error) { served = true })
+	answer := protocol.AnswerTo(s.sent[2], &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 9}}})
+	s.Receive(protocol.Peer{Node: "c", Disk: 1}, answer)
+	require.False(t, served)
+	s.Receive(protocol.Peer{Node: "c", Disk: 2}, answer)
+	require.True(t, served)
+}
+
+func TestOtherNodesComingAndGoingRepeatNoProbe(t *testing.T) {
+	s := newStage(1)
+	s.read(t, "r")
+	s.Changed("elsewhere", true)
+	require.Len(t, s.sent, 2)
+	s.Changed("a", false)
+	require.Greater(t, len(s.sent), 2)
+}

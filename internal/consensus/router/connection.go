@@ -1,0 +1,93 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"quorate/internal/consensus/eventloop"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/transport"
+)
+
+// Blocking is the Cluster of a Client that runs on a loop.
+type Blocking struct {
+	loop   *eventloop.Loop
+	client *Client
+}
+
+// Block returns the Cluster of a client whose Env is l.
+func Block(l *eventloop.Loop, c *Client) *Blocking { return &Blocking{l, c} }
+
+// Push implements Cluster.
+func (b *Blocking) Push(repo string, push *pb.Push, pack []byte) Answer {
+	answer, err := eventloop.Await(context.Background(), b.loop, func(done func(Answer, error)) {
+		b.client.Push(repo, push, pack, func(a Answer) { done(a, nil) })
+	})
+	if err != nil {
+		return Answer{Status: Unknown, Reason: "no quorum: " + err.Error()}
+	}
+	return answer
+}
+
+// Locate implements Cluster.
+func (b *Blocking) Locate(ctx context.Context, repo string, next *pb.Read) (Place, error) {
+	return eventloop.Await(ctx, b.loop, func(done func(Place, error)) { b.client.Locate(repo, next, done) })
+}
+
+// Read implements Cluster.
+func (b *Blocking) Read(ctx context.Context, place Place, read *pb.Read) (*pb.Reading, error) {
+	return eventloop.Await(ctx, b.loop, func(done func(*pb.Reading, error)) { b.client.Read(place, read, done) })
+}
+
+// Inspect implements Cluster.
+func (b *Blocking) Inspect(ctx context.Context, repo string) (Inspection, error) {
+	return eventloop.Await(ctx, b.loop, func(done func(Inspection, error)) { b.client.Inspect(repo, done) })
+}
+
+// Survey has a node compare itself with its peers now.
+func (b *Blocking) Survey(ctx context.Context, node string, survey *pb.Survey) (Survey, error) {
+	return eventloop.Await(ctx, b.loop, func(done func(Survey, error)) { b.client.Survey(node, survey, done) })
+}
+
+// UpFor returns how long a node has been answering, or zero. It dials one that is not connected.
+func (b *Blocking) UpFor(node string) time.Duration { return b.loop.UpFor(node) }
+
+// Options is what a Connection is made from.
+type Options struct {
+	// Name is the process's name, as in its certificate.
+	Name string
+	TLS  *tls.Config
+	Map  *protocol.Map
+	// Address returns a node's host and port.
+	Address func(node string) string
+	Log     *slog.Logger
+}
+
+// Connection is a Cluster for a process that is not a node.
+type Connection struct {
+	*Blocking
+	network *transport.Transport
+}
+
+// Connect returns at once. Nodes are dialled as they are needed.
+func Connect(o Options) *Connection {
+	b := &Blocking{}
+	// The transport calls nothing before the first Send or UpFor.
+	network := transport.New(transport.Options{
+		Name: o.Name, TLS: o.TLS, Address: o.Address, Log: o.Log,
+		Receive: func(from protocol.Peer, m *pb.Message) { b.loop.Do(func() { b.client.Receive(from, m) }) },
+		Changed: func(node string, up bool) { b.loop.Do(func() { b.client.Changed(node, up) }) },
+	})
+	b.loop = eventloop.New(network)
+	b.client = New(b.loop, o.Map)
+	return &Connection{b, network}
+}
+
+// Close ends the connection, and every call in progress.
+func (c *Connection) Close() {
+	c.loop.Stop()
+	c.network.Close()
+}

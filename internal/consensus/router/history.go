@@ -1,0 +1,51 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Current returns a state that includes every write acknowledged before the call, and where to read more.
+func Current(ctx context.Context, c Cluster, repo string) (*pb.State, Place, error) {
+	place, err := c.Locate(ctx, repo, &pb.Read{})
+	if err != nil || place.Position == 0 {
+		return nil, place, err
+	}
+	reading, err := c.Read(ctx, place, &pb.Read{})
+	place.Position = max(place.Position, reading.GetState().GetPosition())
+	return reading.GetState(), place, err
+}
+
+// Entries returns from one to limit of the entries that follow after, which must be before place.
+func Entries(ctx context.Context, c Cluster, place Place, after, limit uint64) ([]*pb.Entry, error) {
+	reading, err := c.Read(ctx, place, &pb.Read{
+		What: &pb.Read_Entries{Entries: &pb.ReadEntries{After: after, Limit: uint32(limit)}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(reading.Entries) == 0 || reading.Entries[0].Position != after+1 {
+		return nil, fmt.Errorf("%w: none gave entry %d", ErrNoQuorum, after+1)
+	}
+	return reading.Entries, nil
+}
+
+// LastTrimmed returns the position after which history begins, given that the entry after gone is trimmed.
+func LastTrimmed(ctx context.Context, c Cluster, place Place, gone uint64) (uint64, error) {
+	kept := place.Position
+	for gone+1 < kept {
+		middle := gone + (kept-gone)/2
+		switch _, err := Entries(ctx, c, place, middle, 1); {
+		case errors.Is(err, ErrTrimmed):
+			gone = middle
+		case err != nil:
+			return 0, err
+		default:
+			kept = middle
+		}
+	}
+	return kept, nil
+}

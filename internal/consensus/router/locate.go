@@ -1,0 +1,326 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// probeGap is the wait before silent replicas are asked again.
+	probeGap = 100 * time.Millisecond
+	// widenAfter is how long a bare majority gets before the other replicas are asked too.
+	widenAfter = 2 * time.Millisecond
+	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
+	advanceAfter = 25 * time.Millisecond
+	// warmAfter is how long a node that has returned is asked last. It is busy with repair, and its caches are cold.
+	warmAfter = 10 * time.Second
+	// freshFor is how long a located position spares a push its own probe. It
+	// is short, so that a push is not sent into a quorum lost long before.
+	freshFor = 250 * time.Millisecond
+	// maxStranded bounds the calls that wait for a majority to come up. In a wide
+	// outage they would fill the gateway, and leave no room for sound repositories.
+	maxStranded = 2048
+)
+
+// probe is one round of asking a repository's replicas how far they are.
+//
+// An acknowledged push is recorded or published on a majority, so it is no
+// later than the furthest that any majority reaches. The probe ends when some
+// replica has published that far.
+type probe struct {
+	*Client
+	call.Call
+	repo   string
+	sentAt time.Time
+	config *pb.Config
+	began  time.Time
+	// waiting is in order of arrival.
+	waiting []locator
+	// strands is the probe's part of Client.stranded.
+	strands int
+
+	// spared lists the nodes that have not been asked, as the others may be enough.
+	spared []string
+	// early is the rider, and its answer once that has come.
+	early     Early
+	standings []standing
+	// quorate is set once a majority has answered, and the next probe may start.
+	quorate bool
+	// awaited is the position that would end the probe, once a majority has answered.
+	awaited   uint64
+	advancing bool
+}
+
+// locator is one call of Locate.
+type locator struct {
+	done     func(Place, error)
+	deadline time.Time
+}
+
+type standing struct {
+	protocol.Peer
+	// reach is the last position that it had recorded or published when it first answered.
+	reach     uint64
+	published uint64
+	stale     bool
+}
+
+// Locate finds a position that includes every push acknowledged before the call.
+// Next, if not nil, is the read that the caller expects to make there.
+func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
+	// A probe that is already on its way may miss a push acknowledged since.
+	now := c.env.Now()
+	later, busy := c.locating[repo]
+	if c.locating[repo] = append(later, locator{done, now.Add(readPatience)}); busy {
+		return
+	}
+	// A busy repository's reads share probes and cached answers, and often meet an entry in flight.
+	p := c.newProbe(repo)
+	if _, lately := c.located.get(now, repo); lately {
+		p.start()
+	} else {
+		p.startLean(next)
+	}
+}
+
+func (c *Client) newProbe(repo string) *probe {
+	p := &probe{Client: c, repo: repo, began: c.env.Now(), waiting: c.locating[repo]}
+	c.locating[repo] = nil
+	p.Answer, p.Late = p.heard, p.late
+	return p
+}
+
+func (p *probe) open(wait time.Duration) {
+	p.calls.Close(&p.Call)
+	p.config, p.standings, p.awaited, p.early = p.cluster.Config(p.cluster.Group(p.repo)), nil, 0, Early{}
+	p.sentAt, p.Among = p.env.Now(), protocol.NodesOf(p.config)
+	p.calls.Open(&p.Call, p.slowAfter(wait))
+}
+
+func (p *probe) start() {
+	p.open(probeGap)
+	p.ask(0)
+}
+
+// startLean asks a bare majority, and has the first of them serve rider as it
+// answers. A quiet repository's read then takes one round trip and four messages.
+func (p *probe) startLean(rider *pb.Read) {
+	if rider == nil {
+		p.open(widenAfter)
+	} else {
+		p.open(hedgeAfter)
+	}
+	nodes := p.Among
+	need, turn := len(nodes)/2+1, int(p.env.Random()>>33)
+	var chosen, returned, down []string
+	for i := range nodes {
+		node := nodes[(turn+i)%len(nodes)]
+		switch up := p.env.UpFor(node); {
+		case up >= warmAfter:
+			chosen = append(chosen, node)
+		case up > 0:
+			returned = append(returned, node)
+		default:
+			down = append(down, node)
+		}
+	}
+	if chosen = append(chosen, returned...); len(chosen) < need || protocol.IsJoint(p.config) {
+		p.start()
+		return
+	}
+	chosen, p.spared = chosen[:need], slices.Concat(chosen[need:], down)
+	p.early.Read = rider
+	p.env.Send(chosen[0], p.question(0, rider))
+	plain := p.question(0, nil)
+	for _, node := range chosen[1:] {
+		p.env.Send(node, plain)
+	}
+}
+
+// widen asks those that were spared.
+func (p *probe) widen() {
+	for _, node := range p.spared {
+		p.env.Send(node, p.question(0, nil))
+	}
+	p.spared = nil
+}
+
+// ask probes the replicas that have not answered or, given a position to wait for, all.
+func (p *probe) ask(position uint64) {
+	m := p.question(position, nil)
+	for _, node := range p.Among {
+		if position > 0 || p.unheard(node) {
+			p.env.Send(node, m)
+		}
+	}
+	p.spared = nil
+}
+
+func (p *probe) unheard(node string) bool {
+	return !slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node })
+}
+
+func (p *probe) question(position uint64, rider *pb.Read) *pb.Message {
+	m := p.message(pb.Role_REPLICA, p.repo, &pb.Message_Probe{Probe: &pb.Probe{MapVersion: p.config.GetVersion(), Min: position, Rider: rider}})
+	m.Id = p.ID()
+	return m
+}
+
+func (p *probe) heard(from protocol.Peer, m *pb.Message) {
+	answer := m.GetStanding()
+	if answer == nil || !protocol.HasMember(p.config, from) {
+		if p.outdated() {
+			p.start()
+		} else {
+			p.widen()
+		}
+		return
+	}
+	if answer.Reading != nil {
+		p.early.Reading = answer.Reading
+	}
+	i := slices.IndexFunc(p.standings, func(s standing) bool { return s.Peer == from })
+	if i < 0 {
+		i, p.standings = len(p.standings), append(p.standings, standing{Peer: from, reach: answer.Position})
+		if answer.Recorded {
+			p.standings[i].reach++
+		}
+	}
+	p.standings[i].published, p.standings[i].stale = answer.Position, answer.Stale
+
+	var published, reach uint64
+	for _, s := range p.standings {
+		published, reach = max(published, s.published), max(reach, s.reach)
+	}
+	if !p.quorate && p.covered(reach) {
+		p.observe(p.env.Now().Sub(p.sentAt))
+	}
+	switch {
+	case p.covered(published):
+		p.found(published)
+	case p.awaited == 0 && p.covered(reach):
+		p.awaited = reach
+		p.widen() // They may show that no majority has that entry.
+		p.ask(reach)
+		p.calls.Wait(&p.Call, p.slowAfter(advanceAfter))
+		p.makeWay()
+	}
+}
+
+// covered reports whether some majority reached no further than position.
+func (p *probe) covered(position uint64) bool {
+	return protocol.HasMajority(p.config, func(m *pb.Member) bool {
+		return slices.ContainsFunc(p.standings, func(s standing) bool { return s.Is(m) && s.reach <= position })
+	})
+}
+
+func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo)) != p.config }
+
+func (p *probe) late() {
+	// A newer configuration may have a majority.
+	g, reachable := p.group(p.cluster.Group(p.repo)), p.outdated() || protocol.Reachable(p.config, p.env)
+	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
+	p.strand(!reachable)
+	hopeless := (g.lost || p.stranded > maxStranded) && !reachable && !p.quorate && p.env.Now().Sub(p.began) >= probeGap
+	for ; len(p.waiting) > 0 && (hopeless || p.env.Now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
+		g.lost = !reachable
+		p.waiting[0].done(Place{}, ErrNoQuorum)
+	}
+	switch {
+	case len(p.waiting) == 0:
+		p.end(Place{})
+		return
+	case p.outdated():
+		p.start()
+		return
+	case p.awaited > 0 && !p.advancing:
+		p.advancing = true
+		p.Advance(p.repo, p.awaited, func() { p.advancing = false })
+		p.ask(p.awaited)
+	}
+	p.ask(0)
+	p.calls.Wait(&p.Call, p.slowAfter(probeGap))
+}
+
+// strand says whether the probe's callers are waiting for a majority to come up.
+func (p *probe) strand(is bool) {
+	p.stranded -= p.strands
+	if p.strands = 0; is {
+		p.strands = len(p.waiting)
+	}
+	p.stranded += p.strands
+}
+
+// makeWay starts the next probe, if anyone waits for one.
+func (p *probe) makeWay() {
+	switch {
+	case p.quorate:
+	case len(p.locating[p.repo]) > 0:
+		p.newProbe(p.repo).start()
+	default:
+		delete(p.locating, p.repo)
+	}
+	p.quorate = true
+}
+
+func (p *probe) found(position uint64) {
+	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: protocol.NodesOf(p.config), Early: p.early}
+	first := 0
+	for _, s := range p.standings {
+		if s.published == position && !s.stale {
+			i := slices.Index(place.Nodes, s.Node)
+			place.Nodes[first], place.Nodes[i] = place.Nodes[i], place.Nodes[first]
+			first++
+		}
+	}
+	if place.Lineage > 0 { // Streams go by name, and a node that has not answered may be on a disk from before the reopening.
+		place.Nodes = slices.DeleteFunc(place.Nodes, p.unheard)
+	}
+	p.group(p.config.Group).lost = false
+	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage})
+	p.end(place)
+}
+
+func (p *probe) end(place Place) {
+	p.calls.Close(&p.Call)
+	p.strand(false)
+	p.makeWay()
+	for _, l := range p.waiting {
+		l.done(place, nil)
+	}
+}
+
+type knownPosition struct{ position, lineage uint64 }
+
+// recentPositions remembers located positions for between one and two times freshFor.
+type recentPositions struct {
+	young, old map[string]knownPosition
+	since      time.Time
+}
+
+func (r *recentPositions) age(now time.Time) {
+	if elapsed := now.Sub(r.since); elapsed > freshFor || r.young == nil {
+		if r.old = r.young; elapsed > 2*freshFor {
+			r.old = nil
+		}
+		r.young, r.since = make(map[string]knownPosition, len(r.old)), now
+	}
+}
+
+func (r *recentPositions) put(now time.Time, repo string, known knownPosition) {
+	r.age(now)
+	r.young[repo] = known
+}
+
+func (r *recentPositions) get(now time.Time, repo string) (knownPosition, bool) {
+	r.age(now)
+	known, ok := r.young[repo]
+	if !ok {
+		known, ok = r.old[repo]
+	}
+	return known, ok
+}

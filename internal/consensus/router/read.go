@@ -1,0 +1,159 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// hedgeAfter is how long a replica gets before the next is asked as well. It doubles each time.
+	hedgeAfter    = 15 * time.Millisecond
+	maxHedgeAfter = 500 * time.Millisecond
+	// inspectPatience is how long a replica gets before it is shown as down.
+	inspectPatience = time.Second
+	surveyPatience  = 5 * time.Second
+	// surveyGap is the wait before a silent node is looked at again.
+	surveyGap = 500 * time.Millisecond
+)
+
+// reading is one read, put to one replica after another until any answers.
+type reading struct {
+	*Client
+	call.Call
+	request  *pb.Message
+	done     func(*pb.Reading, error)
+	deadline time.Time
+	hedge    time.Duration
+	// left lists the nodes not yet asked in this round, and trimmed those that lack the history.
+	left, trimmed []string
+}
+
+// Read has a replica at the place's position or later serve read.
+func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error)) {
+	if place.answers(read) {
+		done(place.Early.Reading, nil)
+		return
+	}
+	r := &reading{
+		Client: c, done: done, deadline: c.env.Now().Add(readPatience), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
+		request: c.message(pb.Role_REPLICA, place.Repo, &pb.Message_Read{Read: &pb.Read{Min: place.Position, What: read.What}}),
+	}
+	r.Answer, r.Late = r.heard, r.next
+	r.request.Id = c.calls.Open(&r.Call, r.hedge)
+	r.next()
+}
+
+func (r *reading) next() {
+	if r.env.Now().After(r.deadline) {
+		r.end(nil, ErrNoQuorum)
+		return
+	}
+	if len(r.left) == 0 {
+		r.left = protocol.NodesOf(r.cluster.Config(r.request.Group))
+	}
+	for asked := false; !asked && len(r.left) > 0; r.left = r.left[1:] {
+		if asked = r.env.UpFor(r.left[0]) > 0; asked {
+			r.Node = r.left[0]
+			r.env.Send(r.Node, r.request)
+		}
+	}
+	r.calls.Wait(&r.Call, r.hedge)
+	r.hedge = min(2*r.hedge, r.slowAfter(maxHedgeAfter))
+}
+
+func (r *reading) heard(from protocol.Peer, m *pb.Message) {
+	if m.GetRefusal().GetWhy() == pb.Why_TRIMMED {
+		r.trimmed = append(r.trimmed, from.Node)
+	}
+	mayHaveIt := func(node string) bool { return r.env.UpFor(node) > 0 && !slices.Contains(r.trimmed, node) }
+	switch {
+	case m.GetReading() != nil && protocol.Believes(r.cluster.Config(r.request.Group), from, m.Epoch):
+		r.end(m.GetReading(), nil)
+	case len(r.trimmed) > 0 && !slices.ContainsFunc(protocol.NodesOf(r.cluster.Config(r.request.Group)), mayHaveIt):
+		r.end(nil, ErrTrimmed)
+	case len(r.left) > 0:
+		r.next()
+	}
+}
+
+func (r *reading) end(answer *pb.Reading, err error) {
+	r.calls.Close(&r.Call)
+	r.done(answer, err)
+}
+
+// Inspect asks every replica of a repository for its state.
+func (c *Client) Inspect(repo string, done func(Inspection, error)) {
+	g := c.group(c.cluster.Group(repo))
+	config := c.cluster.Config(g.id)
+	nodes := protocol.NodesOf(config)
+	if len(nodes) == 0 {
+		done(Inspection{}, ErrNoQuorum)
+		return
+	}
+	replicas, left := make([]Replica, len(nodes)), len(nodes)
+	for i, node := range nodes {
+		wait := inspectPatience
+		if c.env.UpFor(node) == 0 {
+			wait = probeGap // It may only be that nothing has dialled it yet.
+		}
+		read := &pb.Message_Read{Read: &pb.Read{What: &pb.Read_Inspect{Inspect: &pb.Done{}}}}
+		c.calls.Ask(node, c.message(pb.Role_REPLICA, repo, read), wait, func(answer *pb.Message) {
+			reading := answer.GetReading()
+			// A member that is being added does not count yet, whatever it holds.
+			joining := slices.ContainsFunc(protocol.Additions(config), func(m *pb.Member) bool { return m.Node == node })
+			replicas[i] = Replica{Node: node, Down: reading == nil, Stale: reading.GetStale() || reading != nil && joining, State: reading.GetState()}
+			if left--; left == 0 {
+				done(summarize(replicas, g.epoch.GetNode()), nil)
+			}
+		})
+	}
+}
+
+// liveLag is how many entries a replica on the live stream may be behind when all are asked at once.
+const liveLag = 2
+
+func summarize(replicas []Replica, lastCoordinator string) Inspection {
+	inspection := Inspection{Replicas: replicas}
+	var newest uint64
+	for _, r := range replicas {
+		if newest = max(newest, r.State.GetPosition()); !r.Down && (inspection.Coordinator == "" || r.Node == lastCoordinator) {
+			inspection.Coordinator = r.Node
+		}
+	}
+	for i, r := range replicas {
+		replicas[i].Stale = r.Stale || !r.Down && r.State.GetPosition()+liveLag < newest
+	}
+	return inspection
+}
+
+// Survey has a node compare itself with its peers now. One that falls silent
+// is not given up on: that may come of the work that a whole fleet was just asked for.
+func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)) {
+	m := &pb.Message{To: pb.Role_REPAIR, From: pb.Role_CLIENT, Body: &pb.Message_Survey{Survey: survey}}
+	deadline, asked := c.env.Now().Add(surveyPatience), &call.Call{Node: node}
+	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
+		c.calls.Close(asked)
+		if s := answer.GetSurveyed(); s != nil {
+			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Digests: s.Digests}, nil)
+		} else {
+			done(Survey{}, ErrNoAnswer)
+		}
+	}
+	asked.Late = func() {
+		switch left := deadline.Sub(c.env.Now()); {
+		case left <= 0:
+			asked.Answer(protocol.Peer{}, nil)
+		case c.env.UpFor(node) == 0:
+			c.calls.Wait(asked, min(left, surveyGap))
+		default:
+			c.calls.Wait(asked, left)
+			c.env.Send(node, m) // The first may have gone with a connection.
+		}
+	}
+	m.Id = c.calls.Open(asked, surveyPatience)
+	c.env.Send(node, m)
+}

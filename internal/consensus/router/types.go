@@ -1,0 +1,112 @@
+package router
+
+import (
+	"context"
+	"errors"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Cluster is how a gateway, or anything else, pushes to and reads from
+// repositories. Its methods block, retry and fail over by themselves.
+type Cluster interface {
+	// Push applies push at most once and returns its true answer. It chooses
+	// the push's id, and sets its time if that is zero. Pack is the inline pack
+	// that push.Pack describes. A push cannot be cancelled; the wait is bounded.
+	Push(repo string, push *pb.Push, pack []byte) Answer
+	// Locate finds a position that includes every push acknowledged before the
+	// call. Concurrent calls for one repository share their messages. Next, if
+	// not nil, is the Read that the caller expects to make, which may then need
+	// no messages of its own. It must not change afterwards.
+	Locate(ctx context.Context, repo string, next *pb.Read) (Place, error)
+	// Read asks one of the place's replicas, or another if that is slow or
+	// fails. It sets read.Min. With no read.What it returns the state alone.
+	Read(ctx context.Context, place Place, read *pb.Read) (*pb.Reading, error)
+	// Inspect asks every replica of a repository for its state.
+	Inspect(ctx context.Context, repo string) (Inspection, error)
+}
+
+// Status is how a push ended.
+type Status int
+
+const (
+	// Refused means that the push did not apply and never will.
+	Refused Status = iota
+	// Decided means that a majority agreed on the outcome. If that is ACCEPTED, the push is durable.
+	Decided
+	// Unknown means that the push applies whole or not at all.
+	Unknown
+)
+
+// Answer is the end of a push.
+type Answer struct {
+	Status Status
+	// ID is the id of the last submission, for logs.
+	ID []byte
+	// Outcome and Position are set if the push was decided. For a repeated
+	// key they are the first push's.
+	Outcome  *pb.Outcome
+	Position uint64
+	// Reason is set otherwise, and starts with "no quorum: " or "busy: ".
+	Reason string
+}
+
+// Place says where a read may be served. Any state of the same lineage at
+// Position or later will do, a cached one too. Position 0 is a name never used.
+type Place struct {
+	Repo     string
+	Position uint64
+	Lineage  uint64
+	// Nodes lists the group's nodes, those known to be at Position first.
+	Nodes []string
+	Early Early
+}
+
+// Early is a read that was served while the place was being located, perhaps at too low a position.
+type Early struct {
+	Read    *pb.Read
+	Reading *pb.Reading
+}
+
+// answers reports whether the early reading will do for read at place.
+func (place Place) answers(read *pb.Read) bool {
+	early := place.Early
+	return early.Reading != nil && early.Reading.State.GetPosition() >= place.Position && early.Read.EqualVT(read)
+}
+
+// Inspection describes each replica of a repository.
+type Inspection struct {
+	// Coordinator is the node that coordinates the group, or would if asked.
+	Coordinator string
+	Replicas    []Replica
+}
+
+// Replica is one node's copy. State is nil if the node is down or the name was never used there.
+type Replica struct {
+	Node  string
+	Down  bool
+	Stale bool
+	State *pb.State
+}
+
+// Survey is what a node found when it compared itself with its peers.
+type Survey struct {
+	// Disk is the node's present disk id.
+	Disk uint64
+	// Stale counts its stale replicas, and Names has some of them.
+	Stale int
+	Names []string
+	// Unchecked lists the peers that it could not compare itself with.
+	Unchecked []string
+	// Digests answers a glance, by peer.
+	Digests map[string]uint64
+}
+
+var (
+	// ErrNoAnswer says that a node is down or silent.
+	ErrNoAnswer = errors.New("the node is not answering")
+	// ErrNoQuorum says that no replica could be proven current in time.
+	ErrNoQuorum = errors.New("no quorum: a majority of this repository's replicas is not answering")
+	// ErrTrimmed says that no replica has the entries asked for any more.
+	ErrTrimmed = errors.New("history does not reach that position")
+)

@@ -1,0 +1,63 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"quorate/internal/dev/bench/history"
+	"quorate/internal/git/wire"
+)
+
+// WriteText prints a short table, and last a line that sums it up.
+func (r *Report) WriteText(out io.Writer, timeline bool) {
+	fmt.Fprintf(out, "%s against %s for %.0f s, on %s\n", r.Workload, r.Server, r.Seconds, r.Repos)
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\tpushes/s\tp50 ms\tp99 ms\tmax ms\tlost\trefused\tunknown\treads/s\tp50 ms\tp99 ms\tmax ms\tfailed\t")
+	rows := r.Rows
+	if timeline {
+		rows = slices.Concat(r.Timeline, rows)
+	}
+	for _, row := range rows {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\t%d\t\n",
+			row.Name, row.Pushes.cells(), row.Pushes.Lost, row.Pushes.Refused, row.Pushes.Unknown, row.Reads.cells(), row.Reads.Failed())
+	}
+	table.Flush()
+	fmt.Fprintf(out, "packs: p50 %.0f B, p99 %.0f B, max %.0f B\n", r.PackBytes.Quantile(0.5), r.PackBytes.Quantile(0.99), r.PackBytes.Max)
+	fmt.Fprintf(out, "generator: %.1f cores; late by p99 %.2f ms, max %.2f ms\n", r.Cores, r.LateMs.Quantile(0.99), r.LateMs.Max)
+	for _, text := range slices.Sorted(maps.Keys(r.Errors)) {
+		fmt.Fprintf(out, "failed %d times: %q\n", r.Errors[text], text)
+	}
+	WriteVerdict(out, r.Check)
+
+	var parts []string
+	for _, row := range r.Rows {
+		if row.Name != "all" || len(r.Rows) == 1 {
+			parts = append(parts, row.summary())
+		}
+	}
+	fmt.Fprintf(out, "result: %s; %d broken promises\n", strings.Join(parts, "; "), len(r.Check.Breaches))
+}
+
+// WriteVerdict prints what the checker found.
+func WriteVerdict(out io.Writer, v history.Verdict) {
+	for _, breach := range v.Breaches {
+		fmt.Fprintln(out, "BROKEN:", wire.Printable(breach.String()))
+	}
+	fmt.Fprintf(out, "checked: %d pushes and %d listings\n", v.Pushes, v.Listings)
+}
+
+func (s *Series) cells() string {
+	return fmt.Sprintf("%.1f\t%.1f\t%.1f\t%.1f", s.PerSecond, s.WaitMs.Quantile(0.5), s.WaitMs.Quantile(0.99), s.WaitMs.Max)
+}
+
+func (r *Row) summary() string {
+	text := fmt.Sprintf("%s: %.1f pushes/s, p99 %.1f ms, max %.1f ms", r.Name, r.Pushes.PerSecond, r.Pushes.WaitMs.Quantile(0.99), r.Pushes.WaitMs.Max)
+	if r.Reads.WaitMs.Count > 0 {
+		text += fmt.Sprintf(", %.0f reads/s, p99 %.1f ms", r.Reads.PerSecond, r.Reads.WaitMs.Quantile(0.99))
+	}
+	return fmt.Sprintf("%s, %d failed", text, r.Pushes.Failed()+r.Reads.Failed())
+}

@@ -1,0 +1,169 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quorate/internal/dev/bench/content"
+	"quorate/internal/dev/bench/history"
+	"quorate/internal/dev/bench/smart"
+)
+
+const (
+	mainRef    = "refs/heads/main"
+	retryPause = 50 * time.Millisecond
+	// patience is how many timeouts the work before and after the load may take, each request.
+	patience = 3
+)
+
+// smallShape is the tree of every repository but the monorepo.
+var smallShape = content.Shape{2, 4}
+
+// repository is what the clients know of one repository.
+type repository struct {
+	name    string
+	number  int32
+	history *history.Repo
+	// all takes the listings of every reference.
+	all *history.View
+	// first is what the set-up put on main, and latest the last change that was acknowledged.
+	first  *content.Change
+	latest atomic.Pointer[content.Change]
+	// mainStays says that the workload never moves main.
+	mainStays bool
+}
+
+// firstChange follows from the name alone, so a later run knows what an earlier one set up.
+func firstChange(name string, shape content.Shape) *content.Change {
+	return content.Root(shape, name).Edit(rand.New(rand.NewPCG(xxhash.Sum64String(name), 0)), 0, 1000, name+" begins")
+}
+
+// open begins the history of a repository.
+func (r *run) open(name string, first *content.Change) *repository {
+	repo := &repository{name: name, history: &history.Repo{Name: name}, first: first}
+	repo.all = repo.history.View()
+	repo.latest.Store(first)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	repo.number, r.repos = int32(len(r.repos)), append(r.repos, repo)
+	return repo
+}
+
+// persist repeats work that is not measured until it succeeds, is plainly wrong, or has taken too long.
+func (r *run) persist(ctx context.Context, work func(s *smart.Session) error) error {
+	var earlier error
+	for deadline := time.Now().Add(patience * r.Timeout); ; time.Sleep(retryPause) {
+		s := r.client.Begin(deadline)
+		err := work(s)
+		s.End()
+		if err != nil && time.Until(deadline) < 2*retryPause {
+			return cmp.Or(earlier, err) // The last try says only that time ran out.
+		}
+		var status *smart.StatusError
+		hopeless := errors.As(err, &status) && status.Code < http.StatusInternalServerError && status.Code != http.StatusTooManyRequests
+		if err == nil || hopeless || ctx.Err() != nil {
+			return err
+		}
+		earlier = err
+	}
+}
+
+// create makes a repository with first on main, unless that is there already.
+func (r *run) create(ctx context.Context, name, settings string, first *content.Change) error {
+	err := r.persist(ctx, func(s *smart.Session) error {
+		if _, err := s.Call(http.MethodPut, "repos/"+name, settings); err != nil {
+			return err
+		}
+		first.PackAll(&s.Pack)
+		return establish(s, name, []smart.Update{{Ref: mainRef, New: first.Commit.ID}})
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+// establish creates references with the session's pack, unless an earlier try did.
+func establish(s *smart.Session, repo string, creates []smart.Update) error {
+	answer := s.Push(repo, creates)
+	if answer.Outcome == smart.Acknowledged {
+		return nil
+	}
+	listing, err := s.List(repo, []string{creates[0].Ref})
+	if err != nil || listing.Value(creates[0].Ref) != creates[0].New {
+		return fmt.Errorf("a push was %s: %s", answer.Outcome, answer.Reason)
+	}
+	return nil
+}
+
+// createOwn makes and opens a repository for this run alone.
+func (r *run) createOwn(ctx context.Context, workload, settings string, shape content.Shape) (*repository, error) {
+	name := r.Prefix + workload + "-" + r.id
+	first := firstChange(name, shape)
+	return r.open(name, first), r.create(ctx, name, settings, first)
+}
+
+// closeAll makes the final read of every repository that the run touched:
+// all its references, and the objects of its last acknowledged change.
+func (r *run) closeAll(ctx context.Context) error {
+	var unreadable atomic.Bool
+	return r.parallel(ctx, len(r.repos), func(ctx context.Context, i int) error {
+		// One such breach fails the run, and waiting for each of the rest could take hours.
+		if unreadable.Load() {
+			return nil
+		}
+		repo := r.repos[i]
+		err := r.persist(ctx, func(s *smart.Session) error {
+			call := r.now()
+			listing, err := s.List(repo.name, nil)
+			if err != nil {
+				return err
+			}
+			repo.all.Closed(history.Span{Call: call, Return: r.now()}, listing)
+			if now := listing.Value(mainRef); repo.mainStays && now != repo.first.Commit.ID {
+				repo.history.Breached(history.LostPush, "%s was set up at %s and is at %s", mainRef, repo.first.Commit.ID, now)
+			}
+			return repo.fetch(s, repo.latest.Load())
+		})
+		if err != nil {
+			unreadable.Store(true)
+			repo.history.Breached(history.Unreadable, "%v", err)
+		}
+		return nil
+	})
+}
+
+// fetch asks for one change as a client that has its parent would, and checks the pack.
+func (repo *repository) fetch(s *smart.Session, change *content.Change) error {
+	var breach error
+	// A client with all history could resolve any thin pack. This one asks again for a whole one.
+	for _, known := range []*content.Change{change, nil} {
+		var arguments []string
+		if known != nil {
+			arguments = []string{"thin-pack"}
+		}
+		pack, err := s.Fetch(repo.name, change.Commit.ID, change.Parent.ID, arguments...)
+		if err != nil {
+			return err
+		}
+		var objects content.Objects
+		if objects, breach = content.ReadPack(pack, known); breach == nil {
+			breach = objects.Hold(change)
+		}
+		if !errors.Is(breach, content.ErrThin) {
+			break
+		}
+	}
+	if breach != nil {
+		repo.history.Breached(history.BadPack, "fetching %s: %v", change.Commit.ID, breach)
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+)
+
+// window returns the versions that were the latest at some moment of the op.
+func (o *op) window() []*version { return o.versions[o.floor:] }
+
+func (o *op) checkAnswer(a router.Answer) {
+	o.answer = &a
+	o.w.tracef(o.gateway.name, "END %s %s %s", o.repo.name, o.name, answerText{&a})
+	switch {
+	case a.Status == router.Unknown:
+		o.failed("pushes unknown", a.Reason)
+	case a.Status == router.Refused && o.entered != 0:
+		o.w.failf("promise 5: %s was refused, but is in entry %d", o.name, o.entered)
+	case a.Status == router.Refused:
+		o.excused = o.excused || o.stranded
+		o.failed("pushes refused", a.Reason)
+	case !o.truthful(a):
+		o.w.failf("promise 2: %s was told %s, which was true at no moment from position %d to %d", o.name, answerText{&a}, o.floor, o.head().Position)
+	case a.Outcome.Verdict == pb.Verdict_ACCEPTED:
+		o.succeeded("pushes ACCEPTED")
+		o.checkDurable()
+	default:
+		o.succeeded("pushes " + a.Outcome.Verdict.String())
+	}
+}
+
+func (o *op) succeeded(what string) {
+	if o.w.counts[what]++; !o.excused && !o.w.calm && o.w.struck > 0 {
+		o.w.counts["ops that had to succeed after a fault"]++
+		if o.w.now-o.began > time.Second {
+			o.w.counts["ops that had to succeed, and took over 1 s"]++
+		}
+	}
+}
+
+func (o *op) failed(what, reason string) {
+	if o.w.counts[what]++; !o.excused {
+		o.w.failf("promise 6: %s failed although a quorum was there: %s", o.name, reason)
+	}
+}
+
+// truthful reports whether a decided push was told what its entry says, what the
+// first use of its key was told, or a rejection that held at some moment.
+func (o *op) truthful(a router.Answer) bool {
+	says := func(v *version, match func(*pb.Push) bool) bool {
+		outcome := v.voted(match).GetOutcome()
+		return outcome.Verdict == a.Outcome.Verdict && outcome.Landed.EqualVT(a.Outcome.Landed) && a.Position == v.Position
+	}
+	if o.entered != 0 {
+		return says(o.versions[o.entered], func(p *pb.Push) bool { return p.Pusher == o.name })
+	}
+	return slices.ContainsFunc(o.window(), func(v *version) bool {
+		if o.push.Key != "" && protocol.Exists(v) {
+			if first := o.keyed(v); first != nil {
+				return says(first, func(p *pb.Push) bool { return p.Key == o.push.Key })
+			}
+		}
+		return a.Outcome.Verdict != pb.Verdict_ACCEPTED && o.justified(v, a.Outcome)
+	})
+}
+
+// justified is the specification: it reports whether the push may have that outcome on v.
+func (o *op) justified(v *version, outcome *pb.Outcome) bool {
+	push, objects := o.push, &o.w.objects
+	revives := push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_UNDELETE
+	found := protocol.Exists(v) || push.Op == pb.Op_OP_CREATE || v.Meta.GetShelf() != 0 && (revives || push.Op == pb.Op_OP_PURGE)
+	sameGeneration := push.Generation == 0 || push.Generation == v.Meta.GetGeneration()
+	holds := func(ref string, id []byte) bool { return bytes.Equal(v.refs[refIndex(ref)].ID(), id) }
+	unexpected := func(u *pb.Update) bool { return !holds(u.Ref, u.Old) }
+
+	switch outcome.Verdict {
+	case pb.Verdict_NO_REPOSITORY:
+		return !found
+	case pb.Verdict_EXISTS:
+		return revives && protocol.Exists(v)
+	case pb.Verdict_WRONG_GENERATION:
+		return !sameGeneration
+	case pb.Verdict_INVALID:
+		return string(o.pack) == badPack
+	case pb.Verdict_NAME_CLASH:
+		return o.updated(v.refs, push.Updates).clash()
+	case pb.Verdict_STALE:
+		return protocol.Exists(v) && slices.ContainsFunc(push.Updates, unexpected) &&
+			!slices.ContainsFunc(outcome.Seen, func(seen *pb.Ref) bool { return !holds(seen.Name, seen.Id) })
+	case pb.Verdict_MISSING_OBJECT: // Only what is reachable is sure to be kept.
+		return !v.refs.reach().plus(objects.unpack(o.pack)).covers(o.updated(refs{}, push.Updates).reach())
+	case pb.Verdict_CONFLICT:
+		return v.refs[refMain] == nil || objects.conflict(v.refs[refMain], objects.find(push.Updates[0].New))
+	}
+	if outcome.Verdict != pb.Verdict_ACCEPTED || !found || !sameGeneration || revives && protocol.Exists(v) || string(o.pack) == badPack {
+		return false
+	}
+	if push.Op == pb.Op_OP_LAND {
+		tip, pushed := v.refs[refMain], objects.find(push.Updates[0].New)
+		return tip != nil && !objects.conflict(tip, pushed) && outcome.Landed.EqualVT(update(refMain, tip, objects.replay(tip, pushed)))
+	}
+	return !slices.ContainsFunc(push.Updates, unexpected) && !o.updated(v.refs, push.Updates).clash()
+}
+
+// checkWithin demands a position that was the latest at some moment of the op.
+func (o *op) checkWithin(what string, position uint64) bool {
+	if position < o.floor || position > o.head().Position {
+		o.w.failf("promise 4: %s %s position %d of %s, not %d to %d", o.name, what, position, o.repo.name, o.floor, o.head().Position)
+	}
+	return o.w.failure == nil
+}
+
+func (o *op) checkReading(read *pb.Read, reading *pb.Reading, err error) {
+	o.w.tracef(o.gateway.name, "END %s %s at %d, error %v", o.repo.name, o.name, reading.GetState().GetPosition(), err)
+	if err != nil {
+		o.excused = o.excused || errors.Is(err, router.ErrTrimmed) && o.trimmed
+		o.failed("reads refused", err.Error())
+		return
+	}
+	if !o.checkWithin("read", reading.State.GetPosition()) {
+		return
+	}
+	v := o.versions[reading.State.GetPosition()]
+	right := bytes.Equal(reading.State.GetId(), v.Id)
+	switch what := read.What.(type) {
+	case *pb.Read_Refs:
+		var base, want refs
+		if reading.Delta {
+			base = o.versions[what.Refs.Have].refs
+		}
+		if protocol.Exists(v) {
+			want = v.refs
+		}
+		right = right && o.w.objects.set(base, slices.Values(reading.Refs)) == want
+	case *pb.Read_Entries:
+		right = right && slices.EqualFunc(reading.Entries, o.versions[what.Entries.After+1:v.Position+1], func(e *pb.Entry, want *version) bool {
+			return bytes.Equal(e.Id, want.Id)
+		})
+	}
+	if o.succeeded("reads"); !right {
+		o.w.failf("promise 4: %s read what %s did not hold at position %d: %v", o.name, o.repo.name, v.Position, reading)
+	}
+}
+
+// healthy reports whether a machine runs, and no fault has it for a victim.
+func (m *machine) healthy() bool {
+	return m.troubles == 0 && !m.process.dead && (m.disk == nil || m.process.serving)
+}
+
+// quorate reports whether an op's gateway and a majority of its replicas are in good
+// order, by every map from the gateway's to control's: any of them may be the one in use.
+func (w *world) quorate(o *op) bool {
+	maps := w.control.versions[o.group][o.gateway.cluster.Config(o.group).Version-1:]
+	sound := func(member *pb.Member) bool {
+		m := w.named[member.Node]
+		s := m.disk.current().copies[o.index]
+		return m.healthy() && m.mark().Disk == member.Disk && !s.damaged && !s.row.Wrong
+	}
+	return w.turmoil == 0 && o.gateway.healthy() &&
+		!slices.ContainsFunc(maps, func(c *pb.Config) bool { return !protocol.HasMajority(c, sound) })
+}
+
+// packAtHand is false if a move has left the op's staged pack behind.
+func (o *op) packAtHand() bool {
+	pack := o.push.GetPack()
+	return !pack.GetStaged() || slices.ContainsFunc(o.w.control.config(o.group).Members, func(m *pb.Member) bool {
+		node := o.w.named[m.Node]
+		_, err := node.disk.copyOf(o.repo.name).pack(0, pack)
+		return err == nil && node.healthy()
+	})
+}
+
+// excuse lets those ops fail that have no quorum just now.
+func (w *world) excuse() {
+	for _, o := range w.open {
+		o.excuse()
+	}
+}
+
+func (o *op) excuse() {
+	o.excused = o.excused || !o.w.quorate(o)
+	o.stranded = o.stranded || !o.packAtHand()
+}

@@ -1,0 +1,104 @@
+//go:build mutants
+
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var mutantSeeds = flag.Int("mutant-seeds", 200_000, "how many seeds a mutant may survive")
+
+// A mutant removes one rule from the shipped code, by replacing text that occurs once in a file under internal.
+var mutants = []struct{ name, file, from, to string }{
+	{"rule 2 adopts nothing", "consensus/coordinator/repo.go", "orphan != nil {", "false {"},
+	{"rule 2 adopts any epoch's entry", "consensus/coordinator/repo.go", "protocol.CompareEpochs(rec.Epoch, best.GetEpoch()) > 0", "best == nil"},
+	{"rule 2 does not wait for records in progress", "consensus/replica/promise.go", "g.promising || g.recording > 0", "g.promising"},
+	{"rule 4 has no epoch in a submission", "consensus/coordinator/push.go", "protocol.CompareEpochs(req.Epoch, g.epoch) != 0 || ", ""},
+	{"rule 4 has a since that is too late", "consensus/router/push.go", "s.id, Since: s.since}", "s.id, Since: position - 1}"},
+	{"rule 5 ignores prefixes", "consensus/protocol/conflict.go", "needs = append(needs, Need{Name: folder, Shared: true})", "_ = folder"},
+	{"rule 5 lets a delete pass pushes", "consensus/protocol/conflict.go", "return []Need{{}}", `return append(needs, Need{Name: "whole"})`},
+	{"rule 6 votes from ahead", "consensus/replica/vote.go", "touched || errors.Is(err, ErrTrimmed)", "errors.Is(err, ErrTrimmed)"},
+	{"rule 6 votes from behind", "consensus/replica/vote.go", "p.learn(asked.Position, asked.Id, req.from.Node)",
+		"asked = &pb.Run{Position: min(asked.Position, p.published()), Pushes: asked.Pushes, Packs: asked.Packs}"},
+	{"rule 7 takes the first vote", "consensus/coordinator/ballot.go", "if protocol.HasMajority(b.config, func", "if true || protocol.HasMajority(b.config, func"},
+	{"rule 8 records without exactly n", "consensus/replica/stream.go", "} else if o := p.accept(parcel); o == nil {", `} else if e.Position > p.published()+1 {
+		p.write(func() error { return p.Store.Sync() }, func(error) { p.acknowledge(req, true) })
+	} else if o := p.accept(parcel); o == nil {`},
+	{"rule 6 does not check the objects", "consensus/replica/judge.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
+	{"rule 8 records without the objects", "consensus/replica/replay.go", "return errLacking", "continue"},
+	{"rule 9 needs no witness", "consensus/coordinator/entry.go", "from.Node == e.Self && len(e.nodes) > 1", "false"},
+	{"rule 10 rejects later arrivals", "consensus/coordinator/ballot.go", "p.arrival > b.before", "false"},
+	{"rule 11 commits no entry of its own", "consensus/coordinator/resolve.go", "sameEpoch || r.fenced", "true"},
+	{"rule 11 bans nothing", "consensus/coordinator/resolve.go", "g.banned[string(asked.Id)] = true", ""},
+	{"rule 12 does not wait for n+1", "consensus/router/locate.go", "p.standings[i].reach++", ""},
+	{"rule 12 names no least position", "consensus/router/read.go", "Min: place.Position, ", ""},
+	{"rule 12 trusts an early reading", "consensus/router/types.go", " && early.Reading.State.GetPosition() >= place.Position", ""},
+	{"rule 12 serves an old map", "consensus/replica/read.go", "probe.MapVersion < p.group.promised.GetVersion()", "false"},
+	{"rule 12 does not check the digest", "consensus/replica/read.go", "err == nil && !protocol.MatchesDigest(v.Row().State, refs)", "false"},
+	{"rule 13 leaves a recorded entry for ever", "consensus/replica/repo.go", "p.Advance(p.name, p.published()+1)", ""},
+	{"rule 13 takes no snapshot when behind", "consensus/replica/mend.go", "p.needSnapshot = p.published() == after", "p.fruitless(source, sources)"},
+	{"rule 14 makes no routine comparison", "repair/finder.go", "%uint64(gap)), f.routine)", "%uint64(gap)), func() {})"},
+	{"rule 15 does not wait for durably", "consensus/replica/promise.go", "p.write(p.Store.Sync,", "p.write(func() error { return nil },"},
+	{"rule 15 lists without raising the promise", "consensus/replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
+	{"rule 16 does not ask the peers", "consensus/witness/witness.go", "peers != Old && ", ""},
+	{"rule 16 does not ask control", "consensus/witness/witness.go", "!older(own, recorded) && ", ""},
+	{"rule 16 does not count writes", "consensus/witness/witness.go", " || own.GetWrites() < seen.GetWrites()", ""},
+
+	// These bring back what the simulator found.
+	{"a vote after the data is gone", "consensus/replica/vote.go", "at < position {", "false {"},
+	{"a replay runs rejections", "consensus/replica/replay.go", "won.Outcome.Verdict == pb.Verdict_ACCEPTED {", "true {"},
+	{"a failed leave is not tried again", "consensus/replica/promise.go", "g.leaving && err != nil", "false"},
+	{"only the first lender is asked", "consensus/replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
+	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
+	{"nobody steps aside", "consensus/coordinator/poll.go", "p.resend > stuckAfter", "false"},
+	{"nobody abdicates", "consensus/coordinator/reign.go", "c.abdicate(config, req.Epoch)", ""},
+	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.env.Now().Sub(p.began) >= probeGap", ""},
+	{"a snapshot is sought from the next source", "consensus/replica/mend.go", "p.needSnapshot = p.published() == after", "p.needSnapshot, p.unhelpful = p.published() == after, source"},
+	{"an abstention withdraws nothing", "consensus/coordinator/ballot.go", "return v.by == from })", "return v.by == from && vote.Vote != nil })"},
+	{"any loyalty counts", "consensus/coordinator/reign.go", "refused && protocol.CompareEpochs(m.Epoch, highest) == 0:", "refused:"},
+}
+
+var firstFailure = regexp.MustCompile(`seed (\d+): .*|FAIL: TestScenarios/\S+`)
+
+// TestMutants builds the simulator on each mutant, through an overlay so that no
+// file changes, and demands that a scenario or a seed fails.
+func TestMutants(t *testing.T) {
+	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			original, err := filepath.Abs(filepath.Join("../..", m.file))
+			require.NoError(t, err)
+			source, err := os.ReadFile(original)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), m.from), "the mutant no longer applies: %s needs %q once", m.file, m.from)
+
+			mutated, overlay := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replace, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutated}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o600))
+
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run=Scenarios|Seeds", ".",
+				"-failures=1", fmt.Sprintf("-seeds=%d", *mutantSeeds)).CombinedOutput()
+			require.Error(t, err, "the mutant survived %d seeds", *mutantSeeds)
+			require.Regexp(t, firstFailure, string(output), "the mutant failed, but not on a seed or scenario")
+			failure := firstFailure.FindStringSubmatch(string(output))
+			t.Logf("%.150s", failure[0])
+			if seed, err := strconv.ParseUint(failure[1], 10, 64); err == nil {
+				_, err = Run(seed, nil)
+				require.NoError(t, err, "the seed fails without the mutant too")
+			}
+		})
+	}
+}

@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const maxMachines = 9
+
+type network struct {
+	// encodes has messages go through their encoding, which turns some nils into empties and back.
+	encodes bool
+	// cuts counts the faults that lose all that one machine sends to another.
+	cuts [maxMachines][maxMachines]int
+	// lies makes one machine believe that another is up, if positive, or down.
+	lies   [maxMachines][maxMachines]int
+	storms []*storm
+	jams   []*jam
+}
+
+// traffic matches messages. Each field matches anything if nil.
+type traffic struct {
+	from, to *machine
+	kind     reflect.Type
+}
+
+func (t traffic) matches(from, to *machine, m *pb.Message) bool {
+	return (t.from == nil || t.from == from) && (t.to == nil || t.to == to) && (t.kind == nil || t.kind == reflect.TypeOf(m.Body))
+}
+
+// storm loses or delays some messages.
+type storm struct {
+	traffic
+	loss  float64
+	delay time.Duration
+}
+
+// jam keeps messages from arriving until it is cleared, as a connection does while it retransmits.
+type jam struct {
+	traffic []traffic
+	held    []func()
+}
+
+func (w *world) jam(matching ...traffic) (release func()) {
+	j := &jam{traffic: matching}
+	w.jams = append(w.jams, j)
+	return func() {
+		w.jams = slices.DeleteFunc(w.jams, func(other *jam) bool { return other == j })
+		for _, arrive := range j.held {
+			w.after(w.hiccup(), arrive)
+		}
+		j.held = nil
+	}
+}
+
+func (n *network) jamOf(from, to *machine, m *pb.Message) *jam {
+	for _, j := range n.jams {
+		if slices.ContainsFunc(j.traffic, func(t traffic) bool { return t.matches(from, to, m) }) {
+			return j
+		}
+	}
+	return nil
+}
+
+func (n *network) linked(a, b *machine) bool {
+	return n.cuts[a.index][b.index] == 0 && n.cuts[b.index][a.index] == 0
+}
+
+// send delivers m at most once, with the sender's mark, to whichever process then runs under that name.
+func (p *process) send(name string, m *pb.Message) {
+	to := p.named[name]
+	if to == nil {
+		return
+	}
+	if publish := m.GetPublish(); publish != nil {
+		p.repoNamed(m.Repo).commit(publish.Position, publish.Id)
+	}
+	if m.GetRecall() != nil {
+		p.recallID = m.Id
+	}
+	p.tempt(p.machine, to, m)
+	delay, lost := p.route(to, m)
+	if lost {
+		p.traceMessage(p.machine, "loses to", to, m)
+		return
+	}
+	if p.encodes && to != p.machine {
+		m = p.recode(m)
+	}
+	mark := p.mark()
+	var arrive func()
+	arrive = func() {
+		switch receiver, j := to.process, p.jamOf(p.machine, to, m); {
+		case receiver.dead || p.muted || p.cuts[p.index][to.index] > 0:
+			p.traceMessage(p.machine, "loses to", to, m)
+		case j != nil:
+			j.held = append(j.held, arrive)
+		case receiver.paused():
+			receiver.after(0, arrive)
+		default:
+			p.traceMessage(to, "gets from", p.machine, m)
+			receiver.receive(p.machine, mark, m)
+		}
+	}
+	p.world.after(delay, arrive)
+}
+
+func (p *process) route(to *machine, m *pb.Message) (delay time.Duration, lost bool) {
+	if to == p.machine {
+		return p.hiccup(), false
+	}
+	delay = 50*time.Microsecond + p.upTo(400*time.Microsecond) + p.hiccup()
+	for _, s := range p.storms {
+		if s.matches(p.machine, to, m) {
+			delay, lost = delay+p.upTo(s.delay), lost || p.chance(s.loss)
+		}
+	}
+	return delay, lost
+}
+
+func (w *world) recode(m *pb.Message) *pb.Message {
+	decoded := &pb.Message{}
+	data, err := m.MarshalVT()
+	if err == nil {
+		err = decoded.UnmarshalVT(data)
+	}
+	if err != nil {
+		w.failf("a message does not survive its encoding: %v", err)
+	}
+	return decoded
+}
+
+// belief is what a process's failure detector says of a node.
+type belief struct {
+	// up is the node's process, or nil if it seems down.
+	up       *process
+	since    time.Duration
+	checking bool
+}
+
+func (p *process) upFor(node string) time.Duration {
+	if m := p.named[node]; m != nil && p.beliefs[m.index].up != nil {
+		return max(p.now-p.beliefs[m.index].since, 1)
+	}
+	return 0
+}
+
+// sees returns what p's belief about a node will come to.
+func (p *process) sees(node *machine) *process {
+	other, lie := node.process, p.lies[p.index][node.index]
+	if lie > 0 || lie == 0 && other.serving && !other.dead && (other == p || !other.paused() && p.linked(p.machine, node)) {
+		return other
+	}
+	return nil
+}
+
+// changed follows any change in who is up or reachable. Failure detectors notice it a little later.
+func (w *world) changed() {
+	w.excuse()
+	for _, m := range w.machines {
+		for _, node := range w.nodes {
+			p := m.process
+			if b := &p.beliefs[node.index]; !p.dead && !b.checking && b.up != p.sees(node) {
+				b.checking = true
+				p.after(w.between(200*time.Microsecond, 250*time.Millisecond), func() { p.notice(node) })
+			}
+		}
+	}
+}
+
+func (p *process) notice(node *machine) {
+	b, truth := &p.beliefs[node.index], p.sees(node)
+	if b.checking = false; b.up == truth {
+		return
+	}
+	if b.up != nil { // Even a quick restart shows as a break.
+		b.up = nil
+		p.announce(node, false)
+	}
+	if truth != nil {
+		b.up, b.since = truth, p.now
+		p.announce(node, true)
+	}
+}

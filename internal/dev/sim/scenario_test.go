@@ -1,0 +1,458 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+)
+
+var traceScenarios = flag.Bool("trace-scenarios", false, "print each scenario's trace")
+
+// Scenarios script what seeds meet too rarely to rely on. A seed's run changes with every change of the code, and these do not.
+func TestScenarios(t *testing.T) {
+	for _, scenario := range []struct {
+		name string
+		play func(*scene)
+	}{
+		{"of two recorded entries the later epoch's is adopted", (*scene).rivalEntries},
+		{"a new coordinator waits for a record in progress", (*scene).slowRecord},
+		{"a deposed coordinator rejects nobody on old votes", (*scene).oldVotes},
+		{"a repository created during a move is moved too", (*scene).createDuringMove},
+		{"a disk put back before an unwitnessed write loses nothing", (*scene).unwitnessedWrite},
+		{"a disk put back after it finished its own move is noticed", (*scene).unwitnessedMove},
+		{"failover needs no control, though only the dead node had the new map", (*scene).mapDiesWithCoordinator},
+		{"a node that has left does not vote on its empty disk", (*scene).voteAfterLeaving},
+		{"a node that leaves with a full disk deletes its data later", (*scene).leaveWhileFull},
+		{"an entry that holds a keyed rejection can be adopted", (*scene).keyedRejection},
+		{"failed claims do not block each other", (*scene).failedClaims},
+		{"an entry is adopted with objects that only its last lender has", (*scene).lastLender},
+		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
+		{"so does one whose replica is wrong and cannot be repaired", (*scene).wrongAndFull},
+		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
+		{"nor does one that would need its own lost disk for a majority", (*scene).newDiskCutOff},
+		{"two stale replicas do not keep taking snapshots of each other", (*scene).staleTogether},
+		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
+		{"a member that seems down can still be the witness", (*scene).doubtedWitness},
+		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
+		{"an entry whose only pack is lost does not block its repository", (*scene).lostOrphan},
+		{"a pull does not wait for a stalled source", (*scene).stalledSource},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			s := newScene(t)
+			scenario.play(s)
+			s.finish()
+		})
+	}
+}
+
+func (s *scene) rivalEntries() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.b, kind: records}, traffic{from: s.a, to: s.c, kind: records})
+	s.pushX(s.g1, nil)
+	s.jam(traffic{from: s.b, to: s.a})
+	s.jam(traffic{kind: kind[*pb.Message_Publish]()})
+	s.elect(s.b)
+	s.accepted(s.pushX(s.g2, nil))
+
+	s.jams = nil // What they held is lost.
+	s.jam(traffic{from: s.b, to: s.a})
+	s.elect(s.c)
+	s.elect(s.a)
+	s.pushX(s.g1, nil)
+}
+
+func (s *scene) slowRecord() {
+	s.create(s.a)
+	toB := s.jam(traffic{from: s.a, to: s.b, kind: records})
+	s.jam(traffic{from: s.a, to: s.c, kind: records}, traffic{from: s.c, to: s.a})
+	s.pushX(s.g1, nil)
+	s.slowly(s.b, toB)
+	s.elect(s.c)
+	s.pushX(s.g2, nil)
+	s.wait(slowWork)
+}
+
+func (s *scene) oldVotes() {
+	s.create(s.a)
+	votes := s.jam(traffic{to: s.a, kind: kind[*pb.Message_Vote]()})
+	s.pushX(s.g1, nil)
+	s.jam(traffic{from: s.b, to: s.a, kind: claims}, traffic{from: s.b, to: s.a, kind: records}, traffic{from: s.b, to: s.a, kind: settles},
+		traffic{from: s.b, to: s.a, kind: runs})
+	s.elect(s.b)
+	s.accepted(s.pushX(s.g2, nil))
+	s.pushX(s.g1, s.r.head().refs[refX])
+	votes()
+	s.wait(moment)
+}
+
+func (s *scene) createDuringMove() {
+	s.elect(s.b)
+	toA := s.jam(traffic{from: s.b, to: s.a, kind: records})
+	s.jam(traffic{from: s.b, to: s.c, kind: records})
+	s.push(s.g1, creation())
+
+	// B's record is unknown to those who list, and A has not heard the claim.
+	s.jam(traffic{from: s.c, to: s.a, kind: claims}, traffic{from: s.c, to: s.b, kind: kind[*pb.Message_List]()})
+	s.move(s.a, s.c, s.d)
+	s.tell(s.c)
+	s.elect(s.c)
+	toA()
+	s.wait(moment)
+}
+
+func (s *scene) unwitnessedWrite() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.c})
+	own := s.jam(traffic{from: s.a, to: s.a, kind: records})
+	s.pushX(s.g1, nil)
+	s.jam(traffic{from: s.a, to: s.b})
+	own()
+	s.wait(moment)
+
+	s.a.process.kill()
+	s.jams = nil
+	s.a.disk.putBack(1)
+	s.a.start()
+}
+
+func (s *scene) unwitnessedMove() {
+	s.jam(traffic{to: s.c})
+	s.create(s.a)
+	s.move(s.d, s.b, s.c)
+	s.tell(s.d)
+	s.control.down = 0
+	s.elect(s.d)
+	s.until(func() bool { return !protocol.IsJoint(s.control.config(0)) })
+
+	s.d.process.kill()
+	s.d.disk.putBack(2)
+	s.d.start()
+	s.wait(time.Second)
+}
+
+func (s *scene) mapDiesWithCoordinator() {
+	s.create(s.a)
+	s.move(s.b, s.c, s.d)
+	s.tell(s.a)
+	s.a.process.kill()
+	s.takesPush()
+	s.a.start()
+}
+
+func (s *scene) voteAfterLeaving() {
+	s.create(s.a)
+	s.move(s.a, s.b, s.d)
+	s.tell(s.machines...)
+	toD := s.jam(traffic{to: s.d, kind: runs})
+	s.push(s.g1, creation())
+	s.slowly(s.d, toD)
+	s.control.write(s.control.config(0), s.control.config(0).Members, nil)
+	s.tell(s.d)
+	s.jam(traffic{from: s.d, kind: kind[*pb.Message_Vote]()})
+	s.wait(slowWork)
+	require.Empty(s.t, s.jams[0].held)
+}
+
+func (s *scene) leaveWhileFull() {
+	s.create(s.a)
+	s.during(time.Second, nil, &s.c.disk.full)
+	s.move(s.a, s.b, s.d)
+}
+
+func (s *scene) keyedRejection() {
+	s.create(s.a)
+	first, rival := s.objects.add(nil, 0), s.objects.add(nil, 0)
+	s.accepted(s.push(s.g1, pushOf(update(refMain, nil, first)), first))
+	s.jam(traffic{kind: kind[*pb.Message_Done]()})
+	s.push(s.g1, &pb.Push{Op: pb.Op_OP_LAND, Key: "k", Updates: []*pb.Update{update(refMain, nil, rival)}}, rival)
+	s.jams = nil
+	for _, node := range s.nodes {
+		node.process.kill()
+		node.start()
+	}
+}
+
+func (s *scene) failedClaims() {
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		s.jam(slices.DeleteFunc([]traffic{{from: node, to: s.a}, {from: node, to: s.b}, {from: node, to: s.c}}, func(t traffic) bool { return t.to == node })...)
+	}
+	for _, node := range []*machine{s.a, s.b, s.c, s.c} {
+		s.elect(node)
+		s.wait(4 * time.Second)
+	}
+	s.r.locateAndRead(s.g1.process, &pb.Read{}, func() {}) // The gateway hears of the highest epoch.
+	s.wait(moment)
+	s.c.process.kill()
+	s.wait(time.Second)
+	s.jams = nil
+	answer := s.push(s.g1, creation())
+	s.wait(time.Second)
+	s.accepted(answer)
+	s.c.start()
+}
+
+func (s *scene) lastLender() {
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	old := s.r.head().refs[refX]
+	s.accepted(s.pushX(s.g1, old))
+	s.accepted(s.push(s.g1, pushOf(update(refX, s.r.head().refs[refX], nil))))
+	s.jam(traffic{to: s.a, kind: records}, traffic{to: s.b, kind: records})
+	answer := s.push(s.g1, pushOf(update(refY, nil, old)))
+	for _, node := range []*machine{s.a, s.b} {
+		node.disk.alter(s.r, func(held *stored) { held.prune(&s.objects) })
+	}
+	s.jams = nil
+	s.jam(traffic{to: s.b, kind: settles})
+	s.wait(2 * time.Second)
+	s.accepted(answer)
+}
+
+func (s *scene) halfBroken() {
+	s.create(s.a)
+	s.a.disk.stalledUntil = s.now + 10*time.Second
+	s.cutOff(s.a, s.c)
+	s.takesPush()
+}
+
+func (s *scene) wrongAndFull() {
+	s.create(s.a)
+	s.a.disk.everDamaged[0] = true
+	s.a.disk.alter(s.r, func(held *stored) { held.refs[refX], held.damaged = s.r.child(nil), true })
+	s.during(10*time.Second, nil, &s.a.disk.full)
+	s.cutOff(s.a, s.c)
+	s.takesPush()
+}
+
+func (s *scene) cutOffInMove() {
+	s.create(s.a)
+	s.move(s.a, s.b, s.d)
+	s.tell(s.machines...)
+	s.cutOff(s.a, s.b, s.c)
+	s.takesPush()
+}
+
+func (s *scene) newDiskCutOff() {
+	s.create(s.a)
+	s.a.process.kill()
+	s.a.disk.erase()
+	s.a.start()
+	s.wait(time.Second)
+	s.move(s.a, s.b, s.c)
+	s.jam(traffic{from: s.a, kind: kind[*pb.Message_List]()})
+	s.tell(s.machines...)
+	s.elect(s.a)
+	s.cutOff(s.a, s.b)
+	s.takesPush()
+}
+
+func (s *scene) staleTogether() {
+	s.jam(traffic{to: s.c})
+	s.create(s.a)
+	s.a.disk.alter(s.r, func(held *stored) { held.entries = nil })
+	s.b.process.kill()
+	s.b.disk.erase()
+	s.b.start()
+	s.wait(time.Second)
+	s.jams = nil
+	s.jam(traffic{from: s.a, kind: kind[*pb.Message_Refusal]()})
+	s.wait(time.Minute) // Both have tried in vain.
+}
+
+func (s *scene) stalledSource() {
+	s.create(s.a)
+	s.jam(traffic{to: s.c})
+	s.accepted(s.pushX(s.g1, nil))
+	s.jams = nil
+	s.jam(traffic{from: s.a, kind: kind[*pb.Message_Pulled]()})
+	answer := s.pushX(s.g1, s.r.head().refs[refX])
+	s.wait(time.Second)
+	s.c.disk.alter(s.r, func(held *stored) { require.Equal(s.t, answer.Position, held.row.State.Position) })
+}
+
+func (s *scene) lostOrphan() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.b, kind: records}, traffic{from: s.a, to: s.c, kind: records})
+	s.pushX(s.g1, nil)
+	s.wait(moment)
+	s.a.disk.alter(s.r, func(held *stored) { held.recordedPacks = nil })
+	s.jams = nil
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		node.process.kill()
+		node.start()
+	}
+	s.c.process.sluggish = slowWork // So the first majority to answer always has the entry.
+	s.wait(10 * time.Second)
+	s.takesPush()
+	s.c.process.sluggish = 0
+}
+
+func (s *scene) doubtedWitness() {
+	s.create(s.a)
+	s.jam(traffic{from: s.a, to: s.c})
+	lie := &s.lies[s.a.index][s.b.index]
+	*lie = -1
+	s.a.process.notice(s.b)
+	s.wait(moment)
+	s.accepted(s.pushX(s.g1, nil))
+	*lie = 0
+	s.a.process.notice(s.b)
+}
+
+func (s *scene) laggingDetector() {
+	probes := s.jam(traffic{kind: kind[*pb.Message_Probe]()})
+	for _, node := range s.nodes {
+		lie := &s.lies[s.g1.index][node.index]
+		*lie = -1
+		s.during(4*time.Second+2*moment, func() { *lie = 0 })
+	}
+	s.push(s.g1, creation())
+	s.wait(4*time.Second - moment)
+	answer := s.push(s.g1, creation())
+	s.g1.process.announce(s.d, true)
+	s.wait(moment)
+	probes()
+	s.wait(time.Second)
+	s.accepted(answer)
+}
+
+func (s *scene) latecomer() {
+	probes := s.jam(traffic{kind: kind[*pb.Message_Probe]()})
+	early := s.push(s.g1, creation())
+	s.wait(2900 * time.Millisecond)
+	late := s.push(s.g1, creation())
+	s.wait(300 * time.Millisecond)
+	probes()
+	s.wait(time.Second)
+	require.NotEmpty(s.t, early.Reason)
+	s.accepted(late)
+}
+
+const (
+	// moment is long enough for a push, and too short for any timeout but a first retry.
+	moment   = 15 * time.Millisecond
+	slowWork = 60 * time.Millisecond
+)
+
+var claims, settles, runs, records = kind[*pb.Message_Claim](), kind[*pb.Message_Settle](),
+	kind[*pb.Message_Run](), kind[*pb.Message_Record]()
+
+// scene is a world with one repository on a, b and c, a spare node d, and no
+// fault but what the script does. Control is down, so the script hands out the maps.
+type scene struct {
+	*world
+	t                  *testing.T
+	r                  *repo
+	a, b, c, d, g1, g2 *machine
+}
+
+func newScene(t *testing.T) *scene {
+	w := newWorld(1, nil)
+	if *traceScenarios {
+		w.trace = os.Stdout
+	}
+	t.Cleanup(w.endTasks)
+	w.build(3, 1, 1, 1)
+	w.control.down, w.turmoil = 1, 1
+	nodes := protocol.NodesOf(w.control.config(0))
+	s := &scene{world: w, t: t, r: w.repos[0], a: w.named[nodes[0]], b: w.named[nodes[1]], c: w.named[nodes[2]], g1: w.gateways[0], g2: w.gateways[1]}
+	for _, node := range w.nodes {
+		if node.disk.fsync = 200 * time.Microsecond; !slices.Contains(nodes, node.name) {
+			s.d = node
+		}
+	}
+	s.wait(time.Second)
+	return s
+}
+
+func (s *scene) until(done func() bool) {
+	for s.failure == nil && !done() {
+		s.step()
+	}
+	require.NoError(s.t, s.failure)
+}
+
+func (s *scene) wait(d time.Duration) {
+	over := false
+	s.after(d, func() { over = true })
+	s.until(func() bool { return over })
+}
+
+// finish loses whatever is still jammed, and heals.
+func (s *scene) finish() {
+	s.jams, s.control.down = nil, 0
+	s.control.resume()
+	s.heal()
+	s.until(func() bool { return s.healed })
+}
+
+func (s *scene) elect(node *machine) {
+	node.usurp(0)
+	s.wait(moment)
+}
+
+func (s *scene) create(coordinator *machine) {
+	s.elect(coordinator)
+	s.accepted(s.push(s.g1, creation()))
+}
+
+// push returns where the answer will be.
+func (s *scene) push(gateway *machine, push *pb.Push, commits ...*commit) *router.Answer {
+	answer, pack := &router.Answer{}, packOf(commits)
+	if commits != nil {
+		push.Pack = protocol.InlinePack(pack)
+	}
+	s.r.push(gateway.process, push, pack, func(a router.Answer) { *answer = a })
+	s.wait(moment)
+	return answer
+}
+
+func (s *scene) pushX(gateway *machine, old *commit) *router.Answer {
+	c := s.r.child(old)
+	return s.push(gateway, pushOf(update(refX, old, c)), c)
+}
+
+func (s *scene) accepted(answer *router.Answer) {
+	require.Equal(s.t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict(), answer.Reason)
+}
+
+// takesPush demands that a push succeeds, once failure detectors have caught up.
+func (s *scene) takesPush() {
+	s.wait(time.Second)
+	answer := s.pushX(s.g1, nil)
+	s.wait(2 * time.Second)
+	s.accepted(answer)
+}
+
+func (s *scene) cutOff(node *machine, from ...*machine) {
+	for _, other := range from {
+		s.during(10*time.Second, nil, &s.cuts[node.index][other.index], &s.cuts[other.index][node.index])
+	}
+}
+
+// slowly delays the work that a node starts on what release lets through.
+func (s *scene) slowly(node *machine, release func()) {
+	node.process.sluggish = slowWork
+	release()
+	s.wait(moment)
+	node.process.sluggish = 0
+}
+
+func (s *scene) move(to ...*machine) {
+	s.control.write(s.control.config(0), s.control.config(0).Members, membersOf(to))
+}
+
+func (s *scene) tell(machines ...*machine) {
+	for _, m := range machines {
+		m.process.learn(s.control.configs())
+	}
+	s.wait(moment)
+}

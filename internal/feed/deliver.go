@@ -1,0 +1,171 @@
+package feed
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"quorate/internal/api"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+)
+
+const (
+	// A call has whole entries, and takes no more once it has this many updates.
+	maxUpdates = 100
+	// saveGap spaces the entries that raise the cursor. A failover repeats about this much.
+	saveGap = time.Second
+
+	firstRetry = 250 * time.Millisecond
+	maxRetry   = time.Minute
+	// standbyGap is the least time between two looks at whether the first replica is still up.
+	standbyGap = 500 * time.Millisecond
+	// takeOverAfter is how long the cursor may stand still before every replica
+	// tries, since the first may be up, and yet stale or cut off from the webhook.
+	takeOverAfter = 2 * time.Minute
+)
+
+var (
+	behind = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "quorate_webhook_backlogs", Help: "Repositories on this node with events that their post-receive webhook has not taken.",
+	})
+	calls = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "quorate_webhook_calls_total", Help: "Calls of post-receive webhooks.",
+	}, []string{"result"})
+	gaps = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "quorate_webhook_gaps_total", Help: "Times that a webhook was told of events that left history undelivered.",
+	})
+	failureLog = rate.Sometimes{First: 10, Interval: time.Second}
+)
+
+// Delivery is the body of a post-receive call.
+type Delivery struct {
+	Repository string `json:"repository"`
+	Generation uint64 `json:"generation"`
+	// LostThrough, if set, says that undelivered events up to that position have left history.
+	LostThrough uint64      `json:"lost_through,omitempty"`
+	Events      []api.Event `json:"events"`
+}
+
+// progress is what one turn leaves for the next.
+type progress struct {
+	// sent is the position that the webhook has taken from this node, in lineage.
+	sent, lineage uint64
+	// saved is the cursor as this node last published it, and savedAt when that was first seen.
+	saved    uint64
+	savedAt  time.Time
+	failures int
+}
+
+type deliverer struct {
+	*Courier
+	ctx     context.Context
+	cluster router.Cluster
+}
+
+// turn makes at most one call for a repository, whose state on this node is local.
+func (d *deliverer) turn(b *backlog, local *pb.State) pause {
+	if !protocol.HasUndelivered(local) {
+		return pause{}
+	}
+	if cursor := local.Meta.Delivered; cursor != b.saved {
+		b.saved, b.savedAt = cursor, time.Now()
+	}
+	if still := time.Since(b.savedAt); still < takeOverAfter && !d.first(b.repo) {
+		return pause{Duration: max(standbyGap, still/8)}
+	}
+	wait, err := d.advance(b)
+	if err == nil {
+		b.failures = 0
+		return pause{wait, true}
+	}
+	if d.ctx.Err() == nil {
+		failureLog.Do(func() { d.log.Warn("post-receive webhook is not delivered", "repo", b.repo, "error", err) })
+	}
+	wait = min(firstRetry<<min(b.failures, 16), maxRetry)
+	b.failures++
+	return pause{Duration: wait/2 + rand.N(wait/2)}
+}
+
+// advance sends the next events, and raises the cursor if that is due. It asks
+// a majority first, so that a stale node neither repeats much nor calls an old URL.
+func (d *deliverer) advance(b *backlog) (wait time.Duration, err error) {
+	state, place, err := router.Current(d.ctx, d.cluster, b.repo)
+	if err != nil || !protocol.HasUndelivered(state) {
+		return maxRetry, err // This node will hear when it catches up.
+	}
+	if place.Lineage != b.lineage {
+		b.sent, b.lineage = 0, place.Lineage
+	}
+	if b.sent = max(b.sent, state.Meta.Delivered); b.sent < state.Position {
+		err = d.send(b, state, place)
+	}
+	if wait = saveGap - time.Since(b.savedAt); wait <= 0 && b.sent > state.Meta.Delivered {
+		// If this fails, a later turn finds the cursor behind and tries again.
+		d.cluster.Push(b.repo, &pb.Push{
+			Op: pb.Op_OP_DELIVERED, Generation: state.Meta.Generation, Meta: &pb.Meta{Delivered: b.sent},
+		}, nil)
+		wait = saveGap
+	}
+	if b.sent < state.Position {
+		wait = 0
+	}
+	return wait, err
+}
+
+func (d *deliverer) send(b *backlog, state *pb.State, place router.Place) error {
+	delivery, through, err := d.gather(state, place, b.sent)
+	if err == nil && (len(delivery.Events) > 0 || delivery.LostThrough > 0) {
+		err = d.post(hookOf(state), delivery)
+	}
+	if err != nil {
+		return err
+	}
+	if b.sent = through; delivery.LostThrough > 0 {
+		gaps.Inc()
+		d.log.Error("events left history before the post-receive webhook took them", "repo", b.repo, "through", through)
+	}
+	return nil
+}
+
+// gather returns the delivery that follows a position, and the position that it reaches.
+func (d *deliverer) gather(state *pb.State, place router.Place, after uint64) (_ Delivery, through uint64, _ error) {
+	delivery := Delivery{Repository: place.Repo, Generation: state.Meta.Generation, Events: []api.Event{}}
+	entries, err := router.Entries(d.ctx, d.cluster, place, after, min(maxUpdates, state.Position-after))
+	if errors.Is(err, router.ErrTrimmed) {
+		delivery.LostThrough, err = router.LastTrimmed(d.ctx, d.cluster, place, after)
+		return delivery, delivery.LostThrough, err
+	}
+	for updates := 0; len(entries) > 0 && updates < maxUpdates; entries = entries[1:] {
+		for _, event := range api.EventsOf(entries[0], state.Meta.Format, false) {
+			delivery.Events, updates = append(delivery.Events, event), updates+len(event.Updates)
+		}
+		through = entries[0].Position
+	}
+	return delivery, through, err
+}
+
+func (d *deliverer) post(hook *pb.Webhook, delivery Delivery) error {
+	body, err := json.Marshal(delivery)
+	if err != nil {
+		return err
+	}
+	reply, err := d.hooks.Post(d.ctx, hook, "post-receive", body)
+	if reply.OK() {
+		calls.WithLabelValues("taken").Inc()
+		return nil
+	}
+	calls.WithLabelValues("failed").Inc()
+	if err == nil {
+		err = fmt.Errorf("it answered with status %d", reply.Status)
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package statuspage
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/control"
+	"quorate/internal/gateway/activity"
+)
+
+// rig is a cluster that counts how often it is asked, and a clock.
+type rig struct {
+	surveys
+	time  time.Time
+	nodes []control.NodeStatus
+	asked int
+}
+
+func newRig(nodes int) *rig {
+	r := &rig{time: time.Unix(1e9, 0), nodes: make([]control.NodeStatus, nodes)}
+	r.now = func() time.Time { return r.time }
+	r.ask = func(context.Context) *control.Status {
+		r.asked++
+		return &control.Status{Nodes: append([]control.NodeStatus{}, r.nodes...)}
+	}
+	return r
+}
+
+func (r *rig) after(d time.Duration) *view {
+	r.time = r.time.Add(d)
+	return newView("gateway1", r.latest(), &activity.Tally{}, r.time)
+}
+
+func TestManyViewersShareOneSurvey(t *testing.T) {
+	r := newRig(3)
+	var viewers sync.WaitGroup
+	for range 50 {
+		viewers.Go(func() { r.latest() })
+	}
+	viewers.Wait()
+	require.Equal(t, 1, r.asked)
+	r.after(5 * time.Second)
+	require.Equal(t, 2, r.asked)
+}
+
+func TestALargeClusterIsAskedLessOften(t *testing.T) {
+	r := newRig(1100)
+	r.after(0)
+	r.after(30 * time.Second)
+	require.Equal(t, 1, r.asked)
+	r.after(5 * time.Second)
+	require.Equal(t, 2, r.asked)
+}
+
+func TestRepairsProgressIsCountedFromTheMostSeenLately(t *testing.T) {
+	r := newRig(1)
+	see := func(after time.Duration, stale int) []repair {
+		r.nodes[0] = control.NodeStatus{Name: "node1", Up: true, Stale: stale}
+		return r.after(after).Repairs
+	}
+	require.Zero(t, see(0, 100)[0].Left)
+	see(5*time.Second, 5000)
+	progress := see(10*time.Second, 4000)[0]
+	require.Equal(t, repair{r.nodes[0], 5000, 1000, 40 * time.Second}, progress)
+	require.Equal(t, 30, see(time.Hour, 30)[0].Peak, "nobody looked meanwhile")
+	require.Empty(t, see(5*time.Second, 0))
+	require.Equal(t, 7, see(5*time.Second, 7)[0].Peak)
+}
+
+func TestLatencyHasAGapWhereThereWereNoPushes(t *testing.T) {
+	c := latencyChart([]activity.Sample{{Median: 2 * time.Millisecond, P99: 35 * time.Millisecond}, {}, {Median: 10 * time.Millisecond}, {Median: 20 * time.Millisecond}})
+	require.Equal(t, "40", c.Top)
+	require.Equal(t, line{"median", "first", "M0.5 95.0h0M2.5 75.0h0L3.5 50.0h0", "20 ms"}, c.Lines[0])
+	require.Equal(t, "–", c.Lines[1].Now)
+}
+
+func TestAmountsAreRounded(t *testing.T) {
+	for x, text := range map[float64]string{0: "0", 0.2: "0.2", 1.26: "1.3", 3: "3", 9.99: "10", 12345.6: "12,346"} {
+		require.Equal(t, text, amount(x))
+	}
+}

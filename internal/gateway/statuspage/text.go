@@ -1,0 +1,36 @@
+package statuspage
+
+import (
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+func count(n int) string { return humanize.Comma(int64(n)) }
+
+func size(bytes uint64) string { return humanize.IBytes(bytes) }
+
+func clock(t time.Time) string { return t.UTC().Format(time.TimeOnly) }
+
+// amount writes a measurement with no more digits than it deserves.
+func amount(x float64) string {
+	if x >= 10 {
+		return count(int(x + 0.5))
+	}
+	return humanize.FtoaWithDigits(x+0.05, 1)
+}
+
+// span is a stretch of advice: words, or a command.
+type span struct {
+	Text string
+	Code bool
+}
+
+// spans splits advice at its backquotes.
+func spans(advice string) (parts []span) {
+	for i, text := range strings.Split(advice, "`") {
+		parts = append(parts, span{text, i%2 == 1})
+	}
+	return parts
+}

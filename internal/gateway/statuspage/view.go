@@ -1,0 +1,139 @@
+package statuspage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/control"
+	"quorate/internal/gateway/activity"
+)
+
+const (
+	shownHot     = 8
+	shownRepairs = 8
+	// fewNodes is the most that are listed without being asked for.
+	fewNodes = 18
+)
+
+// view is what page.html draws.
+type view struct {
+	*survey
+	Gateway string
+	// Level is "good", "warn", or "bad" if some repositories refuse pushes.
+	Level                      string
+	NodesUp, Gateways, Members tally
+	Replicas, Stale            int
+	Zones                      []*zone
+	Few                        bool
+	// Repairs has the nodes with the most stale replicas, and OtherRepairs counts the rest.
+	Repairs       []repair
+	OtherRepairs  int
+	Rate, Latency chart
+	Hot           []activity.Hot
+}
+
+// tally counts processes.
+type tally struct{ Up, All int }
+
+func (t *tally) add(up bool) {
+	if t.All++; up {
+		t.Up++
+	}
+}
+
+type zone struct {
+	tally
+	Name  string
+	Nodes []node
+}
+
+type node struct {
+	control.NodeStatus
+	// State is in words, and Level is its colour.
+	State, Level string
+}
+
+// repair is one node's way back from the most stale replicas that the page has seen on it.
+type repair struct {
+	control.NodeStatus
+	Peak, Done int
+	// Left is zero until there is progress to judge by.
+	Left time.Duration
+}
+
+func newView(gateway string, s *survey, pushes *activity.Tally, now time.Time) *view {
+	samples := pushes.Samples(now)
+	v := &view{
+		survey: s, Gateway: gateway, Level: "warn", Few: len(s.Nodes) <= fewNodes,
+		Rate: rateChart(samples), Latency: latencyChart(samples), Hot: pushes.Hottest(now, shownHot),
+	}
+	if s.Healthy {
+		v.Level = "good"
+	} else if s.Groups.Closed+s.Groups.Unavailable > 0 {
+		v.Level = "bad"
+	}
+	for _, p := range s.Processes {
+		if p.Role == "control" {
+			v.Members.add(p.Up)
+		} else {
+			v.Gateways.add(p.Up)
+		}
+	}
+	zones := map[string]*zone{}
+	for _, n := range s.Nodes {
+		z := cmp.Or(zones[n.Zone], &zone{Name: n.Zone})
+		zones[n.Zone], z.Nodes = z, append(z.Nodes, describe(n))
+		z.add(n.Up)
+		v.NodesUp.add(n.Up)
+		v.Replicas, v.Stale = v.Replicas+int(n.Repositories), v.Stale+n.Stale
+		if n.Stale > 0 {
+			v.Repairs = append(v.Repairs, s.repairOf(n))
+		}
+	}
+	v.Zones = slices.SortedFunc(maps.Values(zones), func(a, b *zone) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortStableFunc(v.Repairs, func(a, b repair) int { return b.Stale - a.Stale })
+	v.OtherRepairs = max(0, len(v.Repairs)-shownRepairs)
+	v.Repairs = v.Repairs[:len(v.Repairs)-v.OtherRepairs]
+	return v
+}
+
+func describe(n control.NodeStatus) node {
+	switch {
+	case !n.Up:
+		return node{n, "down", "bad"}
+	case n.ReadOnly:
+		return node{n, "cannot write", "bad"}
+	case n.WrongDisk:
+		return node{n, "wrong disk", "warn"}
+	case n.Stale > 0:
+		return node{n, "repairing", "warn"}
+	case len(n.Unchecked) > 0:
+		return node{n, "not compared", "warn"}
+	case n.Drain != nil && n.Groups == 0:
+		return node{n, "drained", "info"}
+	case n.Drain != nil:
+		return node{n, "draining", "info"}
+	case n.NearlyFull:
+		return node{n, "nearly full", "warn"}
+	}
+	return node{n, "up", "good"}
+}
+
+// Notable returns the nodes that are more than just up.
+func (z *zone) Notable() []node {
+	return slices.DeleteFunc(slices.Clone(z.Nodes), func(n node) bool { return n.Level == "good" })
+}
+
+func (s *survey) repairOf(n control.NodeStatus) repair {
+	peak := s.peaks[n.Name]
+	r := repair{NodeStatus: n, Peak: peak.stale, Done: peak.stale - n.Stale}
+	if r.Done > 0 {
+		r.Left = max(time.Second, (s.Time.Sub(peak.time) / time.Duration(r.Done) * time.Duration(n.Stale)).Round(time.Second))
+	}
+	return r
+}
+
+// Replicas is how many the node held at its last report.
+func (n node) Replicas() int { return int(n.Repositories) }

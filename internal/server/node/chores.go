@@ -1,0 +1,151 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/roles"
+	"quorate/internal/consensus/router"
+	"quorate/internal/wake"
+)
+
+const (
+	reportGap = 3 * time.Second
+	expireGap = time.Hour
+	// After asking about orphans the node rests for orphanGap, and orphanRest times as long as that took.
+	orphanGap  = 5 * time.Second
+	orphanRest = 50
+	// movedPatience covers a batch of thousands of groups.
+	movedPatience = 30 * time.Second
+)
+
+// doChores does the node's background work until ctx ends.
+func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*pb.Config]) {
+	for group := range set.Map.Groups() {
+		n.mapChanged.add(group)
+	}
+	cluster := router.Block(n.clientLoop, set.Client)
+	var chores sync.WaitGroup
+	chores.Go(func() { n.mapChanged.drain(ctx, set.MapChanged) })
+	chores.Go(func() { moved.drain(ctx, func(configs []*pb.Config) { n.reportMoved(ctx, configs) }) })
+	chores.Go(func() { n.keepReporting(ctx) })
+	chores.Go(func() { n.courier.Run(ctx, cluster) })
+	chores.Go(func() {
+		for wake.After(ctx, expireGap) == nil {
+			n.expireTombstones(ctx, cluster)
+		}
+	})
+	chores.Go(func() { n.purgeOrphans(ctx, cluster) })
+	chores.Wait()
+}
+
+// purgeOrphans keeps asking after the repositories of which the node has only set-aside copies.
+func (n *node) purgeOrphans(ctx context.Context, cluster router.Cluster) {
+	for gap := orphanGap; wake.After(ctx, gap) == nil; {
+		began := time.Now()
+		err := n.store.PurgeOrphans(ctx, func(repo string) *pb.State {
+			state, _, _ := router.Current(ctx, cluster, repo) // The next round asks again.
+			return state
+		})
+		if gap = min(orphanGap+orphanRest*time.Since(began), expireGap); err != nil && ctx.Err() == nil {
+			n.log.Warn("could not check set-aside copies for purges", "error", err)
+		}
+	}
+}
+
+func (n *node) keepReporting(ctx context.Context) {
+	for {
+		gap := reportGap
+		if err := n.report(ctx); final(err) {
+			n.stop(err)
+		} else if err != nil {
+			gap = controlPatience
+		}
+		if wake.After(ctx, gap) != nil {
+			return
+		}
+	}
+}
+
+// reportMoved may fail: the coordinator says it again until the map changes.
+func (n *node) reportMoved(ctx context.Context, configs []*pb.Config) {
+	ctx, cancel := context.WithTimeout(ctx, movedPatience)
+	defer cancel()
+	configs = slices.DeleteFunc(configs, func(c *pb.Config) bool { return n.control.Map().Config(c.Group).Version > c.Version })
+	// This node may be the new member. Control is then the witness of its copies (rule 16).
+	err := n.report(ctx)
+	if err == nil {
+		err = n.control.Moved(ctx, configs)
+	}
+	if err != nil {
+		n.log.Debug("control has not heard of finished moves", "error", err)
+	}
+}
+
+// expireTombstones purges the repositories whose time to be brought back has passed.
+func (n *node) expireTombstones(ctx context.Context, cluster router.Cluster) {
+	before := time.Now().Add(-n.cfg.History.Duration)
+	names, err := n.store.Tombstones(before)
+	if err != nil {
+		n.log.Error("could not list tombstones", "error", err)
+	}
+	for _, name := range names {
+		if index, _ := n.turn(name); index == 0 && ctx.Err() == nil {
+			cluster.Push(name, &pb.Push{Op: pb.Op_OP_EXPIRE, Pusher: n.cfg.Name, Meta: &pb.Meta{DeletedMs: before.UnixMilli()}}, nil)
+		}
+	}
+}
+
+// turn returns the node's place among a repository's replicas, and their number.
+func (n *node) turn(repo string) (index, replicas int) {
+	cluster := n.control.Map()
+	nodes := protocol.NodesOf(cluster.Config(cluster.Group(repo)))
+	return max(slices.Index(nodes, n.cfg.Name), 0), max(len(nodes), 1)
+}
+
+// firstUp reports whether the node is the first of a repository's replicas that it knows to be up.
+func (n *node) firstUp(repo string) bool {
+	cluster := n.control.Map()
+	for _, node := range protocol.NodesOf(cluster.Config(cluster.Group(repo))) {
+		if node == n.cfg.Name || n.network.UpFor(node) > 0 {
+			return node == n.cfg.Name
+		}
+	}
+	return false
+}
+
+// batch gathers items from callers that must not block, for one goroutine that may.
+type batch[T any] struct {
+	mu    sync.Mutex
+	items []T
+	ready chan struct{}
+}
+
+func newBatch[T any]() *batch[T] { return &batch[T]{ready: make(chan struct{}, 1)} }
+
+func (b *batch[T]) add(items ...T) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.items = append(b.items, items...); len(b.items) > 0 {
+		wake.Signal(b.ready)
+	}
+}
+
+func (b *batch[T]) drain(ctx context.Context, take func([]T)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.ready:
+		}
+		b.mu.Lock()
+		items := b.items
+		b.items = nil
+		b.mu.Unlock()
+		take(items)
+	}
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/config"
+	"quorate/internal/control"
+	"quorate/internal/dev/local"
+)
+
+func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
+	const patience = time.Minute
+	port, release, err := local.FreePorts()
+	require.NoError(t, err)
+	defer release()
+	address := func(n int) string { return fmt.Sprint("127.0.0.1:", port+n) }
+	ca := authtest.NewCA(t)
+	describe := func(p *config.Process, name string, role auth.Role) {
+		p.Name, p.State, p.TLS, p.Controls = name, t.TempDir(), ca.Files(name, role), []string{address(0)}
+	}
+	cfg := config.DefaultControl()
+	describe(&cfg.Process, "control1", auth.Control)
+	cfg.Data, cfg.Listen, cfg.Advertise, cfg.PeerListen = t.TempDir(), address(0), address(0), address(1)
+	cfg.Peers, cfg.Groups, cfg.InitialNodes = map[string]string{cfg.Name: cfg.PeerListen}, 16, 3
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	startNode := func(n int) *config.Node {
+		node := config.DefaultNode()
+		describe(&node.Process, fmt.Sprint("node", n), auth.Node)
+		node.Data, node.Machine, node.Listen, node.Advertise = t.TempDir(), node.Name, address(1+n), address(1+n)
+		running.Go(func() { assert.NoError(t, Run(ctx, node)) })
+		return node
+	}
+	running.Go(func() { assert.NoError(t, control.Run(ctx, cfg)) })
+
+	first := &process{cfg: startNode(1)}
+	double := first.cfg.Process
+	double.State = t.TempDir()
+	asFirst, err := control.Connect(&double, control.Process{})
+	require.NoError(t, err)
+	defer asFirst.Close()
+	var record control.Record
+	require.Eventually(t, func() bool {
+		record, _ = asFirst.Recorded(ctx, "node1") // It fails until control is up.
+		return record.Mark != nil
+	}, patience, 10*time.Millisecond, "node1 has not reported")
+
+	// Rather than wait 12 s for the report to lapse, replace it with one that does not count either.
+	require.NoError(t, asFirst.Report(ctx, first.info(), record.Mark, &control.Usage{ReadOnly: true}))
+	startNode(2)
+	startNode(3)
+	require.Eventually(t, func() bool { return asFirst.Map() != nil }, patience, 10*time.Millisecond, "no placement was made")
+}

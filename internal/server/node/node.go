@@ -1,0 +1,231 @@
+// Package node runs a process that holds replicas: it examines the disk,
+// starts the roles on the network, and keeps control informed.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/auth"
+	"quorate/internal/bulk"
+	"quorate/internal/config"
+	"quorate/internal/consensus/eventloop"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/roles"
+	"quorate/internal/consensus/witness"
+	"quorate/internal/control"
+	"quorate/internal/feed"
+	"quorate/internal/feed/webhook"
+	"quorate/internal/repair"
+	"quorate/internal/store"
+	"quorate/internal/transport"
+	"quorate/internal/wake"
+)
+
+const (
+	// handoverFor is the least time that a stopping node goes on answering, so
+	// that others take over its groups and its last entries are published.
+	handoverFor = 150 * time.Millisecond
+	// drainFor is the most.
+	drainFor = 2 * time.Second
+	// roomGap is how often a node tries again if a full disk has refused its start.
+	roomGap = 3 * time.Second
+)
+
+var errRoomy = errors.New("the disk has room again")
+
+// process is what lasts as long as the process.
+type process struct {
+	cfg     *config.Node
+	log     *slog.Logger
+	tls     *tls.Config
+	control *control.Client
+	gauge   repair.Gauge
+	// mapChanged gathers the groups that have a new configuration.
+	mapChanged *batch[uint32]
+	// firstDisk is the id under which the node joined a cluster that was not yet placed.
+	firstDisk uint64
+}
+
+// node is one run on one disk. A disk found damaged or dead ends the run, and another begins.
+type node struct {
+	*process
+	stop    context.CancelCauseFunc
+	store   *store.Store
+	network *transport.Transport
+	courier *feed.Courier
+
+	witnessLoop, coordinatorLoop, replicaLoop, clientLoop *eventloop.Loop
+
+	witness *witness.Witness
+	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
+	roles   atomic.Pointer[roles.Set]
+	streams atomic.Pointer[bulk.Server]
+	// heeded is the last result of reopeningsHeeded.
+	heeded atomic.Uint64
+}
+
+// Run runs a node until ctx ends.
+func Run(ctx context.Context, cfg *config.Node) (err error) {
+	p := &process{cfg: cfg, log: slog.Default(), mapChanged: newBatch[uint32]()}
+	if p.tls, err = auth.TLS(&cfg.Process); err != nil {
+		return err
+	}
+	if p.control, err = control.Connect(&cfg.Process, control.Process{}); err != nil {
+		return err
+	}
+	defer p.control.Close()
+	p.control.OnChange(func(change control.Change) { p.mapChanged.add(change.Groups...) })
+
+	for err = p.join(ctx); err == nil && ctx.Err() == nil; {
+		switch err = p.run(ctx); {
+		case errors.Is(err, store.ErrDiskDamaged), errors.Is(err, errLost):
+			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
+			err = store.SetAside(cfg.Data)
+		case errors.Is(err, control.ErrDiskDead), errors.Is(err, errRoomy):
+			err = nil
+		case errors.Is(err, store.ErrFull):
+			p.log.Error("the node cannot start on this disk yet, and will try again", "error", err)
+			err = wake.After(ctx, roomGap)
+		}
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (p *process) run(ctx context.Context) (err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	n := &node{process: p, stop: stop}
+	port, err := net.Listen("tcp", p.cfg.Listen)
+	if err != nil {
+		return err
+	}
+	defer port.Close()
+	if err := n.openStore(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	bulkPort := n.connect(port)
+	defer n.disconnect()
+
+	if err := n.examine(ctx); err != nil {
+		return err
+	}
+	return n.serve(ctx, bulkPort)
+}
+
+func (n *node) openStore() (err error) {
+	n.courier = feed.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
+	n.store, err = store.Open(store.Options{
+		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
+		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
+		Roomy:   func() { n.stop(errRoomy) },
+		Damaged: n.diskDamaged, Unsound: n.Damaged, Busy: n.busy, Turn: n.turn, Purged: n.purged, Undelivered: n.courier.Note,
+	})
+	return err
+}
+
+func (n *node) diskDamaged(err error) { n.stop(fmt.Errorf("%w: %w", store.ErrDiskDamaged, err)) }
+
+func (n *node) connect(port net.Listener) net.Listener {
+	n.network = transport.New(transport.Options{
+		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Mark: n.store.Mark, Log: n.log,
+		Receive: n.receive,
+		Heard:   func(node string, mark *pb.Mark) { n.witnessLoop.Do(func() { n.witness.Heard(node, mark) }) },
+		Changed: func(node string, up bool) {
+			if set := n.roles.Load(); set != nil {
+				set.Changed(node, up)
+			}
+		},
+	})
+	n.witnessLoop, n.coordinatorLoop = eventloop.New(n.network), eventloop.New(n.network)
+	n.replicaLoop, n.clientLoop = eventloop.New(n.network), eventloop.New(n.network)
+	n.witness = witness.New(n.witnessLoop)
+	return n.network.Listen(port)
+}
+
+func (n *node) disconnect() {
+	for _, l := range []*eventloop.Loop{n.coordinatorLoop, n.replicaLoop, n.clientLoop, n.witnessLoop} {
+		l.Stop()
+	}
+	n.network.Close()
+}
+
+func (n *node) receive(from protocol.Peer, m *pb.Message) {
+	if m.To == pb.Role_WITNESS {
+		n.witnessLoop.Do(func() { n.testify(from, m) })
+	} else if set := n.roles.Load(); set != nil {
+		set.Receive(from, m)
+	}
+}
+
+// serve takes part in the cluster until ctx ends, and then hands over.
+func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
+	copier := bulk.NewClient(bulk.ClientOptions{TLS: n.tls, Address: n.control.Address, Log: n.log})
+	defer copier.Close()
+	moved := newBatch[*pb.Config]()
+	set := roles.Start(roles.Options{
+		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
+		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
+		Disk: n.store, Peers: copier.Peers(n.store), Gauge: &n.gauge,
+		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
+	})
+	n.roles.Store(set)
+	streams, err := bulk.NewServer(bulk.ServerOptions{Store: n.store, Replica: n, Busy: n.busy, Log: n.log})
+	if err != nil {
+		return err
+	}
+	defer streams.Close()
+	n.streams.Store(streams)
+	go func() { n.stop(streams.Serve(bulkPort)) }()
+	n.network.SetServing(true)
+	n.log.Info("serving", "listen", n.cfg.Listen, "disk", n.store.Mark().Disk)
+
+	n.doChores(ctx, set, moved)
+
+	n.network.SetServing(false)
+	for began, idle := time.Now(), false; time.Since(began) < drainFor && !idle; {
+		time.Sleep(handoverFor)
+		n.coordinatorLoop.Do(func() { idle = set.Coordinator.Idle() })
+	}
+	if err := n.report(context.WithoutCancel(ctx)); err != nil {
+		n.log.Info("control has not heard of this stop", "error", err)
+	}
+	return context.Cause(ctx)
+}
+
+// Await implements bulk.Replica.
+func (n *node) Await(ctx context.Context, repo string, least uint64) error {
+	reached, err := eventloop.Await(ctx, n.replicaLoop, func(done func(bool, error)) {
+		n.roles.Load().Replica.Await(repo, least, func(reached bool) { done(reached, nil) })
+	})
+	if err == nil && !reached {
+		return errors.New("the replica is stale")
+	}
+	return err
+}
+
+// Damaged implements bulk.Replica. Damage found before the roles start is found again by the scrub.
+func (n *node) Damaged(repo string) {
+	if set := n.roles.Load(); set != nil {
+		n.replicaLoop.Do(func() { set.Replica.Suspect(repo) })
+	}
+}
+
+func (n *node) purged(repo string) {
+	if streams := n.streams.Load(); streams != nil {
+		streams.Forget(repo)
+	}
+}
+
+func (n *node) busy() bool { return n.gauge.Busy(time.Now()) }
