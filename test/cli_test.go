@@ -98,7 +98,7 @@ func TestTokensAndKeysChangeOnEveryGateway(t *testing.T) {
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
 				_, err := apiclient.New([]string{url}, token, nil).OwnToken(context.Background())
 				require.ErrorContains(t, err, why)
-			}, harness.Patience, 10*time.Millisecond)
+			}, harness.Timeout, 10*time.Millisecond)
 		}
 	}
 

@@ -96,7 +96,7 @@ func TestUpAgainStartsOnlyWhatIsNotRunning(t *testing.T) {
 
 	c.Quorate("nodes", "drain", "node4")
 	harness.Eventually(t, func() error { return c.API.ChangeNodes(t.Context(), "remove", []string{"node4"}) })
-	require.Eventually(t, func() bool { return c.PID("node4") == 0 }, harness.Patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return c.PID("node4") == 0 }, harness.Timeout, 10*time.Millisecond)
 	c.Up()
 	require.Zero(t, c.PID("node4"))
 }

@@ -23,7 +23,7 @@ func (c *exportCommand) Run() error {
 	if exported.Recorded {
 		fmt.Fprintf(os.Stderr, "quorate: entry %d is recorded here but not published, and is left out. It may have been acknowledged.\n", exported.Position+1)
 	}
-	if exported.Wrong {
+	if exported.Diverged {
 		fmt.Fprintln(os.Stderr, "quorate: this replica was outvoted or found damaged, and was waiting for repair.")
 	}
 	return output(c.JSON, exported, func(w io.Writer) {

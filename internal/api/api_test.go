@@ -57,7 +57,7 @@ func (h *history) add(push *pb.Push, meta *pb.Meta) {
 // newHistory is a create and then pushes.
 func newHistory(pushes int) *history {
 	h := &history{states: []*pb.State{nil}}
-	h.add(&pb.Push{Op: pb.Op_OP_CREATE}, &pb.Meta{Generation: 1, Shelf: 1})
+	h.add(&pb.Push{Op: pb.Op_OP_CREATE}, &pb.Meta{Generation: 1, StorageId: 1})
 	for i := range pushes {
 		h.add(&pb.Push{Updates: []*pb.Update{{Ref: fmt.Sprint("refs/heads/", i), New: make([]byte, 20)}}}, nil)
 	}
@@ -181,7 +181,7 @@ func TestListMissesNothingWhenOneGroupHoldsARunOfNames(t *testing.T) {
 
 func TestListIsNotMisledByAStaleReplica(t *testing.T) {
 	w, gone := newWorld(t, 3), newHistory(0)
-	gone.add(&pb.Push{Op: pb.Op_OP_DELETE}, &pb.Meta{Generation: 1, Shelf: 1, DeletedMs: 1})
+	gone.add(&pb.Push{Op: pb.Op_OP_DELETE}, &pb.Meta{Generation: 1, StorageId: 1, DeletedMs: 1})
 	w.put("gone", gone)
 	w.put("new", newHistory(0))
 	w.held["node1"] = map[string]*pb.State{"gone": gone.states[1]}

@@ -20,8 +20,8 @@ const (
 	branches = "refs/heads/"
 	// maxHeadBytes is small because HEAD travels with every state.
 	maxHeadBytes = 1024
-	// showPatience bounds the wait for a quorum, without which show still describes the replicas.
-	showPatience = 2 * time.Second
+	// showTimeout bounds the wait for a quorum, without which show still describes the replicas.
+	showTimeout = 2 * time.Second
 	// publishLag is how long a replica on the live stream may take to publish what is committed.
 	publishLag = 250 * time.Millisecond
 )
@@ -154,7 +154,7 @@ func (s *Server) perform(op pb.Op) func(*call) error {
 }
 
 func (s *Server) show(c *call) error {
-	ctx, cancel := context.WithTimeout(c.Context(), showPatience)
+	ctx, cancel := context.WithTimeout(c.Context(), showTimeout)
 	defer cancel()
 	state, _, doubt := s.state(ctx, c.repo)
 	if doubt == nil && !protocol.Exists(state) {

@@ -14,7 +14,7 @@ import (
 type Replica interface {
 	// Await waits until the replica is current for repo, at position least or later.
 	Await(ctx context.Context, repo string, least uint64) error
-	// Damaged marks the replica wrong and has it repaired.
+	// Damaged marks the replica diverged and has it repaired.
 	Damaged(repo string)
 }
 

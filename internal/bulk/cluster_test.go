@@ -27,9 +27,9 @@ import (
 )
 
 const (
-	repo     = "team/repo"
-	main     = "refs/heads/main"
-	patience = 30 * time.Second
+	repo    = "team/repo"
+	main    = "refs/heads/main"
+	timeout = 30 * time.Second
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -141,7 +141,7 @@ func newCluster(t *testing.T, format git.Format, adjust ...func(*ServerOptions))
 }
 
 func (c *cluster) meta(generation uint64) *pb.Meta {
-	return &pb.Meta{Generation: generation, Shelf: generation, Format: pb.ObjectFormat(c.work.Format), Head: main}
+	return &pb.Meta{Generation: generation, StorageId: generation, Format: pb.ObjectFormat(c.work.Format), Head: main}
 }
 
 func (c *cluster) row(n *node) *pb.Row {

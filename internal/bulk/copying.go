@@ -15,17 +15,17 @@ import (
 	"quorate/internal/store"
 )
 
-// copying brings objects from one node to one shelf.
+// copying brings objects from one node to one storage id.
 type copying struct {
 	*peers
-	stub   bulkpb.BulkClient
-	repo   string
-	shelf  uint64
-	format pb.ObjectFormat
+	stub      bulkpb.BulkClient
+	repo      string
+	storageId uint64
+	format    pb.ObjectFormat
 }
 
 func (c *copying) bringSnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
-	if c.shelf == 0 {
+	if c.storageId == 0 {
 		return nil
 	}
 	if err := c.bringSteps(ctx, snapshot.Entries); err != nil {
@@ -85,7 +85,7 @@ func (c *copying) bringEarlier(ctx context.Context, latest []*pb.Entry, tips idS
 // bring stores those of wants that the node has. A long copy comes in slices
 // that each stay once stored, so any later one, from any node, goes on from there.
 func (c *copying) bring(ctx context.Context, wants [][]byte) error {
-	request := &bulkpb.ObjectsRequest{Repo: c.repo, Shelf: c.shelf}
+	request := &bulkpb.ObjectsRequest{Repo: c.repo, StorageId: c.storageId}
 	var err error
 	if request.Wants, err = c.lacks(wants); err != nil || len(request.Wants) == 0 {
 		return err
@@ -102,7 +102,7 @@ func (c *copying) bring(ctx context.Context, wants [][]byte) error {
 		return err
 	}
 	if len(plan.Pack) > 0 {
-		return c.store.Import(ctx, c.repo, c.shelf, c.format, bytes.NewReader(plan.Pack))
+		return c.store.Import(ctx, c.repo, c.storageId, c.format, bytes.NewReader(plan.Pack))
 	}
 	rest := request.Wants
 	for _, slice := range cut(plan.Items, c.sliceBytes) {
@@ -147,17 +147,17 @@ func (c *copying) fetch(ctx context.Context, request *bulkpb.ObjectsRequest) err
 	} else if err != nil {
 		return err
 	}
-	return pack.explain(c.store.Import(ctx, c.repo, c.shelf, c.format, pack))
+	return pack.explain(c.store.Import(ctx, c.repo, c.storageId, c.format, pack))
 }
 
-// tips returns the values of this replica's references, if they are on the shelf.
+// tips returns the values of this replica's references, if they are on the storage id.
 func (c *copying) tips() (ids [][]byte, err error) {
 	view, err := c.store.Read(c.repo)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
-	if view.Row().GetState().GetMeta().GetShelf() != c.shelf {
+	if view.Row().GetState().GetMeta().GetStorageId() != c.storageId {
 		return nil, nil
 	}
 	err = view.Refs("", func(ref *pb.Ref) bool {
@@ -171,17 +171,17 @@ func (c *copying) tips() (ids [][]byte, err error) {
 }
 
 func (c *copying) lacks(ids [][]byte) ([][]byte, error) {
-	return c.store.Lacks(c.repo, c.shelf, c.format, ids)
+	return c.store.Lacks(c.repo, c.storageId, c.format, ids)
 }
 
 func (c *copying) holds(ids [][]byte) ([][]byte, error) {
-	return held(c.store, c.repo, c.shelf, c.format, ids)
+	return held(c.store, c.repo, c.storageId, c.format, ids)
 }
 
-// held returns, once each, those of ids that are on a shelf.
-func held(s *store.Store, repo string, shelf uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
+// held returns, once each, those of ids that are on a storage id.
+func held(s *store.Store, repo string, storageId uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
 	set := setOf(ids)
-	lacking, err := s.Lacks(repo, shelf, format, set.list())
+	lacking, err := s.Lacks(repo, storageId, format, set.list())
 	for _, id := range lacking {
 		delete(set, git.IDOf(id))
 	}

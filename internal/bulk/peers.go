@@ -49,7 +49,7 @@ func (p *peers) CopyPack(node, repo string, push *pb.Push) error {
 	})
 }
 
-func (p *peers) Borrow(node, repo string, shelf uint64, ids [][]byte) error {
+func (p *peers) Borrow(node, repo string, storageId uint64, ids [][]byte) error {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -58,7 +58,7 @@ func (p *peers) Borrow(node, repo string, shelf uint64, ids [][]byte) error {
 		format = pb.ObjectFormat_SHA256
 	}
 	return p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
-		c := copying{p, stub, repo, shelf, format}
+		c := copying{p, stub, repo, storageId, format}
 		return c.bring(ctx, ids)
 	})
 }
@@ -78,13 +78,13 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 			return errors.New("its snapshot does not add up")
 		}
 		// Only now that a sound copy is at hand.
-		if mine.GetWrong() {
-			if err := p.store.SetAsideDamaged(ctx, repo); err != nil {
+		if mine.GetDiverged() {
+			if err := p.store.QuarantineDamaged(ctx, repo); err != nil {
 				return err
 			}
 		}
 		meta := snapshot.State.GetMeta()
-		c := copying{p, stub, repo, meta.GetShelf(), meta.GetFormat()}
+		c := copying{p, stub, repo, meta.GetStorageId(), meta.GetFormat()}
 		return c.bringSnapshot(ctx, snapshot)
 	})
 	if err != nil {

@@ -172,7 +172,7 @@ func TestSnapshotReplacesDamagedObjects(t *testing.T) {
 	c.commit(1 << 20)
 	c.push(main, c.a, c.b)
 	c.spoil(c.b)
-	require.NoError(t, c.b.store.MarkWrong(repo))
+	require.NoError(t, c.b.store.MarkDiverged(repo))
 	c.repair(c.b)
 }
 
@@ -182,7 +182,7 @@ func TestNothingIsCopiedFromTheBadSide(t *testing.T) {
 		reports bool
 	}{
 		"behind":            {func(c *cluster) { c.commit(1); c.push(main, c.b); c.commit(1); c.push(main, c.b) }, false},
-		"wrong":             {func(c *cluster) { require.NoError(c.t, c.a.store.MarkWrong(repo)) }, false},
+		"wrong":             {func(c *cluster) { require.NoError(c.t, c.a.store.MarkDiverged(repo)) }, false},
 		"altered reference": {func(c *cluster) { c.alterRef(c.a) }, true},
 		"damaged pack":      {func(c *cluster) { c.spoil(c.a) }, true},
 	} {
@@ -194,7 +194,7 @@ func TestNothingIsCopiedFromTheBadSide(t *testing.T) {
 			scenario.harm(c)
 			_, err := c.b.peers.Snapshot("a", repo, c.row(c.b))
 			require.Error(t, err)
-			require.Eventually(t, func() bool { return c.a.damaged.Load() == scenario.reports }, patience, time.Millisecond)
+			require.Eventually(t, func() bool { return c.a.damaged.Load() == scenario.reports }, timeout, time.Millisecond)
 		})
 	}
 }

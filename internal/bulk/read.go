@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A node has firstPatience to take up a read. Those that were only slow
-	// get secondPatience, once the others have failed too.
-	firstPatience  = 250 * time.Millisecond
-	secondPatience = awaitFor + 2*time.Second
+	// A node has firstTimeout to take up a read. Those that were only slow
+	// get secondTimeout, once the others have failed too.
+	firstTimeout  = 250 * time.Millisecond
+	secondTimeout = awaitFor + 2*time.Second
 	// A node that says it is busy after this long has had the read wait for a turn.
 	waitedAfter = time.Second
 )
@@ -40,22 +40,22 @@ func (r read[T]) fromAny(ctx context.Context, c *Client, nodes []string) error {
 	var failures []error
 	queue := slices.Clone(nodes)
 	for i := 0; i < len(queue); i++ {
-		again, patience, began := i >= len(nodes), firstPatience, time.Now()
+		again, timeout, began := i >= len(nodes), firstTimeout, time.Now()
 		if again { // At random, so that a burst waits at all of them.
 			other := i + rand.IntN(len(queue)-i)
 			queue[i], queue[other] = queue[other], queue[i]
 		}
 		if again || i == len(queue)-1 {
-			patience = secondPatience
+			timeout = secondTimeout
 		}
-		switch retry, err := r.from(ctx, c, queue[i], again, patience); {
+		switch retry, err := r.from(ctx, c, queue[i], again, timeout); {
 		case err == nil || !retry || ctx.Err() != nil:
 			return err
 		case errors.Is(err, ErrGeneration):
 			return ErrGeneration
 		case errors.Is(err, ErrBusy) && time.Since(began) >= waitedAfter:
 			return ErrBusy
-		case errors.Is(err, ErrBusy) && !again, errors.Is(err, errSlow) && patience == firstPatience:
+		case errors.Is(err, ErrBusy) && !again, errors.Is(err, errSlow) && timeout == firstTimeout:
 			queue = append(queue, queue[i])
 		default:
 			failures = append(failures, err)
@@ -64,11 +64,11 @@ func (r read[T]) fromAny(ctx context.Context, c *Client, nodes []string) error {
 	return unavailable(failures)
 }
 
-func (r read[T]) from(ctx context.Context, c *Client, node string, again bool, patience time.Duration) (retry bool, err error) {
+func (r read[T]) from(ctx context.Context, c *Client, node string, again bool, timeout time.Duration) (retry bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	giveUp := func() { cancel(errSlow) }
-	untaken := time.AfterFunc(patience, giveUp)
+	untaken := time.AfterFunc(timeout, giveUp)
 	defer untaken.Stop()
 	retry = true
 	to := route{node, narrow}
@@ -84,7 +84,7 @@ func (r read[T]) from(ctx context.Context, c *Client, node string, again bool, p
 		_, _ = stream.Header() // If this fails, so does the first Recv, with the reason.
 		untaken.Stop()
 		// Git may take long to begin. Until it does, leaving a node that is silent or stalled costs nothing.
-		begun := watch(ctx, stub.PingDisk, patience, giveUp)
+		begun := watch(ctx, stub.PingDisk, timeout, giveUp)
 		retry, err = r.consume(func() (*T, error) {
 			defer begun()
 			return stream.Recv()

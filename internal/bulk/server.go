@@ -162,8 +162,8 @@ func (s *service) PingDisk(ctx context.Context, _ *bulkpb.Empty) (*bulkpb.Empty,
 }
 
 // await waits a while for the replica to be current at the least position.
-func (s *service) await(ctx context.Context, at *bulkpb.ReadRequest, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (s *service) await(ctx context.Context, at *bulkpb.ReadRequest, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return s.Replica.Await(ctx, at.GetRepo(), at.GetMin())
 }
@@ -221,7 +221,7 @@ func (s *service) suspect(repo string, why error) {
 // holdsTips tells a want that is no object from a reference whose object is lost.
 func (s *service) holdsTips(repo string, view *store.View, wants [][]byte) error {
 	meta := view.Row().GetState().GetMeta()
-	lacking, err := s.Store.Lacks(repo, meta.GetShelf(), meta.GetFormat(), wants)
+	lacking, err := s.Store.Lacks(repo, meta.GetStorageId(), meta.GetFormat(), wants)
 	if err != nil || len(lacking) == 0 {
 		return err
 	}

@@ -70,11 +70,11 @@ func (s *service) Objects(request *bulkpb.ObjectsRequest, stream grpc.ServerStre
 func (s *service) lend(ctx context.Context, request *bulkpb.ObjectsRequest, use func(view *store.View, wants, haves [][]byte) error) error {
 	return s.with(&bulkpb.ReadRequest{Repo: request.Repo}, func(view *store.View) error {
 		meta := view.Row().GetState().GetMeta()
-		if meta.GetShelf() != request.Shelf || request.Shelf == 0 {
-			return fmt.Errorf("the replica does not have shelf %d", request.Shelf)
+		if meta.GetStorageId() != request.StorageId || request.StorageId == 0 {
+			return fmt.Errorf("the replica does not have shelf %d", request.StorageId)
 		}
-		wants, err1 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Wants)
-		haves, err2 := held(s.Store, request.Repo, meta.Shelf, meta.Format, request.Haves)
+		wants, err1 := held(s.Store, request.Repo, meta.StorageId, meta.Format, request.Wants)
+		haves, err2 := held(s.Store, request.Repo, meta.StorageId, meta.Format, request.Haves)
 		err := errors.Join(err1, err2)
 		if err == nil && len(wants) < len(request.Wants) {
 			err = s.holdsTips(request.Repo, view, request.Wants)

@@ -145,7 +145,7 @@ func (s *service) Stage(stream grpc.ClientStreamingServer[bulkpb.StageRequest, b
 		return request.GetData(), err
 	}}
 	err = s.stages.do(ctx, repo, func() error { return stagedBy(pack, s.Store.Stage(ctx, repo, first.Push, pack)) })
-	staged := &bulkpb.Staged{Disk: s.Store.Mark().GetDisk()}
+	staged := &bulkpb.Staged{Disk: s.Store.Watermark().GetDisk()}
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		staged.Verdict, staged.Reason = rejection.Verdict, rejection.Reason
 	} else if err != nil {

@@ -27,7 +27,7 @@ func (c *cluster) stage(pack []byte) error {
 	s := &spool{ReaderAt: bytes.NewReader(pack)}
 	c.t.Cleanup(func() {
 		c.gateway.Close()
-		require.Eventually(c.t, s.closed.Load, patience, time.Millisecond)
+		require.Eventually(c.t, s.closed.Load, timeout, time.Millisecond)
 	})
 	return c.gateway.Stage(c.t.Context(), c.config, repo, 1, pushOf(pack), s)
 }
@@ -51,7 +51,7 @@ func TestStageReturnsWithAMajorityAndTheRestFinish(t *testing.T) {
 	require.NoError(t, c.stage(pack))
 	require.Eventually(t, func() bool {
 		return c.hasStaged(c.a, pack) && c.hasStaged(c.b, pack) && c.hasStaged(c.c, pack)
-	}, patience, 10*time.Millisecond)
+	}, timeout, 10*time.Millisecond)
 }
 
 func TestStageNeedsAMajorityOfTheMembersDisks(t *testing.T) {

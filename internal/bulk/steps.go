@@ -59,7 +59,7 @@ func (c *copying) bringStep(ctx context.Context, step *bulkpb.ObjectsRequest, ea
 		return err
 	}
 	if len(plan.GetPack()) > 0 {
-		err = c.store.Import(ctx, c.repo, c.shelf, c.format, bytes.NewReader(plan.Pack))
+		err = c.store.Import(ctx, c.repo, c.storageId, c.format, bytes.NewReader(plan.Pack))
 	}
 	if err == nil {
 		step.Wants, err = c.lacks(step.Wants)
@@ -81,7 +81,7 @@ func (c *copying) steps(entries []*pb.Entry, tips [][]byte) (steps []*bulkpb.Obj
 	cut := func() {
 		if len(wants) > 0 {
 			steps = append(steps, &bulkpb.ObjectsRequest{
-				Repo: c.repo, Shelf: c.shelf, Step: true, Wants: wants.list(), Haves: slices.Concat(tips, haves.list()),
+				Repo: c.repo, StorageId: c.storageId, Step: true, Wants: wants.list(), Haves: slices.Concat(tips, haves.list()),
 			})
 		}
 		wants, haves, packBytes = idSet{}, idSet{}, 0

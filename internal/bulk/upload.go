@@ -126,12 +126,12 @@ func (s *service) keyOf(u upload, view *store.View) (cacheKey, error) {
 	}
 	meta := state.Meta
 	// Some time after a purge is published, its objects go.
-	lacking, err := s.Store.Lacks(u.At.Repo, meta.Shelf, meta.Format, u.parsed.Fetch.Wants)
+	lacking, err := s.Store.Lacks(u.At.Repo, meta.StorageId, meta.Format, u.parsed.Fetch.Wants)
 	if err != nil {
 		return cacheKey{}, err
 	}
 	h := sha256.New()
-	fmt.Fprintln(h, u.At.Repo, meta.Generation, meta.Shelf, meta.PurgedMs, len(lacking), u.Version, len(u.Body))
+	fmt.Fprintln(h, u.At.Repo, meta.Generation, meta.StorageId, meta.PurgedMs, len(lacking), u.Version, len(u.Body))
 	h.Write(u.Body)
 	switch {
 	case len(u.parsed.Fetch.Wants) == 0 || u.parsed.ByRefs:

@@ -161,7 +161,7 @@ func TestReadMovesToAnotherNode(t *testing.T) {
 		"silent":            {func(c *cluster) { c.b.allowance.Store(0) }, false},
 		"stalled":           {func(c *cluster) { c.b.stalled.Store(true) }, false},
 		"behind":            {func(c *cluster) { c.commit(1); c.push(main, c.a) }, false},
-		"wrong":             {func(c *cluster) { require.NoError(c.t, c.b.store.MarkWrong(repo)) }, false},
+		"wrong":             {func(c *cluster) { require.NoError(c.t, c.b.store.MarkDiverged(repo)) }, false},
 		"altered reference": {func(c *cluster) { c.alterRef(c.b) }, true},
 		"damaged pack":      {func(c *cluster) { c.spoil(c.b) }, true},
 	} {
@@ -177,7 +177,7 @@ func TestReadMovesToAnotherNode(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, c.row(c.a).State.Id, state.Id)
 			require.Len(t, refs, 1)
-			require.Eventually(t, func() bool { return c.b.damaged.Load() == scenario.reports }, patience, time.Millisecond)
+			require.Eventually(t, func() bool { return c.b.damaged.Load() == scenario.reports }, timeout, time.Millisecond)
 		})
 	}
 }
@@ -314,7 +314,7 @@ func (c *cluster) awaitWaiter() *node {
 	require.Eventually(c.t, func() bool {
 		i = slices.IndexFunc(c.nodes, (*node).hasWaiter)
 		return i >= 0
-	}, patience, time.Millisecond)
+	}, timeout, time.Millisecond)
 	return c.nodes[i]
 }
 

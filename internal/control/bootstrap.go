@@ -43,7 +43,7 @@ func (p *planner) bootstrap(ctx context.Context) error {
 		GraceSeconds: uint32(defaultGrace.Seconds()), MovesPerNode: defaultMovesPerNode,
 	}
 	for {
-		if at, err = p.link.load(ctx); err != nil || at.view.Cluster() != nil || at.view.recovery() != nil || at.reign != p.reign {
+		if at, err = p.link.load(ctx); err != nil || at.view.Cluster() != nil || at.view.recovery() != nil || at.term != p.term {
 			return err
 		}
 		view, _ := at.view.with([]*Row{row})

@@ -25,7 +25,7 @@ import (
 	"quorate/internal/wake"
 )
 
-const patience = time.Minute
+const timeout = time.Minute
 
 // testCluster is real controls, and nodes that only talk to them.
 type testCluster struct {
@@ -75,7 +75,7 @@ func newCluster(t testing.TB, controls, nodes int, groups uint32) *testCluster {
 }
 
 func (tc *testCluster) context() context.Context {
-	ctx, cancel := context.WithTimeout(tc.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(tc.t.Context(), timeout)
 	tc.t.Cleanup(cancel)
 	return ctx
 }
@@ -111,22 +111,22 @@ func (tc *testCluster) process(name string, role auth.Role) *config.Process {
 
 func (tc *testCluster) eventually(what string, condition func() bool) {
 	tc.t.Helper()
-	require.Eventually(tc.t, condition, patience, 10*time.Millisecond, what)
+	require.Eventually(tc.t, condition, timeout, 10*time.Millisecond, what)
 }
 
 type testNode struct {
 	*Client
-	cluster *testCluster
-	config  *config.Process
-	info    *Info
-	mark    *pb.Mark
-	stop    func()
+	cluster   *testCluster
+	config    *config.Process
+	info      *Info
+	watermark *pb.Watermark
+	stop      func()
 }
 
 func (tc *testCluster) addNode() *testNode {
 	name := fmt.Sprint("node", len(tc.nodes)+1)
 	n := &testNode{
-		cluster: tc, config: tc.process(name, auth.Node), mark: &pb.Mark{Disk: uint64(100 * (len(tc.nodes) + 1)), Starts: 1},
+		cluster: tc, config: tc.process(name, auth.Node), watermark: &pb.Watermark{Disk: uint64(100 * (len(tc.nodes) + 1)), Starts: 1},
 		info: &Info{Name: name, Address: name + ":1", Machine: name, Rules: protocol.RulesVersion},
 	}
 	tc.nodes = append(tc.nodes, n)
@@ -137,12 +137,12 @@ func (tc *testCluster) addNode() *testNode {
 func (n *testNode) start() {
 	c, err := Connect(n.config, Process{})
 	require.NoError(n.cluster.t, err)
-	mark := n.mark.CloneVT()
+	watermark := n.watermark.CloneVT()
 	n.Client = c
 	n.stop = n.cluster.background(func(ctx context.Context) {
 		defer c.Close()
 		for wait := time.Duration(0); wake.After(ctx, wait) == nil; {
-			if wait = time.Second; c.Report(ctx, n.info, mark, &Usage{Reopenings: c.View().Reopenings()}) != nil {
+			if wait = time.Second; c.Report(ctx, n.info, watermark, &Usage{Reopenings: c.View().Reopenings()}) != nil {
 				wait = 20 * time.Millisecond
 			}
 		}
@@ -151,7 +151,7 @@ func (n *testNode) start() {
 
 func (n *testNode) newDisk() {
 	n.stop()
-	n.mark.Disk++
+	n.watermark.Disk++
 	n.start()
 }
 
@@ -162,7 +162,7 @@ func (n *testNode) joint() []*pb.Config {
 // held counts the groups that have the node's present disk as a member.
 func (n *testNode) held(v *View) (count int) {
 	for _, c := range v.groups {
-		if slices.ContainsFunc(c.Members, protocol.Peer{Node: n.info.Name, Disk: n.mark.Disk}.Is) {
+		if slices.ContainsFunc(c.Members, protocol.Peer{Node: n.info.Name, Disk: n.watermark.Disk}.Is) {
 			count++
 		}
 	}
@@ -219,7 +219,7 @@ func BenchmarkControlWith1100Nodes(b *testing.B) {
 			var reports errgroup.Group
 			reports.SetLimit(64)
 			for _, n := range view.Nodes() {
-				reports.Go(func() error { return c.Report(ctx, n.Info, &pb.Mark{Disk: n.Disk}, nil) })
+				reports.Go(func() error { return c.Report(ctx, n.Info, &pb.Watermark{Disk: n.Disk}, nil) })
 			}
 			require.NoError(b, reports.Wait())
 		}
@@ -247,7 +247,7 @@ func (tc *testCluster) admin() *Admin {
 			if _, err := n.link.current(); err != nil {
 				return router.Survey{}, err
 			}
-			return router.Survey{Disk: n.mark.Disk}, nil
+			return router.Survey{Disk: n.watermark.Disk}, nil
 		},
 		List: func(context.Context, string) []string { return []string{"repo"} },
 	}

@@ -121,21 +121,21 @@ func TestAMarkNeverFallsAndAReplacedDiskIsDeadForGood(t *testing.T) {
 	ctx, n := tc.context(), tc.nodes[2]
 	n.stop()
 	report := func(disk, starts, writes uint64) error {
-		return tc.nodes[0].Report(ctx, n.info, &pb.Mark{Disk: disk, Starts: starts, Writes: writes}, nil)
+		return tc.nodes[0].Report(ctx, n.info, &pb.Watermark{Disk: disk, Starts: starts, Writes: writes}, nil)
 	}
 	require.NoError(t, report(300, 2, 50))
 	require.NoError(t, report(300, 2, 40))
 	require.ErrorIs(t, report(300, 1, 60), ErrDiskDead)
 	record, err := tc.nodes[0].Recorded(ctx, "node3")
 	require.NoError(t, err)
-	require.True(t, record.Mark.EqualVT(&pb.Mark{Disk: 300, Starts: 2, Writes: 50}))
+	require.True(t, record.Watermark.EqualVT(&pb.Watermark{Disk: 300, Starts: 2, Writes: 50}))
 
 	require.NoError(t, report(301, 1, 0))
 	require.ErrorIs(t, report(300, 9, 99), ErrDiskDead)
 	record, err = tc.nodes[0].Recorded(ctx, "node3")
 	require.NoError(t, err)
 	require.Equal(t, []uint64{300}, record.Dead)
-	require.False(t, record.SetAside)
+	require.False(t, record.Quarantine)
 }
 
 func TestANewDiskTakesOverEveryGroupAtOnceAndAnAbandonedMoveCannotFinish(t *testing.T) {
@@ -203,7 +203,7 @@ func TestAddPinDrainAndRemove(t *testing.T) {
 	require.Positive(t, drains[0].GroupsLeft)
 	require.Zero(t, tc.settle(a, mover).Nodes[2].Drain.GroupsLeft)
 	require.NoError(t, a.Remove(ctx, []string{"node3"}))
-	require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, tc.nodes[2].mark, nil), ErrRemoved)
+	require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, tc.nodes[2].watermark, nil), ErrRemoved)
 	require.Len(t, tc.settle(a, mover).Nodes, 3)
 }
 
@@ -253,8 +253,8 @@ func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
 	}
 	record, err := survivor.Recorded(ctx, "node2")
 	require.NoError(t, err)
-	require.Equal(t, Record{Dead: []uint64{200}, SetAside: true}, record)
-	require.ErrorIs(t, survivor.Report(ctx, tc.nodes[1].info, tc.nodes[1].mark, nil), ErrDiskDead)
+	require.Equal(t, Record{Dead: []uint64{200}, Quarantine: true}, record)
+	require.ErrorIs(t, survivor.Report(ctx, tc.nodes[1].info, tc.nodes[1].watermark, nil), ErrDiskDead)
 
 	tc.nodes[1].newDisk()
 	tc.eventually("back", func() bool { return a.View().Node("node2").Disk == 201 })
@@ -399,7 +399,7 @@ func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {
 			}
 			tc.settle(a, mover)
 			require.Equal(t, testGroups, tc.nodes[2].held(a.View()))
-			require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, &pb.Mark{Disk: 300, Starts: 9}, nil), ErrDiskDead)
+			require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, &pb.Watermark{Disk: 300, Starts: 9}, nil), ErrDiskDead)
 		})
 	}
 }

@@ -83,7 +83,7 @@ func (s *Status) diagnoseProcesses(known knowledge) {
 	}
 	if s.ControlUp && known.view.recovery().GetWaiting() {
 		what := "control lost data and is taking it back from the nodes, so nothing moves"
-		if names := known.view.unheard(func(node string) bool { return known.reports[node].GetReign() == known.reign }); len(names) > 0 {
+		if names := known.view.unheard(func(node string) bool { return known.reports[node].GetTerm() == known.term }); len(names) > 0 {
 			what += "; it has not heard from " + Few(names)
 		}
 		s.problem(what, "Start every node, or run `quorate nodes remove NAME` for one that is gone.")

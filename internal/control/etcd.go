@@ -97,11 +97,11 @@ func (l *link) txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (
 		if conn, err = l.current(); err != nil {
 			return nil, err
 		}
-		began, patience := time.Now(), attemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds)
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		began, timeout := time.Now(), attemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds)
+		attempt, cancel := context.WithTimeout(ctx, timeout)
 		reply, err = kv(conn).Txn(attempt).If(conditions...).Then(ops...).Commit()
 		cancel()
-		if took := time.Since(began); took >= patience {
+		if took := time.Since(began); took >= timeout {
 			l.timeouts.Add(1)
 		} else if err == nil && took < attemptTimeout/4 {
 			l.timeouts.Store(0)

@@ -23,9 +23,9 @@ const (
 
 // condition is what is known of a node's health.
 type condition struct {
-	// up is set if it answers, and has compared its rows with control's in this reign.
+	// up is set if it answers, and has compared its rows with control's in this term.
 	up bool
-	// silence is how long it has not, as far as this reign knows.
+	// silence is how long it has not, as far as this term knows.
 	silence time.Duration
 	usage   *Usage
 }

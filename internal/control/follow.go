@@ -33,7 +33,7 @@ func (c *Client) follow(ctx context.Context) {
 			if warned {
 				c.log.Info("control is answering")
 			}
-			c.confirmReign(ctx)
+			c.confirmTerm(ctx)
 			err = c.watch(ctx, at)
 			c.synced.Store(nil)
 			worked, warned = time.Now(), false
@@ -84,12 +84,12 @@ type agreement struct {
 func (c *Client) agree(ctx context.Context) (loaded, error) {
 	known := c.View()
 	if c.agreed.view == known {
-		found, revision, err := c.link.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(headKey))
+		found, revision, err := c.link.get(ctx, etcd.OpGet(termKey), etcd.OpGet(headKey))
 		if err != nil {
 			return loaded{}, err
 		}
-		if reign, _ := first(found[0]); headOf(found[1]) == c.agreed.head {
-			return loaded{revision: revision, reign: string(reign)}, nil
+		if term, _ := first(found[0]); headOf(found[1]) == c.agreed.head {
+			return loaded{revision: revision, term: string(term)}, nil
 		}
 	}
 	c.agreed = agreement{}
@@ -162,18 +162,18 @@ func (c *Client) watch(ctx context.Context, at *loaded) error {
 		tasks.Go(func() error { return c.link.watch(ctx, sharedKeys, at.revision, c.receive) })
 	} else {
 		// The first placement is cheaper to load than to watch.
-		for _, key := range []string{rowKeys + clusterRow, reignKey} {
+		for _, key := range []string{rowKeys + clusterRow, termKey} {
 			tasks.Go(func() error { return c.link.watch(ctx, key, at.revision, func(entries) error { return errReload }) })
 		}
 	}
 	tasks.Go(func() error {
 		// A watch is silent both on a member that is cut off and on one that went back in time.
 		for wake.After(ctx, checkEvery) == nil {
-			found, revision, err := c.link.get(ctx, etcd.OpGet(reignKey))
+			found, revision, err := c.link.get(ctx, etcd.OpGet(termKey))
 			if err != nil {
 				return err
 			}
-			if reign, _ := first(found[0]); string(reign) != at.reign || revision < at.revision {
+			if term, _ := first(found[0]); string(term) != at.term || revision < at.revision {
 				break
 			}
 		}
@@ -184,7 +184,7 @@ func (c *Client) watch(ctx context.Context, at *loaded) error {
 
 func (c *Client) receive(batch entries) error {
 	for _, kv := range batch.Kvs {
-		if string(kv.Key) == reignKey {
+		if string(kv.Key) == termKey {
 			return errReload
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 // What Report may say. Any other error is worth a retry.
 var (
-	// ErrDiskDead says that the node must take a new disk id. See Record.SetAside first.
+	// ErrDiskDead says that the node must take a new disk id. See Record.Quarantine first.
 	ErrDiskDead = errors.New("this disk was replaced, declared lost, or is older than control's record of it")
 	// ErrRemoved says that the node must not run.
 	ErrRemoved = errors.New("this node was removed from the cluster; `quorate nodes undrain` takes it back")
@@ -26,25 +26,25 @@ var (
 
 // Record is what control knows of a node.
 type Record struct {
-	// Mark is the highest reported for its present disk: nil if it has none.
-	Mark *pb.Mark
+	// Watermark is the highest reported for its present disk: nil if it has none.
+	Watermark *pb.Watermark
 	// Dead lists disk ids that the node must never use again.
 	Dead []uint64
-	// SetAside says that groups were reopened without the node. Whatever its disk
+	// Quarantine says that groups were reopened without the node. Whatever its disk
 	// holds must be set aside, not used as a head start, before it reports a new disk id.
-	SetAside bool
-	Removed  bool
+	Quarantine bool
+	Removed    bool
 }
 
-// Record returns what the view knows of a node, which is all but the mark's
+// Record returns what the view knows of a node, which is all but the watermark's
 // counts. It is the next best thing to Recorded when control is down.
 func (v *View) Record(node string) Record { return recordOf(v.Node(node), nil) }
 
 func recordOf(node *Node, report *Report) Record {
-	r := Record{Dead: node.GetDead(), SetAside: node.GetLost(), Removed: node.GetState() == State_REMOVED}
+	r := Record{Dead: node.GetDead(), Quarantine: node.GetLost(), Removed: node.GetState() == State_REMOVED}
 	if disk := node.GetDisk(); disk != 0 {
-		if r.Mark = report.GetMark(); r.Mark.GetDisk() != disk {
-			r.Mark = &pb.Mark{Disk: disk}
+		if r.Watermark = report.GetWatermark(); r.Watermark.GetDisk() != disk {
+			r.Watermark = &pb.Watermark{Disk: disk}
 		}
 	}
 	return r
@@ -55,7 +55,7 @@ type stored struct {
 	row            *Row
 	report         *Report
 	reportRevision int64
-	reign          string
+	term           string
 }
 
 func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
@@ -68,7 +68,7 @@ func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
 	if err != nil {
 		return stored{}, err
 	}
-	s := stored{report: new(Report), reign: at.reign}
+	s := stored{report: new(Report), term: at.term}
 	if s.row, err = parseRow(found[0]); err != nil {
 		return s, err
 	}
@@ -101,8 +101,8 @@ func (c *Client) Recorded(ctx context.Context, node string) (Record, error) {
 // Report tells control that a node is alive and how far its disk has come. A
 // node calls it at its start, every few seconds, and as it stops. The first
 // report adds the node. A new disk id replaces the old one for good.
-func (c *Client) Report(ctx context.Context, info *Info, mark *pb.Mark, usage *Usage) error {
-	if err := c.admit(info, mark); err != nil {
+func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark, usage *Usage) error {
+	if err := c.admit(info, watermark); err != nil {
 		return err
 	}
 	c.reporter.Store(&info.Name)
@@ -111,7 +111,7 @@ func (c *Client) Report(ctx context.Context, info *Info, mark *pb.Mark, usage *U
 		if err != nil {
 			return err
 		}
-		node, report, err := s.next(info, mark, usage)
+		node, report, err := s.next(info, watermark, usage)
 		if err != nil {
 			return err
 		}
@@ -128,9 +128,9 @@ func (c *Client) Report(ctx context.Context, info *Info, mark *pb.Mark, usage *U
 	}
 }
 
-func (c *Client) admit(info *Info, mark *pb.Mark) error {
+func (c *Client) admit(info *Info, watermark *pb.Watermark) error {
 	switch {
-	case info.GetName() == "" || info.Address == "" || mark.GetDisk() == 0:
+	case info.GetName() == "" || info.Address == "" || watermark.GetDisk() == 0:
 		return fmt.Errorf("%w: it needs a name, an address and a disk id", ErrUnfit)
 	case !(info.Weight >= 0) || math.IsInf(info.Weight, 0):
 		return fmt.Errorf("%w: its weight must be a positive number", ErrUnfit)
@@ -141,36 +141,36 @@ func (c *Client) admit(info *Info, mark *pb.Mark) error {
 }
 
 // next applies rule 16 to a report.
-func (s stored) next(info *Info, mark *pb.Mark, usage *Usage) (*Node, *Report, error) {
+func (s stored) next(info *Info, watermark *pb.Watermark, usage *Usage) (*Node, *Report, error) {
 	old := s.row.GetNode()
 	node := cmp.Or(old.CloneVT(), &Node{})
-	node.Info, node.Disk, node.Lost = info, mark.Disk, false
-	highest := mark.CloneVT()
-	switch recorded := recordOf(old, s.report).Mark; {
+	node.Info, node.Disk, node.Lost = info, watermark.Disk, false
+	highest := watermark.CloneVT()
+	switch recorded := recordOf(old, s.report).Watermark; {
 	case node.State == State_REMOVED:
 		return nil, nil, ErrRemoved
-	case slices.Contains(node.Dead, mark.Disk):
+	case slices.Contains(node.Dead, watermark.Disk):
 		return nil, nil, ErrDiskDead
 	case recorded == nil:
-	case recorded.Disk != mark.Disk:
+	case recorded.Disk != watermark.Disk:
 		node.Dead = append(node.Dead, recorded.Disk)
-	case recorded.Starts > mark.Starts:
+	case recorded.Starts > watermark.Starts:
 		return nil, nil, ErrDiskDead
 	default:
 		// Two reports may cross, so fewer writes prove nothing here.
-		highest.Writes = max(mark.Writes, recorded.Writes)
+		highest.Writes = max(watermark.Writes, recorded.Writes)
 	}
-	return node, &Report{Mark: highest, Usage: usage, Reign: s.reign}, nil
+	return node, &Report{Watermark: highest, Usage: usage, Term: s.term}, nil
 }
 
-// confirmReign repeats a node's last report, for which a new planner is waiting.
-func (c *Client) confirmReign(ctx context.Context) {
+// confirmTerm repeats a node's last report, for which a new planner is waiting.
+func (c *Client) confirmTerm(ctx context.Context) {
 	if name := c.reporter.Load(); name != nil {
 		s, err := c.readNode(ctx, *name)
-		if err != nil || s.reportRevision == 0 || s.report.Reign == s.reign {
+		if err != nil || s.reportRevision == 0 || s.report.Term == s.term {
 			return
 		}
-		s.report.Reign = s.reign
+		s.report.Term = s.term
 		key := reportKeys + *name
 		// If this fails, the next report does the same.
 		_, _ = c.link.txn(ctx, unchanged(key, s.reportRevision), etcd.OpPut(key, encode(s.report)))

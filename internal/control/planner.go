@@ -42,12 +42,12 @@ func (h heartbeat) put() etcd.Op {
 	return etcd.OpPut(planKey, string(data))
 }
 
-// planner is one reign of the one member of control that starts and abandons
-// moves. Each of its writes is conditional on the reign, and on the row that it replaces.
+// planner is one term of the one member of control that starts and abandons
+// moves. Each of its writes is conditional on the term, and on the row that it replaces.
 type planner struct {
 	*Client
 	config *config.Control
-	reign  string
+	term   string
 	began  time.Time
 	// news wakes the planner when a node comes back.
 	news broadcast
@@ -83,8 +83,8 @@ func (c *Client) campaign(ctx context.Context, cfg *config.Control) {
 			wait = beatEvery / 2
 			continue
 		}
-		p := &planner{Client: c, config: cfg, reign: rand.Text(), began: time.Now(), heard: map[string]heard{}}
-		reply, err := c.link.txn(ctx, unchanged(planKey, revision), heartbeat{Planner: cfg.Name}.put(), etcd.OpPut(reignKey, p.reign))
+		p := &planner{Client: c, config: cfg, term: rand.Text(), began: time.Now(), heard: map[string]heard{}}
+		reply, err := c.link.txn(ctx, unchanged(planKey, revision), heartbeat{Planner: cfg.Name}.put(), etcd.OpPut(termKey, p.term))
 		if err == nil && reply.Succeeded {
 			c.log.Info("planning")
 			if err := p.run(ctx, reply.Header.Revision); ctx.Err() == nil {
@@ -104,9 +104,9 @@ func (p *planner) run(ctx context.Context, revision int64) error {
 	return tasks.Wait()
 }
 
-func (p *planner) reigning() etcd.Cmp { return etcd.Compare(etcd.Value(reignKey), "=", p.reign) }
+func (p *planner) reigning() etcd.Cmp { return etcd.Compare(etcd.Value(termKey), "=", p.term) }
 
-// beat ends the reign if another has begun, or etcd has gone back in time.
+// beat ends the term if another has begun, or etcd has gone back in time.
 func (p *planner) beat(ctx context.Context, revision int64) error {
 	for wake.After(ctx, beatEvery) == nil {
 		h := heartbeat{Planner: p.config.Name, Silent: map[string]int{}}
@@ -132,7 +132,7 @@ func (p *planner) hear(batch entries) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for name, report := range reports {
-		if report.Reign == p.reign {
+		if report.Term == p.term {
 			if time.Since(p.heard[name].at) > quietFor {
 				p.news.fire()
 			}
@@ -142,7 +142,7 @@ func (p *planner) hear(batch entries) error {
 	return err
 }
 
-// condition counts silence only within the reign, so time that control spent down is held against no node.
+// condition counts silence only within the term, so time that control spent down is held against no node.
 func (p *planner) condition(node string) condition {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -59,7 +59,7 @@ func (f *fleet) survivors(members []*pb.Member) []*pb.Member {
 }
 
 func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config) []ClosedGroup {
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	closed := make([]ClosedGroup, len(configs))
 	// Each survivor that is asked lists all it has, once, and fills in its own groups.

@@ -44,8 +44,8 @@ func (c *Client) answerRollCalls(ctx context.Context) {
 	}
 }
 
-// rollCall asks every process that has ever run, and gives them patience to answer.
-func (c *Client) rollCall(ctx context.Context, patience time.Duration) (map[string]*Presence, error) {
+// rollCall asks every process that has ever run, and gives them timeout to answer.
+func (c *Client) rollCall(ctx context.Context, timeout time.Duration) (map[string]*Presence, error) {
 	reply, err := c.link.txn(ctx, nil, etcd.OpPut(rollCallKey, rand.Text()), etcd.OpGet(processKeys, etcd.WithPrefix()))
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func (c *Client) rollCall(ctx context.Context, patience time.Duration) (map[stri
 	// Not a deadline: gRPC would pass that to etcd, whose refusal can come before wait has ended.
 	wait, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(patience, cancel).Stop()
+	defer time.AfterFunc(timeout, cancel).Stop()
 	if err = note(reply.Responses[1].GetResponseRange()); err == nil {
 		err = c.link.watch(wait, processKeys, reply.Header.Revision, note)
 	}

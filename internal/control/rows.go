@@ -16,8 +16,8 @@ import (
 const (
 	sharedKeys = "/quorate/shared/"
 	rowKeys    = sharedKeys + "row/"
-	// reignKey changes when a planner takes over.
-	reignKey = sharedKeys + "reign"
+	// termKey changes when a planner takes over.
+	termKey = sharedKeys + "reign"
 	// headKey gets a random value with every row that is written.
 	headKey = "/quorate/head"
 	// checkpointKey holds a Snapshot, which is exact unless headKey was written later.
@@ -128,11 +128,11 @@ func parseRow(found entries) (*Row, error) {
 	return rows[0], nil
 }
 
-// loaded is control's rows at a revision, and the reign at that revision.
+// loaded is control's rows at a revision, and the term at that revision.
 type loaded struct {
 	view     *View
 	revision int64
-	reign    string
+	term     string
 	head     head
 }
 
@@ -143,7 +143,7 @@ func (at loaded) current() []etcd.Cmp {
 
 // load reads every row: from the checkpoint, which costs etcd far less, if that is exact.
 func (l *link) load(ctx context.Context) (loaded, error) {
-	found, revision, err := l.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(checkpointKey), etcd.OpGet(headKey))
+	found, revision, err := l.get(ctx, etcd.OpGet(termKey), etcd.OpGet(checkpointKey), etcd.OpGet(headKey))
 	if err != nil {
 		return loaded{}, err
 	}
@@ -151,7 +151,7 @@ func (l *link) load(ctx context.Context) (loaded, error) {
 	checkpoint, written := first(found[1])
 	if written > 0 && written >= headOf(found[2]).revision {
 		view, err = parseSnapshot(checkpoint)
-	} else if found, revision, err = l.get(ctx, etcd.OpGet(reignKey), etcd.OpGet(rowKeys, etcd.WithPrefix()), etcd.OpGet(headKey)); err == nil {
+	} else if found, revision, err = l.get(ctx, etcd.OpGet(termKey), etcd.OpGet(rowKeys, etcd.WithPrefix()), etcd.OpGet(headKey)); err == nil {
 		var rows []*Row
 		rows, err = parseRows(found[1])
 		view = viewOf(rows)
@@ -159,6 +159,6 @@ func (l *link) load(ctx context.Context) (loaded, error) {
 	if err != nil {
 		return loaded{}, err
 	}
-	reign, _ := first(found[0])
-	return loaded{view, revision, string(reign), headOf(found[2])}, checkFormat(view.Cluster().GetFormat())
+	term, _ := first(found[0])
+	return loaded{view, revision, string(term), headOf(found[2])}, checkFormat(view.Cluster().GetFormat())
 }

@@ -704,11 +704,11 @@ func (x *Usage) GetReopenings() uint64 {
 
 // Report is a node's latest word. Only the planner watches these.
 type Report struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Mark  *pb.Mark               `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	Usage *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
-	// The planner's reign in which the node last compared its rows with control's.
-	Reign         string `protobuf:"bytes,3,opt,name=reign,proto3" json:"reign,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Watermark *pb.Watermark          `protobuf:"bytes,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Usage     *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The planner's term in which the node last compared its rows with control's.
+	Term          string `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,9 +743,9 @@ func (*Report) Descriptor() ([]byte, []int) {
 	return file_internal_control_rows_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Report) GetMark() *pb.Mark {
+func (x *Report) GetWatermark() *pb.Watermark {
 	if x != nil {
-		return x.Mark
+		return x.Watermark
 	}
 	return nil
 }
@@ -757,9 +757,9 @@ func (x *Report) GetUsage() *Usage {
 	return nil
 }
 
-func (x *Report) GetReign() string {
+func (x *Report) GetTerm() string {
 	if x != nil {
-		return x.Reign
+		return x.Term
 	}
 	return ""
 }
@@ -820,11 +820,11 @@ const file_internal_control_rows_proto_rawDesc = "" +
 	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x1e\n" +
 	"\n" +
 	"reopenings\x18\x05 \x01(\x04R\n" +
-	"reopenings\"x\n" +
-	"\x06Report\x12*\n" +
-	"\x04mark\x18\x01 \x01(\v2\x16.quorate.protocol.MarkR\x04mark\x12,\n" +
-	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x14\n" +
-	"\x05reign\x18\x03 \x01(\tR\x05reign*.\n" +
+	"reopenings\"\x85\x01\n" +
+	"\x06Report\x129\n" +
+	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
+	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\tR\x04term*.\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -846,18 +846,18 @@ func file_internal_control_rows_proto_rawDescGZIP() []byte {
 var file_internal_control_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_control_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_control_rows_proto_goTypes = []any{
-	(State)(0),        // 0: quorate.control.State
-	(*Row)(nil),       // 1: quorate.control.Row
-	(*Cluster)(nil),   // 2: quorate.control.Cluster
-	(*Info)(nil),      // 3: quorate.control.Info
-	(*Node)(nil),      // 4: quorate.control.Node
-	(*Pin)(nil),       // 5: quorate.control.Pin
-	(*Recovery)(nil),  // 6: quorate.control.Recovery
-	(*Snapshot)(nil),  // 7: quorate.control.Snapshot
-	(*Usage)(nil),     // 8: quorate.control.Usage
-	(*Report)(nil),    // 9: quorate.control.Report
-	(*pb.Config)(nil), // 10: quorate.protocol.Config
-	(*pb.Mark)(nil),   // 11: quorate.protocol.Mark
+	(State)(0),           // 0: quorate.control.State
+	(*Row)(nil),          // 1: quorate.control.Row
+	(*Cluster)(nil),      // 2: quorate.control.Cluster
+	(*Info)(nil),         // 3: quorate.control.Info
+	(*Node)(nil),         // 4: quorate.control.Node
+	(*Pin)(nil),          // 5: quorate.control.Pin
+	(*Recovery)(nil),     // 6: quorate.control.Recovery
+	(*Snapshot)(nil),     // 7: quorate.control.Snapshot
+	(*Usage)(nil),        // 8: quorate.control.Usage
+	(*Report)(nil),       // 9: quorate.control.Report
+	(*pb.Config)(nil),    // 10: quorate.protocol.Config
+	(*pb.Watermark)(nil), // 11: quorate.protocol.Watermark
 }
 var file_internal_control_rows_proto_depIdxs = []int32{
 	2,  // 0: quorate.control.Row.cluster:type_name -> quorate.control.Cluster
@@ -868,7 +868,7 @@ var file_internal_control_rows_proto_depIdxs = []int32{
 	3,  // 5: quorate.control.Node.info:type_name -> quorate.control.Info
 	0,  // 6: quorate.control.Node.state:type_name -> quorate.control.State
 	1,  // 7: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
-	11, // 8: quorate.control.Report.mark:type_name -> quorate.protocol.Mark
+	11, // 8: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
 	8,  // 9: quorate.control.Report.usage:type_name -> quorate.control.Usage
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type

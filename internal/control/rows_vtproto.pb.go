@@ -220,12 +220,12 @@ func (m *Report) CloneVT() *Report {
 	}
 	r := new(Report)
 	r.Usage = m.Usage.CloneVT()
-	r.Reign = m.Reign
-	if rhs := m.Mark; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Mark }); ok {
-			r.Mark = vtpb.CloneVT()
+	r.Term = m.Term
+	if rhs := m.Watermark; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Watermark }); ok {
+			r.Watermark = vtpb.CloneVT()
 		} else {
-			r.Mark = proto.Clone(rhs).(*pb.Mark)
+			r.Watermark = proto.Clone(rhs).(*pb.Watermark)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -523,17 +523,17 @@ func (this *Report) EqualVT(that *Report) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Mark).(interface{ EqualVT(*pb.Mark) bool }); ok {
-		if !equal.EqualVT(that.Mark) {
+	if equal, ok := interface{}(this.Watermark).(interface{ EqualVT(*pb.Watermark) bool }); ok {
+		if !equal.EqualVT(that.Watermark) {
 			return false
 		}
-	} else if !proto.Equal(this.Mark, that.Mark) {
+	} else if !proto.Equal(this.Watermark, that.Watermark) {
 		return false
 	}
 	if !this.Usage.EqualVT(that.Usage) {
 		return false
 	}
-	if this.Reign != that.Reign {
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1129,10 +1129,10 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Reign) > 0 {
-		i -= len(m.Reign)
-		copy(dAtA[i:], m.Reign)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reign)))
+	if len(m.Term) > 0 {
+		i -= len(m.Term)
+		copy(dAtA[i:], m.Term)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Term)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1146,8 +1146,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Mark != nil {
-		if vtmsg, ok := interface{}(m.Mark).(interface {
+	if m.Watermark != nil {
+		if vtmsg, ok := interface{}(m.Watermark).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -1157,7 +1157,7 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Mark)
+			encoded, err := proto.Marshal(m.Watermark)
 			if err != nil {
 				return 0, err
 			}
@@ -1402,13 +1402,13 @@ func (m *Report) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Mark != nil {
-		if size, ok := interface{}(m.Mark).(interface {
+	if m.Watermark != nil {
+		if size, ok := interface{}(m.Watermark).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Mark)
+			l = proto.Size(m.Watermark)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1416,7 +1416,7 @@ func (m *Report) SizeVT() (n int) {
 		l = m.Usage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Reign)
+	l = len(m.Term)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2864,7 +2864,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2891,17 +2891,17 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &pb.Mark{}
+			if m.Watermark == nil {
+				m.Watermark = &pb.Watermark{}
 			}
-			if unmarshal, ok := interface{}(m.Mark).(interface {
+			if unmarshal, ok := interface{}(m.Watermark).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Mark); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Watermark); err != nil {
 					return err
 				}
 			}
@@ -2944,7 +2944,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2972,7 +2972,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Reign = string(dAtA[iNdEx:postIndex])
+			m.Term = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -19,8 +19,8 @@ import (
 
 const (
 	// A process that has not answered in this time counts as down.
-	surveyPatience   = 3 * time.Second
-	rollCallPatience = 2 * time.Second
+	surveyTimeout   = 3 * time.Second
+	rollCallTimeout = 2 * time.Second
 	// shownGroups bounds the closed groups, and shownNames the names, that a document lists.
 	shownGroups = 20
 	shownNames  = 10
@@ -44,7 +44,7 @@ type Status struct {
 	Settings Settings      `json:"settings"`
 }
 
-// Problem is one thing that is wrong.
+// Problem is one thing that is diverged.
 type Problem struct {
 	What string `json:"what"`
 	Do   string `json:"do"`
@@ -136,7 +136,7 @@ type knowledge struct {
 	view    *View
 	reports map[string]*Report
 	plan    heartbeat
-	reign   string
+	term    string
 }
 
 func (a *Admin) learn(ctx context.Context, k *knowledge) error {
@@ -144,12 +144,12 @@ func (a *Admin) learn(ctx context.Context, k *knowledge) error {
 	if err != nil {
 		return err
 	}
-	found, _, err := a.link.get(ctx, etcd.OpGet(planKey), etcd.OpGet(reignKey), etcd.OpGet(reportKeys, etcd.WithPrefix()))
+	found, _, err := a.link.get(ctx, etcd.OpGet(planKey), etcd.OpGet(termKey), etcd.OpGet(reportKeys, etcd.WithPrefix()))
 	if err != nil {
 		return err
 	}
-	reign, _ := first(found[1])
-	k.view, k.reign = view, string(reign)
+	term, _ := first(found[1])
+	k.view, k.term = view, string(term)
 	if k.reports, err = parseReports(found[2]); err != nil {
 		return err
 	}
@@ -161,14 +161,14 @@ func (a *Admin) processes(ctx context.Context) (all []Presence, controlUp bool) 
 	// These are for when the roll call fails, which takes long enough already.
 	members := make([]Presence, len(a.link.endpoints))
 	var asking sync.WaitGroup
-	probing, stop := context.WithTimeout(ctx, rollCallPatience)
+	probing, stop := context.WithTimeout(ctx, rollCallTimeout)
 	defer stop()
 	for i, address := range a.link.endpoints {
 		asking.Go(func() { members[i] = Presence{Process{address, "control", address}, a.link.answers(probing, address)} })
 	}
-	calling, cancel := context.WithTimeout(ctx, attemptTimeout+rollCallPatience+time.Second)
+	calling, cancel := context.WithTimeout(ctx, attemptTimeout+rollCallTimeout+time.Second)
 	defer cancel()
-	roll, err := a.rollCall(calling, rollCallPatience)
+	roll, err := a.rollCall(calling, rollCallTimeout)
 	if err != nil {
 		asking.Wait()
 		return members, false

@@ -11,17 +11,17 @@ import (
 
 const (
 	// Beyond fewNodes, a glance comes first. Comparing every pair of 1,100 nodes takes 200,000 messages.
-	fewNodes       = 32
-	glancePatience = time.Second
+	fewNodes      = 32
+	glanceTimeout = time.Second
 )
 
 // survey returns the answers of those nodes that give one.
 func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]router.Survey {
 	var glances map[string]router.Survey
 	if len(nodes) > fewNodes {
-		glances = a.askAll(ctx, nodes, glancePatience, func(string) *pb.Survey { return &pb.Survey{Glance: true} })
+		glances = a.askAll(ctx, nodes, glanceTimeout, func(string) *pb.Survey { return &pb.Survey{DigestsOnly: true} })
 	}
-	return a.askAll(ctx, nodes, surveyPatience, func(node string) *pb.Survey {
+	return a.askAll(ctx, nodes, surveyTimeout, func(node string) *pb.Survey {
 		survey := &pb.Survey{}
 		for peer, digest := range glances[node].Digests {
 			if theirs, ok := glances[peer].Digests[node]; ok && theirs == digest {
@@ -32,8 +32,8 @@ func (a *Admin) survey(ctx context.Context, nodes []*Node) map[string]router.Sur
 	})
 }
 
-func (a *Admin) askAll(ctx context.Context, nodes []*Node, patience time.Duration, question func(node string) *pb.Survey) map[string]router.Survey {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (a *Admin) askAll(ctx context.Context, nodes []*Node, timeout time.Duration, question func(node string) *pb.Survey) map[string]router.Survey {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	surveys := map[string]router.Survey{}
 	var mu sync.Mutex

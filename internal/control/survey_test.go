@@ -19,7 +19,7 @@ func TestInALargeClusterOnlyPairsThatDifferCompareThemselves(t *testing.T) {
 		"node3": nil, // An older build knows no glance.
 	}
 	a := &Admin{Survey: func(_ context.Context, node string, survey *pb.Survey) (router.Survey, error) {
-		if survey.Glance {
+		if survey.DigestsOnly {
 			return router.Survey{Digests: digests[node]}, nil
 		}
 		return router.Survey{Names: survey.Alike}, nil

@@ -24,8 +24,8 @@ const (
 	maxCallsPerURL = 32
 )
 
-// Courier delivers the events of one node's repositories.
-type Courier struct {
+// Deliverer delivers the events of one node's repositories.
+type Deliverer struct {
 	hooks *webhook.Client
 	first func(repo string) bool
 	log   *slog.Logger
@@ -71,15 +71,15 @@ type endpoint struct {
 }
 
 // New returns a courier that only takes notes until it runs. First says whether it is this node's job to deliver.
-func New(hooks *webhook.Client, first func(repo string) bool, log *slog.Logger) *Courier {
-	return &Courier{
+func New(hooks *webhook.Client, first func(repo string) bool, log *slog.Logger) *Deliverer {
+	return &Deliverer{
 		hooks: hooks, first: first, log: log, backlogs: map[string]*backlog{},
 		sound: lane{urls: map[string]*endpoint{}}, failing: lane{urls: map[string]*endpoint{}},
 	}
 }
 
 // Note takes a state that this node has published. It does not block.
-func (c *Courier) Note(repo string, state *pb.State) {
+func (c *Deliverer) Note(repo string, state *pb.State) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := c.backlogs[repo]
@@ -103,7 +103,7 @@ func hookOf(state *pb.State) *pb.Webhook {
 }
 
 // Run delivers until ctx ends.
-func (c *Courier) Run(ctx context.Context, cluster router.Cluster) {
+func (c *Deliverer) Run(ctx context.Context, cluster router.Cluster) {
 	c.mu.Lock()
 	c.turn = (&deliverer{c, ctx, cluster}).turn
 	for range min(len(c.sound.ready), maxCalls) {
@@ -118,7 +118,7 @@ func (c *Courier) Run(ctx context.Context, cluster router.Cluster) {
 	c.workers.Wait()
 }
 
-func (c *Courier) enqueue(b *backlog) {
+func (c *Deliverer) enqueue(b *backlog) {
 	b.timer = nil
 	if !protocol.HasUndelivered(b.state) {
 		delete(c.backlogs, b.repo)
@@ -133,7 +133,7 @@ func (c *Courier) enqueue(b *backlog) {
 	c.hire(l)
 }
 
-func (c *Courier) hire(l *lane) {
+func (c *Deliverer) hire(l *lane) {
 	if c.turn != nil && l.workers < maxCalls {
 		l.workers++
 		c.workers.Go(func() { c.work(l) })
@@ -141,7 +141,7 @@ func (c *Courier) hire(l *lane) {
 }
 
 // work gives turns until the lane has none ready.
-func (c *Courier) work(l *lane) {
+func (c *Deliverer) work(l *lane) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.turn != nil && len(l.ready) > 0 {
@@ -166,7 +166,7 @@ func (c *Courier) work(l *lane) {
 }
 
 // serve gives b a turn, during which it lets go of the lock.
-func (c *Courier) serve(b *backlog) {
+func (c *Deliverer) serve(b *backlog) {
 	turn, state := c.turn, b.state
 	c.mu.Unlock()
 	p := turn(b, state)

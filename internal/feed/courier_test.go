@@ -24,7 +24,7 @@ import (
 // repo is a cluster of one repository, whose history can be trimmed.
 type repo struct {
 	router.Cluster
-	courier *feed.Courier
+	courier *feed.Deliverer
 	heard   chan feed.Delivery
 
 	mu      sync.Mutex

@@ -66,7 +66,7 @@ type progress struct {
 }
 
 type deliverer struct {
-	*Courier
+	*Deliverer
 	ctx     context.Context
 	cluster router.Cluster
 }

@@ -21,8 +21,8 @@ type door struct {
 	ready chan struct{}
 }
 
-// startPatience is how long a request waits for a gateway that is starting. One with a saved map needs only a moment.
-const startPatience = 5 * time.Second
+// startTimeout is how long a request waits for a gateway that is starting. One with a saved map needs only a moment.
+const startTimeout = 5 * time.Second
 
 func newDoor() *door { return &door{ready: make(chan struct{})} }
 
@@ -37,7 +37,7 @@ func (d *door) await(r *http.Request) *inside {
 		select {
 		case <-d.ready:
 		case <-r.Context().Done():
-		case <-time.After(startPatience):
+		case <-time.After(startTimeout):
 		}
 	}
 	return d.inside.Load()

@@ -142,7 +142,7 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	}
 	c := &cluster{
 		position: 1, refs: map[string][]byte{},
-		meta: &pb.Meta{Generation: 1, Shelf: 1, Head: "refs/heads/main", Settings: &pb.Settings{}},
+		meta: &pb.Meta{Generation: 1, StorageId: 1, Head: "refs/heads/main", Settings: &pb.Settings{}},
 	}
 	access, admin := authtest.NewAccess(t)
 	g := New(Options{

@@ -31,7 +31,7 @@ func (f Format) NewHasher(kind Kind, size uint64) *Hasher {
 }
 
 // Finish returns the id, and ends the use of h. It rejects content that bears
-// the marks of an attack on SHA-1.
+// the watermarks of an attack on SHA-1.
 func (h *Hasher) Finish() (ID, error) {
 	defer hashers[h.format].Put(h)
 	detector, detects := h.Hash.(sha1cd.CollisionResistantHash)

@@ -17,7 +17,7 @@ const (
 	compareGap = 30 * time.Second
 	// compareGapPerPeer lengthens it in a large cluster, so that an idle node's work does not grow.
 	compareGapPerPeer = time.Second
-	comparePatience   = 5 * time.Second
+	compareTimeout    = 5 * time.Second
 	// Comparisons with more than fewPeers are spread over compareSpread.
 	fewPeers      = 16
 	compareSpread = 750 * time.Millisecond
@@ -26,9 +26,9 @@ const (
 	// maxBacklog holds back a comparison that would find more than memory should hold.
 	maxBacklog = 20_000
 	// A node with stormBacklog to mend puts off comparisons, its own and its peers', for at most
-	// stormPatience. Each would list thousands of repositories, to find what is known already.
-	stormBacklog  = 256
-	stormPatience = 10 * time.Second
+	// stormTimeout. Each would list thousands of repositories, to find what is known already.
+	stormBacklog = 256
+	stormTimeout = 10 * time.Second
 	// retryGap is the wait for room in the backlog, or for a peer that did not answer.
 	retryGap = 250 * time.Millisecond
 )
@@ -38,8 +38,8 @@ type Disk interface {
 	// GroupDigest returns the sum of protocol.GroupTerm over a group. It does not block.
 	GroupDigest(group uint32) uint64
 	List(group uint32) ([]*pb.Summary, error)
-	// Mark names the disk. It does not block.
-	Mark() *pb.Mark
+	// Watermark names the disk. It does not block.
+	Watermark() *pb.Watermark
 }
 
 // Replica is what a Finder needs of the replica, whose Env it shares.
@@ -132,7 +132,7 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 	case *pb.Message_Compare:
 		f.list(body.Compare, answer)
 	case *pb.Message_Survey:
-		if body.Survey.Glance {
+		if body.Survey.DigestsOnly {
 			f.glance(answer)
 		} else {
 			f.survey(body.Survey.Alike, answer)
@@ -190,7 +190,7 @@ func (f *Finder) putsOff() bool {
 		f.calmAt = f.Env.Now()
 		return false
 	}
-	return f.Env.Now().Sub(f.calmAt) < stormPatience
+	return f.Env.Now().Sub(f.calmAt) < stormTimeout
 }
 
 func (f *Finder) ask(c *comparison) {
@@ -207,11 +207,11 @@ func (f *Finder) ask(c *comparison) {
 		To: pb.Role_REPAIR, From: pb.Role_REPAIR,
 		Body: &pb.Message_Compare{Compare: &pb.Compare{Groups: c.groups, Digests: digests}},
 	}
-	patience := comparePatience
+	timeout := compareTimeout
 	if f.Env.UpFor(c.peer) == 0 {
-		patience = retryGap // One that is still starting drops the question, and the next comparison waits for this one.
+		timeout = retryGap // One that is still starting drops the question, and the next comparison waits for this one.
 	}
-	f.calls.Ask(c.peer, m, patience, func(answer *pb.Message) {
+	f.calls.Ask(c.peer, m, timeout, func(answer *pb.Message) {
 		if listed := answer.GetListed(); listed != nil {
 			c.paging = true
 			f.differences(c, listed)

@@ -12,9 +12,9 @@ import (
 const (
 	// surveyGrace lets the live stream deliver what a peer had a moment sooner.
 	surveyGrace = 100 * time.Millisecond
-	// surveyPatience bounds the wait for comparisons, which a long backlog holds back.
-	surveyPatience = 2 * time.Second
-	maxNamed       = 20
+	// surveyTimeout bounds the wait for comparisons, which a long backlog holds back.
+	surveyTimeout = 2 * time.Second
+	maxNamed      = 20
 )
 
 // glance answers with one digest for each peer, from which the asker can tell the pairs that need no comparison.
@@ -25,7 +25,7 @@ func (f *Finder) glance(answer func(protocol.Body)) {
 			digests[peer] += f.Disk.GroupDigest(group)
 		}
 	}
-	answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: f.Disk.Mark().Disk, Digests: digests}})
+	answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: f.Disk.Watermark().Disk, Digests: digests}})
 }
 
 // survey compares the node now with every peer that is not known to be alike, and counts its stale replicas.
@@ -43,7 +43,7 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 		report := func() {
 			stale := slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(repo string) bool { return f.Replica.Reached(repo, targets[repo]) })
 			answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{
-				Disk: f.Disk.Mark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
+				Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
 			}})
 		}
 		if len(targets) == 0 {
@@ -52,7 +52,7 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 			f.Env.After(surveyGrace, report)
 		}
 	}
-	f.Env.After(surveyPatience, end)
+	f.Env.After(surveyTimeout, end)
 	for _, peer := range peers {
 		// A survey of a whole fleet is a burst of work, in which a sound peer can seem silent for a moment.
 		mayRetry := f.Env.UpFor(peer) > 0

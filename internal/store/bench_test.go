@@ -103,7 +103,7 @@ func BenchmarkPush(b *testing.B) {
 				entries[entry], tips[line] = append(entries[entry], made), git.IDOf(made.push.Updates[0].New)
 			}
 			for repo := range min(shape.repos, b.N) {
-				meta := &pb.Meta{Generation: 1, Shelf: 1, Head: main}
+				meta := &pb.Meta{Generation: 1, StorageId: 1, Head: main}
 				require.NoError(b, n.propose(fmt.Sprint(repo), &pb.Push{}, &pb.Outcome{Meta: meta}, nil).publish())
 			}
 			n.restart()
@@ -160,7 +160,7 @@ func BenchmarkOpen(b *testing.B) {
 		b.Run(fmt.Sprint(repos, " repositories"), func(b *testing.B) {
 			n, made := newNode(b, Options{}), makePush(rand.NewChaCha8([32]byte{}), main, git.ID{})
 			for i := range repos {
-				meta, name := &pb.Meta{Generation: 1, Shelf: 1, Head: main}, fmt.Sprint(i)
+				meta, name := &pb.Meta{Generation: 1, StorageId: 1, Head: main}, fmt.Sprint(i)
 				require.NoError(b, n.propose(name, &pb.Push{}, &pb.Outcome{Meta: meta}, nil).publish())
 				p, err := n.check(name, made.push, made.pack)
 				require.NoError(b, errors.Join(err, p.publish()))

@@ -115,8 +115,8 @@ func (c *change) ensureListed() {
 	}
 }
 
-func (c *change) markWrong() {
-	c.setRow(&pb.Row{State: c.row.State, Recorded: c.row.Recorded, Wrong: true}, c.recordedPacks, c.recordedChecks)
+func (c *change) markDiverged() {
+	c.setRow(&pb.Row{State: c.row.State, Recorded: c.row.Recorded, Diverged: true}, c.recordedPacks, c.recordedChecks)
 }
 
 // setRef sets a reference, or deletes one that has no id.
@@ -231,10 +231,10 @@ func (c *change) dropRecents(before uint64) {
 	}
 }
 
-// dropObjects removes every object but the packs brought for another shelf, and starts an era.
-func (c *change) dropObjects(keptShelf uint64) {
+// dropObjects removes every object but the packs brought for another storage id, and starts an era.
+func (c *change) dropObjects(keptStorageId uint64) {
 	c.dropRecents(allLists)
-	c.replacePacks(func(p packFile) bool { return p.Shelf != keptShelf })
+	c.replacePacks(func(p packFile) bool { return p.StorageId != keptStorageId })
 	c.era = c.s.eras.Add(1)
 }
 
@@ -251,9 +251,9 @@ func (c *change) setPurge(purge *StoredPurge) {
 
 // adopt does what a change of meta demands of references and objects.
 func (c *change) adopt(meta *pb.Meta) {
-	if meta.GetShelf() != c.shelf() && c.shelf() != 0 {
+	if meta.GetStorageId() != c.storageId() && c.storageId() != 0 {
 		c.setRefs(nil)
-		c.dropObjects(meta.GetShelf())
+		c.dropObjects(meta.GetStorageId())
 		c.purgeNow(&StoredPurge{})
 	}
 	if meta.GetPurgedMs() > c.meta().GetPurgedMs() {

@@ -26,7 +26,7 @@ const (
 	pebbleFormat pebble.FormatMajorVersion = 24
 	// maxReplayBytes bounds how much of the log a start reads.
 	maxReplayBytes = 256 << 20
-	closePatience  = 5 * time.Second
+	closeTimeout   = 5 * time.Second
 )
 
 // errStop ends a scan early, without an error.
@@ -245,7 +245,7 @@ func (d *database) flush(ctx context.Context) error {
 func (d *database) close() error {
 	d.inUse.Lock()
 	if d.serving.Load() {
-		ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()
 		_ = d.flush(ctx) // It only shortens the next start.
 	}

@@ -19,8 +19,8 @@ type Exported struct {
 	Refs     int    `json:"refs"`
 	// Recorded says that the replica holds a later entry, which is not published and is left out.
 	Recorded bool `json:"recorded"`
-	// Wrong says that the replica was waiting for repair.
-	Wrong bool `json:"wrong"`
+	// Diverged says that the replica was waiting for repair.
+	Diverged bool `json:"wrong"`
 }
 
 // Export writes one replica in a stopped node's data folder as an ordinary
@@ -49,7 +49,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := renamePacks(out, v.h.format()); err != nil {
 		return Exported{}, err
 	}
-	return Exported{row.State.Position, v.h.refs.Len(), row.Recorded != nil, row.Wrong}, syncTree(out)
+	return Exported{row.State.Position, v.h.refs.Len(), row.Recorded != nil, row.Diverged}, syncTree(out)
 }
 
 // renamePacks names each pack by its checksum, as Git does. Git's upkeep never removes one with a shorter name.

@@ -107,12 +107,12 @@ func TestPowerLossKeepsEveryRecordAndNeverLowersTheMark(t *testing.T) {
 		if <-crash; seed%16 == 0 {
 			require.NoError(t, n.db.flush(t.Context()))
 		}
-		mark, least := n.Mark(), make([]uint64, len(repos))
+		watermark, least := n.Watermark(), make([]uint64, len(repos))
 		for i := range repos {
 			least[i] = recorded[i].Load()
 		}
 		after := n.afterPowerLoss(disk, int(seed%3)*50, seed)
-		require.GreaterOrEqual(t, after.Mark().Writes, mark.Writes)
+		require.GreaterOrEqual(t, after.Watermark().Writes, watermark.Writes)
 		for i, repo := range repos {
 			v := after.view(repo)
 			require.NoError(t, v.Verify(t.Context()))
@@ -135,12 +135,12 @@ func TestAFailedWriteNeverHappensAndTheNodeRecovers(t *testing.T) {
 			unsynced := n.runHead(demo, client)
 			disk.onLog(kind, func() error { return syscall.ENOSPC })
 			require.NoError(t, unsynced.publish())
-			mark := n.Mark()
+			watermark := n.Watermark()
 			client.Commit("failed", "new", "failed")
 			require.ErrorIs(t, n.runHead(demo, client).record(), syscall.ENOSPC)
 			require.Error(t, n.Promise(1, epoch))
 			require.Nil(t, n.row(demo).Recorded)
-			require.Equal(t, mark, n.Mark())
+			require.Equal(t, watermark, n.Watermark())
 			require.False(t, n.Usage().Writable)
 			n.requireSound(demo)
 
@@ -170,7 +170,7 @@ func TestTheDatabaseWaitsOutAFullDisk(t *testing.T) {
 	disk.fault.Store(&full)
 	flushed := make(chan error)
 	go func() { flushed <- n.db.flush(t.Context()) }()
-	require.Eventually(t, refused.Load, patience, time.Millisecond)
+	require.Eventually(t, refused.Load, timeout, time.Millisecond)
 	require.ErrorIs(t, n.Sync(), syscall.ENOSPC)
 	require.Equal(t, []uint64{1, 2}, positions(t, n.view(demo), 0))
 
@@ -247,9 +247,9 @@ func TestDamageThatCouldHideAWriteIsFoundAtOpen(t *testing.T) {
 			_, err := Open(Options{Dir: crashed})
 			require.ErrorIs(t, err, ErrDiskDamaged)
 
-			require.NoError(t, SetAside(crashed))
+			require.NoError(t, Quarantine(crashed))
 			fresh := newNode(t, Options{Dir: crashed})
-			require.Zero(t, fresh.Mark().Disk)
+			require.Zero(t, fresh.Watermark().Disk)
 			require.Len(t, fresh.glob("aside/disk-*/log"), 1)
 		})
 	}
@@ -312,7 +312,7 @@ func (n *node) copyFrom(source *node) {
 	var data strings.Builder
 	mine := n.view(demo).h
 	require.NoError(n.t, v.WritePack(n.t.Context(), &data, v.h.tips(), mine.held(mine.tips())))
-	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.shelf(), v.h.meta().Format, strings.NewReader(data.String())))
+	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.storageId(), v.h.meta().Format, strings.NewReader(data.String())))
 	require.NoError(n.t, n.Install(demo, snapshot))
 }
 
@@ -345,10 +345,10 @@ func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
 			require.ErrorIs(t, n.scrub(demo), git.ErrDamaged)
 			n.requireSound("other")
 
-			require.NoError(t, n.SetAsideDamaged(t.Context(), demo))
-			require.True(t, n.row(demo).Wrong)
+			require.NoError(t, n.QuarantineDamaged(t.Context(), demo))
+			require.True(t, n.row(demo).Diverged)
 			n.copyFrom(peer)
-			require.False(t, n.row(demo).Wrong)
+			require.False(t, n.row(demo).Diverged)
 			require.NotEmpty(t, n.glob("aside/*/packed-refs"))
 			n.requireSound(demo)
 		})
@@ -364,7 +364,7 @@ func TestASnapshotReplacesAnEarlierShelfAndKeepsNoStaleRecord(t *testing.T) {
 	n.copyFrom(peer)
 	require.NotNil(t, n.row(demo).Recorded, "the position is the same")
 
-	peer.alter(demo, func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 })
+	peer.alter(demo, func(m *pb.Meta) { m.Generation, m.StorageId = 2, 2 })
 	tip := peer.grow(demo, gittest.New(t, git.SHA1), 2)
 	snapshot := snapshotOf(t, peer.view(demo), 0)
 	require.ErrorIs(t, n.Install(demo, snapshot), replica.ErrRecheck, "its objects are not here")
@@ -396,7 +396,7 @@ func TestNothingRunsThatCouldRaiseTheMarkBeforeStart(t *testing.T) {
 		s.workers.Wait()
 		idle.Store(true)
 	}()
-	require.Eventually(t, idle.Load, patience, time.Millisecond)
+	require.Eventually(t, idle.Load, timeout, time.Millisecond)
 }
 
 func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T) {
@@ -411,7 +411,7 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 	tip := n.grow(demo, client, 2)
 	client.Commit("recorded", "new", "recorded")
 	require.NoError(t, n.runHead(demo, client).record())
-	mark := n.Mark()
+	watermark := n.Watermark()
 
 	disk = newFaultyDisk(disk.CrashClone(vfs.CrashCloneCfg{}))
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: roomy.TotalBytes})
@@ -426,7 +426,7 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 	n.open()
 	require.ErrorIs(t, n.Start(8), ErrFull, "a new id must be written")
 	require.NoError(t, n.Start(7))
-	require.Equal(t, mark, n.Mark())
+	require.Equal(t, watermark, n.Watermark())
 	require.Len(t, n.Promises(), 1)
 	require.Equal(t, []string{demo}, n.Unfinished())
 	require.Zero(t, n.row("dropped").State.Position)
@@ -434,7 +434,7 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 	require.Equal(t, []uint64{1, 2, 3, 4}, positions(t, n.view(demo), 0))
 	require.NoError(t, n.view(demo).Verify(t.Context()))
 	require.ErrorIs(t, n.Promise(2, epoch), ErrFull)
-	require.ErrorIs(t, n.MarkWrong(demo), ErrFull)
+	require.ErrorIs(t, n.MarkDiverged(demo), ErrFull)
 	require.False(t, n.Usage().Writable)
 
 	disk.fault.Store(nil)

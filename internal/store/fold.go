@@ -56,11 +56,11 @@ func (s *Store) fold(r *repo, h *head) ([]packFile, error) {
 	if err := s.space.above(s.space.reserve.Load()/2 + int64(h.recents.bytes)); err != nil {
 		return nil, err
 	}
-	source, err := s.source(r, h, h.shelf(), h.format())
+	source, err := s.source(r, h, h.storageId(), h.format())
 	if err != nil {
 		return nil, err
 	}
-	p, err := s.newPack(r, h.shelf(), h.format(), func(base string) error { return writePack(base, source, h.recents.ids()) })
+	p, err := s.newPack(r, h.storageId(), h.format(), func(base string) error { return writePack(base, source, h.recents.ids()) })
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (s *Store) fold(r *repo, h *head) ([]packFile, error) {
 
 // follows returns errOvertaken unless the change builds on the same objects as h, or more.
 func (c *change) follows(h *head) error {
-	if c.was.era != h.era || c.was.shelf() != h.shelf() {
+	if c.was.era != h.era || c.was.storageId() != h.storageId() {
 		return errOvertaken
 	}
 	return nil

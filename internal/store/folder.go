@@ -21,13 +21,13 @@ const formatVersion = 1
 
 // What a data folder holds.
 const (
-	stampFile   = "FORMAT"
-	logDir      = "log"
-	databaseDir = "db"
-	packsDir    = "packs"
-	stagedDir   = "staged"
-	tempDir     = "tmp"
-	asideDir    = "aside"
+	stampFile     = "FORMAT"
+	logDir        = "log"
+	databaseDir   = "db"
+	packsDir      = "packs"
+	stagedDir     = "staged"
+	tempDir       = "tmp"
+	quarantineDir = "aside"
 )
 
 const (
@@ -112,7 +112,7 @@ func (s *Store) writeStamp() error {
 // makeFolders empties the scratch folder but keeps it, as a full disk might not give it back.
 func (s *Store) makeFolders() error {
 	err := removeIn(s.TempDir(), func(fs.DirEntry) bool { return true })
-	for _, dir := range []string{packsDir, stagedDir, tempDir, asideDir} {
+	for _, dir := range []string{packsDir, stagedDir, tempDir, quarantineDir} {
 		err = errors.Join(err, os.MkdirAll(s.path(dir), 0o700))
 	}
 	return errors.Join(err, syncPath(s.path()))

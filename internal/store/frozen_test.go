@@ -80,8 +80,8 @@ func (n *node) publishRecorded(name string) {
 // describe reads everything, and checks the hashes that the protocol stores.
 func (n *node) describe() string {
 	var out strings.Builder
-	mark := n.Mark()
-	fmt.Fprintf(&out, "disk %d starts %d writes %d\n", mark.Disk, mark.Starts, mark.Writes)
+	watermark := n.Watermark()
+	fmt.Fprintf(&out, "disk %d starts %d writes %d\n", watermark.Disk, watermark.Starts, watermark.Writes)
 	for group := range uint32(testGroups) {
 		promise := n.Promises()[group]
 		fmt.Fprintf(&out, "group %d digest %x promise %d %d %q\n", group, n.GroupDigest(group), promise.GetVersion(), promise.GetRound(), promise.GetNode())
@@ -97,7 +97,7 @@ func (n *node) describeRepo(out io.Writer, name string) {
 	defer v.Close()
 	row := v.Row()
 	fmt.Fprintf(out, "\n%s: group %d exists %t wrong %t purging %t packs %d recent %d\n",
-		name, n.group(name), protocol.Exists(row.State), row.Wrong, n.purgeOf(name) != nil, len(v.h.packs), len(v.h.recents.objects))
+		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purgeOf(name) != nil, len(v.h.packs), len(v.h.recents.objects))
 	for _, ref := range v.h.allRefs() {
 		fmt.Fprintf(out, "ref %s %x^%x\n", ref.Name, ref.Id, ref.Peeled)
 	}
@@ -160,7 +160,7 @@ func writeFrozen(t *testing.T, to string) {
 	begin("deleted", git.SHA1)
 	n.alter("deleted", func(m *pb.Meta) { m.DeletedMs = time.Now().UnixMilli() })
 	begin("wrong", git.SHA1)
-	require.NoError(t, n.MarkWrong("wrong"))
+	require.NoError(t, n.MarkDiverged("wrong"))
 	n.restart()
 
 	for _, name := range []string{"team/sha1", "team/sha256"} {
@@ -170,7 +170,7 @@ func writeFrozen(t *testing.T, to string) {
 	require.NoError(t, n.runHead("team/sha1", clients["team/sha1"]).record())
 	require.NoError(t, n.stageHead("team/sha256", clients["team/sha256"]).record())
 	begin("purged", git.SHA1)
-	n.alter("purged", func(m *pb.Meta) { m.Shelf, m.DeletedMs = 0, time.Now().UnixMilli() })
+	n.alter("purged", func(m *pb.Meta) { m.StorageId, m.DeletedMs = 0, time.Now().UnixMilli() })
 	require.NoError(t, n.Sync())
 
 	require.NoError(t, os.CopyFS(to, os.DirFS(n.path())))

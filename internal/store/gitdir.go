@@ -32,7 +32,7 @@ func (v *View) GitDir() (*GitDir, error) {
 
 func (v *View) uncheckedGitDir() (*GitDir, error) {
 	var largest uint64
-	for _, p := range v.h.packsOn(v.h.shelf()) {
+	for _, p := range v.h.packsOn(v.h.storageId()) {
 		largest = max(largest, p.Bytes)
 	}
 	_, bytes := v.h.size()
@@ -67,7 +67,7 @@ func (v *View) layOut(dir string, place func(from, to string) error) error {
 	}
 	var errs []error
 	packs := filepath.Join(dir, "objects", "pack")
-	for _, p := range v.h.packsOn(v.h.shelf()) {
+	for _, p := range v.h.packsOn(v.h.storageId()) {
 		base := filepath.Join(packs, p.Name)
 		err := linkPack(v.s.baseOf(v.r, p), base, place)
 		if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(v.r.head.Load().packs, among([]packFile{p})) {

@@ -27,7 +27,7 @@ type head struct {
 	newest  []loggedEntry
 	updates int
 
-	// packs holds the published shelf's, and any brought for a later one.
+	// packs holds the published storage id's, and any brought for a later one.
 	packs   []packFile
 	recents recents
 	// era changes whenever objects are removed, which voids earlier checks.
@@ -80,7 +80,7 @@ func newRefs() *btree.BTreeG[*pb.Ref] {
 func emptyRow() *pb.Row { return &pb.Row{State: &pb.State{}} }
 
 func (h *head) meta() *pb.Meta     { return h.row.State.GetMeta() }
-func (h *head) shelf() uint64      { return h.meta().GetShelf() }
+func (h *head) storageId() uint64  { return h.meta().GetStorageId() }
 func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
 
 // weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.

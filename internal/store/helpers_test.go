@@ -85,7 +85,7 @@ func (n *node) ref(repo, name string) git.ID {
 func (n *node) has(id git.ID) bool {
 	v := n.view(demo)
 	defer v.Close()
-	return v.h.holds(v.h.shelf(), id)
+	return v.h.holds(v.h.storageId(), id)
 }
 
 // proposal is an entry that has been run.
@@ -120,7 +120,7 @@ func (p proposal) commit() proposal {
 func (n *node) alter(repo string, edit func(*pb.Meta)) {
 	meta := n.row(repo).State.Meta.CloneVT()
 	if meta == nil {
-		meta = &pb.Meta{Generation: 1, Shelf: 1, Head: main}
+		meta = &pb.Meta{Generation: 1, StorageId: 1, Head: main}
 	}
 	edit(meta)
 	n.propose(repo, &pb.Push{Op: pb.Op_OP_CONFIGURE}, &pb.Outcome{Meta: meta}, nil).commit()

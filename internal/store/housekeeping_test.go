@@ -23,7 +23,7 @@ import (
 	"quorate/internal/wake"
 )
 
-const patience = 25 * time.Second
+const timeout = 25 * time.Second
 
 func TestFoldedPacksAreMergedAndTheOldFilesGo(t *testing.T) {
 	n, client := started(t, Options{})
@@ -66,7 +66,7 @@ func TestGitMergesWhatIsTooLargeForTheNode(t *testing.T) {
 	v := n.view(demo)
 	source, err := v.source()
 	require.NoError(t, err)
-	merged, err := n.newPack(v.r, v.h.shelf(), v.h.format(), func(base string) error { return v.mergeByGit(base, source) })
+	merged, err := n.newPack(v.r, v.h.storageId(), v.h.format(), func(base string) error { return v.mergeByGit(base, source) })
 	require.NoError(t, err)
 	objects, _ := v.h.size()
 	require.Equal(t, objects, merged.Objects)
@@ -174,7 +174,7 @@ func TestAPurgeSparesWhatIsForcedAwayAfterIt(t *testing.T) {
 	copied, v := newNode(t, Options{}), n.view(demo)
 	var objects bytes.Buffer
 	require.NoError(t, v.WritePack(t.Context(), &objects, [][]byte{after.Bytes()}, nil))
-	require.NoError(t, copied.Import(t.Context(), demo, v.h.shelf(), pb.ObjectFormat_SHA1, &objects))
+	require.NoError(t, copied.Import(t.Context(), demo, v.h.storageId(), pb.ObjectFormat_SHA1, &objects))
 	snapshot := snapshotOf(t, v, 0)
 	require.NoError(t, copied.Install(demo, snapshot))
 	require.NoError(t, copied.purge())
@@ -243,13 +243,13 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 	const secret = "the password is swordfish"
 	for name, purge := range map[string]func(*node){
 		"unreachable objects": (*node).askForPurge,
-		"a whole repository":  func(n *node) { n.alter(demo, func(m *pb.Meta) { m.Shelf, m.DeletedMs = 0, 1 }) },
+		"a whole repository":  func(n *node) { n.alter(demo, func(m *pb.Meta) { m.StorageId, m.DeletedMs = 0, 1 }) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, client := started(t, Options{})
 			n.forceAway(client, secret+" on an old disk", n.runHead)
 			require.NoError(t, n.Close())
-			require.NoError(t, SetAside(n.path()))
+			require.NoError(t, Quarantine(n.path()))
 			n.open()
 			n.create(demo, git.SHA1)
 			n.create("other", git.SHA1)
@@ -259,7 +259,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 			n.foldNow(demo)
 			n.forceAway(client, secret+" staged", n.stageHead)
 			n.forceAway(client, secret+" in the log", n.runHead)
-			require.NoError(t, n.setAside(n.view(demo).r, n.view(demo).h))
+			require.NoError(t, n.quarantine(n.view(demo).r, n.view(demo).h))
 			require.NoError(t, n.Sync())
 			require.GreaterOrEqual(t, len(n.filesWith(secret)), 6)
 
@@ -277,8 +277,8 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 
 func TestAPackStagedForANewShelfSurvivesThePurgeOfTheOld(t *testing.T) {
 	n, client := started(t, Options{})
-	n.alter(demo, func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 })
-	require.Eventually(t, func() bool { return time.Now().UnixMilli() > n.purgeOf(demo).TimeMs }, patience, time.Millisecond)
+	n.alter(demo, func(m *pb.Meta) { m.Generation, m.StorageId = 2, 2 })
+	require.Eventually(t, func() bool { return time.Now().UnixMilli() > n.purgeOf(demo).TimeMs }, timeout, time.Millisecond)
 	p := n.stageHead(demo, client)
 	require.NoError(t, n.purge())
 	p.commit()
@@ -339,7 +339,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 	odd := client.Pipe(fmt.Appendf(nil, atTheEndOfTime, client.ID("HEAD^{tree}"), client.ID("HEAD")), "hash-object", "-w", "--literally", "-t", "commit", "--stdin")
 	client.Git("update-ref", "HEAD", client.Git("commit-tree", "-m", "later", "-p", string(bytes.TrimSpace(odd)), "HEAD^{tree}"))
 	n.stageHead(demo, client).commit()
-	require.Eventually(t, func() bool { return n.view(demo).h.packs[0].Bitmap }, patience, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return n.view(demo).h.packs[0].Bitmap }, timeout, 20*time.Millisecond)
 
 	v := n.view(demo)
 	dir, err := v.GitDir()
@@ -365,12 +365,12 @@ func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
 	require.Eventually(t, func() bool {
 		h := n.view(demo).h
 		return !h.wantsFold() && len(h.packs) <= maxLoosePacks
-	}, patience, 20*time.Millisecond)
+	}, timeout, 20*time.Millisecond)
 	n.requireSound(demo)
 	require.Empty(t, unsound)
 
 	require.NoError(t, os.RemoveAll(n.folderOf(demo)))
-	require.Eventually(t, func() bool { return len(unsound) > 0 }, patience, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return len(unsound) > 0 }, timeout, 20*time.Millisecond)
 }
 
 // Main moves back and forth along one history, often to commits that a prune is just removing.

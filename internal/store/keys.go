@@ -9,7 +9,7 @@ import (
 // The first byte of a key in the database. Numbers are big-endian.
 const (
 	pointKey    = 'a' // → how much of the log is applied
-	bootKey     = 'b' // → protocol.Mark
+	bootKey     = 'b' // → protocol.Watermark
 	contentKeys = 'c' // group, length of name, name, then one of the parts below
 	purgeKeys   = 'd' // name → StoredPurge
 	liveKeys    = 'l' // zone → bytes of recent objects in it, a sum

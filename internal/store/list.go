@@ -56,7 +56,7 @@ func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
 		row := rows[name]
 		summaries = append(summaries, &pb.Summary{
-			Repo: name, Position: row.State.Position, Id: row.State.Id, Recorded: row.Recorded != nil, Wrong: row.Wrong,
+			Repo: name, Position: row.State.Position, Id: row.State.Id, Recorded: row.Recorded != nil, Diverged: row.Diverged,
 		})
 	}
 	return summaries, nil
@@ -83,7 +83,7 @@ func (s *Store) Repos(prefix, after string, each func(name string, row *pb.Row) 
 // Tombstones lists the repositories that were deleted before a time and still have contents.
 func (s *Store) Tombstones(before time.Time) (names []string, err error) {
 	err = s.scanRows([]byte{rowKeys}, func(name string, row *pb.Row) {
-		if meta := row.State.Meta; meta.GetShelf() != 0 && meta.DeletedMs != 0 && meta.DeletedMs < before.UnixMilli() {
+		if meta := row.State.Meta; meta.GetStorageId() != 0 && meta.DeletedMs != 0 && meta.DeletedMs < before.UnixMilli() {
 			names = append(names, name)
 		}
 	})

@@ -24,7 +24,7 @@ const (
 // mergeable returns the smallest packs, so many that each of the others is at
 // least twice as large as they are together, or none. It leaves out the claimed.
 func (h *head) mergeable(claimed []packFile) []packFile {
-	packs := slices.DeleteFunc(h.packsOn(h.shelf()), func(p packFile) bool { return p.Bitmap || among(claimed)(p) })
+	packs := slices.DeleteFunc(h.packsOn(h.storageId()), func(p packFile) bool { return p.Bitmap || among(claimed)(p) })
 	if len(packs) <= maxLoosePacks {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (s *Store) merge(name string) error {
 }
 
 func (s *Store) mergePacks(r *repo, h *head, inputs []packFile) error {
-	merged, err := s.newPack(r, h.shelf(), h.format(), func(base string) error { return s.writeMerged(base, r, h, inputs) })
+	merged, err := s.newPack(r, h.storageId(), h.format(), func(base string) error { return s.writeMerged(base, r, h, inputs) })
 	if err != nil {
 		return err
 	}

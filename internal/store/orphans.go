@@ -31,29 +31,29 @@ const (
 	censusLine = "%d %d %q\n"
 )
 
-// vintage says how much destruction a copy has been through. The zero value claims none.
-type vintage struct {
-	shelf    uint64
-	purgedMs int64
+// purgeLevel says how much destruction a copy has been through. The zero value claims none.
+type purgeLevel struct {
+	storageId uint64
+	purgedMs  int64
 }
 
 // doomedBy reports whether the copy may hold objects that were destroyed on the way to a state.
-func (v vintage) doomedBy(now *pb.State) bool {
-	return now.GetMeta().GetPurgedMs() > v.purgedMs || destroyedAShelf(now) && (v.shelf == 0 || v.shelf != now.Meta.Shelf)
+func (v purgeLevel) doomedBy(now *pb.State) bool {
+	return now.GetMeta().GetPurgedMs() > v.purgedMs || destroyedAStorageId(now) && (v.storageId == 0 || v.storageId != now.Meta.StorageId)
 }
 
-type census map[string]vintage
+type census map[string]purgeLevel
 
 // PurgeOrphans has the orphans purged whose repositories have been purged or pruned.
 // Current returns the cluster's state of one, or nil if it cannot tell now.
 func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *pb.State) error {
-	asides, err := os.ReadDir(s.path(asideDir))
+	asides, err := os.ReadDir(s.path(quarantineDir))
 	if s.options.readOnly {
 		return err
 	}
 	for _, aside := range asides {
-		dir := s.path(asideDir, aside.Name())
-		if isAsideDisk(aside) {
+		dir := s.path(quarantineDir, aside.Name())
+		if isQuarantinedDisk(aside) {
 			err = errors.Join(err, s.purgeOrphansOnDisk(ctx, dir, current))
 		} else if name, unread := os.ReadFile(filepath.Join(dir, descriptionFile)); unread == nil {
 			err = errors.Join(err, s.purgeAmong(ctx, census{strings.TrimSuffix(string(name), "\n"): {}}, current))
@@ -109,8 +109,8 @@ func readCensus(dir string) (census, error) {
 	repos := census{}
 	for line := range strings.Lines(string(text)) {
 		var name string
-		var v vintage
-		if _, err := fmt.Sscanf(line, censusLine, &v.shelf, &v.purgedMs, &name); err != nil {
+		var v purgeLevel
+		if _, err := fmt.Sscanf(line, censusLine, &v.storageId, &v.purgedMs, &name); err != nil {
 			return nil, fs.ErrNotExist // Take it again.
 		}
 		repos[name] = v
@@ -121,7 +121,7 @@ func readCensus(dir string) (census, error) {
 func (repos census) save(dir string) error {
 	var text bytes.Buffer
 	for _, name := range slices.Sorted(maps.Keys(repos)) {
-		fmt.Fprintf(&text, censusLine, repos[name].shelf, repos[name].purgedMs, name)
+		fmt.Fprintf(&text, censusLine, repos[name].storageId, repos[name].purgedMs, name)
 	}
 	path := filepath.Join(dir, censusFile)
 	if err := errors.Join(os.WriteFile(path+".new", text.Bytes(), 0o600), syncPath(path+".new")); err != nil {
@@ -137,12 +137,12 @@ func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
 		var stored StoredRow
 		switch nameAt := len(groupKey(rowKeys, 0)); {
 		case len(key) > 1 && key[0] == purgeKeys:
-			unfinished[string(key[1:])] = vintage{}
+			unfinished[string(key[1:])] = purgeLevel{}
 		case len(key) > 1 && key[0] == nameKeys && positions[string(key[1:])] == 0:
-			repos[string(key[1:])] = vintage{}
+			repos[string(key[1:])] = purgeLevel{}
 		case len(key) > nameAt && key[0] == rowKeys && stored.UnmarshalVT(value) == nil:
 			if name, state := string(key[nameAt:]), stored.Row.GetState(); state.GetPosition() >= positions[name] {
-				repos[name], positions[name] = vintage{state.GetMeta().GetShelf(), state.GetMeta().GetPurgedMs()}, state.GetPosition()
+				repos[name], positions[name] = purgeLevel{state.GetMeta().GetStorageId(), state.GetMeta().GetPurgedMs()}, state.GetPosition()
 			}
 		}
 	}

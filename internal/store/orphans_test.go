@@ -12,35 +12,35 @@ import (
 
 func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 	const secret = "a secret that must go"
-	setDiskAside := func(n *node) {
+	quarantineDisk := func(n *node) {
 		require.NoError(n.t, n.Close())
-		require.NoError(n.t, SetAside(n.path()))
+		require.NoError(n.t, Quarantine(n.path()))
 		n.open()
 	}
 	for name, orphan := range map[string]func(*node){
 		"a replica of a group that left": func(n *node) {
 			v := n.view(demo)
-			require.NoError(n.t, n.setAside(v.r, v.h))
+			require.NoError(n.t, n.quarantine(v.r, v.h))
 			require.NoError(n.t, n.Drop(n.group(demo)))
 		},
 		"a disk without its manifest and its log": func(n *node) {
 			n.foldNow(demo)
-			setDiskAside(n)
+			quarantineDisk(n)
 			for _, path := range append(n.glob("aside/*/db/MANIFEST*"), n.glob("aside/*/log/*")...) {
 				require.NoError(n.t, os.Remove(path))
 			}
 		},
 		"a disk with damaged tables": func(n *node) {
-			setDiskAside(n)
+			quarantineDisk(n)
 			for _, table := range n.glob("aside/*/db/*.sst") {
 				require.NoError(n.t, os.Truncate(table, 100))
 			}
 		},
 	} {
 		for how, destroy := range map[string]func(*pb.Meta){
-			"purged":  func(m *pb.Meta) { m.Shelf = 0 },
+			"purged":  func(m *pb.Meta) { m.StorageId = 0 },
 			"pruned":  func(m *pb.Meta) { m.PurgedMs = 5 },
-			"renewed": func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 },
+			"renewed": func(m *pb.Meta) { m.Generation, m.StorageId = 2, 2 },
 		} {
 			t.Run(name+", "+how, func(t *testing.T) {
 				n, client := started(t, Options{})
@@ -72,8 +72,8 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 }
 
 func TestADiskThatWasSetAsideKeepsWhatItHadPrunedItself(t *testing.T) {
-	pruned := &pb.State{Born: 3, Meta: &pb.Meta{Shelf: 7, PurgedMs: 5}}
-	require.False(t, vintage{shelf: 7, purgedMs: 5}.doomedBy(pruned))
-	require.True(t, vintage{shelf: 7, purgedMs: 4}.doomedBy(pruned))
-	require.False(t, vintage{}.doomedBy(nil))
+	pruned := &pb.State{Born: 3, Meta: &pb.Meta{StorageId: 7, PurgedMs: 5}}
+	require.False(t, purgeLevel{storageId: 7, purgedMs: 5}.doomedBy(pruned))
+	require.True(t, purgeLevel{storageId: 7, purgedMs: 4}.doomedBy(pruned))
+	require.False(t, purgeLevel{}.doomedBy(nil))
 }

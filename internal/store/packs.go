@@ -74,35 +74,35 @@ func (s *Store) loadPacks(r *repo, h *head, value []byte) error {
 	return nil
 }
 
-// packsOn returns the packs of one shelf.
-func (h *head) packsOn(shelf uint64) []packFile {
-	return slices.DeleteFunc(slices.Clone(h.packs), func(p packFile) bool { return p.Shelf != shelf })
+// packsOn returns the packs of one storage id.
+func (h *head) packsOn(storageId uint64) []packFile {
+	return slices.DeleteFunc(slices.Clone(h.packs), func(p packFile) bool { return p.StorageId != storageId })
 }
 
 // size counts the published objects, some perhaps twice, and their bytes.
 func (h *head) size() (objects, bytes uint64) {
 	objects, bytes = uint64(len(h.recents.objects)), uint64(h.recents.bytes)
-	for _, p := range h.packsOn(h.shelf()) {
+	for _, p := range h.packsOn(h.storageId()) {
 		objects, bytes = objects+p.Objects, bytes+p.Bytes
 	}
 	return objects, bytes
 }
 
-// holds reports whether an object is on a shelf, and its pack's index can be read.
-func (h *head) holds(shelf uint64, id git.ID) bool {
+// holds reports whether an object is on a storage id, and its pack's index can be read.
+func (h *head) holds(storageId uint64, id git.ID) bool {
 	var fault error
 	defer pack.Guard(debug.SetPanicOnFault(true), &fault)
-	if shelf == h.shelf() && h.recents.find(id) != nil {
+	if storageId == h.storageId() && h.recents.find(id) != nil {
 		return true
 	}
-	return slices.ContainsFunc(h.packs, func(p packFile) bool { return p.Shelf == shelf && p.file != nil && p.file.Has(id) })
+	return slices.ContainsFunc(h.packs, func(p packFile) bool { return p.StorageId == storageId && p.file != nil && p.file.Has(id) })
 }
 
-// source returns the objects on one of a head's shelves.
-func (s *Store) source(r *repo, h *head, shelf uint64, format git.Format) (*pack.Source, error) {
+// source returns the objects on one of a head's storage ids.
+func (s *Store) source(r *repo, h *head, storageId uint64, format git.Format) (*pack.Source, error) {
 	source := &pack.Source{ObjectFormat: format, Cache: s.objects, Scratch: pack.Scratch(s.TempDir())}
 	for _, p := range slices.Backward(h.packs) {
-		if p.Shelf != shelf {
+		if p.StorageId != storageId {
 			continue
 		}
 		if p.damage != nil {
@@ -110,7 +110,7 @@ func (s *Store) source(r *repo, h *head, shelf uint64, format git.Format) (*pack
 		}
 		source.Files = append(source.Files, p.file)
 	}
-	if shelf != h.shelf() || len(h.recents.objects) == 0 {
+	if storageId != h.storageId() || len(h.recents.objects) == 0 {
 		return source, nil
 	}
 	source.Recent = func(id git.ID) (git.Packed, bool) {
@@ -142,8 +142,8 @@ func writePack(base string, source *pack.Source, ids []git.ID) error {
 // newPack has write make a pack's files in a repository's folder, and returns
 // it durable but not yet listed. The caller holds one of the repository's
 // locks until it is, which keeps a sweep away.
-func (s *Store) newPack(r *repo, shelf uint64, format git.Format, write func(base string) error) (p packFile, err error) {
-	p.StoredPack = &StoredPack{Name: "pack-" + uniqueName(), Shelf: shelf, Format: pb.ObjectFormat(format)}
+func (s *Store) newPack(r *repo, storageId uint64, format git.Format, write func(base string) error) (p packFile, err error) {
+	p.StoredPack = &StoredPack{Name: "pack-" + uniqueName(), StorageId: storageId, Format: pb.ObjectFormat(format)}
 	base, folder := s.baseOf(r, p), s.folderOf(r.name)
 	defer func() {
 		if err != nil {

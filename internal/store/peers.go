@@ -19,9 +19,9 @@ import (
 // inProcess bounds the work that is done for a peer or a check without stock Git.
 var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 
-// Import durably adds a peer's pack, which may be thin, to a shelf, which need
-// not be the published one. It fails unless all that the pack refers to is in it or on that shelf.
-func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pb.ObjectFormat, data io.Reader) error {
+// Import durably adds a peer's pack, which may be thin, to a storage id, which need
+// not be the published one. It fails unless all that the pack refers to is in it or on that storage id.
+func (s *Store) Import(ctx context.Context, repo string, storageId uint64, format pb.ObjectFormat, data io.Reader) error {
 	raw := s.path(tempDir, uniqueName())
 	spooled, err := os.OpenFile(raw+packExt, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -37,7 +37,7 @@ func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pb
 		return err
 	}
 	defer v.Close()
-	source, err := s.source(v.r, v.h, shelf, git.Format(format))
+	source, err := s.source(v.r, v.h, storageId, git.Format(format))
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pb
 		if c.era != v.h.era {
 			return replica.ErrRecheck
 		}
-		p, err := s.newPack(c.r, shelf, source.Format(), func(base string) error { return linkPack(raw, base, os.Link) })
+		p, err := s.newPack(c.r, storageId, source.Format(), func(base string) error { return linkPack(raw, base, os.Link) })
 		if err != nil {
 			return err
 		}
@@ -72,22 +72,22 @@ func (s *Store) Import(ctx context.Context, repo string, shelf uint64, format pb
 	})
 }
 
-// Lacks returns those of ids that a shelf does not hold. What it holds, it holds with all that it refers to.
-func (s *Store) Lacks(repo string, shelf uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
+// Lacks returns those of ids that a storage id does not hold. What it holds, it holds with all that it refers to.
+func (s *Store) Lacks(repo string, storageId uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
 	v, err := s.Read(repo)
 	if err != nil {
 		return nil, err
 	}
 	defer v.Close()
-	if _, err := s.source(v.r, v.h, shelf, git.Format(format)); err != nil {
+	if _, err := s.source(v.r, v.h, storageId, git.Format(format)); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return v.h.holds(shelf, git.IDOf(id)) }), nil
+	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return v.h.holds(storageId, git.IDOf(id)) }), nil
 }
 
 // held returns those of ids that are published.
 func (h *head) held(ids [][]byte) [][]byte {
-	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return !h.holds(h.shelf(), git.IDOf(id)) })
+	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return !h.holds(h.storageId(), git.IDOf(id)) })
 }
 
 // WritePack writes a thin pack of what wants reach and haves do not. Haves
@@ -98,7 +98,7 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 		return err
 	}
 	for _, id := range wants {
-		if !v.h.holds(v.h.shelf(), git.IDOf(id)) {
+		if !v.h.holds(v.h.storageId(), git.IDOf(id)) {
 			return &git.Missing{IDs: [][]byte{id}}
 		}
 	}

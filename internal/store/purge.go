@@ -45,9 +45,9 @@ func (s *Store) purgeOf(name string) *StoredPurge {
 	return s.keeper.purges[name]
 }
 
-// destroyedAShelf reports whether a repository is purged, or may have been before its present generation.
-func destroyedAShelf(state *pb.State) bool {
-	return state.GetBorn() > 1 || state.GetBorn() == 1 && state.Meta.Shelf == 0
+// destroyedAStorageId reports whether a repository is purged, or may have been before its present generation.
+func destroyedAStorageId(state *pb.State) bool {
+	return state.GetBorn() > 1 || state.GetBorn() == 1 && state.Meta.StorageId == 0
 }
 
 // purge finishes all the destruction that is due and possible. The database
@@ -116,13 +116,13 @@ func (s *Store) purgeFiles(due map[string]*StoredPurge) error {
 		owner, _, _ := strings.Cut(child.Name(), "-")
 		return doomed[owner]
 	}
-	err := errors.Join(removeIn(s.path(asideDir), theirs), syncPath(s.path(stagedDir)))
+	err := errors.Join(removeIn(s.path(quarantineDir), theirs), syncPath(s.path(stagedDir)))
 	if err != nil || len(doomed) == 0 {
 		return err
 	}
-	asides, err := os.ReadDir(s.path(asideDir))
+	asides, err := os.ReadDir(s.path(quarantineDir))
 	for _, aside := range asides {
-		if disk := s.path(asideDir, aside.Name()); isAsideDisk(aside) {
+		if disk := s.path(quarantineDir, aside.Name()); isQuarantinedDisk(aside) {
 			err = errors.Join(err,
 				removeIn(filepath.Join(disk, packsDir), theirs), removeIn(filepath.Join(disk, stagedDir), theirs),
 				wal.Erase(vfs.Default, filepath.Join(disk, logDir), destroyed, s.pace))

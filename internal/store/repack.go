@@ -60,7 +60,7 @@ func (p *pruning) rely(one *checked) {
 }
 
 func (p *pruning) relyOn(id git.ID) {
-	if p != nil && p.began.holds(p.began.shelf(), id) {
+	if p != nil && p.began.holds(p.began.storageId(), id) {
 		p.relied[id] = true
 	}
 }
@@ -133,8 +133,8 @@ func (s *Store) repack(name string, purge *StoredPurge) error {
 func (s *Store) completePrune(v *View, purge *StoredPurge, folded uint64) error {
 	r, name := v.r, v.r.name
 	var result []packFile
-	if len(v.h.packsOn(v.h.shelf())) > 0 {
-		p, err := s.newPack(r, v.h.shelf(), v.h.format(), v.writeReachable)
+	if len(v.h.packsOn(v.h.storageId())) > 0 {
+		p, err := s.newPack(r, v.h.storageId(), v.h.format(), v.writeReachable)
 		if err != nil {
 			return err
 		}
@@ -145,12 +145,12 @@ func (s *Store) completePrune(v *View, purge *StoredPurge, folded uint64) error 
 		}
 	}
 	return s.update(name, lazily, func(c *change) error {
-		c.replacePacks(among(v.h.packs), result...) // Those of other shelves were never installed.
+		c.replacePacks(among(v.h.packs), result...) // Those of other storage ids were never installed.
 		c.era = s.eras.Add(1)
 		// A later pack may have a copy of such an object, as a delta's base, without what it refers to.
 		kept := head{row: v.h.row, packs: result, recents: newRecents(0)}
 		for id := range r.pruning.relied {
-			if !kept.holds(kept.shelf(), id) {
+			if !kept.holds(kept.storageId(), id) {
 				return errOvertaken
 			}
 		}
@@ -181,7 +181,7 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 		}
 	}
 	r.writing.Unlock()
-	if h.row.Wrong || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowing() {
+	if h.row.Diverged || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowing() {
 		return nil, 0, errOvertaken
 	}
 	made, err := s.fold(r, &h)
@@ -241,7 +241,7 @@ func (v *View) writeReachable(base string) error {
 func (v *View) searchMerged(dir *GitDir) error {
 	packs, flags := filepath.Join(dir.Path, "objects", "pack"), []string{"--no-reuse-delta"}
 	var merged []string
-	for _, p := range v.h.packsOn(v.h.shelf()) {
+	for _, p := range v.h.packsOn(v.h.storageId()) {
 		if p.Merged && p.Bytes <= maxSearchedBytes {
 			merged = append(merged, filepath.Join(packs, p.Name))
 		} else {
@@ -293,7 +293,7 @@ func (v *View) writeNamed(file io.Writer) error {
 	err = v.kept(purged, func(stored *StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
 			for _, u := range protocol.AppliedUpdates(voted) {
-				if id := git.IDOf(u.Old); !id.IsZero() && v.h.holds(v.h.shelf(), id) {
+				if id := git.IDOf(u.Old); !id.IsZero() && v.h.holds(v.h.storageId(), id) {
 					_, _ = w.Write(append(id.AppendHex(w.AvailableBuffer()), '\n')) // Flush returns the first error.
 				}
 			}

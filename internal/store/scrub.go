@@ -44,7 +44,7 @@ func (s *Store) scrubNext(place *StoredScrub) error {
 		return err
 	}
 	if place.After = next; next == "" {
-		return s.expireAside(time.Now().Add(-s.options.History))
+		return s.expireQuarantine(time.Now().Add(-s.options.History))
 	}
 	s.run("visit", next, func() error { return s.scrub(next) })
 	b := s.db.newBatch()
@@ -64,7 +64,7 @@ func (s *Store) scrub(name string) error {
 		return err
 	}
 	defer v.Close()
-	if v.h.row.Wrong {
+	if v.h.row.Diverged {
 		return nil
 	}
 	if err := v.Verify(s.ctx); err != nil {
@@ -86,7 +86,7 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 	}
 	defer v.Close()
 	stored, _ := v.h.size()
-	if abandoned := len(v.h.packsOn(v.h.shelf())) < len(v.h.packs); abandoned || stored == 0 {
+	if abandoned := len(v.h.packsOn(v.h.storageId())) < len(v.h.packs); abandoned || stored == 0 {
 		return abandoned, nil
 	}
 	dir, err := v.GitDir()

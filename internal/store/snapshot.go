@@ -69,17 +69,17 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 			state = &pb.State{}
 		}
 		for _, ref := range snapshot.Refs {
-			if len(ref.Id) > 0 && !c.holds(state.Meta.GetShelf(), git.IDOf(ref.Id)) {
+			if len(ref.Id) > 0 && !c.holds(state.Meta.GetStorageId(), git.IDOf(ref.Id)) {
 				return fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
 			}
 		}
-		if objects, _ := c.size(); old.Wrong && objects > 0 {
-			if err := s.setAside(c.r, c.was); err != nil {
+		if objects, _ := c.size(); old.Diverged && objects > 0 {
+			if err := s.quarantine(c.r, c.was); err != nil {
 				return err
 			}
 		}
 		c.r.pruning.spoil()
-		if c.shelf() == 0 && destroyedAShelf(state) && s.mayHaveAside(repo) {
+		if c.storageId() == 0 && destroyedAStorageId(state) && s.mayHaveQuarantined(repo) {
 			c.purgeNow(&StoredPurge{}) // That copy may have missed the purge.
 		}
 		c.adopt(state.Meta)

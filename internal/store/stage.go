@@ -64,7 +64,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 	defer p.release()
 	defer s.staging.touch(p)
 	if p.ready != "" {
-		if row, err := s.Row(repo); err != nil || row.State.Meta.GetShelf() == p.shelf {
+		if row, err := s.Row(repo); err != nil || row.State.Meta.GetStorageId() == p.storageId {
 			return err
 		}
 		p.discard()
@@ -79,7 +79,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 		return err
 	}
 	defer v.Close()
-	if v.h.shelf() == 0 { // This replica is behind, and does not know the object format.
+	if v.h.storageId() == 0 { // This replica is behind, and does not know the object format.
 		return &git.Missing{IDs: [][]byte{push.Pack.Hash}}
 	}
 	source, err := v.source()
@@ -142,8 +142,8 @@ func (v *View) finishStaging(repo intake.Repo, push *pb.Push, p *stagedPack) err
 		_, _ = os.Remove(p.raw+indexExt), os.Remove(p.raw+edgeExt)
 		return err
 	}
-	p.shelf, p.format = v.h.shelf(), v.h.format()
-	p.ready = v.s.path(stagedDir, fmt.Sprintf("%s-%x-%d", p.key, p.shelf, p.format))
+	p.storageId, p.format = v.h.storageId(), v.h.format()
+	p.ready = v.s.path(stagedDir, fmt.Sprintf("%s-%x-%d", p.key, p.storageId, p.format))
 	for _, ext := range stagedExts {
 		if err == nil {
 			err = os.Rename(p.raw+ext, p.ready+ext)
@@ -170,7 +170,7 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 			return err
 		}
 	}
-	if p.ready == "" || p.shelf != v.h.shelf() {
+	if p.ready == "" || p.storageId != v.h.storageId() {
 		return replica.ErrNoPack
 	}
 	file, err := mapPack(p.ready, p.format)

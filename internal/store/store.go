@@ -62,7 +62,7 @@ type Store struct {
 	close   func() error
 
 	// boot holds the disk id and the start counter.
-	boot       atomic.Pointer[pb.Mark]
+	boot       atomic.Pointer[pb.Watermark]
 	digests    []atomic.Uint64
 	existing   atomic.Int64
 	unfinished []string
@@ -138,7 +138,7 @@ func (s *Store) open() (err error) {
 }
 
 func (s *Store) loadNode() error {
-	boot := &pb.Mark{}
+	boot := &pb.Watermark{}
 	if _, err := s.db.get([]byte{bootKey}, boot); err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (s *Store) loadRows() error {
 	s.digests = make([]atomic.Uint64, s.options.Groups)
 	return s.scanRows([]byte{rowKeys}, func(name string, row *pb.Row) {
 		s.account(name, nil, row.State)
-		if row.Recorded != nil || row.Wrong {
+		if row.Recorded != nil || row.Diverged {
 			s.unfinished = append(s.unfinished, name)
 		}
 	})
@@ -175,23 +175,23 @@ func (s *Store) account(name string, from, to *pb.State) {
 
 func (s *Store) group(name string) uint32 { return protocol.GroupOf(name, s.options.Groups) }
 
-// Mark says how far the disk has durably come. Disk is zero on an empty disk.
-func (s *Store) Mark() *pb.Mark {
+// Watermark says how far the disk has durably come. Disk is zero on an empty disk.
+func (s *Store) Watermark() *pb.Watermark {
 	boot := s.boot.Load()
-	return &pb.Mark{Disk: boot.Disk, Starts: boot.Starts, Writes: s.log.Applied().Writes}
+	return &pb.Watermark{Disk: boot.Disk, Starts: boot.Starts, Writes: s.log.Applied().Writes}
 }
 
 // Start durably sets the disk id and raises the start counter. Only then does
-// housekeeping begin: its writes raise the mark, which must stand still while
+// housekeeping begin: its writes raise the watermark, which must stand still while
 // the disk is examined, or peers would hear of a later one and call the disk old.
 //
-// A read-only store can only keep its id. It writes nothing, so its mark stays true.
+// A read-only store can only keep its id. It writes nothing, so its watermark stays true.
 func (s *Store) Start(disk uint64) error {
 	if s.options.readOnly && disk == s.boot.Load().Disk {
 		s.workers.Go(s.awaitRoom)
 		return nil
 	}
-	boot := &pb.Mark{Disk: disk, Starts: s.boot.Load().Starts + 1}
+	boot := &pb.Watermark{Disk: disk, Starts: s.boot.Load().Starts + 1}
 	if err := s.setDurably([]byte{bootKey}, boot); err != nil {
 		return asFull(err)
 	}
@@ -245,7 +245,7 @@ func (s *Store) GroupDigest(group uint32) uint64 {
 	return s.digests[group].Load()
 }
 
-// Unfinished lists the repositories that had a recorded entry or the wrong flag at Open.
+// Unfinished lists the repositories that had a recorded entry or the diverged flag at Open.
 func (s *Store) Unfinished() []string { return s.unfinished }
 
 // Close stops housekeeping and makes every write durable. Later calls of other methods fail.

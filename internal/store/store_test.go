@@ -28,12 +28,12 @@ func TestPushesAndTagsSurviveARestart(t *testing.T) {
 		tip := n.grow(demo, client, 3)
 		client.Git("tag", "--annotate", "--message=one", "v1")
 		n.run(demo, "refs/tags/v1", client.ID("v1"), client.Pack("v1", "^main")).commit()
-		before, mark := n.view(demo).h.allRefs(), n.Mark()
+		before, watermark := n.view(demo).h.allRefs(), n.Watermark()
 
 		n.restart()
 		require.Equal(t, before, n.view(demo).h.allRefs())
 		require.Equal(t, tip.Bytes(), before[1].Peeled)
-		require.Equal(t, mark, n.Mark())
+		require.Equal(t, watermark, n.Watermark())
 		require.True(t, epoch.EqualVT(n.Promises()[2]))
 		require.Equal(t, protocol.GroupTerm(demo, 5), n.GroupDigest(n.group(demo)))
 		require.EqualValues(t, 1, n.Usage().Repositories)
@@ -150,7 +150,7 @@ func TestNothingShowsAcrossRepositoriesOrShelves(t *testing.T) {
 	n, _ := started(t, Options{})
 	tip := n.ref(demo, main)
 	n.create(demo+"~fork", git.SHA1)
-	n.alter(demo, func(m *pb.Meta) { m.Generation, m.Shelf = 2, 2 })
+	n.alter(demo, func(m *pb.Meta) { m.Generation, m.StorageId = 2, 2 })
 	for range 2 {
 		for _, repo := range []string{demo, demo + "~fork"} {
 			require.Zero(t, n.ref(repo, main))
@@ -329,7 +329,7 @@ func TestExportWritesABareRepositoryAndChangesNoCounter(t *testing.T) {
 	tip := n.grow(demo, client, 1)
 	client.Commit("unpublished", "new", "unpublished")
 	require.NoError(t, n.runHead(demo, client).record())
-	mark, out := n.Mark(), filepath.Join(t.TempDir(), "out.git")
+	watermark, out := n.Watermark(), filepath.Join(t.TempDir(), "out.git")
 	_, err := Export(n.path(), demo, out)
 	require.ErrorContains(t, err, "a running node has it open")
 	require.NoError(t, n.Close())
@@ -346,7 +346,7 @@ func TestExportWritesABareRepositoryAndChangesNoCounter(t *testing.T) {
 	packs, _ := filepath.Glob(filepath.Join(out, "objects", "pack", "*.pack"))
 	require.Len(t, packs, 1, "Git's own upkeep replaces the packs")
 	n.open()
-	require.Equal(t, mark, n.Mark())
+	require.Equal(t, watermark, n.Watermark())
 }
 
 func TestExportRefusesWhatItCannotDo(t *testing.T) {

@@ -132,12 +132,12 @@ func (x *StoredEntry) GetPacks() []uint64 {
 
 // StoredPack is a pack in a repository's folder.
 type StoredPack struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Shelf   uint64                 `protobuf:"varint,2,opt,name=shelf,proto3" json:"shelf,omitempty"`
-	Format  pb.ObjectFormat        `protobuf:"varint,3,opt,name=format,proto3,enum=quorate.protocol.ObjectFormat" json:"format,omitempty"`
-	Bytes   uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Objects uint64                 `protobuf:"varint,5,opt,name=objects,proto3" json:"objects,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	StorageId uint64                 `protobuf:"varint,2,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
+	Format    pb.ObjectFormat        `protobuf:"varint,3,opt,name=format,proto3,enum=quorate.protocol.ObjectFormat" json:"format,omitempty"`
+	Bytes     uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Objects   uint64                 `protobuf:"varint,5,opt,name=objects,proto3" json:"objects,omitempty"`
 	// It has a bitmap and a commit-graph beside it.
 	Bitmap bool `protobuf:"varint,6,opt,name=bitmap,proto3" json:"bitmap,omitempty"`
 	// When it last took objects from a peer that no reference may name yet.
@@ -185,9 +185,9 @@ func (x *StoredPack) GetName() string {
 	return ""
 }
 
-func (x *StoredPack) GetShelf() uint64 {
+func (x *StoredPack) GetStorageId() uint64 {
 	if x != nil {
-		return x.Shelf
+		return x.StorageId
 	}
 	return 0
 }
@@ -406,11 +406,12 @@ const file_internal_store_stored_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
 	"\vStoredEntry\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xef\x01\n" +
+	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xf8\x01\n" +
 	"\n" +
 	"StoredPack\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05shelf\x18\x02 \x01(\x04R\x05shelf\x126\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x02 \x01(\x04R\tstorageId\x126\n" +
 	"\x06format\x18\x03 \x01(\x0e2\x1e.quorate.protocol.ObjectFormatR\x06format\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\aobjects\x18\x05 \x01(\x04R\aobjects\x12\x16\n" +

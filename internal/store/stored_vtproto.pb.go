@@ -82,7 +82,7 @@ func (m *StoredPack) CloneVT() *StoredPack {
 	}
 	r := new(StoredPack)
 	r.Name = m.Name
-	r.Shelf = m.Shelf
+	r.StorageId = m.StorageId
 	r.Format = m.Format
 	r.Bytes = m.Bytes
 	r.Objects = m.Objects
@@ -233,7 +233,7 @@ func (this *StoredPack) EqualVT(that *StoredPack) bool {
 	if this.Name != that.Name {
 		return false
 	}
-	if this.Shelf != that.Shelf {
+	if this.StorageId != that.StorageId {
 		return false
 	}
 	if this.Format != that.Format {
@@ -564,8 +564,8 @@ func (m *StoredPack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Shelf != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shelf))
+	if m.StorageId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageId))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -791,8 +791,8 @@ func (m *StoredPack) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Shelf != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shelf))
+	if m.StorageId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageId))
 	}
 	if m.Format != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format))
@@ -1273,9 +1273,9 @@ func (m *StoredPack) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shelf", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
-			m.Shelf = 0
+			m.StorageId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1285,7 +1285,7 @@ func (m *StoredPack) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shelf |= uint64(b&0x7F) << shift
+				m.StorageId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

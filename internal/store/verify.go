@@ -41,7 +41,7 @@ func (v *View) verifyRefs() error {
 // verifyObjects checks the hashes of the published objects, and that all that tips reach is here.
 func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	v = &View{s: v.s, r: v.r, h: v.h, cache: pack.NewCache(8 << 20)} // The store's cache could hide damage.
-	if objects, bytes := v.h.size(); len(v.h.packsOn(v.h.shelf())) == 0 && objects < uint64(inProcess.Objects) && bytes < uint64(inProcess.Bytes) {
+	if objects, bytes := v.h.size(); len(v.h.packsOn(v.h.storageId())) == 0 && objects < uint64(inProcess.Objects) && bytes < uint64(inProcess.Bytes) {
 		if err := v.verifyRecents(tips); !errors.Is(err, git.ErrLarge) {
 			return err
 		}

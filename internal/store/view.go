@@ -69,7 +69,7 @@ func (v *View) Refs(prefix string, each func(*pb.Ref) bool) error {
 }
 
 func (v *View) source() (*pack.Source, error) {
-	source, err := v.s.source(v.r, v.h, v.h.shelf(), v.h.format())
+	source, err := v.s.source(v.r, v.h, v.h.storageId(), v.h.format())
 	if err == nil && v.cache != nil {
 		source.Cache = v.cache
 	}
@@ -84,8 +84,8 @@ func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 type checked struct {
 	*intake.Checked
 	// What it was made against.
-	shelf, era uint64
-	packs      []packFile
+	storageId, era uint64
+	packs          []packFile
 	// stacked says that it was made on top of an earlier one.
 	stacked bool
 	// pack is the inline pack, if any.
@@ -114,7 +114,7 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 	if err != nil {
 		return nil, err
 	}
-	result, repo := &checked{shelf: v.h.shelf(), era: v.h.era, packs: v.h.packs}, v.s.intake(v.r.name, source)
+	result, repo := &checked{storageId: v.h.storageId(), era: v.h.era, packs: v.h.packs}, v.s.intake(v.r.name, source)
 	var before *intake.Checked
 	if earlier != nil {
 		own := earlier.(*checked)

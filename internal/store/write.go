@@ -29,7 +29,7 @@ func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Chec
 	return s.update(repo, durably, func(c *change) error {
 		own, packs, err := c.takeIn(recorded.Entry, checks)
 		if err == nil {
-			c.setRow(&pb.Row{State: c.row.State, Recorded: recorded, Wrong: c.row.Wrong}, packs, own)
+			c.setRow(&pb.Row{State: c.row.State, Recorded: recorded, Diverged: c.row.Diverged}, packs, own)
 		}
 		return err
 	})
@@ -54,7 +54,7 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 		}
 		c.entry = &StoredEntry{Entry: entry, Packs: packs}
 		c.putEntry(c.entry)
-		c.setRow(&pb.Row{State: state, Wrong: c.row.Wrong}, nil, nil)
+		c.setRow(&pb.Row{State: state, Diverged: c.row.Diverged}, nil, nil)
 		return c.publishObjects(own)
 	})
 }
@@ -94,8 +94,8 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 // upholds reports whether all that a check relied on is still here. The edge
 // of a check made on top of another is not the whole of that.
 func (h *head) upholds(one *checked) bool {
-	lost := func(id git.ID) bool { return !h.holds(one.shelf, id) }
-	return one.shelf == h.shelf() && (one.era == h.era || !one.stacked && !slices.ContainsFunc(one.Edge(), lost))
+	lost := func(id git.ID) bool { return !h.holds(one.storageId, id) }
+	return one.storageId == h.storageId() && (one.era == h.era || !one.stacked && !slices.ContainsFunc(one.Edge(), lost))
 }
 
 // recordedPack returns the address of a push's inline pack if the recorded
@@ -138,7 +138,7 @@ func (c *change) publishObjects(checks []*checked) error {
 			continue
 		}
 		if one.staged != nil {
-			p, err := c.s.newPack(c.r, c.shelf(), c.format(), func(base string) error {
+			p, err := c.s.newPack(c.r, c.storageId(), c.format(), func(base string) error {
 				return linkPack(pack.Sibling(one.file.Path(), ""), base, os.Link)
 			})
 			if errors.Is(err, fs.ErrNotExist) { // The staged files have gone.
@@ -152,7 +152,7 @@ func (c *change) publishObjects(checks []*checked) error {
 		samePacks := slices.EqualFunc(one.packs, c.packs, func(a, b packFile) bool { return a.file == b.file })
 		for id, packed := range one.Objects() {
 			offset, inside := offsetIn(one.pack, packed.Deflated)
-			if seen[id] || c.recents.find(id) != nil || (!inside || !samePacks) && c.holds(c.shelf(), id) {
+			if seen[id] || c.recents.find(id) != nil || (!inside || !samePacks) && c.holds(c.storageId(), id) {
 				c.r.pruning.relyOn(id)
 				continue
 			}
@@ -194,10 +194,10 @@ func offsetIn(whole, part []byte) (offset uint64, inside bool) {
 	return offset, offset < uint64(len(whole)) && offset+uint64(len(part)) <= uint64(len(whole))
 }
 
-// MarkWrong implements replica.Store.
-func (s *Store) MarkWrong(repo string) error {
+// MarkDiverged implements replica.Store.
+func (s *Store) MarkDiverged(repo string) error {
 	return s.update(repo, durably, func(c *change) error {
-		c.markWrong()
+		c.markDiverged()
 		return nil
 	})
 }

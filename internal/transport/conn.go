@@ -100,8 +100,8 @@ func (c *conn) write() error {
 		p.mu.Unlock()
 
 		// Read after the queue, so that it covers every write that the messages report.
-		mark := p.t.mark()
-		h.disk, h.starts, h.writes = mark.GetDisk(), mark.GetStarts(), mark.GetWrites()
+		watermark := p.t.watermark()
+		h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
 		h.serving = p.t.self.serving.Load()
 		err := writeBatch(c.tls, &h, batch)
 		c.encoding.Store(false)
@@ -123,7 +123,7 @@ func (c *conn) read() error {
 	r := bufio.NewReaderSize(c.tls, readBufferBytes)
 	from := protocol.Peer{Node: p.name}
 	var h header
-	var mark *pb.Mark
+	var watermark *pb.Watermark
 	for {
 		if err := h.read(r); err != nil {
 			return err
@@ -132,10 +132,10 @@ func (c *conn) read() error {
 		if !c.toNode {
 			h.serving = 0
 		} else if from.Disk = h.disk; opts.Heard != nil {
-			if mark == nil || mark.Writes != h.writes || mark.Starts != h.starts || mark.Disk != h.disk {
-				mark = &pb.Mark{Disk: h.disk, Starts: h.starts, Writes: h.writes}
+			if watermark == nil || watermark.Writes != h.writes || watermark.Starts != h.starts || watermark.Disk != h.disk {
+				watermark = &pb.Watermark{Disk: h.disk, Starts: h.starts, Writes: h.writes}
 			}
-			opts.Heard(p.name, mark)
+			opts.Heard(p.name, watermark)
 		}
 		p.mu.Lock()
 		current := slices.Contains(p.conns, c)

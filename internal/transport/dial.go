@@ -61,7 +61,7 @@ func (p *peer) beatUnconnected(r *round) bool {
 
 // willCall reports whether the peer is a node that is not running, which calls this one as it starts.
 // When a fleet starts, the redials of the first nodes would starve the last. It needs mu.
-func (p *peer) willCall() bool { return p.t.opts.Mark != nil && p.refusals >= patientAfter }
+func (p *peer) willCall() bool { return p.t.opts.Watermark != nil && p.refusals >= patientAfter }
 
 // redialGap grows with the number of absent peers, or a lost zone would cost a fleet more dials than it has
 // requests. Each pair has a gap of its own then, so that the zone's return is not all handshakes at once.

@@ -35,7 +35,7 @@ const (
 )
 
 type header struct {
-	// The sender's mark.
+	// The sender's watermark.
 	disk, starts, writes uint64
 	// As in peer.
 	serving, heard uint64

@@ -65,7 +65,7 @@ func TestCutInEitherDirectionTakesBothSidesDownUntilItHeals(t *testing.T) {
 				a.Send("b", numbered(1))
 				b.Send("a", numbered(1))
 				return a.UpFor("b")+b.UpFor("a") == 0
-			}, patience, time.Millisecond)
+			}, timeout, time.Millisecond)
 
 			cut.lost.Store(false)
 			a.awaitUp("b")
@@ -93,7 +93,7 @@ func (p *process) awaitIdle(node string) uint64 {
 		peer.mu.Lock()
 		defer peer.mu.Unlock()
 		return !peer.used.Load() && p.now()-peer.usedAt >= recentTicks*tick
-	}, patience, time.Millisecond)
+	}, timeout, time.Millisecond)
 	return peer.heard.Load()
 }
 
@@ -182,7 +182,7 @@ func TestANodeWaitsForOneThatIsNotRunningToCall(t *testing.T) {
 		peer.mu.Lock()
 		defer peer.mu.Unlock()
 		return peer.willCall() && a.absent.Load() == 0
-	}, patience, time.Millisecond)
+	}, timeout, time.Millisecond)
 	n.start("b", auth.Node).UpFor("a")
 	a.awaitUp("b")
 }

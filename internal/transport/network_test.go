@@ -18,7 +18,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-const patience = 20 * time.Second
+const timeout = 20 * time.Second
 
 // network is a set of transports on loopback.
 type network struct {
@@ -45,7 +45,7 @@ func (n *network) listen(name string) net.Listener {
 type delivery struct {
 	from    protocol.Peer
 	message *pb.Message
-	// writes is from the last mark heard.
+	// writes is from the last watermark heard.
 	writes uint64
 }
 
@@ -67,7 +67,7 @@ func (n *network) start(name string, role auth.Role, adjust ...func(*Options)) *
 	opts := Options{
 		Name: name, TLS: n.ca.TLS(name, role), Address: n.address, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)),
 		Receive: func(from protocol.Peer, m *pb.Message) { p.inbox <- delivery{from, m, heard.Load()} },
-		Heard:   func(_ string, mark *pb.Mark) { heard.Store(mark.Writes) },
+		Heard:   func(_ string, watermark *pb.Watermark) { heard.Store(watermark.Writes) },
 		Changed: func(node string, up bool) {
 			p.mu.Lock()
 			defer p.mu.Unlock()
@@ -75,7 +75,7 @@ func (n *network) start(name string, role auth.Role, adjust ...func(*Options)) *
 		},
 	}
 	if role == auth.Node {
-		opts.Mark = func() *pb.Mark { return &pb.Mark{Disk: 7, Writes: p.writes.Load()} }
+		opts.Watermark = func() *pb.Watermark { return &pb.Watermark{Disk: 7, Writes: p.writes.Load()} }
 	}
 	for _, change := range adjust {
 		change(&opts)
@@ -94,7 +94,7 @@ func (p *process) next() delivery {
 	select {
 	case d := <-p.inbox:
 		return d
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		require.FailNow(p.t, "no message came")
 		return delivery{}
 	}
@@ -102,7 +102,7 @@ func (p *process) next() delivery {
 
 func (p *process) awaitUp(node string) {
 	p.t.Helper()
-	require.Eventually(p.t, func() bool { return p.UpFor(node) > 0 }, patience, time.Millisecond)
+	require.Eventually(p.t, func() bool { return p.UpFor(node) > 0 }, timeout, time.Millisecond)
 }
 
 // awaitChanges waits until Changed has last said these things of node.
@@ -113,7 +113,7 @@ func (p *process) awaitChanges(node string, want ...bool) {
 		defer p.mu.Unlock()
 		got := p.changes[node]
 		return slices.Equal(got[max(0, len(got)-len(want)):], want)
-	}, patience, time.Millisecond)
+	}, timeout, time.Millisecond)
 }
 
 func numbered(id uint64) *pb.Message { return &pb.Message{Id: id} }

@@ -27,5 +27,5 @@ func TestInAFleetASilentPeerWhoseKernelAnswersKeepsItsConnection(t *testing.T) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		return down && b.unanswered > closeTicks+1
-	}, patience, time.Millisecond)
+	}, timeout, time.Millisecond)
 }

@@ -28,14 +28,14 @@ type Options struct {
 	TLS  *tls.Config
 	// Address returns a node's host and port, or "" for any other name.
 	Address func(node string) string
-	// Mark returns how far this node's disk has come. It is nil in a gateway.
-	Mark func() *pb.Mark
+	// Watermark returns how far this node's disk has come. It is nil in a gateway.
+	Watermark func() *pb.Watermark
 	// Receive is given each message, in the order of its connection.
 	Receive func(from protocol.Peer, m *pb.Message)
 	// Changed, if set, is told when a node, this one included, goes up or down.
 	Changed func(node string, up bool)
-	// Heard, if set, is given a node's mark before the messages that came with it.
-	Heard func(node string, mark *pb.Mark)
+	// Heard, if set, is given a node's watermark before the messages that came with it.
+	Heard func(node string, watermark *pb.Watermark)
 	Log   *slog.Logger
 }
 
@@ -147,12 +147,12 @@ func (t *Transport) others(yield func(*peer) bool) {
 // now reads a monotonic clock that starts far enough from zero for zero to mean long ago.
 func (t *Transport) now() time.Duration { return time.Since(t.started) + time.Hour }
 
-// mark returns nil in a gateway.
-func (t *Transport) mark() *pb.Mark {
-	if t.opts.Mark == nil {
+// watermark returns nil in a gateway.
+func (t *Transport) watermark() *pb.Watermark {
+	if t.opts.Watermark == nil {
 		return nil
 	}
-	return t.opts.Mark()
+	return t.opts.Watermark()
 }
 
 // spawn runs fn on a goroutine that Close waits for, unless it is too late.
@@ -172,7 +172,7 @@ func (t *Transport) deliverToSelf() {
 		t.self.mu.Lock()
 		batch = t.self.take(batch)
 		t.self.mu.Unlock()
-		from := protocol.Peer{Node: t.opts.Name, Disk: t.mark().GetDisk()}
+		from := protocol.Peer{Node: t.opts.Name, Disk: t.watermark().GetDisk()}
 		for _, q := range batch {
 			t.opts.Receive(from, q.message)
 		}

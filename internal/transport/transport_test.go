@@ -120,7 +120,7 @@ func (p *process) awaitFailedDial(node string) {
 		peer.mu.Lock()
 		defer peer.mu.Unlock()
 		return peer.failures > 0 && len(peer.queue) == 0
-	}, patience, time.Millisecond)
+	}, timeout, time.Millisecond)
 }
 
 func TestOnlyTheNamedNodeOfThisClusterIsSpokenTo(t *testing.T) {
@@ -146,7 +146,7 @@ func (n *network) dialRaw(node, application string) *tls.Conn {
 	c, err := tls.Dial("tcp", n.address(node), config)
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { c.Close() })
-	require.NoError(n.t, c.SetDeadline(time.Now().Add(patience)))
+	require.NoError(n.t, c.SetDeadline(time.Now().Add(timeout)))
 	return c
 }
 

@@ -50,7 +50,7 @@ func TestKeyedRetriesApplyOnceAndAreInTheEventsOnce(t *testing.T) {
 	}
 	for _, victims := range [][]string{gateways, nodes, {"node1", "gateway1"}, {"node2", "node3"}, everyone, nil} {
 		from := answers.Load()
-		require.Eventually(t, func() bool { return answers.Load() > from+50 || t.Failed() }, harness.Patience, time.Millisecond)
+		require.Eventually(t, func() bool { return answers.Load() > from+50 || t.Failed() }, harness.Timeout, time.Millisecond)
 		c.Kill(victims...)
 		c.Up()
 	}

@@ -44,7 +44,7 @@ func (c *trial) startLoad(prefix string, workload bench.Workload) *load {
 	}}
 	go func() {
 		defer close(l.done)
-		options := bench.Options{Duration: *length + 5*harness.Patience, Timeout: 30 * time.Second, Reads: 2, Seed: *seed, Prefix: prefix}
+		options := bench.Options{Duration: *length + 5*harness.Timeout, Timeout: 30 * time.Second, Reads: 2, Seed: *seed, Prefix: prefix}
 		l.report, l.err = bench.Run(c.t.Context(), target, options, workload)
 	}()
 	select {

@@ -15,7 +15,7 @@ func TestRacersGetOneWinnerAndCauseNoRepair(t *testing.T) {
 	c := newTrial(t)
 	c.awaitHealth()
 	for _, pair := range []bool{false, true} {
-		options := bench.Options{Duration: harness.Patience, Timeout: harness.Patience, Reads: 1, Prefix: "race/"}
+		options := bench.Options{Duration: harness.Timeout, Timeout: harness.Timeout, Reads: 1, Prefix: "race/"}
 		result, err := bench.Run(t.Context(), bench.Target{URLs: c.URLs, Token: c.Token, Failed: c.failures.add}, options, &bench.Race{Racers: racers, Rounds: rounds, Pair: pair})
 		requireKept(c, result, err)
 		require.Equal(t, rounds, result.Rows[0].Pushes.OK)

@@ -162,7 +162,7 @@ func TestAPurgeReachesTheSetAsideDiskOfAFormerMember(t *testing.T) {
 	work.Git("push", "origin", "main")
 	c.Converge("app")
 	c.Stop("node3")
-	require.NoError(t, store.SetAside(c.Process("node3").Data))
+	require.NoError(t, store.Quarantine(c.Process("node3").Data))
 	c.Up("--nodes=4")
 	c.Quorate("nodes", "drain", "node3")
 	require.NotEmpty(t, l.traces(c))

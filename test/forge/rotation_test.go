@@ -31,7 +31,7 @@ func TestNoPushFailsWhileKeysAndTheAuthorityAreReplaced(t *testing.T) {
 	})
 	goesOn := func() {
 		goal := pushes.Load() + 3
-		require.Eventually(t, func() bool { return pushes.Load() >= goal || ctx.Err() != nil }, harness.Patience, harness.Patience/10000)
+		require.Eventually(t, func() bool { return pushes.Load() >= goal || ctx.Err() != nil }, harness.Timeout, harness.Timeout/10000)
 	}
 
 	old, err := c.API.OwnToken(ctx)

@@ -100,7 +100,7 @@ func awaitRest(t *testing.T, c *harness.Cluster, nodes ...string) {
 			defer response.Body.Close()
 			text, _ := io.ReadAll(response.Body)
 			require.Regexp(t, `(?m)^quorate_webhook_backlogs 0$`, string(text))
-		}, harness.Patience, harness.Patience/2000)
+		}, harness.Timeout, harness.Timeout/2000)
 	}
 }
 
@@ -118,7 +118,7 @@ func TestEveryPushIsHeardInOrderThroughFailures(t *testing.T) {
 		l.down.Store(true)
 		refused := l.refused.Load()
 		l.push(2)
-		require.Eventually(t, func() bool { return l.refused.Load() > refused }, harness.Patience, harness.Patience/10000)
+		require.Eventually(t, func() bool { return l.refused.Load() > refused }, harness.Timeout, harness.Timeout/10000)
 		c.Kill(node)
 		l.down.Store(false)
 		l.push(1)

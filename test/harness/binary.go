@@ -25,8 +25,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Patience bounds every wait. Only a test that fails waits this long.
-const Patience = 2 * time.Minute
+// Timeout bounds every wait. Only a test that fails waits this long.
+const Timeout = 2 * time.Minute
 
 // Binary is the quorate command, which Main builds.
 var Binary string
@@ -97,7 +97,7 @@ func Command(ctx context.Context, args ...string) *exec.Cmd {
 // Run runs quorate, with more of an environment if env is not nil.
 func Run(t testing.TB, env []string, args ...string) Result {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	cmd := Command(ctx, args...)
@@ -124,5 +124,5 @@ func (r Result) Fails(t testing.TB, text string) {
 // Eventually waits until check returns nil.
 func Eventually(t testing.TB, check func() error) {
 	t.Helper()
-	require.EventuallyWithT(t, func(c *assert.CollectT) { assert.NoError(c, check()) }, Patience, 25*time.Millisecond)
+	require.EventuallyWithT(t, func(c *assert.CollectT) { assert.NoError(c, check()) }, Timeout, 25*time.Millisecond)
 }

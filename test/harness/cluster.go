@@ -146,7 +146,7 @@ func (c *Cluster) signal(sig syscall.Signal, names []string) {
 func (c *Cluster) end(sig syscall.Signal, names []string) {
 	c.signal(sig, names)
 	for _, name := range names {
-		require.Eventually(c.t, func() bool { return c.PID(name) == 0 }, Patience, 5*time.Millisecond, "%s has not ended", name)
+		require.Eventually(c.t, func() bool { return c.PID(name) == 0 }, Timeout, 5*time.Millisecond, "%s has not ended", name)
 	}
 }
 

@@ -426,11 +426,11 @@ func (x *CopyRequest) GetOffset() uint64 {
 }
 
 type ObjectsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Repo  string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Shelf uint64                 `protobuf:"varint,2,opt,name=shelf,proto3" json:"shelf,omitempty"`
-	Wants [][]byte               `protobuf:"bytes,3,rep,name=wants,proto3" json:"wants,omitempty"`
-	Haves [][]byte               `protobuf:"bytes,4,rep,name=haves,proto3" json:"haves,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Repo      string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	StorageId uint64                 `protobuf:"varint,2,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
+	Wants     [][]byte               `protobuf:"bytes,3,rep,name=wants,proto3" json:"wants,omitempty"`
+	Haves     [][]byte               `protobuf:"bytes,4,rep,name=haves,proto3" json:"haves,omitempty"`
 	// Asks Plan for a pack even of several megabytes, or else for nothing.
 	Step          bool `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -474,9 +474,9 @@ func (x *ObjectsRequest) GetRepo() string {
 	return ""
 }
 
-func (x *ObjectsRequest) GetShelf() uint64 {
+func (x *ObjectsRequest) GetStorageId() uint64 {
 	if x != nil {
-		return x.Shelf
+		return x.StorageId
 	}
 	return 0
 }
@@ -855,10 +855,11 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\vCopyRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12*\n" +
 	"\x04pack\x18\x02 \x01(\v2\x16.quorate.protocol.PackR\x04pack\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"z\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\x83\x01\n" +
 	"\x0eObjectsRequest\x12\x12\n" +
-	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
-	"\x05shelf\x18\x02 \x01(\x04R\x05shelf\x12\x14\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x02 \x01(\x04R\tstorageId\x12\x14\n" +
 	"\x05wants\x18\x03 \x03(\fR\x05wants\x12\x14\n" +
 	"\x05haves\x18\x04 \x03(\fR\x05haves\x12\x12\n" +
 	"\x04step\x18\x05 \x01(\bR\x04step\"1\n" +

@@ -180,7 +180,7 @@ func (m *ObjectsRequest) CloneVT() *ObjectsRequest {
 	}
 	r := new(ObjectsRequest)
 	r.Repo = m.Repo
-	r.Shelf = m.Shelf
+	r.StorageId = m.StorageId
 	r.Step = m.Step
 	if rhs := m.Wants; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -533,7 +533,7 @@ func (this *ObjectsRequest) EqualVT(that *ObjectsRequest) bool {
 	if this.Repo != that.Repo {
 		return false
 	}
-	if this.Shelf != that.Shelf {
+	if this.StorageId != that.StorageId {
 		return false
 	}
 	if len(this.Wants) != len(that.Wants) {
@@ -1180,8 +1180,8 @@ func (m *ObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.Shelf != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shelf))
+	if m.StorageId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageId))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1666,8 +1666,8 @@ func (m *ObjectsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Shelf != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shelf))
+	if m.StorageId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageId))
 	}
 	if len(m.Wants) > 0 {
 		for _, b := range m.Wants {
@@ -2740,9 +2740,9 @@ func (m *ObjectsRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shelf", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
-			m.Shelf = 0
+			m.StorageId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2752,7 +2752,7 @@ func (m *ObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shelf |= uint64(b&0x7F) << shift
+				m.StorageId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,8 +27,8 @@ type ballot struct {
 	// before is the number of the last submission that arrived before the ballot was sent.
 	before uint64
 	cast   []castVote
-	// lender is a node that has objects which others found missing.
-	lender string
+	// object source is a node that has objects which others found missing.
+	objectSource string
 	// packless lists the replicas that could not get a staged pack.
 	packless []protocol.Peer
 	// winner is set once a majority agrees.
@@ -54,7 +54,7 @@ func (r *repo) hold(first *push) {
 	b.poll = poll{repo: r.name, heard: b.heard, expired: b.expired, deadline: first.deadline}
 	b.poll.question = func(string) protocol.Body {
 		return &pb.Message_Run{Run: &pb.Run{
-			Position: r.state.Position, Id: r.state.Id, Pushes: pushes, Packs: packs, Lender: b.lender,
+			Position: r.state.Position, Id: r.state.Id, Pushes: pushes, Packs: packs, ObjectSource: b.objectSource,
 		}}
 	}
 	r.open(&b.poll)
@@ -87,7 +87,7 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 		}
 		return true
 	}
-	// An abstention withdraws a vote too, or a replica that has found itself wrong would keep the ballot split.
+	// An abstention withdraws a vote too, or a replica that has found itself diverged would keep the ballot split.
 	b.cast = slices.DeleteFunc(b.cast, func(v castVote) bool { return v.by == from })
 	if m.GetRefusal().GetWhy() == pb.Why_NEED_PACKS {
 		b.lacksPack(from)
@@ -110,7 +110,7 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 }
 
 // lacksPack cuts the ballot short if too few can find its staged pack, as when a move
-// has left that behind. A large push's patience would keep the turn for minutes.
+// has left that behind. A large push's timeout would keep the turn for minutes.
 func (b *ballot) lacksPack(replica protocol.Peer) {
 	if !slices.Contains(b.packless, replica) {
 		b.packless = append(b.packless, replica)
@@ -129,7 +129,7 @@ func (b *ballot) split() {
 		if !objectsOnly {
 			b.Env.Send(v.by.Node, b.message(b.name, &pb.Message_Dissent{Dissent: &pb.Dissent{}}))
 		} else if !v.missesObjects() {
-			b.lender = v.by.Node
+			b.objectSource = v.by.Node
 		}
 	}
 }

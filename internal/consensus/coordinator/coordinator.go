@@ -4,7 +4,7 @@
 //
 // A push walks through these files:
 //
-//	reign.go   the node has claimed the group in an epoch   (rule 1)
+//	term.go   the node has claimed the group in an epoch   (rule 1)
 //	repo.go    and settled the repository                   (rule 2)
 //	turns.go   the push waits for its references            (rule 5)
 //	ballot.go  the replicas run it and vote                 (rules 6, 7, 10)
@@ -38,8 +38,8 @@ type Options struct {
 // Coordinator coordinates some of a node's groups. Call it only from its Env's events.
 type Coordinator struct {
 	Options
-	calls  *call.Table
-	reigns map[uint32]*reign
+	calls *call.Table
+	terms map[uint32]*term
 	// arrivals counts submissions, so that a round knows which came before it.
 	arrivals uint64
 	// heldBytes is the size of all unanswered submissions.
@@ -55,7 +55,7 @@ type Coordinator struct {
 // New returns a coordinator that leads nothing until it is asked to.
 func New(o Options) *Coordinator {
 	return &Coordinator{
-		Options: o, calls: call.NewTable(o.Env), reigns: map[uint32]*reign{},
+		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
 		moves: moves{joint: map[uint32]bool{}},
 	}
 }

@@ -11,7 +11,7 @@ import (
 const maxEntryBytes = 8 << 20
 
 // proposal is the entry in flight. There is never a second for its epoch and
-// position: if it cannot commit, the reign ends.
+// position: if it cannot commit, the term ends.
 type proposal struct {
 	*repo
 	poll   poll
@@ -63,11 +63,11 @@ func (r *repo) adopt(published *pb.State, orphan *pb.Parcel) {
 func (e *proposal) record() {
 	e.proposal = e
 	bare := &pb.Message_Record{Record: &pb.Record{Parcel: &pb.Parcel{Entry: e.parcel.Entry}}}
-	patience := claimPatience
+	timeout := claimTimeout
 	for _, v := range e.parcel.Entry.Pushes {
-		patience = max(patience, protocol.TimeoutOf(v.Push))
+		timeout = max(timeout, protocol.TimeoutOf(v.Push))
 	}
-	e.poll = poll{repo: e.name, heard: e.heard, deadline: e.Env.Now().Add(patience)}
+	e.poll = poll{repo: e.name, heard: e.heard, deadline: e.Env.Now().Add(timeout)}
 	e.poll.expired = func() {
 		if e.adopted {
 			e.unadopted = e.parcel.Entry.Id

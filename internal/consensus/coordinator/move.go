@@ -15,9 +15,9 @@ const (
 	maxSecuring = 8
 	// maxRousing bounds the claims in progress for the sake of moves.
 	maxRousing = 128
-	// securePatience ends an attempt at a move. The replica goes on copying, and the next attempt finds it further.
-	securePatience = 15 * time.Second
-	tendGap        = time.Second
+	// secureTimeout ends an attempt at a move. The replica goes on copying, and the next attempt finds it further.
+	secureTimeout = 15 * time.Second
+	tendGap       = time.Second
 )
 
 // moves is the coordinator's work on joint configurations.
@@ -28,7 +28,7 @@ type moves struct {
 	toRouse []uint32
 	rousing int
 	tending bool
-	queued  []*reign
+	queued  []*term
 	running int
 }
 
@@ -56,7 +56,7 @@ func (c *Coordinator) MapChanged(groups []uint32) {
 }
 
 // rouse sees to it that each moving group has a coordinator, even an idle
-// group. A reign in a joint configuration then does the move.
+// group. A term in a joint configuration then does the move.
 func (c *Coordinator) rouse() {
 	m := &c.moves
 	for ; len(m.toRouse) > 0 && m.rousing < maxRousing; m.toRouse = m.toRouse[1:] {
@@ -71,7 +71,7 @@ func (c *Coordinator) rouse() {
 			g.queueMove()
 		case g == nil && first >= 0 && nodes[first] == c.Self:
 			m.rousing++
-			c.calls.Ask(c.Self, leadRequest(config, nil, false), claimPatience, func(answer *pb.Message) {
+			c.calls.Ask(c.Self, leadRequest(config, nil, false), claimTimeout, func(answer *pb.Message) {
 				if answer.GetRefusal().GetWhy() == pb.Why_LOYAL {
 					c.Env.Send(answer.Epoch.GetNode(), leadRequest(config, answer.Epoch, false))
 				}
@@ -91,7 +91,7 @@ func (c *Coordinator) rouse() {
 	}
 }
 
-func (g *reign) queueMove() {
+func (g *term) queueMove() {
 	if g.move == moveIdle && !slices.ContainsFunc(protocol.Additions(g.config), func(m *pb.Member) bool { return g.Env.UpFor(m.Node) == 0 }) {
 		g.move, g.moves.queued = moveQueued, append(g.moves.queued, g)
 		g.startMoves()
@@ -109,8 +109,8 @@ func (c *Coordinator) startMoves() {
 	}
 }
 
-// leaveMove gives up the reign's place among the running moves.
-func (g *reign) leaveMove() {
+// leaveMove gives up the term's place among the running moves.
+func (g *term) leaveMove() {
 	if g.move == moveRunning {
 		g.move = moveIdle
 		g.moves.running--
@@ -121,10 +121,10 @@ func (g *reign) leaveMove() {
 // listRepos learns the group's repositories from a majority. Each of those has
 // promised this epoch, so any repository that they omit has nothing committed
 // in an earlier one, and never will.
-func (g *reign) listRepos() {
+func (g *term) listRepos() {
 	var answered []protocol.Peer
 	names := map[string]bool{}
-	p := g.reignPoll(&pb.Message_List{List: &pb.List{}})
+	p := g.termPoll(&pb.Message_List{List: &pb.List{}})
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		if m.GetListed() == nil {
 			return false
@@ -134,7 +134,7 @@ func (g *reign) listRepos() {
 		}
 		if answered = append(answered, from); protocol.IsQuorum(g.config, answered) {
 			p.close()
-			(&copying{reign: g, left: slices.Sorted(maps.Keys(names))}).more()
+			(&copying{term: g, left: slices.Sorted(maps.Keys(names))}).more()
 		}
 		return true
 	}
@@ -143,7 +143,7 @@ func (g *reign) listRepos() {
 
 // copying is one attempt to have the new members hold every repository durably.
 type copying struct {
-	*reign
+	*term
 	left   []string
 	active int
 	failed bool
@@ -170,7 +170,7 @@ func (c *copying) secure(r *repo) {
 		c.more()
 	}
 	p := &poll{
-		repo: r.name, deadline: c.Env.Now().Add(securePatience),
+		repo: r.name, deadline: c.Env.Now().Add(secureTimeout),
 		question: always(&pb.Message_Secure{Secure: &pb.Secure{Position: r.state.Position, Id: r.state.Id}}),
 		expired: func() {
 			c.failed = true

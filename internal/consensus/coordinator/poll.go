@@ -21,11 +21,11 @@ const (
 )
 
 // poll puts one question to every member of a group, and asks those again
-// that are silent or abstain, until it is closed or the reign ends.
+// that are silent or abstain, until it is closed or the term ends.
 type poll struct {
 	call.Call
-	reign *reign
-	repo  string
+	term *term
+	repo string
 	// question returns what to send to a node now.
 	question func(node string) protocol.Body
 	// heard takes a member's answer, and reports whether to stop asking it.
@@ -45,8 +45,8 @@ func always(body protocol.Body) func(string) protocol.Body {
 	return func(string) protocol.Body { return body }
 }
 
-func (g *reign) open(p *poll) {
-	p.reign, p.Among, p.awaited = g, g.nodes, slices.Clone(g.nodes)
+func (g *term) open(p *poll) {
+	p.term, p.Among, p.awaited = g, g.nodes, slices.Clone(g.nodes)
 	p.resend, p.retry = firstResend, firstRetry
 	p.resendAt = g.Env.Now().Add(p.resend)
 	p.Answer, p.Late = p.receive, p.late
@@ -56,16 +56,16 @@ func (g *reign) open(p *poll) {
 	}
 }
 
-func (p *poll) close() { p.reign.calls.Close(&p.Call) }
+func (p *poll) close() { p.term.calls.Close(&p.Call) }
 
 func (p *poll) ask(node string) {
 	p.await(node)
 	if !slices.Contains(p.inFlight, node) {
 		p.inFlight = append(p.inFlight, node)
 	}
-	m := p.reign.message(p.repo, p.question(node))
+	m := p.term.message(p.repo, p.question(node))
 	m.Id = p.ID()
-	p.reign.Env.Send(node, m)
+	p.term.Env.Send(node, m)
 }
 
 // await has node asked again at the next retry.
@@ -76,7 +76,7 @@ func (p *poll) await(node string) {
 }
 
 func (p *poll) receive(from protocol.Peer, m *pb.Message) {
-	g := p.reign
+	g := p.term
 	switch {
 	case g.ended:
 		p.close()
@@ -95,12 +95,12 @@ func (p *poll) receive(from protocol.Peer, m *pb.Message) {
 }
 
 func (p *poll) retrySoon() {
-	p.reign.calls.Hurry(&p.Call, p.retry)
+	p.term.calls.Hurry(&p.Call, p.retry)
 	p.retry = min(2*p.retry, lastRetry)
 }
 
 func (p *poll) late() {
-	g, now := p.reign, p.reign.Env.Now()
+	g, now := p.term, p.term.Env.Now()
 	switch {
 	case !g.sound():
 		p.close()
@@ -130,7 +130,7 @@ func (p *poll) late() {
 // count neither on its own disk nor on its link to a third. The others would
 // stay loyal to it, though they may be a majority without it.
 func (p *poll) stepAside() {
-	g := p.reign
+	g := p.term
 	down := func(node string) bool { return g.Env.UpFor(node) == 0 }
 	heir := slices.IndexFunc(g.nodes, func(node string) bool { return !down(node) && !slices.Contains(p.awaited, node) })
 	if heir >= 0 && slices.Contains(p.awaited, g.Self) && slices.ContainsFunc(p.awaited, down) {
@@ -139,7 +139,7 @@ func (p *poll) stepAside() {
 }
 
 // gather asks every member for a plain yes, and calls done once enough have said it.
-func (g *reign) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
+func (g *term) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
 	var agreed []protocol.Peer
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		if m.GetDone() == nil {

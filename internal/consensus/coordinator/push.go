@@ -53,7 +53,7 @@ func (c *Coordinator) submit(req request) {
 	c.arrivals++
 	p := &push{
 		Push: s.Push, pack: s.Pack, asker: req, arrival: c.arrivals, bytes: size,
-		deadline: c.Env.Now().Add(time.Duration(s.PatienceMs) * time.Millisecond),
+		deadline: c.Env.Now().Add(time.Duration(s.TimeoutMs) * time.Millisecond),
 	}
 	r.pending[string(p.Id)] = p
 	r.pendingBytes += size

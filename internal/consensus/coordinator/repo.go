@@ -20,9 +20,9 @@ const (
 	maxWaiters = 2 * maxRepoPushes
 )
 
-// repo is one repository during one reign.
+// repo is one repository during one term.
 type repo struct {
-	*reign
+	*term
 	name string
 	// state is the committed state, or nil until the repository is settled.
 	state *pb.State
@@ -48,18 +48,18 @@ type repo struct {
 type waiter struct {
 	met  func() bool
 	done func()
-	// asker, if any, is refused should the reign end first.
+	// asker, if any, is refused should the term end first.
 	asker request
 }
 
-// repo returns a repository of the group, and starts to settle it if it is new to the reign.
-func (g *reign) repo(name string) *repo {
+// repo returns a repository of the group, and starts to settle it if it is new to the term.
+func (g *term) repo(name string) *repo {
 	r := g.repos[name]
 	if r == nil {
 		if g.repos == nil {
 			g.repos = map[string]*repo{}
 		}
-		r = &repo{reign: g, name: name, pending: map[string]*push{}}
+		r = &repo{term: g, name: name, pending: map[string]*push{}}
 		r.place = g.recent.PushFront(r)
 		g.repos[name] = r
 		g.sweepLater()
@@ -75,7 +75,7 @@ func (g *reign) repo(name string) *repo {
 func (r *repo) settle() {
 	var answered []protocol.Peer
 	var answers []*pb.Settled
-	p := r.reignPoll(&pb.Message_Settle{Settle: &pb.Settle{}})
+	p := r.termPoll(&pb.Message_Settle{Settle: &pb.Settle{}})
 	p.repo = r.name
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		settled := m.GetSettled()
@@ -168,7 +168,7 @@ func (r *repo) wait(w waiter) {
 	r.proceed()
 }
 
-// abandon answers everyone who waits, as the reign ends.
+// abandon answers everyone who waits, as the term ends.
 func (r *repo) abandon(why pb.Why) {
 	if r.proposal != nil {
 		for _, b := range r.proposal.ballots {

@@ -5,7 +5,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// maxBanned bounds a reign's bans. A new epoch bans every earlier submission at once.
+// maxBanned bounds a term's bans. A new epoch bans every earlier submission at once.
 const maxBanned = 4096
 
 // resolve makes sure that a push has applied already or never will, and names

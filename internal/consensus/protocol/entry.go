@@ -35,7 +35,7 @@ func NextEntry(s *pb.State, pushes []*pb.Voted, timeMs int64) (*pb.Entry, *pb.St
 	for _, v := range pushes {
 		body = body.bytes(v.Vote)
 		if meta := v.Outcome.Meta; meta != nil {
-			if meta.Shelf != next.Meta.GetShelf() {
+			if meta.StorageId != next.Meta.GetStorageId() {
 				digest = Digest{}
 			}
 			if meta.Generation != next.Meta.GetGeneration() {

@@ -22,7 +22,7 @@ func accepted(push *pb.Push, outcome *pb.Outcome) *pb.Voted {
 }
 
 func history() (*pb.Entry, *pb.State, *pb.State) {
-	meta := &pb.Meta{Generation: 7, Shelf: 7, Head: "refs/heads/main"}
+	meta := &pb.Meta{Generation: 7, StorageId: 7, Head: "refs/heads/main"}
 	_, created := protocol.NextEntry((*pb.State)(nil), []*pb.Voted{accepted(&pb.Push{Op: pb.Op_OP_CREATE}, &pb.Outcome{Meta: meta})}, 1)
 	push := &pb.Push{
 		Id: []byte("id"), Pusher: "ci", TimeMs: 2, Pack: protocol.InlinePack([]byte("PACK")),

@@ -20,10 +20,10 @@ func administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		return reject(pb.Verdict_EXISTS, "", "the repository exists")
 	case op == pb.Op_OP_CREATE:
 		meta = &pb.Meta{
-			Generation: nextGeneration, Shelf: nextGeneration,
+			Generation: nextGeneration, StorageId: nextGeneration,
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
 		}
-	case meta.GetShelf() == 0:
+	case meta.GetStorageId() == 0:
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
 	case op == pb.Op_OP_DELETE:
 		meta.DeletedMs = now

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A pull goes to a second source as well after pullHedge, as the first may have a stalled disk.
-	pullHedge, pullPatience = 200 * time.Millisecond, 2 * time.Second
+	pullHedge, pullTimeout = 200 * time.Millisecond, 2 * time.Second
 	// How far behind a replica may be and catch up by entries. It has to run
 	// landings one at a time, so it would never gain on a storm of them.
 	maxReplayedPushes, maxReplayedLandings = 200_000, 2048
@@ -30,7 +30,7 @@ const (
 
 // mending is the state of a repository's repair.
 type mending struct {
-	// unflagged is set while row.Wrong has yet to be written.
+	// unflagged is set while row.Diverged has yet to be written.
 	unflagged bool
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
@@ -60,14 +60,14 @@ type nextPage struct {
 // or two behind on the live stream does not.
 func (p *repo) stale() bool {
 	next := p.offers[p.published()+1]
-	return p.row.Wrong || p.known.GetPosition() > p.published() && (next == nil || !next.committed)
+	return p.row.Diverged || p.known.GetPosition() > p.published() && (next == nil || !next.committed)
 }
 
 // review keeps the repository in the repair queue for as long as it is stale,
 // and holds its place in the budget until what was fetched has been applied.
 func (p *repo) review() {
 	if next := p.nextPage; next != nil && p.published() >= next.due {
-		if p.nextPage = nil; !p.pulling && !p.row.Wrong && p.published() < next.after {
+		if p.nextPage = nil; !p.pulling && !p.row.Diverged && p.published() < next.after {
 			p.pull(next.source, next.after, 1)
 		}
 	}
@@ -119,7 +119,7 @@ func (p *repo) mend() {
 	case len(sources) == 0:
 		p.fruitless("", 1)
 		p.repairs.Remove(p.name)
-	case (p.row.Wrong || p.needSnapshot) && p.identified(p.nextSource(sources)):
+	case (p.row.Diverged || p.needSnapshot) && p.identified(p.nextSource(sources)):
 		p.snapshot(p.nextSource(sources), len(sources))
 	default:
 		p.pull(p.nextSource(sources), p.published(), len(sources))
@@ -188,7 +188,7 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 		m := &pb.Message{
 			To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: p.group.id, Repo: p.name, Body: &pb.Message_Pull{Pull: pull},
 		}
-		p.calls.Ask(source, m, pullPatience, func(answer *pb.Message) {
+		p.calls.Ask(source, m, pullTimeout, func(answer *pb.Message) {
 			if source == first {
 				refusal = answer
 			}
@@ -249,14 +249,14 @@ func (p *repo) snapshot(source string, sources int) {
 		}
 		repairs.WithLabelValues("snapshot").Inc()
 		// Damage found during the copy of a replica that was merely behind has not been mended.
-		row := &pb.Row{State: state, Wrong: p.unflagged}
+		row := &pb.Row{State: state, Diverged: p.unflagged}
 		if state.GetPosition() == mine.State.GetPosition() {
 			row.Recorded = mine.Recorded
 			p.fruitless(source, sources)
 		} else {
 			p.attempts = 0
 		}
-		if mine.Wrong {
+		if mine.Diverged {
 			p.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
 			p.attempts, p.pausedUntil = 0, time.Time{}
 			for _, o := range p.offers {
@@ -281,7 +281,7 @@ func (r *Replica) Backlog() int { return r.repairs.Len() }
 // Reached implements repair.Replica.
 func (r *Replica) Reached(name string, position uint64) bool {
 	p := r.repos[name]
-	return p == nil || !p.group.member() || p.row != nil && !p.row.Wrong && p.published() >= position
+	return p == nil || !p.group.member() || p.row != nil && !p.row.Diverged && p.published() >= position
 }
 
 // Unsettled implements repair.Replica.

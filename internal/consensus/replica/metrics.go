@@ -12,7 +12,7 @@ var (
 	replays = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_replica_replays_total", Help: "Entries whose pushes had to be run when the entry came.",
 	})
-	wrong = promauto.NewCounter(prometheus.CounterOpts{
+	diverged = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_replica_wrong_total", Help: "Times that a replica was outvoted or found damaged.",
 	})
 	repairs = promauto.NewCounterVec(prometheus.CounterOpts{

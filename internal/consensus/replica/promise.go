@@ -85,8 +85,8 @@ func (g *group) promiseAgain() {
 	}
 }
 
-// canvass says whether the replica would welcome a new coordinator.
-func (g *group) canvass(req request) {
+// pre-vote says whether the replica would welcome a new coordinator.
+func (g *group) preVote(req request) {
 	present := g.promised.GetNode()
 	switch {
 	case req.Epoch.Version < g.promised.GetVersion():

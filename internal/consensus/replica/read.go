@@ -19,7 +19,7 @@ const (
 	maxPageBytes    = 4 << 20
 )
 
-// probe says how far the replica has published and recorded. Without a rider it
+// probe says how far the replica has published and recorded. Without a piggybacked read it
 // answers from memory, so a stale replica and one with a stalled or full disk can too.
 func (p *repo) probe(req request, probe *pb.Probe) {
 	answer := func(reading *pb.Reading) {
@@ -34,10 +34,10 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 	switch {
 	case probe.Min > 0:
 		p.await(waiter{position: probe.Min, done: func(bool) { answer(nil) }})
-	case probe.Rider == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
+	case probe.Piggyback == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
 		answer(nil)
 	default:
-		p.serve(probe.Rider, func(reading *pb.Reading, _ pb.Why) {
+		p.serve(probe.Piggyback, func(reading *pb.Reading, _ pb.Why) {
 			if p.place == nil { // The node has left the group meanwhile, and row says nothing.
 				p.abstain(req)
 			} else {
@@ -78,7 +78,7 @@ func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
 		switch p.reads--; {
 		case errors.Is(err, ErrTrimmed):
 			done(nil, pb.Why_TRIMMED)
-		case err != nil || p.row.Wrong:
+		case err != nil || p.row.Diverged:
 			p.trialFailed(err)
 			done(nil, pb.Why_ABSTAIN)
 		default:
@@ -90,8 +90,8 @@ func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
 // serveFrom answers a read from one snapshot.
 func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 	r := &pb.Reading{State: v.Row().State}
-	if v.Row().Wrong || r.State.GetPosition() < read.Min {
-		return nil, errWrong
+	if v.Row().Diverged || r.State.GetPosition() < read.Min {
+		return nil, errMarkedDiverged
 	}
 	var err error
 	switch what := read.What.(type) {

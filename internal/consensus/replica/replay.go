@@ -88,7 +88,7 @@ func (p *repo) replayLane(e *pb.Entry, lane []int, packs [][]byte, checked []Che
 		part.Pushes, pushes, have = append(part.Pushes, e.Pushes[i]), append(pushes, e.Pushes[i].Push), append(have, packs[i])
 	}
 	t := p.trial(pushes)
-	t.lenders = p.others()
+	t.objectSources = p.others()
 	return func() error {
 		verdicts, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, part, have) })
 		for i, v := range verdicts {

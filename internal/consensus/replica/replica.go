@@ -41,7 +41,7 @@ type Options struct {
 	Store Store
 	Peers Peers
 	// Promises and Unfinished are what the store held when it opened: each
-	// group's promise, and the repositories with a recorded entry or the wrong flag.
+	// group's promise, and the repositories with a recorded entry or the diverged flag.
 	Promises   map[uint32]*pb.Epoch
 	Unfinished []string
 	// Gauge is told how long records take, and paces repair.
@@ -108,8 +108,8 @@ func (r *Replica) Receive(from protocol.Peer, m *pb.Message) {
 		if r.believes(req) {
 			r.calls.Deliver(from, m)
 		}
-	case *pb.Message_Canvass:
-		r.group(m.Group).canvass(req)
+	case *pb.Message_PreVote:
+		r.group(m.Group).preVote(req)
 	case *pb.Message_Claim:
 		r.Map.Learn(m.GetClaim().Config)
 		if r.group(m.Group).obeys(req) {

@@ -125,7 +125,7 @@ func (p *repo) setRow(row *pb.Row) {
 	if row.Recorded != nil {
 		p.watch()
 	}
-	if !row.Wrong {
+	if !row.Diverged {
 		p.release(true, func(w waiter) bool { return w.position <= p.published() })
 	}
 }
@@ -148,9 +148,9 @@ func (p *repo) release(reached bool, match func(waiter) bool) {
 
 func (p *repo) await(w waiter) {
 	switch {
-	case p.row != nil && !p.row.Wrong && p.published() >= w.position:
+	case p.row != nil && !p.row.Diverged && p.published() >= w.position:
 		w.done(true)
-	case p.row.GetWrong() || p.heldBytes >= maxHeldBytes:
+	case p.row.GetDiverged() || p.heldBytes >= maxHeldBytes:
 		w.done(false)
 	default:
 		w.since = p.Env.Now()
@@ -188,7 +188,7 @@ func look[T any](p *repo, fn func(View) (T, error), done func(T, error)) {
 		return fn(view)
 	}, func(value T, err error) {
 		if errors.Is(err, git.ErrDamaged) {
-			p.markWrong(err.Error())
+			p.markDiverged(err.Error())
 		}
 		done(value, err)
 	})

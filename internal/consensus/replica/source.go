@@ -10,7 +10,7 @@ import (
 const maxPulledEntries = 512
 
 // servePull sends a peer the entries that it lacks. They prove themselves, and
-// the peer runs each one, so even a wrong replica cannot pass on its fault.
+// the peer runs each one, so even a diverged replica cannot pass on its fault.
 func (p *repo) servePull(req request, pull *pb.Pull) {
 	if p.believes(req) {
 		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")

@@ -29,11 +29,11 @@ type Store interface {
 	// still return the entry's packs.
 	Publish(repo string, state *pb.State, entry *pb.Entry, checked []Checked) error
 	// Install durably replaces the published state, whose objects Peers.Snapshot
-	// has brought, and clears the wrong flag. What a wrong replica held is set
+	// has brought, and clears the diverged flag. What a diverged replica held is set
 	// aside. The recorded entry stays only if the position does.
 	Install(repo string, snapshot *pb.Snapshot) error
-	// MarkWrong durably sets the wrong flag.
-	MarkWrong(repo string) error
+	// MarkDiverged durably sets the diverged flag.
+	MarkDiverged(repo string) error
 	// Sync is an empty durable write.
 	Sync() error
 	// Drop durably destroys every repository of a group. The promise stays.
@@ -98,10 +98,10 @@ type Peers interface {
 	// CopyPack stages here a pack that node has staged.
 	CopyPack(node, repo string, push *pb.Push) error
 	// Borrow stores those objects that node has published, with all that they refer to.
-	Borrow(node, repo string, shelf uint64, ids [][]byte) error
+	Borrow(node, repo string, storageId uint64, ids [][]byte) error
 	// Snapshot returns node's state, if that is sound and not behind mine, with
 	// the entries past my position. Every object that it reaches is then here,
-	// durably. If mine is wrong, objects already here are checked, not trusted.
+	// durably. If mine is diverged, objects already here are checked, not trusted.
 	Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error)
 }
 

@@ -127,7 +127,7 @@ func (p *repo) learn(position uint64, id []byte, source string) {
 	}
 }
 
-// heard marks as committed the entry with that id, and so those before it.
+// heard watermarks as committed the entry with that id, and so those before it.
 func (p *repo) heard(commit *pb.Publish) {
 	position, id := commit.GetPosition(), commit.GetId()
 	for ; position > p.published() && id != nil; position-- {
@@ -145,7 +145,7 @@ func (p *repo) heard(commit *pb.Publish) {
 		o.committed, id = true, o.Entry.Parent
 	}
 	if position == p.published() && id != nil && !bytes.Equal(id, p.row.State.GetId()) {
-		p.markWrong(errDiverged.Error())
+		p.markDiverged(errDiverged.Error())
 	}
 }
 
@@ -165,7 +165,7 @@ func (p *repo) step() {
 	switch {
 	case p.unflagged:
 		p.flag()
-	case o == nil || p.row.Wrong || !o.committed && o.asker.Message == nil:
+	case o == nil || p.row.Diverged || !o.committed && o.asker.Message == nil:
 	case !o.committed && protocol.CompareEpochs(o.asker.Epoch, p.group.promised) < 0:
 		// Checked at the last moment: a new coordinator that has been answered must not miss a record.
 		p.refuse(o.takeAsker(), pb.Why_OUTDATED)
@@ -228,7 +228,7 @@ func (p *repo) record(o *offer) {
 			return
 		}
 		o.next = next
-		p.setRow(&pb.Row{State: state, Recorded: recorded, Wrong: p.row.Wrong})
+		p.setRow(&pb.Row{State: state, Recorded: recorded, Diverged: p.row.Diverged})
 		p.Gauge.Observe(p.changedAt, p.changedAt.Sub(since))
 		if o.asker.Message != nil && protocol.CompareEpochs(o.asker.Epoch, recorded.Epoch) == 0 {
 			p.answer(o.takeAsker(), protocol.Yes)
@@ -251,7 +251,7 @@ func (p *repo) publish(o *offer) {
 		p.acknowledge(o.takeAsker(), true)
 		p.discard(o)
 		p.dropRunsOf(e)
-		p.setRow(&pb.Row{State: next, Wrong: p.row.Wrong})
+		p.setRow(&pb.Row{State: next, Diverged: p.row.Diverged})
 	})
 }
 
@@ -270,8 +270,8 @@ func (p *repo) entryFailed(step string, o *offer, err error) {
 		p.dropRunsOf(o.Entry)
 		return
 	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, git.ErrDamaged):
-		p.markWrong(err.Error())
-	case !errors.Is(err, errWrong):
+		p.markDiverged(err.Error())
+	case !errors.Is(err, errMarkedDiverged):
 		p.failed(step, p.name, err)
 		p.pause(failurePause)
 	}

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/git"
 )
 
-var errWrong = errors.New("the replica is marked wrong")
+var errMarkedDiverged = errors.New("the replica is marked wrong")
 
 // trial runs pushes away from the events, and fetches from other nodes what it lacks to judge them.
 type trial struct {
@@ -18,7 +18,7 @@ type trial struct {
 	repo   string
 	pushes []*pb.Push
 	// others may have a staged pack, and lenders an object at a pack's edge.
-	others, lenders []string
+	others, objectSources []string
 }
 
 func (p *repo) trial(pushes []*pb.Push) *trial {
@@ -34,7 +34,7 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 	// Each round but the last brings something that a push lacked. A pack may
 	// lack a thin base first, and only then be seen to lack more.
 	for rounds := 3 * len(t.pushes); ; rounds-- {
-		verdicts, shelf, err := t.once(prepare)
+		verdicts, storageId, err := t.once(prepare)
 		var lacking *lackingPack
 		switch {
 		case rounds == 0:
@@ -44,7 +44,7 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 			}
 		case err == nil:
 			i := slices.IndexFunc(verdicts, func(v verdict) bool { return v.missing != nil })
-			if i >= 0 && t.borrow(shelf, verdicts[i].missing) {
+			if i >= 0 && t.borrow(storageId, verdicts[i].missing) {
 				continue
 			}
 		}
@@ -52,27 +52,27 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 	}
 }
 
-func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, shelf uint64, err error) {
+func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, storageId uint64, err error) {
 	view, err := t.store.View(t.repo)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer view.Close()
-	if view.Row().Wrong {
-		return nil, 0, errWrong
+	if view.Row().Diverged {
+		return nil, 0, errMarkedDiverged
 	}
 	packs, err := prepare(view)
 	if err != nil {
 		return nil, 0, err
 	}
 	verdicts, err = judgeAll(view, t.repo, t.pushes, packs)
-	return verdicts, view.Row().State.GetMeta().GetShelf(), err
+	return verdicts, view.Row().State.GetMeta().GetStorageId(), err
 }
 
-// borrow asks every lender, as one that has nothing to lend does not say so.
-func (t *trial) borrow(shelf uint64, ids [][]byte) (answered bool) {
-	for _, node := range t.lenders {
-		answered = t.peers.Borrow(node, t.repo, shelf, ids) == nil || answered
+// borrow asks every object source, as one that has nothing to lend does not say so.
+func (t *trial) borrow(storageId uint64, ids [][]byte) (answered bool) {
+	for _, node := range t.objectSources {
+		answered = t.peers.Borrow(node, t.repo, storageId, ids) == nil || answered
 	}
 	return answered
 }
@@ -81,8 +81,8 @@ func (t *trial) borrow(shelf uint64, ids [][]byte) (answered bool) {
 func (p *repo) trialFailed(err error) {
 	switch {
 	case errors.Is(err, git.ErrDamaged):
-		p.markWrong(err.Error())
-	case err != nil && !errors.Is(err, errTouched) && !errors.Is(err, errWrong) && !errors.Is(err, ErrNoPack):
+		p.markDiverged(err.Error())
+	case err != nil && !errors.Is(err, errTouched) && !errors.Is(err, errMarkedDiverged) && !errors.Is(err, ErrNoPack):
 		p.failed("run", p.name, err)
 	}
 }

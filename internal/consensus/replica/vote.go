@@ -68,8 +68,8 @@ func (p *repo) vote(req request, asked *pb.Run) {
 func (p *repo) start(n *run) {
 	n.started = true
 	t := p.trial(n.Pushes)
-	if n.Lender != "" && n.Lender != p.Self {
-		t.lenders = []string{n.Lender}
+	if n.ObjectSource != "" && n.ObjectSource != p.Self {
+		t.objectSources = []string{n.ObjectSource}
 	}
 	work(p.Replica, func() ([]verdict, error) {
 		return t.run(func(v View) ([][]byte, error) { return n.Packs, untouchedSince(v, n.Position, n.Pushes) })

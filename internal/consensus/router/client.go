@@ -14,8 +14,8 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// readPatience bounds a Locate and a Read.
-const readPatience = 3 * time.Second
+// readTimeout bounds a Locate and a Read.
+const readTimeout = 3 * time.Second
 
 // Client is called only from its Env's events, and calls back in later ones or at once.
 type Client struct {

@@ -72,10 +72,10 @@ func (s *stage) pass(d time.Duration) {
 	}
 }
 
-// stand answers the nth probe that was sent, and its rider if it has one.
+// stand answers the nth probe that was sent, and its piggybacked read if it has one.
 func (s *stage) stand(n int, position uint64) {
 	standing := &pb.Standing{Position: position}
-	if s.sent[n].GetProbe().Rider != nil {
+	if s.sent[n].GetProbe().Piggyback != nil {
 		standing.Reading = &pb.Reading{State: &pb.State{Position: position}}
 	}
 	s.Receive(protocol.Peer{Node: s.sent[n].to, Disk: 1}, protocol.AnswerTo(s.sent[n].Message, &pb.Message_Standing{Standing: standing}))
@@ -144,7 +144,7 @@ func TestAWideOutageKeepsOnlySoManyReadsWaiting(t *testing.T) {
 	}
 	s.pass(probeGap)
 	require.Equal(t, maxStranded, waiting)
-	s.pass(readPatience + probeGap)
+	s.pass(readTimeout + probeGap)
 	require.Zero(t, waiting)
 	require.Zero(t, s.stranded)
 }
@@ -161,7 +161,7 @@ func TestANodeThatFallsSilentDuringItsSurveyMayStillAnswer(t *testing.T) {
 	s.down = false
 	s.pass(surveyGap)
 	require.Len(t, s.sent, 2)
-	s.Receive(protocol.Peer{Node: "a"}, protocol.AnswerTo(s.sent[0], &pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: 1}}))
+	s.Receive(protocol.Peer{Node: "a"}, protocol.AnswerTo(s.sent[0].Message, &pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: 1}}))
 	require.Equal(t, []Survey{{Disk: 1}}, surveys)
 }
 
@@ -173,7 +173,7 @@ func TestAGroupThatIsReopenedDuringAProbeServesIt(t *testing.T) {
 	s.pass(probeGap)
 	s.down = false
 	s.stand(len(s.sent)-1, 7)
-	s.Receive(protocol.Peer{Node: "a", Disk: 1}, protocol.AnswerTo(s.sent[len(s.sent)-1], &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 7}}}))
+	s.Receive(protocol.Peer{Node: "a", Disk: 1}, protocol.AnswerTo(s.sent[len(s.sent)-1].Message, &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 7}}}))
 	require.Equal(t, []uint64{7}, *served)
 }
 
@@ -188,7 +188,7 @@ func TestAReopenedGroupIsNotReadFromAnOldDisk(t *testing.T) {
 
 	served := false
 	s.Read(place, &pb.Read{}, func(*pb.Reading, error) { served = true })
-	answer := protocol.AnswerTo(s.sent[2], &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 9}}})
+	answer := protocol.AnswerTo(s.sent[2].Message, &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 9}}})
 	s.Receive(protocol.Peer{Node: "c", Disk: 1}, answer)
 	require.False(t, served)
 	s.Receive(protocol.Peer{Node: "c", Disk: 2}, answer)

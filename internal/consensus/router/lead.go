@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// leadPatience is how long one node gets to claim a group before the next is asked.
-	leadPatience = 500 * time.Millisecond
-	// seekPatience is how long a search goes on before those who wait are told. They may ask again.
-	seekPatience = time.Second
+	// leadTimeout is how long one node gets to claim a group before the next is asked.
+	leadTimeout = 500 * time.Millisecond
+	// seekTimeout is how long a search goes on before those who wait are told. They may ask again.
+	seekTimeout = time.Second
 	// relayAfter is how long others must go on hearing a coordinator that this
 	// client cannot, before the fault is taken to be the client's own link.
 	relayAfter = 100 * time.Millisecond
@@ -112,7 +112,7 @@ type search struct {
 
 func (s *search) next() {
 	config := s.cluster.Config(s.id)
-	if config == nil || s.env.Now().Sub(s.began) > seekPatience {
+	if config == nil || s.env.Now().Sub(s.began) > seekTimeout {
 		s.end(nil)
 		return
 	}
@@ -129,7 +129,7 @@ func (s *search) next() {
 	s.asked = append(s.asked, node)
 	m := s.request(config)
 	m.Epoch = s.epoch
-	s.calls.Ask(node, m, leadPatience, func(answer *pb.Message) {
+	s.calls.Ask(node, m, leadTimeout, func(answer *pb.Message) {
 		switch {
 		case answer.GetDone() != nil:
 			s.end(&route{answer.Epoch, node})
@@ -192,7 +192,7 @@ func (c *Client) Advance(repo string, position uint64, done func()) {
 				return
 			}
 			m := c.message(pb.Role_COORDINATOR, repo, &pb.Message_Advance{Advance: &pb.Advance{Position: position}})
-			g.ask(r, m, leadPatience, func(answer *pb.Message) {
+			g.ask(r, m, leadTimeout, func(answer *pb.Message) {
 				if answer.GetFenced() == nil && left > 0 {
 					try(left - 1)
 				} else {

@@ -45,7 +45,7 @@ type probe struct {
 
 	// spared lists the nodes that have not been asked, as the others may be enough.
 	spared []string
-	// early is the rider, and its answer once that has come.
+	// early is the piggybacked read, and its answer once that has come.
 	early     Early
 	standings []standing
 	// quorate is set once a majority has answered, and the next probe may start.
@@ -75,7 +75,7 @@ func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
 	// A probe that is already on its way may miss a push acknowledged since.
 	now := c.env.Now()
 	later, busy := c.locating[repo]
-	if c.locating[repo] = append(later, locator{done, now.Add(readPatience)}); busy {
+	if c.locating[repo] = append(later, locator{done, now.Add(readTimeout)}); busy {
 		return
 	}
 	// A busy repository's reads share probes and cached answers, and often meet an entry in flight.
@@ -106,10 +106,10 @@ func (p *probe) start() {
 	p.ask(0)
 }
 
-// startLean asks a bare majority, and has the first of them serve rider as it
+// startLean asks a bare majority, and has the first of them serve piggybacked read as it
 // answers. A quiet repository's read then takes one round trip and four messages.
-func (p *probe) startLean(rider *pb.Read) {
-	if rider == nil {
+func (p *probe) startLean(piggyback *pb.Read) {
+	if piggyback == nil {
 		p.open(widenAfter)
 	} else {
 		p.open(hedgeAfter)
@@ -133,8 +133,8 @@ func (p *probe) startLean(rider *pb.Read) {
 		return
 	}
 	chosen, p.spared = chosen[:need], slices.Concat(chosen[need:], down)
-	p.early.Read = rider
-	p.env.Send(chosen[0], p.question(0, rider))
+	p.early.Read = piggyback
+	p.env.Send(chosen[0], p.question(0, piggyback))
 	plain := p.question(0, nil)
 	for _, node := range chosen[1:] {
 		p.env.Send(node, plain)
@@ -164,8 +164,8 @@ func (p *probe) unheard(node string) bool {
 	return !slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node })
 }
 
-func (p *probe) question(position uint64, rider *pb.Read) *pb.Message {
-	m := p.message(pb.Role_REPLICA, p.repo, &pb.Message_Probe{Probe: &pb.Probe{MapVersion: p.config.GetVersion(), Min: position, Rider: rider}})
+func (p *probe) question(position uint64, piggyback *pb.Read) *pb.Message {
+	m := p.message(pb.Role_REPLICA, p.repo, &pb.Message_Probe{Probe: &pb.Probe{MapVersion: p.config.GetVersion(), Min: position, Piggyback: piggyback}})
 	m.Id = p.ID()
 	return m
 }

@@ -13,10 +13,10 @@ import (
 const (
 	// suspectAfter is how long a submission may go unanswered before the client asks what became of it.
 	suspectAfter = 300 * time.Millisecond
-	// resolvePatience is how long the client seeks a quorum for a push that may have applied.
-	resolvePatience = 5 * time.Second
-	retryGap        = 2 * time.Millisecond
-	maxRetryGap     = 100 * time.Millisecond
+	// resolveTimeout is how long the client seeks a quorum for a push that may have applied.
+	resolveTimeout = 5 * time.Second
+	retryGap       = 2 * time.Millisecond
+	maxRetryGap    = 100 * time.Millisecond
 
 	noQuorum = "no quorum: a majority of the repository's replicas is not answering; try again later"
 )
@@ -101,7 +101,7 @@ func (p *pushing) attempt() {
 	})
 }
 
-func (p *pushing) submit(r *route, patience time.Duration) {
+func (p *pushing) submit(r *route, timeout time.Duration) {
 	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.env.Random()), p.env.Random())
 	s := &submission{pushing: p, id: id, epoch: r.epoch}
 	p.last = s
@@ -111,7 +111,7 @@ func (p *pushing) submit(r *route, patience time.Duration) {
 		s.heard(m)
 	}
 	m := p.message(pb.Role_COORDINATOR, p.repo, &pb.Message_Submit{Submit: &pb.Submit{
-		Push: protocol.WithID(p.push, id, p.deadline.Add(-protocol.TimeoutOf(p.push))), Pack: p.pack, PatienceMs: uint32(patience.Milliseconds()),
+		Push: protocol.WithID(p.push, id, p.deadline.Add(-protocol.TimeoutOf(p.push))), Pack: p.pack, TimeoutMs: uint32(timeout.Milliseconds()),
 	}})
 	m.Id = p.calls.Open(&s.Call, p.slowAfter(suspectAfter))
 	p.send(r, m)
@@ -164,7 +164,7 @@ func (s *submission) unknown(reason string) {
 func (s *submission) suspect() {
 	if !s.resolving {
 		resolves.Inc()
-		s.resolving, s.giveUpAt = true, s.env.Now().Add(resolvePatience)
+		s.resolving, s.giveUpAt = true, s.env.Now().Add(resolveTimeout)
 		s.resolve()
 	}
 }
@@ -183,13 +183,13 @@ func (s *submission) resolve() {
 			return
 		}
 		m := s.message(pb.Role_COORDINATOR, s.repo, &pb.Message_Resolve{Resolve: &pb.Resolve{Id: s.id, Epoch: s.epoch}})
-		s.ask(r, m, leadPatience, func(answer *pb.Message) {
+		s.ask(r, m, leadTimeout, func(answer *pb.Message) {
 			switch {
 			case s.closed:
 			case answer.GetFenced() != nil:
 				s.find(answer.GetFenced().Position)
 			case answer.GetRefusal().GetWhy() == pb.Why_BUSY:
-				s.giveUpAt = s.env.Now().Add(resolvePatience)
+				s.giveUpAt = s.env.Now().Add(resolveTimeout)
 				s.env.After(suspectAfter/2, s.resolve)
 			default:
 				s.later(s.resolve)

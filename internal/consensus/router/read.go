@@ -13,9 +13,9 @@ const (
 	// hedgeAfter is how long a replica gets before the next is asked as well. It doubles each time.
 	hedgeAfter    = 15 * time.Millisecond
 	maxHedgeAfter = 500 * time.Millisecond
-	// inspectPatience is how long a replica gets before it is shown as down.
-	inspectPatience = time.Second
-	surveyPatience  = 5 * time.Second
+	// inspectTimeout is how long a replica gets before it is shown as down.
+	inspectTimeout = time.Second
+	surveyTimeout  = 5 * time.Second
 	// surveyGap is the wait before a silent node is looked at again.
 	surveyGap = 500 * time.Millisecond
 )
@@ -39,7 +39,7 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 		return
 	}
 	r := &reading{
-		Client: c, done: done, deadline: c.env.Now().Add(readPatience), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
+		Client: c, done: done, deadline: c.env.Now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
 		request: c.message(pb.Role_REPLICA, place.Repo, &pb.Message_Read{Read: &pb.Read{Min: place.Position, What: read.What}}),
 	}
 	r.Answer, r.Late = r.heard, r.next
@@ -96,7 +96,7 @@ func (c *Client) Inspect(repo string, done func(Inspection, error)) {
 	}
 	replicas, left := make([]Replica, len(nodes)), len(nodes)
 	for i, node := range nodes {
-		wait := inspectPatience
+		wait := inspectTimeout
 		if c.env.UpFor(node) == 0 {
 			wait = probeGap // It may only be that nothing has dialled it yet.
 		}
@@ -134,7 +134,7 @@ func summarize(replicas []Replica, lastCoordinator string) Inspection {
 // is not given up on: that may come of the work that a whole fleet was just asked for.
 func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)) {
 	m := &pb.Message{To: pb.Role_REPAIR, From: pb.Role_CLIENT, Body: &pb.Message_Survey{Survey: survey}}
-	deadline, asked := c.env.Now().Add(surveyPatience), &call.Call{Node: node}
+	deadline, asked := c.env.Now().Add(surveyTimeout), &call.Call{Node: node}
 	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
 		c.calls.Close(asked)
 		if s := answer.GetSurveyed(); s != nil {
@@ -154,6 +154,6 @@ func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)
 			c.env.Send(node, m) // The first may have gone with a connection.
 		}
 	}
-	m.Id = c.calls.Open(asked, surveyPatience)
+	m.Id = c.calls.Open(asked, surveyTimeout)
 	c.env.Send(node, m)
 }

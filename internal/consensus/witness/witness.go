@@ -1,5 +1,5 @@
 // Package witness notices a disk that has gone back in time (rule 16 of
-// docs/protocol.md). Every message carries its sender's mark, each node
+// docs/protocol.md). Every message carries its sender's watermark, each node
 // remembers the highest that it has heard, and a node that starts asks.
 package witness
 
@@ -24,7 +24,7 @@ type Finding int
 const (
 	// Unheard means that no peer answered.
 	Unheard Finding = iota
-	// Sound means that no peer which answered has heard of a later mark.
+	// Sound means that no peer which answered has heard of a later watermark.
 	Sound
 	// Old means that the disk has lost something that it once held durably.
 	Old
@@ -34,34 +34,34 @@ const (
 type Witness struct {
 	env   protocol.Env
 	calls *call.Table
-	heard map[protocol.Peer]*pb.Mark
+	heard map[protocol.Peer]*pb.Watermark
 }
 
 // New returns a witness that has heard nothing.
 func New(env protocol.Env) *Witness {
-	return &Witness{env: env, calls: call.NewTable(env), heard: map[protocol.Peer]*pb.Mark{}}
+	return &Witness{env: env, calls: call.NewTable(env), heard: map[protocol.Peer]*pb.Watermark{}}
 }
 
 // Keeps reports whether a disk may keep its id, and so its place in its groups.
 // Recorded and dead are control's record of the node, as far as it is known.
-func Keeps(own, recorded *pb.Mark, dead []uint64, peers Finding) bool {
+func Keeps(own, recorded *pb.Watermark, dead []uint64, peers Finding) bool {
 	return own.GetDisk() != 0 && peers != Old && !older(own, recorded) && !slices.Contains(dead, own.Disk)
 }
 
 // older reports whether the disk at own has lost something that it had at seen.
-func older(own, seen *pb.Mark) bool {
+func older(own, seen *pb.Watermark) bool {
 	return own.GetDisk() == seen.GetDisk() && (own.GetStarts() < seen.GetStarts() || own.GetWrites() < seen.GetWrites())
 }
 
-// Heard takes note of a node's mark.
-func (w *Witness) Heard(node string, mark *pb.Mark) {
-	disk := protocol.Peer{Node: node, Disk: mark.GetDisk()}
+// Heard takes note of a node's watermark.
+func (w *Witness) Heard(node string, watermark *pb.Watermark) {
+	disk := protocol.Peer{Node: node, Disk: watermark.GetDisk()}
 	highest := w.heard[disk]
 	if highest == nil {
-		highest = &pb.Mark{Disk: disk.Disk}
+		highest = &pb.Watermark{Disk: disk.Disk}
 		w.heard[disk] = highest
 	}
-	highest.Starts, highest.Writes = max(highest.Starts, mark.GetStarts()), max(highest.Writes, mark.GetWrites())
+	highest.Starts, highest.Writes = max(highest.Starts, watermark.GetStarts()), max(highest.Writes, watermark.GetWrites())
 }
 
 // Receive handles a message addressed to the witness. A node answers these
@@ -72,16 +72,16 @@ func (w *Witness) Receive(from protocol.Peer, m *pb.Message) {
 		w.calls.Deliver(from, m)
 		return
 	}
-	mark := &pb.Mark{Disk: recall.Disk}
+	watermark := &pb.Watermark{Disk: recall.Disk}
 	if highest := w.heard[protocol.Peer{Node: from.Node, Disk: recall.Disk}]; highest != nil {
-		mark = highest.CloneVT()
+		watermark = highest.CloneVT()
 	}
-	w.env.Send(from.Node, protocol.AnswerTo(m, &pb.Message_Mark{Mark: mark}))
+	w.env.Send(from.Node, protocol.AnswerTo(m, &pb.Message_Watermark{Watermark: watermark}))
 }
 
-// Examine compares own, the mark that the disk had when the node started,
+// Examine compares own, the watermark that the disk had when the node started,
 // with what peers have heard. It waits briefly for absent ones.
-func (w *Witness) Examine(own *pb.Mark, peers []string, done func(Finding)) {
+func (w *Witness) Examine(own *pb.Watermark, peers []string, done func(Finding)) {
 	deadline := w.env.Now().Add(absentFor)
 	answered := map[string]bool{}
 	finding := Unheard
@@ -91,7 +91,7 @@ func (w *Witness) Examine(own *pb.Mark, peers []string, done func(Finding)) {
 		done(finding)
 	}
 	c.Answer = func(from protocol.Peer, m *pb.Message) {
-		if answered[from.Node], finding = true, Sound; older(own, m.GetMark()) {
+		if answered[from.Node], finding = true, Sound; older(own, m.GetWatermark()) {
 			finding = Old
 		}
 		if finding == Old || len(answered) == len(peers) {

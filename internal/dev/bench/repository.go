@@ -20,8 +20,8 @@ import (
 const (
 	mainRef    = "refs/heads/main"
 	retryPause = 50 * time.Millisecond
-	// patience is how many timeouts the work before and after the load may take, each request.
-	patience = 3
+	// timeout is how many timeouts the work before and after the load may take, each request.
+	timeout = 3
 )
 
 // smallShape is the tree of every repository but the monorepo.
@@ -60,7 +60,7 @@ func (r *run) open(name string, first *content.Change) *repository {
 // persist repeats work that is not measured until it succeeds, is plainly wrong, or has taken too long.
 func (r *run) persist(ctx context.Context, work func(s *smart.Session) error) error {
 	var earlier error
-	for deadline := time.Now().Add(patience * r.Timeout); ; time.Sleep(retryPause) {
+	for deadline := time.Now().Add(timeout * r.Timeout); ; time.Sleep(retryPause) {
 		s := r.client.Begin(deadline)
 		err := work(s)
 		s.End()

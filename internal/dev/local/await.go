@@ -15,7 +15,7 @@ import (
 	"quorate/internal/server/process"
 )
 
-const firstPatience = 300 * time.Millisecond
+const firstTimeout = 300 * time.Millisecond
 
 // await waits until a push would succeed and what was started has joined, or until some of that has stopped.
 func (l *launch) await(ctx context.Context, timeout time.Duration) error {
@@ -74,11 +74,11 @@ func (l *launch) joined(ctx context.Context, gateway *apiclient.Client) error {
 		return nil
 	}
 	// A question asked before a node serves is lost, and the gateway would wait seconds for its answer.
-	ctx, cancel := context.WithTimeout(ctx, l.patience)
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
 	defer cancel()
 	status, err := gateway.Status(ctx, 0)
 	if ctx.Err() != nil {
-		l.patience += l.patience / 2
+		l.timeout += l.timeout / 2
 	}
 	if apiclient.Status(err) == http.StatusUnauthorized {
 		slog.Warn("the token in cluster.json is no longer accepted: replace it, or run quorate token recover")

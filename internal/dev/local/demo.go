@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	demoRepo     = "demo"
-	demoRacers   = 300
-	demoPatience = time.Minute
+	demoRepo    = "demo"
+	demoRacers  = 300
+	demoTimeout = time.Minute
 )
 
 // demo is a story in steps, each of which checks what it claims.
@@ -52,7 +52,7 @@ func Demo(ctx context.Context, binary string, out io.Writer) (err error) {
 		return err
 	}
 	d := &demo{ctx: ctx, out: out, dir: dir, options: Options{
-		Dir: filepath.Join(dir, "cluster"), Binary: binary, Fixed: provision.Fixed{Port: port}, Timeout: demoPatience,
+		Dir: filepath.Join(dir, "cluster"), Binary: binary, Fixed: provision.Fixed{Port: port}, Timeout: demoTimeout,
 	}}
 	defer func() {
 		if d.cluster != nil {
@@ -161,7 +161,7 @@ func (d *demo) race() error {
 	}
 	defer client.Close()
 	push := func(update smart.Update, pack func(*bytes.Buffer)) smart.Answer {
-		session := client.Begin(time.Now().Add(demoPatience))
+		session := client.Begin(time.Now().Add(demoTimeout))
 		defer session.End()
 		pack(&session.Pack)
 		return session.Push(demoRepo, []smart.Update{update})
@@ -242,7 +242,7 @@ func (d *demo) repair() error {
 
 // converge waits until the replicas are alike, and describes them.
 func (d *demo) converge() error {
-	return poll(d.ctx, demoPatience, func() error {
+	return poll(d.ctx, demoTimeout, func() error {
 		repo, err := d.api.Show(d.ctx, demoRepo)
 		if err != nil || !repo.Converged() {
 			return cmp.Or(err, fmt.Errorf("the replicas differ: %+v", repo.Replicas))

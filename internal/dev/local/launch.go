@@ -32,8 +32,8 @@ type launch struct {
 	binary  string
 	members []*member
 	cluster *provision.Cluster
-	// patience bounds the next request for the status.
-	patience time.Duration
+	// timeout bounds the next request for the status.
+	timeout time.Duration
 }
 
 type member struct {

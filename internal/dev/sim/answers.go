@@ -61,7 +61,7 @@ func (o *op) truthful(a router.Answer) bool {
 		return says(o.versions[o.entered], func(p *pb.Push) bool { return p.Pusher == o.name })
 	}
 	return slices.ContainsFunc(o.window(), func(v *version) bool {
-		if o.push.Key != "" && protocol.Exists(v) {
+		if o.push.Key != "" && protocol.Exists(v.State) {
 			if first := o.keyed(v); first != nil {
 				return says(first, func(p *pb.Push) bool { return p.Key == o.push.Key })
 			}
@@ -74,7 +74,7 @@ func (o *op) truthful(a router.Answer) bool {
 func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	push, objects := o.push, &o.w.objects
 	revives := push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_UNDELETE
-	found := protocol.Exists(v) || push.Op == pb.Op_OP_CREATE || v.Meta.GetShelf() != 0 && (revives || push.Op == pb.Op_OP_PURGE)
+	found := protocol.Exists(v.State) || push.Op == pb.Op_OP_CREATE || v.Meta.GetStorageId() != 0 && (revives || push.Op == pb.Op_OP_PURGE)
 	sameGeneration := push.Generation == 0 || push.Generation == v.Meta.GetGeneration()
 	holds := func(ref string, id []byte) bool { return bytes.Equal(v.refs[refIndex(ref)].ID(), id) }
 	unexpected := func(u *pb.Update) bool { return !holds(u.Ref, u.Old) }
@@ -83,7 +83,7 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	case pb.Verdict_NO_REPOSITORY:
 		return !found
 	case pb.Verdict_EXISTS:
-		return revives && protocol.Exists(v)
+		return revives && protocol.Exists(v.State)
 	case pb.Verdict_WRONG_GENERATION:
 		return !sameGeneration
 	case pb.Verdict_INVALID:
@@ -91,14 +91,14 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	case pb.Verdict_NAME_CLASH:
 		return o.updated(v.refs, push.Updates).clash()
 	case pb.Verdict_STALE:
-		return protocol.Exists(v) && slices.ContainsFunc(push.Updates, unexpected) &&
+		return protocol.Exists(v.State) && slices.ContainsFunc(push.Updates, unexpected) &&
 			!slices.ContainsFunc(outcome.Seen, func(seen *pb.Ref) bool { return !holds(seen.Name, seen.Id) })
 	case pb.Verdict_MISSING_OBJECT: // Only what is reachable is sure to be kept.
 		return !v.refs.reach().plus(objects.unpack(o.pack)).covers(o.updated(refs{}, push.Updates).reach())
 	case pb.Verdict_CONFLICT:
 		return v.refs[refMain] == nil || objects.conflict(v.refs[refMain], objects.find(push.Updates[0].New))
 	}
-	if outcome.Verdict != pb.Verdict_ACCEPTED || !found || !sameGeneration || revives && protocol.Exists(v) || string(o.pack) == badPack {
+	if outcome.Verdict != pb.Verdict_ACCEPTED || !found || !sameGeneration || revives && protocol.Exists(v.State) || string(o.pack) == badPack {
 		return false
 	}
 	if push.Op == pb.Op_OP_LAND {
@@ -134,7 +134,7 @@ func (o *op) checkReading(read *pb.Read, reading *pb.Reading, err error) {
 		if reading.Delta {
 			base = o.versions[what.Refs.Have].refs
 		}
-		if protocol.Exists(v) {
+		if protocol.Exists(v.State) {
 			want = v.refs
 		}
 		right = right && o.w.objects.set(base, slices.Values(reading.Refs)) == want
@@ -160,7 +160,7 @@ func (w *world) quorate(o *op) bool {
 	sound := func(member *pb.Member) bool {
 		m := w.named[member.Node]
 		s := m.disk.current().copies[o.index]
-		return m.healthy() && m.mark().Disk == member.Disk && !s.damaged && !s.row.Wrong
+		return m.healthy() && m.watermark().Disk == member.Disk && !s.damaged && !s.row.Diverged
 	}
 	return w.turmoil == 0 && o.gateway.healthy() &&
 		!slices.ContainsFunc(maps, func(c *pb.Config) bool { return !protocol.HasMajority(c, sound) })

@@ -24,8 +24,8 @@ type control struct {
 
 // record is what control knows of a node's disks.
 type record struct {
-	mark *pb.Mark
-	dead []uint64
+	watermark *pb.Watermark
+	dead      []uint64
 }
 
 func (c *control) place(w *world, groups, replicas int) {
@@ -35,7 +35,7 @@ func (c *control) place(w *world, groups, replicas int) {
 		w.tracef("control", "%s", configText{c.config(uint32(group))})
 	}
 	for _, m := range w.machines {
-		m.saved, c.records[m.index].mark = c.configs(), m.mark()
+		m.saved, c.records[m.index].watermark = c.configs(), m.watermark()
 	}
 }
 
@@ -127,14 +127,14 @@ func (c *control) report(p *process) {
 		return
 	}
 	r := &c.records[p.index]
-	if r.mark.Disk != p.mark().Disk {
-		r.dead = append(r.dead, r.mark.Disk)
+	if r.watermark.Disk != p.watermark().Disk {
+		r.dead = append(r.dead, r.watermark.Disk)
 		c.w.after(c.w.between(time.Millisecond, time.Second), c.plan)
 	}
-	r.mark = p.mark()
+	r.watermark = p.watermark()
 }
 
-// moved waits for control, and reports the node's mark first.
+// moved waits for control, and reports the node's watermark first.
 func (c *control) moved(p *process, joint *pb.Config) {
 	if c.down > 0 {
 		c.waiting = append(c.waiting, func() { p.after(0, func() { c.moved(p, joint) }) })
@@ -158,7 +158,7 @@ func (c *control) plan() {
 		case !protocol.IsJoint(config) && slices.ContainsFunc(config.Members, c.replaced):
 			next := make([]*pb.Member, len(config.Members))
 			for i, m := range config.Members {
-				next[i] = &pb.Member{Node: m.Node, Disk: c.records[c.w.named[m.Node].index].mark.Disk}
+				next[i] = &pb.Member{Node: m.Node, Disk: c.records[c.w.named[m.Node].index].watermark.Disk}
 			}
 			c.write(config, config.Members, next)
 		}

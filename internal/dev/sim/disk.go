@@ -16,17 +16,17 @@ var errFull = errors.New("the disk is full")
 
 // image is a disk's contents after some write. It is never changed, and nor is anything in it.
 type image struct {
-	mark     *pb.Mark
-	promises [maxGroups]*pb.Epoch
-	copies   [maxRepos]*stored
+	watermark *pb.Watermark
+	promises  [maxGroups]*pb.Epoch
+	copies    [maxRepos]*stored
 }
 
 // stored is one repository in an image.
 type stored struct {
 	row  *pb.Row
 	refs refs
-	// shelves holds the visible objects: those of the published shelf, and any brought for another.
-	shelves map[uint64]objectSet
+	// storage ids holds the visible objects: those of the published storage id, and any brought for another.
+	storageIds map[uint64]objectSet
 	// entries are consecutive, and end at the published position.
 	entries []*pb.Entry
 	// packs holds the packs of published pushes and staged packs, until they expire.
@@ -48,7 +48,7 @@ type keptPack struct {
 func blankCopy() *stored { return &stored{row: &pb.Row{}} }
 
 func blankImage() *image {
-	blank := &image{mark: &pb.Mark{}}
+	blank := &image{watermark: &pb.Watermark{}}
 	for i := range blank.copies {
 		blank.copies[i] = blankCopy()
 	}
@@ -56,19 +56,19 @@ func blankImage() *image {
 }
 
 func (s *stored) position() uint64   { return s.row.State.GetPosition() }
-func (s *stored) shelf() uint64      { return s.row.State.GetMeta().GetShelf() }
-func (s *stored) objects() objectSet { return s.shelves[s.shelf()] }
-func (s *stored) hasRow() bool       { return s.position() > 0 || s.row.Recorded != nil || s.row.Wrong }
+func (s *stored) storageId() uint64  { return s.row.State.GetMeta().GetStorageId() }
+func (s *stored) objects() objectSet { return s.storageIds[s.storageId()] }
+func (s *stored) hasRow() bool       { return s.position() > 0 || s.row.Recorded != nil || s.row.Diverged }
 
 // sound reports whether the copy passes a scrub.
 func (s *stored) sound() bool {
 	return protocol.MatchesDigest(s.row.State, s.refs.list()) && s.objects().covers(s.refs.reach())
 }
 
-func (s *stored) setShelf(shelf uint64, objects objectSet) {
-	shelves := map[uint64]objectSet{}
-	maps.Copy(shelves, s.shelves)
-	shelves[shelf], s.shelves = objects, shelves
+func (s *stored) setStorageId(storageId uint64, objects objectSet) {
+	storageIds := map[uint64]objectSet{}
+	maps.Copy(storageIds, s.storageIds)
+	storageIds[storageId], s.storageIds = objects, storageIds
 }
 
 // prune destroys the objects that neither a reference nor the recorded entry needs, and reports whether there were any.
@@ -77,7 +77,7 @@ func (s *stored) prune(o *objects) bool {
 	for edge := range o.each(s.relied) {
 		garbage = garbage.minus(edge.history)
 	}
-	s.shelves = map[uint64]objectSet{s.shelf(): s.objects().minus(garbage)}
+	s.storageIds = map[uint64]objectSet{s.storageId(): s.objects().minus(garbage)}
 	return garbage != objectSet{}
 }
 
@@ -96,9 +96,9 @@ type disk struct {
 	full         int
 	// old is set from when the disk is put back in time until its node has examined it.
 	old bool
-	// heard is the latest mark of this disk that reached another node.
-	heard *pb.Mark
-	// everDamaged marks the repositories that may rightly be called wrong here.
+	// heard is the latest watermark of this disk that reached another node.
+	heard *pb.Watermark
+	// everDamaged marks the repositories that may rightly be called diverged here.
 	everDamaged [maxRepos]bool
 }
 
@@ -110,15 +110,15 @@ func newDisk(m *machine) *disk {
 
 func (d *disk) current() *image            { return d.images[len(d.images)-1] }
 func (d *disk) copyOf(repo string) *stored { return d.current().copies[d.repoNamed(repo).index] }
-func (d *disk) Mark() *pb.Mark             { return d.images[d.synced].mark }
+func (d *disk) Watermark() *pb.Watermark   { return d.images[d.synced].watermark }
 func (d *disk) working() bool              { return d.full == 0 && d.now >= d.stalledUntil }
-func (d *disk) member() *pb.Member         { return &pb.Member{Node: d.name, Disk: d.Mark().Disk} }
+func (d *disk) member() *pb.Member         { return &pb.Member{Node: d.name, Disk: d.Watermark().Disk} }
 
 // begin sets the disk's id and raises its start counter.
 func (d *disk) begin(id uint64) {
 	next := *d.current()
-	next.mark = &pb.Mark{Disk: id, Starts: next.mark.Starts + 1, Writes: next.mark.Writes}
-	if id != d.Mark().Disk {
+	next.watermark = &pb.Watermark{Disk: id, Starts: next.watermark.Starts + 1, Writes: next.watermark.Writes}
+	if id != d.Watermark().Disk {
 		d.images, d.heard = nil, nil
 	}
 	d.images, d.old = append(d.images, &next), false
@@ -127,7 +127,7 @@ func (d *disk) begin(id uint64) {
 
 func (d *disk) syncTo(index int) {
 	d.synced = index
-	self := protocol.Peer{Node: d.name, Disk: d.Mark().Disk}
+	self := protocol.Peer{Node: d.name, Disk: d.Watermark().Disk}
 	d.durable[self] = d.images[index]
 	for _, r := range d.repos {
 		if recorded := d.images[index].copies[r.index].row.Recorded; recorded != nil {
@@ -195,7 +195,7 @@ func (d *disk) write(durable bool, edit func(*image) error) error {
 		return err
 	}
 	index, next := len(d.images)-1, d.current()
-	next.mark = &pb.Mark{Disk: next.mark.Disk, Starts: next.mark.Starts, Writes: next.mark.Writes + 1}
+	next.watermark = &pb.Watermark{Disk: next.watermark.Disk, Starts: next.watermark.Starts, Writes: next.watermark.Writes + 1}
 	d.tempt(d.machine, d.machine, nil)
 	d.sleep(d.fsync/2 + d.upTo(d.fsync) + d.hiccup())
 	d.awaitStall()
@@ -230,7 +230,7 @@ func (d *disk) Promise(group uint32, epoch *pb.Epoch) error {
 
 func (d *disk) Record(name string, recorded *pb.Recorded, checks []replica.Checked) error {
 	return d.writeRepo("record", name, true, func(_ *repo, s *stored) (err error) {
-		s.row = &pb.Row{State: s.row.State, Recorded: recorded, Wrong: s.row.Wrong}
+		s.row = &pb.Row{State: s.row.State, Recorded: recorded, Diverged: s.row.Diverged}
 		_, s.relied, s.recordedPacks, err = d.takeIn(s, recorded.Entry, checks)
 		return err
 	})
@@ -267,20 +267,20 @@ func (d *disk) Publish(name string, state *pb.State, e *pb.Entry, checks []repli
 			return err
 		}
 		s.setState(state)
-		s.setShelf(s.shelf(), s.objects().plus(brought))
+		s.setStorageId(s.storageId(), s.objects().plus(brought))
 		s.refs, s.entries, s.packs = d.objects.set(s.refs, protocol.RefsSetBy(e)), append(slices.Clip(s.entries), e), slices.Concat(s.packs, packs)
 		r.checkPublished(d.name, s)
 		return nil
 	})
 }
 
-// setState drops the recorded entry and, if the shelf changes, all that was on the old one.
+// setState drops the recorded entry and, if the storage id changes, all that was on the old one.
 func (s *stored) setState(state *pb.State) {
-	if state.GetMeta().GetShelf() != s.shelf() {
-		s.setShelf(s.shelf(), objectSet{})
+	if state.GetMeta().GetStorageId() != s.storageId() {
+		s.setStorageId(s.storageId(), objectSet{})
 		s.refs = refs{}
 	}
-	s.row, s.recordedPacks, s.relied = &pb.Row{State: state, Wrong: s.row.Wrong}, nil, objectSet{}
+	s.row, s.recordedPacks, s.relied = &pb.Row{State: state, Diverged: s.row.Diverged}, nil, objectSet{}
 }
 
 func (d *disk) Install(name string, snapshot *pb.Snapshot) error {
@@ -307,12 +307,12 @@ func (d *disk) Install(name string, snapshot *pb.Snapshot) error {
 	})
 }
 
-func (d *disk) MarkWrong(name string) error {
+func (d *disk) MarkDiverged(name string) error {
 	return d.writeRepo("mark wrong", name, true, func(r *repo, s *stored) error {
 		if !d.everDamaged[r.index] {
 			d.failf("a sound replica was marked wrong: %s on %s", name, d.name)
 		}
-		s.row = &pb.Row{State: s.row.State, Recorded: s.row.Recorded, Wrong: true}
+		s.row = &pb.Row{State: s.row.State, Recorded: s.row.Recorded, Diverged: true}
 		d.counts["replicas marked wrong"]++
 		return nil
 	})

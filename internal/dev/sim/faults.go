@@ -274,7 +274,7 @@ func (w *world) bearable(without *machine, configs ...*pb.Config) bool {
 	return !slices.ContainsFunc(configs, func(config *pb.Config) bool {
 		return !protocol.HasMajority(config, func(member *pb.Member) bool {
 			d := w.named[member.Node].disk
-			return d.machine != without && !d.old && d.Mark().Disk == member.Disk &&
+			return d.machine != without && !d.old && d.Watermark().Disk == member.Disk &&
 				!slices.ContainsFunc(d.images[d.synced].copies[:], func(s *stored) bool { return s.damaged })
 		})
 	})
@@ -319,7 +319,7 @@ func (b blow) damage() {
 		s.damaged, b.disk.everDamaged[r.index] = true, true
 		ref := pick(b.world, refX, refMain, b.rng.IntN(len(refNames)))
 		if tip := s.refs[ref]; tip != nil && b.chance(0.3) {
-			s.setShelf(s.shelf(), s.objects().minus(objectSet{}.with(pick(b.world, slices.Collect(b.objects.each(tip.history))...))))
+			s.setStorageId(s.storageId(), s.objects().minus(objectSet{}.with(pick(b.world, slices.Collect(b.objects.each(tip.history))...))))
 		} else {
 			s.refs[ref] = pick(b.world, pick(b.world, r.versions...).refs[ref], r.child(nil))
 		}
@@ -367,7 +367,7 @@ func (b blow) move() {
 	next := shuffled(b.world, old.Members)
 	for _, node := range shuffled(b.world, b.nodes) {
 		if !slices.ContainsFunc(next, func(m *pb.Member) bool { return m.Node == node.name }) && b.chance(0.8) {
-			next = append(next, &pb.Member{Node: node.name, Disk: c.records[node.index].mark.Disk})
+			next = append(next, &pb.Member{Node: node.name, Disk: c.records[node.index].watermark.Disk})
 		}
 	}
 	if size := pick(b.world, len(old.Members), len(old.Members), 3, 5); size < len(next) {

@@ -10,8 +10,8 @@ import (
 	"quorate/internal/consensus/router"
 )
 
-// healPatience covers two routine comparisons, which alone find an entry whose every message was lost.
-const healPatience = 2 * time.Minute
+// healTimeout covers two routine comparisons, which alone find an entry whose every message was lost.
+const healTimeout = 2 * time.Minute
 
 // heal lets the faults end. The cluster must then converge with no client's
 // help, take a push and a read on every repository, and come to rest.
@@ -32,7 +32,7 @@ func (w *world) heal() {
 					}
 				})
 			}
-			w.after(healPatience, func() {
+			w.after(healTimeout, func() {
 				if left > 0 {
 					w.failf("no progress: a push or read to a healed cluster has no answer")
 				}
@@ -43,7 +43,7 @@ func (w *world) heal() {
 
 // await calls then once nothing is amiss, and fails the run if that takes too long.
 func (w *world) await(amiss func() string, then func()) {
-	deadline := w.now + healPatience
+	deadline := w.now + healTimeout
 	var poll func(gap time.Duration)
 	poll = func(gap time.Duration) {
 		switch what := amiss(); {
@@ -73,7 +73,7 @@ func (w *world) unconverged() string {
 		return w.open[0].name + " has no answer"
 	}
 	for _, config := range w.control.configs() {
-		if protocol.IsJoint(config) || slices.ContainsFunc(config.Members, func(m *pb.Member) bool { return w.named[m.Node].mark().Disk != m.Disk }) {
+		if protocol.IsJoint(config) || slices.ContainsFunc(config.Members, func(m *pb.Member) bool { return w.named[m.Node].watermark().Disk != m.Disk }) {
 			return fmt.Sprintf("a move is unfinished: %s", configText{config})
 		}
 	}
@@ -86,7 +86,7 @@ func (w *world) unconverged() string {
 				if s.hasRow() {
 					return fmt.Sprintf("a former member keeps its data: %s on %s", r.name, node.name)
 				}
-			case s.position() != head.Position || s.row.Wrong || s.row.Recorded != nil || s.refs != head.refs || !s.objects().covers(s.refs.reach()):
+			case s.position() != head.Position || s.row.Diverged || s.row.Recorded != nil || s.refs != head.refs || !s.objects().covers(s.refs.reach()):
 				return fmt.Sprintf("a replica differs: %s on %s is %s with %v, not at %d with %v", r.name, node.name, rowText{s.row}, s.refs, head.Position, head.refs)
 			}
 		}
@@ -98,7 +98,7 @@ func (w *world) unconverged() string {
 func (w *world) scrub() {
 	for _, node := range w.nodes {
 		for _, r := range w.repos {
-			if s := node.disk.current().copies[r.index]; s.damaged && !s.row.Wrong && !s.sound() {
+			if s := node.disk.current().copies[r.index]; s.damaged && !s.row.Diverged && !s.sound() {
 				node.process.suspect(r.name)
 			}
 		}
@@ -109,7 +109,7 @@ func (w *world) scrub() {
 func (r *repo) progress(done func()) {
 	gateway := pick(r.w, r.w.gateways...).process
 	push, pack := creation(), []byte(nil)
-	if old := r.head().refs[refMain]; protocol.Exists(r.head()) {
+	if old := r.head().refs[refMain]; protocol.Exists(r.head().State) {
 		c := r.child(old)
 		push, pack = pushOf(update(refMain, old, c)), packOf([]*commit{c})
 		push.Pack = protocol.InlinePack(pack)

@@ -87,7 +87,7 @@ func (r *repo) commit(position uint64, id []byte) {
 
 // apply runs an entry's pushes through the model, one after another.
 func (r *repo) apply(e *pb.Entry) {
-	state, follows := protocol.ApplyEntry(r.head(), e)
+	state, follows := protocol.ApplyEntry(r.head().State, e)
 	if !follows {
 		r.w.failf("promise 2: entry %d of %s does not follow from the one before", e.Position, r.name)
 	}
@@ -100,7 +100,7 @@ func (r *repo) apply(e *pb.Entry) {
 			r.w.failf("promise 2: entry %d of %s holds %s as %s, which is wrong on %v", e.Position, r.name, o.name, outcomeText{voted.Outcome}, v.refs)
 		}
 		if meta := voted.Outcome.Meta; meta != nil {
-			if meta.Shelf != v.Meta.GetShelf() {
+			if meta.StorageId != v.Meta.GetStorageId() {
 				r.checkLandings(v)
 				v.refs = refs{}
 			}
@@ -154,11 +154,11 @@ func (v *version) voted(match func(*pb.Push) bool) *pb.Voted {
 	return nil
 }
 
-// checkLandings demands that main, as it is last seen on its shelf, has every landing made there exactly once.
+// checkLandings demands that main, as it is last seen on its storage id, has every landing made there exactly once.
 func (r *repo) checkLandings(last *version) {
 	for _, v := range r.versions {
 		for _, voted := range v.entry.GetPushes() {
-			if voted.Outcome.Landed == nil || v.Meta.Shelf != last.Meta.GetShelf() {
+			if voted.Outcome.Landed == nil || v.Meta.StorageId != last.Meta.GetStorageId() {
 				continue
 			}
 			pushed, copies := r.w.objects.find(voted.Push.Updates[0].New), 0

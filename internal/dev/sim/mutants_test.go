@@ -59,14 +59,14 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a vote after the data is gone", "consensus/replica/vote.go", "at < position {", "false {"},
 	{"a replay runs rejections", "consensus/replica/replay.go", "won.Outcome.Verdict == pb.Verdict_ACCEPTED {", "true {"},
 	{"a failed leave is not tried again", "consensus/replica/promise.go", "g.leaving && err != nil", "false"},
-	{"only the first lender is asked", "consensus/replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
+	{"only the first objectSource is asked", "consensus/replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
 	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "consensus/coordinator/poll.go", "p.resend > stuckAfter", "false"},
-	{"nobody abdicates", "consensus/coordinator/reign.go", "c.abdicate(config, req.Epoch)", ""},
+	{"nobody abdicates", "consensus/coordinator/term.go", "c.abdicate(config, req.Epoch)", ""},
 	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.env.Now().Sub(p.began) >= probeGap", ""},
 	{"a snapshot is sought from the next source", "consensus/replica/mend.go", "p.needSnapshot = p.published() == after", "p.needSnapshot, p.unhelpful = p.published() == after, source"},
 	{"an abstention withdraws nothing", "consensus/coordinator/ballot.go", "return v.by == from })", "return v.by == from && vote.Vote != nil })"},
-	{"any loyalty counts", "consensus/coordinator/reign.go", "refused && protocol.CompareEpochs(m.Epoch, highest) == 0:", "refused:"},
+	{"any loyalty counts", "consensus/coordinator/term.go", "refused && protocol.CompareEpochs(m.Epoch, highest) == 0:", "refused:"},
 }
 
 var firstFailure = regexp.MustCompile(`seed (\d+): .*|FAIL: TestScenarios/\S+`)

@@ -69,7 +69,7 @@ func (n *network) linked(a, b *machine) bool {
 	return n.cuts[a.index][b.index] == 0 && n.cuts[b.index][a.index] == 0
 }
 
-// send delivers m at most once, with the sender's mark, to whichever process then runs under that name.
+// send delivers m at most once, with the sender's watermark, to whichever process then runs under that name.
 func (p *process) send(name string, m *pb.Message) {
 	to := p.named[name]
 	if to == nil {
@@ -90,7 +90,7 @@ func (p *process) send(name string, m *pb.Message) {
 	if p.encodes && to != p.machine {
 		m = p.recode(m)
 	}
-	mark := p.mark()
+	watermark := p.watermark()
 	var arrive func()
 	arrive = func() {
 		switch receiver, j := to.process, p.jamOf(p.machine, to, m); {
@@ -102,7 +102,7 @@ func (p *process) send(name string, m *pb.Message) {
 			receiver.after(0, arrive)
 		default:
 			p.traceMessage(to, "gets from", p.machine, m)
-			receiver.receive(p.machine, mark, m)
+			receiver.receive(p.machine, watermark, m)
 		}
 	}
 	p.world.after(delay, arrive)

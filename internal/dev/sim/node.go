@@ -55,7 +55,7 @@ type process struct {
 
 	witnessLoop *loop
 	witness     *witness.Witness
-	// warned is set once a peer answers the Recall with that id with a mark later than the disk's.
+	// warned is set once a peer answers the Recall with that id with a watermark later than the disk's.
 	recallID uint64
 	warned   bool
 	// set is nil until the disk has been examined.
@@ -69,12 +69,12 @@ func (w *world) addMachine(name string) *machine {
 	return m
 }
 
-// mark returns nil in a gateway.
-func (m *machine) mark() *pb.Mark {
+// watermark returns nil in a gateway.
+func (m *machine) watermark() *pb.Watermark {
 	if m.disk == nil {
 		return nil
 	}
-	return m.disk.Mark()
+	return m.disk.Watermark()
 }
 
 func (m *machine) start() {
@@ -99,19 +99,19 @@ func (m *machine) start() {
 	}
 }
 
-func later(a, b *pb.Mark) bool {
+func later(a, b *pb.Watermark) bool {
 	return a.GetDisk() == b.GetDisk() && (a.GetStarts() > b.GetStarts() || a.GetWrites() > b.GetWrites())
 }
 
 func (p *process) examine() {
-	own := p.mark()
+	own := p.watermark()
 	p.warned = false
 	record, controlUp := p.control.recordOf(p)
 	nodes := slices.Sorted(maps.Keys(p.cluster.Shared(p.name)))
 	p.witnessLoop.Do(func() {
 		p.witness.Examine(own, nodes, func(finding witness.Finding) {
-			keeps := witness.Keeps(own, record.mark, record.dead, finding)
-			told := p.warned || later(record.mark, own)
+			keeps := witness.Keeps(own, record.watermark, record.dead, finding)
+			told := p.warned || later(record.watermark, own)
 			p.after(0, func() {
 				if keeps && !controlUp && finding != witness.Sound || !p.disk.working() {
 					p.after(examineGap, p.examine)
@@ -125,13 +125,13 @@ func (p *process) examine() {
 
 // examined gives the disk its id. Told says that a peer or control knew it to be old, and said so in time.
 func (p *process) examined(keeps, told bool) {
-	id, d := p.mark().Disk, p.disk
+	id, d := p.watermark().Disk, p.disk
 	switch {
 	case !keeps && id != 0 && !d.old:
 		p.failf("rule 16: an ordinary restart of %s looked like an old disk", p.name)
 	case keeps && told:
 		p.failf("rule 16: %s kept a disk that it was told is old", p.name)
-	case keeps && d.old && (later(d.heard, p.mark()) || later(p.control.records[p.index].mark, p.mark())):
+	case keeps && d.old && (later(d.heard, p.watermark()) || later(p.control.records[p.index].watermark, p.watermark())):
 		// Every witness is away or has forgotten. That is past the stated limit, so an operator steps in.
 		p.counts["old disks past the limit"]++
 		keeps = false
@@ -212,20 +212,20 @@ func (p *process) kill() {
 	p.changed()
 }
 
-func (p *process) receive(sender *machine, mark *pb.Mark, m *pb.Message) {
-	from := protocol.Peer{Node: sender.name, Disk: mark.GetDisk()}
+func (p *process) receive(sender *machine, watermark *pb.Watermark, m *pb.Message) {
+	from := protocol.Peer{Node: sender.name, Disk: watermark.GetDisk()}
 	if p.disk == nil {
 		p.clientLoop.Do(func() { p.client.Receive(from, m) })
 		return
 	}
-	if mark != nil && sender != p.machine {
-		p.witnessLoop.Do(func() { p.witness.Heard(sender.name, mark) })
-		if d := sender.disk; mark.Disk == d.Mark().Disk && (d.heard == nil || later(mark, d.heard)) {
-			d.heard = mark
+	if watermark != nil && sender != p.machine {
+		p.witnessLoop.Do(func() { p.witness.Heard(sender.name, watermark) })
+		if d := sender.disk; watermark.Disk == d.Watermark().Disk && (d.heard == nil || later(watermark, d.heard)) {
+			d.heard = watermark
 		}
 	}
 	if m.To == pb.Role_WITNESS {
-		p.warned = p.warned || m.Id == p.recallID && later(m.GetMark(), p.mark())
+		p.warned = p.warned || m.Id == p.recallID && later(m.GetWatermark(), p.watermark())
 		p.witnessLoop.Do(func() { p.witness.Receive(from, m) })
 	} else if p.set != nil {
 		p.set.Receive(from, m)

@@ -8,8 +8,8 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// peerPatience is how long a copy waits for a silent peer.
-const peerPatience = time.Second
+// peerTimeout is how long a copy waits for a silent peer.
+const peerTimeout = time.Second
 
 var (
 	errNoPeer    = errors.New("the peer does not answer")
@@ -27,7 +27,7 @@ func (p peers) reach(node string) (*process, error) {
 	case source.dead || source.set == nil:
 		return nil, errNoPeer
 	case source.paused() || !p.linked(p.machine, source.machine):
-		p.sleep(peerPatience)
+		p.sleep(peerTimeout)
 		return nil, errNoPeer
 	}
 	return source, nil
@@ -57,20 +57,20 @@ func (p peers) CopyPack(node, name string, push *pb.Push) error {
 	return p.store(name, func(s *stored) { s.stage(push.Pack, data) })
 }
 
-// Borrow brings what the lender has, and does not fail for the rest.
-func (p peers) Borrow(node, name string, shelf uint64, ids [][]byte) error {
+// Borrow brings what the object source has, and does not fail for the rest.
+func (p peers) Borrow(node, name string, storageId uint64, ids [][]byte) error {
 	source, err := p.reach(node)
 	if err != nil {
 		return err
 	}
 	var lent objectSet
 	for _, id := range ids {
-		if history := p.objects.find(id).history; source.disk.copyOf(name).shelves[shelf].covers(history) {
+		if history := p.objects.find(id).history; source.disk.copyOf(name).storageIds[storageId].covers(history) {
 			lent = lent.plus(history)
 			p.counts["objects borrowed"]++
 		}
 	}
-	return p.store(name, func(s *stored) { s.setShelf(shelf, s.shelves[shelf].plus(lent)) })
+	return p.store(name, func(s *stored) { s.setStorageId(storageId, s.storageIds[storageId].plus(lent)) })
 }
 
 func (p peers) Snapshot(node, name string, mine *pb.Row) (*pb.Snapshot, error) {
@@ -84,11 +84,11 @@ func (p peers) Snapshot(node, name string, mine *pb.Row) (*pb.Snapshot, error) {
 			source.set.Replica.Await(name, mine.State.GetPosition(), func(ok bool) { answered, reached = true, ok })
 		})
 	})
-	for pause := time.Millisecond; !answered && pause < peerPatience; pause *= 2 {
+	for pause := time.Millisecond; !answered && pause < peerTimeout; pause *= 2 {
 		p.sleep(pause)
 	}
 	theirs := source.disk.copyOf(name)
-	if !reached || source.dead || theirs.row.Wrong || theirs.position() < mine.State.GetPosition() {
+	if !reached || source.dead || theirs.row.Diverged || theirs.position() < mine.State.GetPosition() {
 		return nil, errNotServed
 	}
 	if !theirs.sound() {
@@ -98,9 +98,9 @@ func (p peers) Snapshot(node, name string, mine *pb.Row) (*pb.Snapshot, error) {
 	snapshot := &pb.Snapshot{State: theirs.row.State, Refs: theirs.refs.list()}
 	snapshot.Entries, _ = theirs.since(mine.State.GetPosition())
 	return snapshot, p.store(name, func(s *stored) {
-		if mine.Wrong {
-			s.setShelf(s.shelf(), p.objects.whole(s.objects()))
+		if mine.Diverged {
+			s.setStorageId(s.storageId(), p.objects.whole(s.objects()))
 		}
-		s.setShelf(theirs.shelf(), s.shelves[theirs.shelf()].plus(theirs.refs.reach()))
+		s.setStorageId(theirs.storageId(), s.storageIds[theirs.storageId()].plus(theirs.refs.reach()))
 	})
 }

@@ -98,8 +98,8 @@ func bodyText(m *pb.Message) string {
 		return fmt.Sprintf("%d entries", len(body.Pulled.Parcels))
 	case *pb.Message_Listed:
 		return fmt.Sprintf("%d repositories", len(body.Listed.Repos))
-	case *pb.Message_Mark:
-		return fmt.Sprintf("disk %d, %d starts, %d writes", body.Mark.Disk, body.Mark.Starts, body.Mark.Writes)
+	case *pb.Message_Watermark:
+		return fmt.Sprintf("disk %d, %d starts, %d writes", body.Watermark.Disk, body.Watermark.Starts, body.Watermark.Writes)
 	}
 	return ""
 }
@@ -126,7 +126,7 @@ func (c configText) String() string {
 	for _, m := range c.Members {
 		text += fmt.Sprintf(" %s%d", m.Node, m.Disk)
 	}
-	if protocol.IsJoint(c) {
+	if protocol.IsJoint(c.Config) {
 		text += " moving to"
 	}
 	for _, m := range c.Next {
@@ -173,7 +173,7 @@ func (r rowText) String() string {
 	if r.Recorded != nil {
 		text += fmt.Sprintf(", recorded %s in %s", entryText{r.Recorded.Entry}, epochText(r.Recorded.Epoch))
 	}
-	if r.Wrong {
+	if r.Diverged {
 		text += ", wrong"
 	}
 	return text

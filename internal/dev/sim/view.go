@@ -20,7 +20,7 @@ func (d *disk) List(group uint32) (list []*pb.Summary, _ error) {
 	for _, r := range d.repos {
 		if s := d.current().copies[r.index]; r.group == group && s.hasRow() {
 			list = append(list, &pb.Summary{
-				Repo: r.name, Position: s.position(), Id: s.row.State.GetId(), Recorded: s.row.Recorded != nil, Wrong: s.row.Wrong,
+				Repo: r.name, Position: s.position(), Id: s.row.State.GetId(), Recorded: s.row.Recorded != nil, Diverged: s.row.Diverged,
 			})
 		}
 	}
@@ -48,7 +48,7 @@ func (d *disk) Promises() map[uint32]*pb.Epoch {
 
 func (d *disk) Unfinished() (names []string) {
 	for _, r := range d.repos {
-		if row := d.current().copies[r.index].row; row.Recorded != nil || row.Wrong {
+		if row := d.current().copies[r.index].row; row.Recorded != nil || row.Diverged {
 			names = append(names, r.name)
 		}
 	}

@@ -53,7 +53,7 @@ func (w *world) offerLoad(ops int) {
 		}
 		// Some repositories are first used late, perhaps in the middle of a move.
 		r := w.repos[min(w.rng.IntN(len(w.repos)), w.rng.IntN(len(w.repos)))]
-		if head := r.head(); !protocol.Exists(head) && w.chance(0.9) {
+		if head := r.head(); !protocol.Exists(head.State) && w.chance(0.9) {
 			r.submit(pick(w, creation(), creation(), &pb.Push{Op: pb.Op_OP_UNDELETE}))
 		} else {
 			pick(w, kinds...)(r)
@@ -234,7 +234,7 @@ func (r *repo) stage(gateway *process, pack *pb.Pack, data []byte) bool {
 	for _, name := range shuffled(r.w, protocol.NodesOf(config)) {
 		if node := r.w.named[name]; gateway.sees(node) != nil && node.healthy() && (!protocol.IsQuorum(config, holders) || r.w.chance(0.5)) {
 			node.disk.alter(r, func(s *stored) { s.stage(pack, data) })
-			holders = append(holders, protocol.Peer{Node: name, Disk: node.mark().Disk})
+			holders = append(holders, protocol.Peer{Node: name, Disk: node.watermark().Disk})
 		}
 	}
 	return protocol.IsQuorum(config, holders)

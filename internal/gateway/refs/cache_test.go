@@ -73,7 +73,7 @@ func (r *replica) place(repo string) router.Place {
 }
 
 func (r *replica) state() *pb.State {
-	meta := &pb.Meta{Generation: 1, Shelf: 1, Head: "refs/heads/main"}
+	meta := &pb.Meta{Generation: 1, StorageId: 1, Head: "refs/heads/main"}
 	return &pb.State{Position: uint64(len(r.entries)), Digest: r.digest.Bytes(), Meta: meta, Born: 1}
 }
 

@@ -110,7 +110,7 @@ func (c *Cache) Haves(place router.Place, v *View) string {
 		<-reading
 		c.mu.Lock()
 	}
-	if e.view.lineage != v.lineage || e.view.State.GetMeta().GetShelf() != v.State.Meta.Shelf {
+	if e.view.lineage != v.lineage || e.view.State.GetMeta().GetStorageId() != v.State.Meta.StorageId {
 		return ""
 	}
 	return h.render()
@@ -130,7 +130,7 @@ func (c *Cache) readAncestors(place router.Place, h *haves, reading chan struct{
 		return // Restarted meanwhile.
 	}
 	h.reading, h.complete, h.readAt, h.readMoves = nil, true, time.Now(), h.moves
-	if err != nil || answer.State.GetMeta().GetShelf() != v.State.Meta.Shelf {
+	if err != nil || answer.State.GetMeta().GetStorageId() != v.State.Meta.StorageId {
 		h.since = h.readAt.Add(rereadAfter - havesLifetime) // Try again later, but do not make every push wait.
 		return
 	}

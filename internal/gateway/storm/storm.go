@@ -30,8 +30,8 @@ const (
 	slack = 700 * time.Microsecond
 	// tighten and loosen multiply the rate.
 	tighten, loosen = 0.8, 1.08
-	// patience is how many windows in a row others must be slow before the brake goes on.
-	patience = 3
+	// timeout is how many windows in a row others must be slow before the brake goes on.
+	timeout = 3
 )
 
 var brakeRate = promauto.NewGauge(prometheus.GaugeOpts{
@@ -124,7 +124,7 @@ func (b *Brake) adjust(now time.Time, age time.Duration) {
 	switch {
 	case b.limiter == nil && (2*b.ofStorm <= b.requests || stormRate < minRate):
 		b.repo, b.slowWindows = b.leader, 0
-	case b.limiter == nil && b.slowWindows >= patience:
+	case b.limiter == nil && b.slowWindows >= timeout:
 		b.limiter = rate.NewLimiter(rate.Limit(max(minRate, tighten*stormRate)), burst)
 	case b.limiter == nil:
 	case b.samples == 0 || !b.held && b.slowWindows == 0 || stormRate < minRate/2:

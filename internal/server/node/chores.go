@@ -19,8 +19,8 @@ const (
 	// After asking about orphans the node rests for orphanGap, and orphanRest times as long as that took.
 	orphanGap  = 5 * time.Second
 	orphanRest = 50
-	// movedPatience covers a batch of thousands of groups.
-	movedPatience = 30 * time.Second
+	// movedTimeout covers a batch of thousands of groups.
+	movedTimeout = 30 * time.Second
 )
 
 // doChores does the node's background work until ctx ends.
@@ -63,7 +63,7 @@ func (n *node) keepReporting(ctx context.Context) {
 		if err := n.report(ctx); final(err) {
 			n.stop(err)
 		} else if err != nil {
-			gap = controlPatience
+			gap = controlTimeout
 		}
 		if wake.After(ctx, gap) != nil {
 			return
@@ -73,7 +73,7 @@ func (n *node) keepReporting(ctx context.Context) {
 
 // reportMoved may fail: the coordinator says it again until the map changes.
 func (n *node) reportMoved(ctx context.Context, configs []*pb.Config) {
-	ctx, cancel := context.WithTimeout(ctx, movedPatience)
+	ctx, cancel := context.WithTimeout(ctx, movedTimeout)
 	defer cancel()
 	configs = slices.DeleteFunc(configs, func(c *pb.Config) bool { return n.control.Map().Config(c.Group).Version > c.Version })
 	// This node may be the new member. Control is then the witness of its copies (rule 16).

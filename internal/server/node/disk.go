@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// controlPatience is how long a starting or stopping node waits for control.
-	controlPatience = time.Second
-	retryGap        = 100 * time.Millisecond
+	// controlTimeout is how long a starting or stopping node waits for control.
+	controlTimeout = time.Second
+	retryGap       = 100 * time.Millisecond
 )
 
 var errLost = errors.New("this disk may be from before its groups were reopened")
@@ -37,10 +37,10 @@ func (p *process) join(ctx context.Context) error {
 		return p.control.Ready(ctx)
 	}
 	for disk := newDiskID(); p.control.Map() == nil; {
-		attempt, cancel := context.WithTimeout(ctx, controlPatience)
+		attempt, cancel := context.WithTimeout(ctx, controlTimeout)
 		_, err := p.control.Recorded(attempt, p.cfg.Name)
 		if err == nil && p.control.View().Cluster() == nil {
-			if err = p.control.Report(attempt, p.info(), &pb.Mark{Disk: disk}, &control.Usage{}); err == nil {
+			if err = p.control.Report(attempt, p.info(), &pb.Watermark{Disk: disk}, &control.Usage{}); err == nil {
 				p.firstDisk = disk
 			}
 		}
@@ -65,7 +65,7 @@ func (p *process) join(ctx context.Context) error {
 // examine compares the disk with what control and the peers remember of it,
 // and gives it a new id unless it is provably the disk that they knew (rule 16).
 func (n *node) examine(ctx context.Context) error {
-	own, firstDisk := n.store.Mark(), n.firstDisk
+	own, firstDisk := n.store.Watermark(), n.firstDisk
 	if n.firstDisk = 0; own.Disk == 0 && firstDisk != 0 {
 		return n.store.Start(firstDisk)
 	}
@@ -73,7 +73,7 @@ func (n *node) examine(ctx context.Context) error {
 		recorded := make(chan error, 1)
 		var record control.Record
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, controlPatience)
+			ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 			defer cancel()
 			var err error
 			if record, err = n.control.Recorded(ctx, n.cfg.Name); err != nil {
@@ -86,16 +86,16 @@ func (n *node) examine(ctx context.Context) error {
 			n.witness.Examine(own, peers, func(f witness.Finding) { done(f, nil) })
 		})
 		controlErr := <-recorded
-		old = old || !witness.Keeps(own, record.Mark, record.Dead, finding) // The peer that knew may not answer again.
+		old = old || !witness.Keeps(own, record.Watermark, record.Dead, finding) // The peer that knew may not answer again.
 		switch {
 		case err != nil:
 			return err
 		case record.Removed:
 			return control.ErrRemoved
-		case own.Disk != 0 && (record.SetAside || old && len(n.control.View().Reopened()) > 0):
+		case own.Disk != 0 && (record.Quarantine || old && len(n.control.View().Reopened()) > 0):
 			return errLost
 		case old && (own.Disk == 0 || controlErr == nil): // The saved map may be as old as the disk, and lack a reopening.
-			n.log.Warn("the disk is empty or old, so the node joins as a new member", "found", own.String(), "recorded", record.Mark.String())
+			n.log.Warn("the disk is empty or old, so the node joins as a new member", "found", own.String(), "recorded", record.Watermark.String())
 			return n.store.Start(newDiskID())
 		case !old && (controlErr == nil || finding == witness.Sound):
 			return n.store.Start(own.Disk)
@@ -111,7 +111,7 @@ func (n *node) examine(ctx context.Context) error {
 // testify has the witness answer a message. To a disk that the map calls dead it says what makes any disk old.
 func (n *node) testify(from protocol.Peer, m *pb.Message) {
 	if recall := m.GetRecall(); recall != nil && slices.Contains(n.control.View().Record(from.Node).Dead, recall.Disk) {
-		n.witness.Heard(from.Node, &pb.Mark{Disk: recall.Disk, Starts: math.MaxUint64})
+		n.witness.Heard(from.Node, &pb.Watermark{Disk: recall.Disk, Starts: math.MaxUint64})
 	}
 	n.witness.Receive(from, m)
 }
@@ -124,10 +124,10 @@ func (p *process) info() *control.Info {
 }
 
 func (n *node) report(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, controlPatience)
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	usage := n.store.Usage()
-	return n.control.Report(ctx, n.info(), n.store.Mark(), &control.Usage{
+	return n.control.Report(ctx, n.info(), n.store.Watermark(), &control.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(),
 	})

@@ -18,7 +18,7 @@ import (
 )
 
 func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
-	const patience = time.Minute
+	const timeout = time.Minute
 	port, release, err := local.FreePorts()
 	require.NoError(t, err)
 	defer release()
@@ -54,12 +54,12 @@ func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
 	var record control.Record
 	require.Eventually(t, func() bool {
 		record, _ = asFirst.Recorded(ctx, "node1") // It fails until control is up.
-		return record.Mark != nil
-	}, patience, 10*time.Millisecond, "node1 has not reported")
+		return record.Watermark != nil
+	}, timeout, 10*time.Millisecond, "node1 has not reported")
 
 	// Rather than wait 12 s for the report to lapse, replace it with one that does not count either.
-	require.NoError(t, asFirst.Report(ctx, first.info(), record.Mark, &control.Usage{ReadOnly: true}))
+	require.NoError(t, asFirst.Report(ctx, first.info(), record.Watermark, &control.Usage{ReadOnly: true}))
 	startNode(2)
 	startNode(3)
-	require.Eventually(t, func() bool { return asFirst.Map() != nil }, patience, 10*time.Millisecond, "no placement was made")
+	require.Eventually(t, func() bool { return asFirst.Map() != nil }, timeout, 10*time.Millisecond, "no placement was made")
 }

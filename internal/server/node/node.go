@@ -60,7 +60,7 @@ type node struct {
 	stop    context.CancelCauseFunc
 	store   *store.Store
 	network *transport.Transport
-	courier *feed.Courier
+	courier *feed.Deliverer
 
 	witnessLoop, coordinatorLoop, replicaLoop, clientLoop *eventloop.Loop
 
@@ -88,7 +88,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 		switch err = p.run(ctx); {
 		case errors.Is(err, store.ErrDiskDamaged), errors.Is(err, errLost):
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
-			err = store.SetAside(cfg.Data)
+			err = store.Quarantine(cfg.Data)
 		case errors.Is(err, control.ErrDiskDead), errors.Is(err, errRoomy):
 			err = nil
 		case errors.Is(err, store.ErrFull):
@@ -139,9 +139,11 @@ func (n *node) diskDamaged(err error) { n.stop(fmt.Errorf("%w: %w", store.ErrDis
 
 func (n *node) connect(port net.Listener) net.Listener {
 	n.network = transport.New(transport.Options{
-		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Mark: n.store.Mark, Log: n.log,
+		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Watermark: n.store.Watermark, Log: n.log,
 		Receive: n.receive,
-		Heard:   func(node string, mark *pb.Mark) { n.witnessLoop.Do(func() { n.witness.Heard(node, mark) }) },
+		Heard: func(node string, watermark *pb.Watermark) {
+			n.witnessLoop.Do(func() { n.witness.Heard(node, watermark) })
+		},
 		Changed: func(node string, up bool) {
 			if set := n.roles.Load(); set != nil {
 				set.Changed(node, up)
@@ -189,7 +191,7 @@ func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
 	n.streams.Store(streams)
 	go func() { n.stop(streams.Serve(bulkPort)) }()
 	n.network.SetServing(true)
-	n.log.Info("serving", "listen", n.cfg.Listen, "disk", n.store.Mark().Disk)
+	n.log.Info("serving", "listen", n.cfg.Listen, "disk", n.store.Watermark().Disk)
 
 	n.doChores(ctx, set, moved)
 

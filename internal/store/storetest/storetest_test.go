@@ -21,7 +21,7 @@ func TestAnAlteredReferenceIsReadAndFailsVerify(t *testing.T) {
 	require.NoError(t, s.Import(t.Context(), "demo", 1, pb.ObjectFormat_SHA1, bytes.NewReader(client.Pack("HEAD"))))
 	_, state := protocol.NextEntry((*pb.State)(nil), []*pb.Voted{{
 		Push:    &pb.Push{Updates: []*pb.Update{{Ref: "refs/heads/main", New: second}}},
-		Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: &pb.Meta{Generation: 1, Shelf: 1}},
+		Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: &pb.Meta{Generation: 1, StorageId: 1}},
 	}}, 0)
 	require.NoError(t, s.Install("demo", &pb.Snapshot{State: state, Refs: []*pb.Ref{{Name: "refs/heads/main", Id: second}}}))
 	require.NoError(t, s.Close())

@@ -190,7 +190,7 @@ type Message struct {
 	//	*Message_Resolve
 	//	*Message_Advance
 	//	*Message_Fenced
-	//	*Message_Canvass
+	//	*Message_PreVote
 	//	*Message_Claim
 	//	*Message_Settle
 	//	*Message_Settled
@@ -202,7 +202,7 @@ type Message struct {
 	//	*Message_Pulled
 	//	*Message_Compare
 	//	*Message_Recall
-	//	*Message_Mark
+	//	*Message_Watermark
 	//	*Message_Relay
 	//	*Message_Survey
 	//	*Message_Surveyed
@@ -434,10 +434,10 @@ func (x *Message) GetFenced() *Fenced {
 	return nil
 }
 
-func (x *Message) GetCanvass() *Canvass {
+func (x *Message) GetPreVote() *PreVote {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Canvass); ok {
-			return x.Canvass
+		if x, ok := x.Body.(*Message_PreVote); ok {
+			return x.PreVote
 		}
 	}
 	return nil
@@ -542,10 +542,10 @@ func (x *Message) GetRecall() *Recall {
 	return nil
 }
 
-func (x *Message) GetMark() *Mark {
+func (x *Message) GetWatermark() *Watermark {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Mark); ok {
-			return x.Mark
+		if x, ok := x.Body.(*Message_Watermark); ok {
+			return x.Watermark
 		}
 	}
 	return nil
@@ -646,8 +646,8 @@ type Message_Fenced struct {
 	Fenced *Fenced `protobuf:"bytes,22,opt,name=fenced,proto3,oneof"`
 }
 
-type Message_Canvass struct {
-	Canvass *Canvass `protobuf:"bytes,23,opt,name=canvass,proto3,oneof"`
+type Message_PreVote struct {
+	PreVote *PreVote `protobuf:"bytes,23,opt,name=pre_vote,json=preVote,proto3,oneof"`
 }
 
 type Message_Claim struct {
@@ -694,8 +694,8 @@ type Message_Recall struct {
 	Recall *Recall `protobuf:"bytes,34,opt,name=recall,proto3,oneof"`
 }
 
-type Message_Mark struct {
-	Mark *Mark `protobuf:"bytes,35,opt,name=mark,proto3,oneof"`
+type Message_Watermark struct {
+	Watermark *Watermark `protobuf:"bytes,35,opt,name=watermark,proto3,oneof"`
 }
 
 type Message_Relay struct {
@@ -742,7 +742,7 @@ func (*Message_Advance) isMessage_Body() {}
 
 func (*Message_Fenced) isMessage_Body() {}
 
-func (*Message_Canvass) isMessage_Body() {}
+func (*Message_PreVote) isMessage_Body() {}
 
 func (*Message_Claim) isMessage_Body() {}
 
@@ -766,7 +766,7 @@ func (*Message_Compare) isMessage_Body() {}
 
 func (*Message_Recall) isMessage_Body() {}
 
-func (*Message_Mark) isMessage_Body() {}
+func (*Message_Watermark) isMessage_Body() {}
 
 func (*Message_Relay) isMessage_Body() {}
 
@@ -878,7 +878,7 @@ type Probe struct {
 	MapVersion uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	Min        uint64                 `protobuf:"varint,2,opt,name=min,proto3" json:"min,omitempty"`
 	// A read that the replica may serve along with its answer, at whatever position it has.
-	Rider         *Read `protobuf:"bytes,3,opt,name=rider,proto3" json:"rider,omitempty"`
+	Piggyback     *Read `protobuf:"bytes,3,opt,name=piggyback,proto3" json:"piggyback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,9 +927,9 @@ func (x *Probe) GetMin() uint64 {
 	return 0
 }
 
-func (x *Probe) GetRider() *Read {
+func (x *Probe) GetPiggyback() *Read {
 	if x != nil {
-		return x.Rider
+		return x.Piggyback
 	}
 	return nil
 }
@@ -940,7 +940,7 @@ type Standing struct {
 	// It has recorded position+1.
 	Recorded bool `protobuf:"varint,2,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	Stale    bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
-	// The answer to the rider, if it was served. Nothing says yet that it is current.
+	// The answer to the piggybacked read, if it was served. Nothing says yet that it is current.
 	Reading       *Reading `protobuf:"bytes,4,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1009,7 +1009,7 @@ type Submit struct {
 	Push  *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
 	Pack  []byte                 `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
 	// How long the push may wait for its turn and its votes.
-	PatienceMs    uint32 `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,9 +1058,9 @@ func (x *Submit) GetPack() []byte {
 	return nil
 }
 
-func (x *Submit) GetPatienceMs() uint32 {
+func (x *Submit) GetTimeoutMs() uint32 {
 	if x != nil {
-		return x.PatienceMs
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -1127,7 +1127,7 @@ type Run struct {
 	Pushes   []*Push  `protobuf:"bytes,3,rep,name=pushes,proto3" json:"pushes,omitempty"`
 	Packs    [][]byte `protobuf:"bytes,4,rep,name=packs,proto3" json:"packs,omitempty"`
 	// A node that has objects which this replica found missing.
-	Lender        string `protobuf:"bytes,5,opt,name=lender,proto3" json:"lender,omitempty"`
+	ObjectSource  string `protobuf:"bytes,5,opt,name=object_source,json=objectSource,proto3" json:"object_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,9 +1190,9 @@ func (x *Run) GetPacks() [][]byte {
 	return nil
 }
 
-func (x *Run) GetLender() string {
+func (x *Run) GetObjectSource() string {
 	if x != nil {
-		return x.Lender
+		return x.ObjectSource
 	}
 	return ""
 }
@@ -2199,27 +2199,27 @@ func (x *Fenced) GetPosition() uint64 {
 	return 0
 }
 
-// Canvass asks whether a claim would be welcome. It changes nothing.
-type Canvass struct {
+// PreVote asks whether a claim would be welcome. It changes nothing.
+type PreVote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Canvass) Reset() {
-	*x = Canvass{}
+func (x *PreVote) Reset() {
+	*x = PreVote{}
 	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Canvass) String() string {
+func (x *PreVote) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Canvass) ProtoMessage() {}
+func (*PreVote) ProtoMessage() {}
 
-func (x *Canvass) ProtoReflect() protoreflect.Message {
+func (x *PreVote) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2231,8 +2231,8 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
-func (*Canvass) Descriptor() ([]byte, []int) {
+// Deprecated: Use PreVote.ProtoReflect.Descriptor instead.
+func (*PreVote) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{24}
 }
 
@@ -2458,7 +2458,7 @@ type Summary struct {
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Id            []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Recorded      bool                   `protobuf:"varint,4,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	Wrong         bool                   `protobuf:"varint,5,opt,name=wrong,proto3" json:"wrong,omitempty"`
+	Diverged      bool                   `protobuf:"varint,5,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2521,9 +2521,9 @@ func (x *Summary) GetRecorded() bool {
 	return false
 }
 
-func (x *Summary) GetWrong() bool {
+func (x *Summary) GetDiverged() bool {
 	if x != nil {
-		return x.Wrong
+		return x.Diverged
 	}
 	return false
 }
@@ -2806,7 +2806,7 @@ func (x *Compare) GetDigests() []uint64 {
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for the digests alone.
-	Glance bool `protobuf:"varint,1,opt,name=glance,proto3" json:"glance,omitempty"`
+	DigestsOnly bool `protobuf:"varint,1,opt,name=digests_only,json=digestsOnly,proto3" json:"digests_only,omitempty"`
 	// Peers whose digests were the same at a glance, and need no comparison.
 	Alike         []string `protobuf:"bytes,2,rep,name=alike,proto3" json:"alike,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2843,9 +2843,9 @@ func (*Survey) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
 }
 
-func (x *Survey) GetGlance() bool {
+func (x *Survey) GetDigestsOnly() bool {
 	if x != nil {
-		return x.Glance
+		return x.DigestsOnly
 	}
 	return false
 }
@@ -3047,7 +3047,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xb9\x0e\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xc9\x0e\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -3071,8 +3071,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x04lead\x18\x13 \x01(\v2\x16.quorate.protocol.LeadH\x00R\x04lead\x125\n" +
 	"\aresolve\x18\x14 \x01(\v2\x19.quorate.protocol.ResolveH\x00R\aresolve\x125\n" +
 	"\aadvance\x18\x15 \x01(\v2\x19.quorate.protocol.AdvanceH\x00R\aadvance\x122\n" +
-	"\x06fenced\x18\x16 \x01(\v2\x18.quorate.protocol.FencedH\x00R\x06fenced\x125\n" +
-	"\acanvass\x18\x17 \x01(\v2\x19.quorate.protocol.CanvassH\x00R\acanvass\x12/\n" +
+	"\x06fenced\x18\x16 \x01(\v2\x18.quorate.protocol.FencedH\x00R\x06fenced\x126\n" +
+	"\bpre_vote\x18\x17 \x01(\v2\x19.quorate.protocol.PreVoteH\x00R\apreVote\x12/\n" +
 	"\x05claim\x18\x18 \x01(\v2\x17.quorate.protocol.ClaimH\x00R\x05claim\x122\n" +
 	"\x06settle\x18\x19 \x01(\v2\x18.quorate.protocol.SettleH\x00R\x06settle\x125\n" +
 	"\asettled\x18\x1a \x01(\v2\x19.quorate.protocol.SettledH\x00R\asettled\x125\n" +
@@ -3083,8 +3083,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x04pull\x18\x1f \x01(\v2\x16.quorate.protocol.PullH\x00R\x04pull\x122\n" +
 	"\x06pulled\x18  \x01(\v2\x18.quorate.protocol.PulledH\x00R\x06pulled\x125\n" +
 	"\acompare\x18! \x01(\v2\x19.quorate.protocol.CompareH\x00R\acompare\x122\n" +
-	"\x06recall\x18\" \x01(\v2\x18.quorate.protocol.RecallH\x00R\x06recall\x12,\n" +
-	"\x04mark\x18# \x01(\v2\x16.quorate.protocol.MarkH\x00R\x04mark\x12/\n" +
+	"\x06recall\x18\" \x01(\v2\x18.quorate.protocol.RecallH\x00R\x06recall\x12;\n" +
+	"\twatermark\x18# \x01(\v2\x1b.quorate.protocol.WatermarkH\x00R\twatermark\x12/\n" +
 	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relay\x122\n" +
 	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
 	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyedB\x06\n" +
@@ -3093,31 +3093,31 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
 	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\x06\n" +
-	"\x04Done\"h\n" +
+	"\x04Done\"p\n" +
 	"\x05Probe\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x10\n" +
-	"\x03min\x18\x02 \x01(\x04R\x03min\x12,\n" +
-	"\x05rider\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\x05rider\"\x8d\x01\n" +
+	"\x03min\x18\x02 \x01(\x04R\x03min\x124\n" +
+	"\tpiggyback\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\tpiggyback\"\x8d\x01\n" +
 	"\bStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\brecorded\x18\x02 \x01(\bR\brecorded\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x123\n" +
-	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\"i\n" +
+	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\"g\n" +
 	"\x06Submit\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
-	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1f\n" +
-	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"Y\n" +
+	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"Y\n" +
 	"\x06Result\x123\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8f\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9c\x01\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12.\n" +
 	"\x06pushes\x18\x03 \x03(\v2\x16.quorate.protocol.PushR\x06pushes\x12\x14\n" +
-	"\x05packs\x18\x04 \x03(\fR\x05packs\x12\x16\n" +
-	"\x06lender\x18\x05 \x01(\tR\x06lender\"I\n" +
+	"\x05packs\x18\x04 \x03(\fR\x05packs\x12#\n" +
+	"\robject_source\x18\x05 \x01(\tR\fobjectSource\"I\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12-\n" +
 	"\x05votes\x18\x02 \x03(\v2\x17.quorate.protocol.VotedR\x05votes\"M\n" +
@@ -3179,7 +3179,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"$\n" +
 	"\x06Fenced\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\t\n" +
-	"\aCanvass\"9\n" +
+	"\aPreVote\"9\n" +
 	"\x05Claim\x120\n" +
 	"\x06config\x18\x01 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\b\n" +
 	"\x06Settle\"H\n" +
@@ -3188,13 +3188,13 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\fR\x05packs\"%\n" +
 	"\aDissent\x12\x1a\n" +
 	"\boutvoted\x18\x01 \x01(\bR\boutvoted\"\x06\n" +
-	"\x04List\"{\n" +
+	"\x04List\"\x81\x01\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
-	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x14\n" +
-	"\x05wrong\x18\x05 \x01(\bR\x05wrong\"Q\n" +
+	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x1a\n" +
+	"\bdiverged\x18\x05 \x01(\bR\bdiverged\"Q\n" +
 	"\x06Listed\x12/\n" +
 	"\x05repos\x18\x01 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\"4\n" +
@@ -3210,9 +3210,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\";\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"6\n" +
-	"\x06Survey\x12\x16\n" +
-	"\x06glance\x18\x01 \x01(\bR\x06glance\x12\x14\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"A\n" +
+	"\x06Survey\x12!\n" +
+	"\fdigests_only\x18\x01 \x01(\bR\vdigestsOnly\x12\x14\n" +
 	"\x05alike\x18\x02 \x03(\tR\x05alike\"\xe7\x01\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
@@ -3293,7 +3293,7 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Resolve)(nil),       // 23: quorate.protocol.Resolve
 	(*Advance)(nil),       // 24: quorate.protocol.Advance
 	(*Fenced)(nil),        // 25: quorate.protocol.Fenced
-	(*Canvass)(nil),       // 26: quorate.protocol.Canvass
+	(*PreVote)(nil),       // 26: quorate.protocol.PreVote
 	(*Claim)(nil),         // 27: quorate.protocol.Claim
 	(*Settle)(nil),        // 28: quorate.protocol.Settle
 	(*Settled)(nil),       // 29: quorate.protocol.Settled
@@ -3311,7 +3311,7 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Relay)(nil),         // 41: quorate.protocol.Relay
 	nil,                   // 42: quorate.protocol.Surveyed.DigestsEntry
 	(*Epoch)(nil),         // 43: quorate.protocol.Epoch
-	(*Mark)(nil),          // 44: quorate.protocol.Mark
+	(*Watermark)(nil),     // 44: quorate.protocol.Watermark
 	(*Config)(nil),        // 45: quorate.protocol.Config
 	(*Push)(nil),          // 46: quorate.protocol.Push
 	(*Outcome)(nil),       // 47: quorate.protocol.Outcome
@@ -3341,7 +3341,7 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	23, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
 	24, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
 	25, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
-	26, // 19: quorate.protocol.Message.canvass:type_name -> quorate.protocol.Canvass
+	26, // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
 	27, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
 	28, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
 	29, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
@@ -3353,13 +3353,13 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	36, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
 	37, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
 	40, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	44, // 31: quorate.protocol.Message.mark:type_name -> quorate.protocol.Mark
+	44, // 31: quorate.protocol.Message.watermark:type_name -> quorate.protocol.Watermark
 	41, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
 	38, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
 	39, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	1,  // 35: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
 	45, // 36: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14, // 37: quorate.protocol.Probe.rider:type_name -> quorate.protocol.Read
+	14, // 37: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
 	21, // 38: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
 	46, // 39: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
 	47, // 40: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
@@ -3418,7 +3418,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Resolve)(nil),
 		(*Message_Advance)(nil),
 		(*Message_Fenced)(nil),
-		(*Message_Canvass)(nil),
+		(*Message_PreVote)(nil),
 		(*Message_Claim)(nil),
 		(*Message_Settle)(nil),
 		(*Message_Settled)(nil),
@@ -3430,7 +3430,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Pulled)(nil),
 		(*Message_Compare)(nil),
 		(*Message_Recall)(nil),
-		(*Message_Mark)(nil),
+		(*Message_Watermark)(nil),
 		(*Message_Relay)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Surveyed)(nil),

@@ -189,12 +189,12 @@ func (m *Message_Fenced) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_Canvass) CloneVT() isMessage_Body {
+func (m *Message_PreVote) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_Canvass)(nil)
+		return (*Message_PreVote)(nil)
 	}
-	r := new(Message_Canvass)
-	r.Canvass = m.Canvass.CloneVT()
+	r := new(Message_PreVote)
+	r.PreVote = m.PreVote.CloneVT()
 	return r
 }
 
@@ -297,12 +297,12 @@ func (m *Message_Recall) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_Mark) CloneVT() isMessage_Body {
+func (m *Message_Watermark) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_Mark)(nil)
+		return (*Message_Watermark)(nil)
 	}
-	r := new(Message_Mark)
-	r.Mark = m.Mark.CloneVT()
+	r := new(Message_Watermark)
+	r.Watermark = m.Watermark.CloneVT()
 	return r
 }
 
@@ -375,7 +375,7 @@ func (m *Probe) CloneVT() *Probe {
 	r := new(Probe)
 	r.MapVersion = m.MapVersion
 	r.Min = m.Min
-	r.Rider = m.Rider.CloneVT()
+	r.Piggyback = m.Piggyback.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -413,7 +413,7 @@ func (m *Submit) CloneVT() *Submit {
 	}
 	r := new(Submit)
 	r.Push = m.Push.CloneVT()
-	r.PatienceMs = m.PatienceMs
+	r.TimeoutMs = m.TimeoutMs
 	if rhs := m.Pack; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -454,7 +454,7 @@ func (m *Run) CloneVT() *Run {
 	}
 	r := new(Run)
 	r.Position = m.Position
-	r.Lender = m.Lender
+	r.ObjectSource = m.ObjectSource
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -919,11 +919,11 @@ func (m *Fenced) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Canvass) CloneVT() *Canvass {
+func (m *PreVote) CloneVT() *PreVote {
 	if m == nil {
-		return (*Canvass)(nil)
+		return (*PreVote)(nil)
 	}
-	r := new(Canvass)
+	r := new(PreVote)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -931,7 +931,7 @@ func (m *Canvass) CloneVT() *Canvass {
 	return r
 }
 
-func (m *Canvass) CloneMessageVT() proto.Message {
+func (m *PreVote) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1035,7 +1035,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.Repo = m.Repo
 	r.Position = m.Position
 	r.Recorded = m.Recorded
-	r.Wrong = m.Wrong
+	r.Diverged = m.Diverged
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1172,7 +1172,7 @@ func (m *Survey) CloneVT() *Survey {
 		return (*Survey)(nil)
 	}
 	r := new(Survey)
-	r.Glance = m.Glance
+	r.DigestsOnly = m.DigestsOnly
 	if rhs := m.Alike; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1704,8 +1704,8 @@ func (this *Message_Fenced) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
-func (this *Message_Canvass) EqualVT(thatIface isMessage_Body) bool {
-	that, ok := thatIface.(*Message_Canvass)
+func (this *Message_PreVote) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_PreVote)
 	if !ok {
 		return false
 	}
@@ -1715,12 +1715,12 @@ func (this *Message_Canvass) EqualVT(thatIface isMessage_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Canvass, that.Canvass; p != q {
+	if p, q := this.PreVote, that.PreVote; p != q {
 		if p == nil {
-			p = &Canvass{}
+			p = &PreVote{}
 		}
 		if q == nil {
-			q = &Canvass{}
+			q = &PreVote{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2004,8 +2004,8 @@ func (this *Message_Recall) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
-func (this *Message_Mark) EqualVT(thatIface isMessage_Body) bool {
-	that, ok := thatIface.(*Message_Mark)
+func (this *Message_Watermark) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_Watermark)
 	if !ok {
 		return false
 	}
@@ -2015,12 +2015,12 @@ func (this *Message_Mark) EqualVT(thatIface isMessage_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Mark, that.Mark; p != q {
+	if p, q := this.Watermark, that.Watermark; p != q {
 		if p == nil {
-			p = &Mark{}
+			p = &Watermark{}
 		}
 		if q == nil {
-			q = &Mark{}
+			q = &Watermark{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2157,7 +2157,7 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.Min != that.Min {
 		return false
 	}
-	if !this.Rider.EqualVT(that.Rider) {
+	if !this.Piggyback.EqualVT(that.Piggyback) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2210,7 +2210,7 @@ func (this *Submit) EqualVT(that *Submit) bool {
 	if string(this.Pack) != string(that.Pack) {
 		return false
 	}
-	if this.PatienceMs != that.PatienceMs {
+	if this.TimeoutMs != that.TimeoutMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2283,7 +2283,7 @@ func (this *Run) EqualVT(that *Run) bool {
 			return false
 		}
 	}
-	if this.Lender != that.Lender {
+	if this.ObjectSource != that.ObjectSource {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2895,7 +2895,7 @@ func (this *Fenced) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Canvass) EqualVT(that *Canvass) bool {
+func (this *PreVote) EqualVT(that *PreVote) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -2904,8 +2904,8 @@ func (this *Canvass) EqualVT(that *Canvass) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Canvass) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Canvass)
+func (this *PreVote) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PreVote)
 	if !ok {
 		return false
 	}
@@ -3027,7 +3027,7 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.Recorded != that.Recorded {
 		return false
 	}
-	if this.Wrong != that.Wrong {
+	if this.Diverged != that.Diverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3199,7 +3199,7 @@ func (this *Survey) EqualVT(that *Survey) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Glance != that.Glance {
+	if this.DigestsOnly != that.DigestsOnly {
 		return false
 	}
 	if len(this.Alike) != len(that.Alike) {
@@ -3715,15 +3715,15 @@ func (m *Message_Fenced) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_Canvass) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_PreVote) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_Canvass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_PreVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Canvass != nil {
-		size, err := m.Canvass.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PreVote != nil {
+		size, err := m.PreVote.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3967,15 +3967,15 @@ func (m *Message_Recall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_Mark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_Watermark) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_Watermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Mark != nil {
-		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Watermark != nil {
+		size, err := m.Watermark.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4169,8 +4169,8 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Rider != nil {
-		size, err := m.Rider.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Piggyback != nil {
+		size, err := m.Piggyback.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4290,8 +4290,8 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PatienceMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
+	if m.TimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -4393,10 +4393,10 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Lender) > 0 {
-		i -= len(m.Lender)
-		copy(dAtA[i:], m.Lender)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lender)))
+	if len(m.ObjectSource) > 0 {
+		i -= len(m.ObjectSource)
+		copy(dAtA[i:], m.ObjectSource)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ObjectSource)))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -5397,7 +5397,7 @@ func (m *Fenced) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Canvass) MarshalVT() (dAtA []byte, err error) {
+func (m *PreVote) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -5410,12 +5410,12 @@ func (m *Canvass) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Canvass) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PreVote) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Canvass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PreVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5664,9 +5664,9 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Wrong {
+	if m.Diverged {
 		i--
-		if m.Wrong {
+		if m.Diverged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6015,9 +6015,9 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.Glance {
+	if m.DigestsOnly {
 		i--
-		if m.Glance {
+		if m.DigestsOnly {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6430,14 +6430,14 @@ func (m *Message_Fenced) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Message_Canvass) SizeVT() (n int) {
+func (m *Message_PreVote) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Canvass != nil {
-		l = m.Canvass.SizeVT()
+	if m.PreVote != nil {
+		l = m.PreVote.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6574,14 +6574,14 @@ func (m *Message_Recall) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Message_Mark) SizeVT() (n int) {
+func (m *Message_Watermark) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Mark != nil {
-		l = m.Mark.SizeVT()
+	if m.Watermark != nil {
+		l = m.Watermark.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6665,8 +6665,8 @@ func (m *Probe) SizeVT() (n int) {
 	if m.Min != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Min))
 	}
-	if m.Rider != nil {
-		l = m.Rider.SizeVT()
+	if m.Piggyback != nil {
+		l = m.Piggyback.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6710,8 +6710,8 @@ func (m *Submit) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.PatienceMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
+	if m.TimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6759,7 +6759,7 @@ func (m *Run) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.Lender)
+	l = len(m.ObjectSource)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7151,7 +7151,7 @@ func (m *Fenced) SizeVT() (n int) {
 	return n
 }
 
-func (m *Canvass) SizeVT() (n int) {
+func (m *PreVote) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -7248,7 +7248,7 @@ func (m *Summary) SizeVT() (n int) {
 	if m.Recorded {
 		n += 2
 	}
-	if m.Wrong {
+	if m.Diverged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7357,7 +7357,7 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Glance {
+	if m.DigestsOnly {
 		n += 2
 	}
 	if len(m.Alike) > 0 {
@@ -8262,7 +8262,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 23:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Canvass", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreVote", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8289,16 +8289,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_Canvass); ok {
-				if err := oneof.Canvass.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_PreVote); ok {
+				if err := oneof.PreVote.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Canvass{}
+				v := &PreVote{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_Canvass{Canvass: v}
+				m.Body = &Message_PreVote{PreVote: v}
 			}
 			iNdEx = postIndex
 		case 24:
@@ -8754,7 +8754,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 35:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8781,16 +8781,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_Mark); ok {
-				if err := oneof.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_Watermark); ok {
+				if err := oneof.Watermark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Mark{}
+				v := &Watermark{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_Mark{Mark: v}
+				m.Body = &Message_Watermark{Watermark: v}
 			}
 			iNdEx = postIndex
 		case 36:
@@ -9196,7 +9196,7 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rider", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Piggyback", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9223,10 +9223,10 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Rider == nil {
-				m.Rider = &Read{}
+			if m.Piggyback == nil {
+				m.Piggyback = &Read{}
 			}
-			if err := m.Rider.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Piggyback.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9499,9 +9499,9 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
 			}
-			m.PatienceMs = 0
+			m.TimeoutMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9511,7 +9511,7 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PatienceMs |= uint32(b&0x7F) << shift
+				m.TimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9794,7 +9794,7 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lender", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectSource", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -9822,7 +9822,7 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Lender = string(dAtA[iNdEx:postIndex])
+			m.ObjectSource = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11950,7 +11950,7 @@ func (m *Fenced) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Canvass) UnmarshalVT(dAtA []byte) error {
+func (m *PreVote) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11973,10 +11973,10 @@ func (m *Canvass) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Canvass: wiretype end group for non-group")
+			return fmt.Errorf("proto: PreVote: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Canvass: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PreVote: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -12516,7 +12516,7 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 			m.Recorded = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wrong", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12533,7 +12533,7 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Wrong = bool(v != 0)
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13221,7 +13221,7 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Glance", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DigestsOnly", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -13238,7 +13238,7 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Glance = bool(v != 0)
+			m.DigestsOnly = bool(v != 0)
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alike", wireType)

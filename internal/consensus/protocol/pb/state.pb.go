@@ -369,7 +369,7 @@ func (x *Config) GetLineage() uint64 {
 	return 0
 }
 
-// Epoch names one coordinator's reign over a group. Ordered field by field.
+// Epoch names one coordinator's term over a group. Ordered field by field.
 type Epoch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -439,8 +439,8 @@ func (x *Epoch) GetNonce() uint64 {
 	return 0
 }
 
-// Mark says how far a disk has come. Neither count ever falls on a sound disk.
-type Mark struct {
+// Watermark says how far a disk has come. Neither count ever falls on a sound disk.
+type Watermark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Disk          uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	Starts        uint64                 `protobuf:"varint,2,opt,name=starts,proto3" json:"starts,omitempty"`
@@ -449,20 +449,20 @@ type Mark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mark) Reset() {
-	*x = Mark{}
+func (x *Watermark) Reset() {
+	*x = Watermark{}
 	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mark) String() string {
+func (x *Watermark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mark) ProtoMessage() {}
+func (*Watermark) ProtoMessage() {}
 
-func (x *Mark) ProtoReflect() protoreflect.Message {
+func (x *Watermark) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -474,26 +474,26 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Mark) GetDisk() uint64 {
+func (x *Watermark) GetDisk() uint64 {
 	if x != nil {
 		return x.Disk
 	}
 	return 0
 }
 
-func (x *Mark) GetStarts() uint64 {
+func (x *Watermark) GetStarts() uint64 {
 	if x != nil {
 		return x.Starts
 	}
 	return 0
 }
 
-func (x *Mark) GetWrites() uint64 {
+func (x *Watermark) GetWrites() uint64 {
 	if x != nil {
 		return x.Writes
 	}
@@ -722,8 +722,8 @@ type Meta struct {
 	// Zero for a name never used.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Names the set of references and objects in use. When it changes, the new
-	// shelf starts empty and the old one is destroyed. Zero holds nothing.
-	Shelf uint64 `protobuf:"varint,2,opt,name=shelf,proto3" json:"shelf,omitempty"`
+	// storage id starts empty and the old one is destroyed. Zero holds nothing.
+	StorageId uint64 `protobuf:"varint,2,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
 	// Nonzero in a tombstone.
 	DeletedMs int64        `protobuf:"varint,3,opt,name=deleted_ms,json=deletedMs,proto3" json:"deleted_ms,omitempty"`
 	Format    ObjectFormat `protobuf:"varint,4,opt,name=format,proto3,enum=quorate.protocol.ObjectFormat" json:"format,omitempty"`
@@ -775,9 +775,9 @@ func (x *Meta) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *Meta) GetShelf() uint64 {
+func (x *Meta) GetStorageId() uint64 {
 	if x != nil {
-		return x.Shelf
+		return x.StorageId
 	}
 	return 0
 }
@@ -1630,7 +1630,7 @@ type Row struct {
 	// If set, for state.position+1.
 	Recorded *Recorded `protobuf:"bytes,2,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// The replica was outvoted or found damaged, and awaits a snapshot.
-	Wrong         bool `protobuf:"varint,3,opt,name=wrong,proto3" json:"wrong,omitempty"`
+	Diverged      bool `protobuf:"varint,3,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,9 +1679,9 @@ func (x *Row) GetRecorded() *Recorded {
 	return nil
 }
 
-func (x *Row) GetWrong() bool {
+func (x *Row) GetDiverged() bool {
 	if x != nil {
-		return x.Wrong
+		return x.Diverged
 	}
 	return false
 }
@@ -1767,8 +1767,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"J\n" +
-	"\x04Mark\x12\x12\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"O\n" +
+	"\tWatermark\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06starts\x18\x02 \x01(\x04R\x06starts\x12\x16\n" +
 	"\x06writes\x18\x03 \x01(\x04R\x06writes\"x\n" +
@@ -1789,12 +1789,13 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12:\n" +
 	"\vpre_receive\x18\x06 \x01(\v2\x19.quorate.protocol.WebhookR\n" +
 	"preReceive\x12<\n" +
-	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\"\x9a\x02\n" +
+	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\"\xa3\x02\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
-	"\x05shelf\x18\x02 \x01(\x04R\x05shelf\x12\x1d\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x02 \x01(\x04R\tstorageId\x12\x1d\n" +
 	"\n" +
 	"deleted_ms\x18\x03 \x01(\x03R\tdeletedMs\x126\n" +
 	"\x06format\x18\x04 \x01(\x0e2\x1e.quorate.protocol.ObjectFormatR\x06format\x12\x12\n" +
@@ -1867,11 +1868,11 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x06pushes\x18\x06 \x03(\v2\x17.quorate.protocol.VotedR\x06pushes\"h\n" +
 	"\bRecorded\x12-\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\x12-\n" +
-	"\x05entry\x18\x02 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\"\x82\x01\n" +
+	"\x05entry\x18\x02 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\"\x88\x01\n" +
 	"\x03Row\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x126\n" +
-	"\brecorded\x18\x02 \x01(\v2\x1a.quorate.protocol.RecordedR\brecorded\x12\x14\n" +
-	"\x05wrong\x18\x03 \x01(\bR\x05wrong\"\x97\x01\n" +
+	"\brecorded\x18\x02 \x01(\v2\x1a.quorate.protocol.RecordedR\brecorded\x12\x1a\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\x97\x01\n" +
 	"\bSnapshot\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12)\n" +
 	"\x04refs\x18\x02 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x121\n" +
@@ -1932,7 +1933,7 @@ var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(*Member)(nil),     // 3: quorate.protocol.Member
 	(*Config)(nil),     // 4: quorate.protocol.Config
 	(*Epoch)(nil),      // 5: quorate.protocol.Epoch
-	(*Mark)(nil),       // 6: quorate.protocol.Mark
+	(*Watermark)(nil),  // 6: quorate.protocol.Watermark
 	(*Protection)(nil), // 7: quorate.protocol.Protection
 	(*Webhook)(nil),    // 8: quorate.protocol.Webhook
 	(*Settings)(nil),   // 9: quorate.protocol.Settings

@@ -90,11 +90,11 @@ func (m *Epoch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Mark) CloneVT() *Mark {
+func (m *Watermark) CloneVT() *Watermark {
 	if m == nil {
-		return (*Mark)(nil)
+		return (*Watermark)(nil)
 	}
-	r := new(Mark)
+	r := new(Watermark)
 	r.Disk = m.Disk
 	r.Starts = m.Starts
 	r.Writes = m.Writes
@@ -105,7 +105,7 @@ func (m *Mark) CloneVT() *Mark {
 	return r
 }
 
-func (m *Mark) CloneMessageVT() proto.Message {
+func (m *Watermark) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -190,7 +190,7 @@ func (m *Meta) CloneVT() *Meta {
 	}
 	r := new(Meta)
 	r.Generation = m.Generation
-	r.Shelf = m.Shelf
+	r.StorageId = m.StorageId
 	r.DeletedMs = m.DeletedMs
 	r.Format = m.Format
 	r.Head = m.Head
@@ -503,7 +503,7 @@ func (m *Row) CloneVT() *Row {
 	r := new(Row)
 	r.State = m.State.CloneVT()
 	r.Recorded = m.Recorded.CloneVT()
-	r.Wrong = m.Wrong
+	r.Diverged = m.Diverged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -655,7 +655,7 @@ func (this *Epoch) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Mark) EqualVT(that *Mark) bool {
+func (this *Watermark) EqualVT(that *Watermark) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -673,8 +673,8 @@ func (this *Mark) EqualVT(that *Mark) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Mark) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Mark)
+func (this *Watermark) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Watermark)
 	if !ok {
 		return false
 	}
@@ -802,7 +802,7 @@ func (this *Meta) EqualVT(that *Meta) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
-	if this.Shelf != that.Shelf {
+	if this.StorageId != that.StorageId {
 		return false
 	}
 	if this.DeletedMs != that.DeletedMs {
@@ -1217,7 +1217,7 @@ func (this *Row) EqualVT(that *Row) bool {
 	if !this.Recorded.EqualVT(that.Recorded) {
 		return false
 	}
-	if this.Wrong != that.Wrong {
+	if this.Diverged != that.Diverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1455,7 +1455,7 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Mark) MarshalVT() (dAtA []byte, err error) {
+func (m *Watermark) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1468,12 +1468,12 @@ func (m *Mark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Mark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Watermark) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Watermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1790,8 +1790,8 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Shelf != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shelf))
+	if m.StorageId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageId))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2554,9 +2554,9 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Wrong {
+	if m.Diverged {
 		i--
-		if m.Wrong {
+		if m.Diverged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2725,7 +2725,7 @@ func (m *Epoch) SizeVT() (n int) {
 	return n
 }
 
-func (m *Mark) SizeVT() (n int) {
+func (m *Watermark) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2836,8 +2836,8 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
-	if m.Shelf != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shelf))
+	if m.StorageId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageId))
 	}
 	if m.DeletedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedMs))
@@ -3176,7 +3176,7 @@ func (m *Row) SizeVT() (n int) {
 		l = m.Recorded.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Wrong {
+	if m.Diverged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3627,7 +3627,7 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Mark) UnmarshalVT(dAtA []byte) error {
+func (m *Watermark) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3650,10 +3650,10 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Mark: wiretype end group for non-group")
+			return fmt.Errorf("proto: Watermark: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Watermark: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4304,9 +4304,9 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shelf", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
-			m.Shelf = 0
+			m.StorageId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4316,7 +4316,7 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shelf |= uint64(b&0x7F) << shift
+				m.StorageId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6626,7 +6626,7 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wrong", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6643,7 +6643,7 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Wrong = bool(v != 0)
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

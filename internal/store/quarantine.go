@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// asideDisk stands for a repository in the name of a whole disk that was set aside.
-	asideDisk = "disk"
+	// quarantinedDisk stands for a repository in the name of a whole disk that was set aside.
+	quarantinedDisk = "disk"
 	// descriptionFile has the name of a repository that was set aside.
 	descriptionFile = "description"
 )
 
-// SetAside moves the contents of a closed store to a subfolder, which leaves an empty disk.
-func SetAside(dir string) error {
-	to := asidePath(dir, asideDisk)
+// Quarantine moves the contents of a closed store to a subfolder, which leaves an empty disk.
+func Quarantine(dir string) error {
+	to := quarantinePath(dir, quarantinedDisk)
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
@@ -36,25 +36,27 @@ func SetAside(dir string) error {
 	return errors.Join(syncPath(to), syncPath(filepath.Dir(to)), syncPath(dir))
 }
 
-// asidePath returns a new name under which to set something aside.
-func asidePath(dir, what string) string {
-	return filepath.Join(dir, asideDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+uniqueName()[:6])
+// quarantinePath returns a new name under which to set something aside.
+func quarantinePath(dir, what string) string {
+	return filepath.Join(dir, quarantineDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+uniqueName()[:6])
 }
 
-func isAsideDisk(child fs.DirEntry) bool { return strings.HasPrefix(child.Name(), asideDisk+"-") }
+func isQuarantinedDisk(child fs.DirEntry) bool {
+	return strings.HasPrefix(child.Name(), quarantinedDisk+"-")
+}
 
-// mayHaveAside reports whether a copy of a repository may be among what was set aside.
-func (s *Store) mayHaveAside(repo string) bool {
-	asides, err := os.ReadDir(s.path(asideDir))
+// mayHaveQuarantined reports whether a copy of a repository may be among what was set aside.
+func (s *Store) mayHaveQuarantined(repo string) bool {
+	asides, err := os.ReadDir(s.path(quarantineDir))
 	return err != nil || slices.ContainsFunc(asides, func(child fs.DirEntry) bool {
-		return isAsideDisk(child) || strings.HasPrefix(child.Name(), fileName(repo))
+		return isQuarantinedDisk(child) || strings.HasPrefix(child.Name(), fileName(repo))
 	})
 }
 
-// SetAsideDamaged checks the published shelf's objects and, unless they are
+// QuarantineDamaged checks the published storage id's objects and, unless they are
 // sound, sets them all aside so that a fresh copy can replace them. The
-// replica is then wrong.
-func (s *Store) SetAsideDamaged(ctx context.Context, repo string) error {
+// replica is then diverged.
+func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 	v, err := s.Read(repo)
 	if err != nil {
 		return err
@@ -70,14 +72,14 @@ func (s *Store) SetAsideDamaged(ctx context.Context, repo string) error {
 	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
 	return s.update(repo, durably, func(c *change) error {
 		c.dropObjects(0)
-		c.markWrong()
-		return s.setAside(c.r, c.was)
+		c.markDiverged()
+		return s.quarantine(c.r, c.was)
 	})
 }
 
-// setAside keeps what can be read of a head for the operator, as a bare repository.
-func (s *Store) setAside(r *repo, h *head) error {
-	dir := asidePath(s.path(), fileName(r.name))
+// quarantine keeps what can be read of a head for the operator, as a bare repository.
+func (s *Store) quarantine(r *repo, h *head) error {
+	dir := quarantinePath(s.path(), fileName(r.name))
 	err := (&View{s: s, r: r, h: h}).layOut(dir, os.Link)
 	if errors.Is(err, git.ErrDamaged) {
 		err = nil
@@ -92,10 +94,10 @@ func (s *Store) setAside(r *repo, h *head) error {
 	return nil
 }
 
-// expireAside deletes the repositories that were set aside before a time. Whole disks are the operator's to delete.
-func (s *Store) expireAside(before time.Time) error {
-	return removeIn(s.path(asideDir), func(child fs.DirEntry) bool {
+// expireQuarantine deletes the repositories that were set aside before a time. Whole disks are the operator's to delete.
+func (s *Store) expireQuarantine(before time.Time) error {
+	return removeIn(s.path(quarantineDir), func(child fs.DirEntry) bool {
 		info, err := child.Info()
-		return err == nil && !isAsideDisk(child) && info.ModTime().Before(before)
+		return err == nil && !isQuarantinedDisk(child) && info.ModTime().Before(before)
 	})
 }

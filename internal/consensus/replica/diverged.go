@@ -10,14 +10,14 @@ import (
 // recheckGap spaces a replica's checks of itself while a vote stays split.
 const recheckGap = time.Second
 
-// markWrong takes the replica out of votes and reads until it has a snapshot.
-func (p *repo) markWrong(reason string) {
-	if p.row == nil || p.row.Wrong || p.place == nil {
+// markDiverged takes the replica out of votes and reads until it has a snapshot.
+func (p *repo) markDiverged(reason string) {
+	if p.row == nil || p.row.Diverged || p.place == nil {
 		return
 	}
-	wrong.Inc()
+	diverged.Inc()
 	p.Log.Warn("replica is wrong", "repo", p.name, "position", p.published(), "reason", reason)
-	p.row = &pb.Row{State: p.row.State, Recorded: p.row.Recorded, Wrong: true}
+	p.row = &pb.Row{State: p.row.State, Recorded: p.row.Recorded, Diverged: true}
 	p.unflagged = true
 	for _, n := range p.runs {
 		p.dropRun(n)
@@ -27,7 +27,7 @@ func (p *repo) markWrong(reason string) {
 }
 
 func (p *repo) flag() {
-	p.exclusively(func() error { return p.Store.MarkWrong(p.name) }, func(err error) {
+	p.exclusively(func() error { return p.Store.MarkDiverged(p.name) }, func(err error) {
 		if p.unflagged = err != nil; err != nil {
 			p.failed("flag", p.name, err)
 			p.pause(failurePause)
@@ -42,7 +42,7 @@ func (p *repo) dissent(d *pb.Dissent) {
 		return
 	}
 	if d.Outvoted {
-		p.markWrong("outvoted")
+		p.markDiverged("outvoted")
 		return
 	}
 	if now := p.Env.Now(); now.Sub(p.checkedAt) >= recheckGap {
@@ -61,7 +61,7 @@ func (p *repo) dissent(d *pb.Dissent) {
 	}
 }
 
-// Suspect marks a repository wrong, as something outside the replica found it damaged.
+// Suspect marks a repository diverged, as something outside the replica found it damaged.
 func (r *Replica) Suspect(name string) {
 	r.repo(name).receive(request{Message: &pb.Message{
 		Repo: name, Body: &pb.Message_Dissent{Dissent: &pb.Dissent{Outvoted: true}},

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// claimPatience covers an fsync on a struggling majority.
-	claimPatience = 3 * time.Second
+	// claimTimeout covers an fsync on a struggling majority.
+	claimTimeout = 3 * time.Second
 	// steadyFor is how long a group's home must be up before it is given the group back.
 	steadyFor = 5 * time.Second
 	// handoverGap spaces the offers to a home that does not take the group.
@@ -20,9 +20,9 @@ const (
 	maxAskers = 256
 )
 
-// reign is this node's coordination of one group in one epoch, from the
-// canvass before its claim until it ends. Nothing of it carries into the next.
-type reign struct {
+// term is this node's coordination of one group in one epoch, from the
+// pre-vote before its claim until it ends. Nothing of it carries into the next.
+type term struct {
 	*Coordinator
 	config *pb.Config
 	nodes  []string
@@ -30,7 +30,7 @@ type reign struct {
 	// leading is set once a majority has promised epoch.
 	leading bool
 	ended   bool
-	// successor is the epoch that ended the reign, if it is known.
+	// successor is the epoch that ended the term, if it is known.
 	successor *pb.Epoch
 	askers    []request
 	repos     map[string]*repo
@@ -42,8 +42,8 @@ type reign struct {
 	move       moveState
 }
 
-// leading returns the reign in which the node may serve req, or refuses it.
-func (c *Coordinator) leading(req request, known *pb.Epoch) *reign {
+// leading returns the term in which the node may serve req, or refuses it.
+func (c *Coordinator) leading(req request, known *pb.Epoch) *term {
 	g := c.current(req.Group, known)
 	if g == nil || !g.leading {
 		c.refuse(req, pb.Why_NOT_COORDINATOR, "")
@@ -52,9 +52,9 @@ func (c *Coordinator) leading(req request, known *pb.Epoch) *reign {
 	return g
 }
 
-// current returns the group's reign, unless known shows that it is over.
-func (c *Coordinator) current(group uint32, known *pb.Epoch) *reign {
-	g := c.reigns[group]
+// current returns the group's term, unless known shows that it is over.
+func (c *Coordinator) current(group uint32, known *pb.Epoch) *term {
+	g := c.terms[group]
 	if g == nil {
 		return nil
 	}
@@ -86,7 +86,7 @@ func (c *Coordinator) lead(req request) {
 			g.handoverAt = c.Env.Now().Add(handoverGap) // The home may be the one that stepped aside.
 			g.claim(req.Epoch)
 		} else {
-			g.canvass(req.Epoch)
+			g.preVote(req.Epoch)
 		}
 	case g.leading:
 		c.answer(req, g.epoch, protocol.Yes)
@@ -104,20 +104,20 @@ func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch) {
 	}
 }
 
-func (c *Coordinator) begin(config *pb.Config) *reign {
-	g := &reign{
+func (c *Coordinator) begin(config *pb.Config) *term {
+	g := &term{
 		Coordinator: c, config: config, nodes: protocol.NodesOf(config),
 		epoch: &pb.Epoch{Version: config.Version, Node: c.Self},
 	}
-	c.reigns[config.Group] = g
+	c.terms[config.Group] = g
 	return g
 }
 
-// canvass claims the group only if a majority no longer hears its
+// pre-vote claims the group only if a majority no longer hears its
 // coordinator, so that a node with bad links cannot keep deposing a good one.
-func (g *reign) canvass(highest *pb.Epoch) {
+func (g *term) preVote(highest *pb.Epoch) {
 	var willing, loyal []protocol.Peer
-	p := g.reignPoll(&pb.Message_Canvass{Canvass: &pb.Canvass{}})
+	p := g.termPoll(&pb.Message_PreVote{PreVote: &pb.PreVote{}})
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		loyal = slices.DeleteFunc(loyal, func(earlier protocol.Peer) bool { return earlier == from })
 		// Loyalty to any epoch but the highest is void, or two failed claims could block each other for ever.
@@ -156,9 +156,9 @@ func (g *reign) canvass(highest *pb.Epoch) {
 	g.open(p)
 }
 
-func (g *reign) claim(highest *pb.Epoch) {
+func (g *term) claim(highest *pb.Epoch) {
 	g.epoch = &pb.Epoch{Version: g.config.Version, Round: highest.GetRound() + 1, Node: g.Self, Nonce: g.Env.Random()}
-	g.gather(g.reignPoll(&pb.Message_Claim{Claim: &pb.Claim{Config: g.config}}), func(yes []protocol.Peer) bool { return protocol.IsQuorum(g.config, yes) }, func() {
+	g.gather(g.termPoll(&pb.Message_Claim{Claim: &pb.Claim{Config: g.config}}), func(yes []protocol.Peer) bool { return protocol.IsQuorum(g.config, yes) }, func() {
 		claims.Inc()
 		g.leading = true
 		for _, req := range g.askers {
@@ -171,17 +171,17 @@ func (g *reign) claim(highest *pb.Epoch) {
 	})
 }
 
-// reignPoll returns a poll without which the reign cannot go on.
-func (g *reign) reignPoll(body protocol.Body) *poll {
+// termPoll returns a poll without which the term cannot go on.
+func (g *term) termPoll(body protocol.Body) *poll {
 	return &poll{
-		question: always(body), deadline: g.Env.Now().Add(claimPatience),
+		question: always(body), deadline: g.Env.Now().Add(claimTimeout),
 		expired: func() { g.end(pb.Why_NO_QUORUM) },
 	}
 }
 
-// sound ends the reign if it has lost its majority or its configuration, and
+// sound ends the term if it has lost its majority or its configuration, and
 // reports whether it goes on.
-func (g *reign) sound() bool {
+func (g *term) sound() bool {
 	if !g.ended && g.current(g.config.Group, nil) != nil && !protocol.Reachable(g.config, g.Env) {
 		g.end(pb.Why_NO_QUORUM)
 	}
@@ -190,12 +190,12 @@ func (g *reign) sound() bool {
 
 // end gives up the epoch and answers everyone who waits. An entry in flight
 // is left for the next epoch to adopt or to kill.
-func (g *reign) end(why pb.Why) {
+func (g *term) end(why pb.Why) {
 	if g.ended {
 		return
 	}
 	g.ended = true
-	delete(g.reigns, g.config.Group)
+	delete(g.terms, g.config.Group)
 	for _, req := range g.askers {
 		g.answer(req, g.successor, protocol.Refuse(why, ""))
 	}
@@ -207,7 +207,7 @@ func (g *reign) end(why pb.Why) {
 
 // offerHome spreads coordination out again after a failover. It waits for a
 // quiet moment, but not for ever: a handover costs the pushes in flight a resolve.
-func (g *reign) offerHome() {
+func (g *term) offerHome() {
 	home := g.nodes[0]
 	if home == g.Self || protocol.IsJoint(g.config) {
 		return
@@ -228,7 +228,7 @@ func leadRequest(config *pb.Config, epoch *pb.Epoch, handover bool) *pb.Message 
 }
 
 // message returns a request to a replica.
-func (g *reign) message(repo string, body protocol.Body) *pb.Message {
+func (g *term) message(repo string, body protocol.Body) *pb.Message {
 	return &pb.Message{
 		To: pb.Role_REPLICA, From: pb.Role_COORDINATOR,
 		Group: g.config.Group, Repo: repo, Epoch: g.epoch, Body: body,
