@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/ssh"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -88,7 +88,7 @@ func createIsIdempotent(s *apiScenario) {
 	s.admin.Call("PUT "+fork, `{"default_branch": "trunk", "object_format": "sha256", "landing": true}`).Is(http.StatusCreated, "refs/heads/trunk")
 	s.admin.Call("PUT "+fork, "").Is(http.StatusOK, "refs/heads/trunk", "sha256")
 	s.admin.Call("GET "+fork+"/-/settings", "").Is(http.StatusOK, `"landing":true`)
-	repo := harness.Decode[api.Repo](s.admin.Call("GET "+fork, "").Is(http.StatusOK))
+	repo := harness.Decode[types.Repo](s.admin.Call("GET "+fork, "").Is(http.StatusOK))
 	require.Len(s, repo.Replicas, 3)
 	require.NotEmpty(s, repo.Coordinator)
 
@@ -100,7 +100,7 @@ func createIsIdempotent(s *apiScenario) {
 
 func deleteEndsAGeneration(s *apiScenario) {
 	first := s.admin.Call("GET "+s.path, "").Is(http.StatusOK)
-	tag, old := first.Header.Get("ETag"), harness.Decode[api.Repo](first)
+	tag, old := first.Header.Get("ETag"), harness.Decode[types.Repo](first)
 	s.admin.Call("DELETE "+s.path, "", "If-Match", "99").Is(http.StatusPreconditionFailed)
 	s.admin.Call("DELETE "+s.path, "", "If-Match", "0").Is(http.StatusPreconditionFailed)
 	s.admin.Call("POST "+s.path+"/-/undelete", "").Is(http.StatusConflict)
@@ -131,7 +131,7 @@ func purgeIsFinal(s *apiScenario) {
 func refsSwapAllOrNone(s *apiScenario) {
 	post := "POST " + s.path + "/-/refs"
 	lost := s.admin.Call(post, updates("refs/heads/new", zeroID, s.a, "refs/heads/main", s.a, s.a, "refs/heads/gone", s.a, zeroID)).Is(http.StatusConflict)
-	require.ElementsMatch(s, []api.Ref{{Ref: "refs/heads/main", ID: s.b}, {Ref: "refs/heads/gone", ID: zeroID}}, harness.Decode[api.Error](lost).Refs)
+	require.ElementsMatch(s, []types.Ref{{Ref: "refs/heads/main", ID: s.b}, {Ref: "refs/heads/gone", ID: zeroID}}, harness.Decode[types.Error](lost).Refs)
 	s.admin.Call(post, updates("refs/heads/main/sub", zeroID, s.a)).Is(http.StatusConflict)
 	s.admin.Call(post, updates("refs/heads/new", zeroID, strings.Repeat("1", 40))).Is(http.StatusUnprocessableEntity)
 	require.Equal(s, s.b+"\trefs/heads/main", s.work.Git("ls-remote", "--heads", "origin"))
@@ -159,7 +159,7 @@ func refsComeInPages(s *apiScenario) {
 	s.work.Git("push", "origin", "v1", "main:refs/heads/a", "main:refs/heads/b", "main:refs/heads/c")
 	var names []string
 	for after, more := "", true; more; more = after != "" {
-		page := harness.Decode[api.RefPage](s.admin.Call("GET "+s.path+"/-/refs?prefix=refs/heads/&limit=2&after="+after, "").Is(http.StatusOK))
+		page := harness.Decode[types.RefPage](s.admin.Call("GET "+s.path+"/-/refs?prefix=refs/heads/&limit=2&after="+after, "").Is(http.StatusOK))
 		require.Len(s, page.Refs, 2)
 		names, after = append(names, page.Refs[0].Ref, page.Refs[1].Ref), page.Next
 	}
@@ -168,8 +168,8 @@ func refsComeInPages(s *apiScenario) {
 
 	// Git's names need not be UTF-8.
 	s.work.Git("push", "origin", "main:refs/latin/\xe8", "main:refs/latin/\xe9")
-	next := harness.Decode[api.RefPage](s.admin.Call("GET "+s.path+"/-/refs?prefix=refs/latin/&limit=1", "")).Next
-	require.Len(s, harness.Decode[api.RefPage](s.admin.Call("GET "+s.path+"/-/refs?prefix=refs/latin/&after="+next, "")).Refs, 1)
+	next := harness.Decode[types.RefPage](s.admin.Call("GET "+s.path+"/-/refs?prefix=refs/latin/&limit=1", "")).Next
+	require.Len(s, harness.Decode[types.RefPage](s.admin.Call("GET "+s.path+"/-/refs?prefix=refs/latin/&after="+next, "")).Refs, 1)
 }
 
 func reposComeInPages(s *apiScenario) {
@@ -180,7 +180,7 @@ func reposComeInPages(s *apiScenario) {
 	reader := s.as("paged/*", auth.Read, "ada")
 	var names []string
 	for after, more := "", true; more; more = after != "" {
-		page := harness.Decode[api.RepoPage](reader.Call("GET repos?limit=2&after="+after, "").Is(http.StatusOK))
+		page := harness.Decode[types.RepoPage](reader.Call("GET repos?limit=2&after="+after, "").Is(http.StatusOK))
 		require.LessOrEqual(s, len(page.Repos), 2)
 		for _, repo := range page.Repos {
 			names = append(names, repo.Name)
@@ -199,7 +199,7 @@ func eventsMissNothing(s *apiScenario) {
 		ref := fmt.Sprint("refs/heads/b", i)
 		want = append(want, ref)
 		writers.Go(func() {
-			_, err := s.API.UpdateRefs(s.Context(), s.repo, "", api.Update{Ref: ref, New: &s.a})
+			_, err := s.API.UpdateRefs(s.Context(), s.repo, "", types.Update{Ref: ref, New: &s.a})
 			assert.NoError(s, err)
 		})
 	}
@@ -209,7 +209,7 @@ func eventsMissNothing(s *apiScenario) {
 	// This reader resumes from the last event that it saw.
 	var got []string
 	for after, more := uint64(0), true; more; {
-		page := harness.Decode[api.EventPage](s.admin.Call(fmt.Sprintf("GET %s/-/events?limit=1&after=%d", s.path, after), "").Is(http.StatusOK))
+		page := harness.Decode[types.EventPage](s.admin.Call(fmt.Sprintf("GET %s/-/events?limit=1&after=%d", s.path, after), "").Is(http.StatusOK))
 		for _, event := range page.Events {
 			require.Equal(s, "admin", event.Pusher)
 			got, after = append(got, event.Updates[0].Ref), event.Position
@@ -246,12 +246,12 @@ func concurrentRulesAllStay(s *apiScenario) {
 	var admins sync.WaitGroup
 	for i := range 10 {
 		admins.Go(func() {
-			_, err := s.API.Protect(s.Context(), s.repo, api.Protection{Pattern: fmt.Sprint("refs/heads/", i), NoDelete: true})
+			_, err := s.API.Protect(s.Context(), s.repo, types.Protection{Pattern: fmt.Sprint("refs/heads/", i), NoDelete: true})
 			assert.NoError(s, err)
 		})
 	}
 	admins.Wait()
-	require.Len(s, *harness.Decode[api.Settings](s.admin.Call("GET "+s.path+"/-/settings", "")).Protections, 10)
+	require.Len(s, *harness.Decode[types.Settings](s.admin.Call("GET "+s.path+"/-/settings", "")).Protections, 10)
 }
 
 func webhookSecretsStaySecret(s *apiScenario) {
@@ -277,7 +277,7 @@ func verifyToleratesPushes(s *apiScenario) {
 	defer stop.Store(true)
 	pusher.Go(func() {
 		for i := 0; !stop.Load(); i++ {
-			_, err := s.API.UpdateRefs(s.Context(), s.repo, "", api.Update{Ref: fmt.Sprint("refs/heads/b", i), New: &s.a})
+			_, err := s.API.UpdateRefs(s.Context(), s.repo, "", types.Update{Ref: fmt.Sprint("refs/heads/b", i), New: &s.a})
 			assert.NoError(s, err)
 		}
 	})
@@ -325,8 +325,8 @@ func accessIsManaged(s *apiScenario) {
 		require.NoError(s, err)
 		s.admin.Call("POST ssh-keys", fmt.Sprintf(`{"public_key": %q, "subject": "ada", "repo": "*", "scope": "read"}`, ssh.MarshalAuthorizedKey(sshKey))).Is(http.StatusCreated)
 	}
-	page := harness.Decode[api.SSHKeyPage](s.admin.Call("GET ssh-keys?limit=2", "").Is(http.StatusOK))
-	rest := harness.Decode[api.SSHKeyPage](s.admin.Call("GET ssh-keys?after="+url.QueryEscape(page.Next), "").Is(http.StatusOK))
+	page := harness.Decode[types.SSHKeyPage](s.admin.Call("GET ssh-keys?limit=2", "").Is(http.StatusOK))
+	rest := harness.Decode[types.SSHKeyPage](s.admin.Call("GET ssh-keys?after="+url.QueryEscape(page.Next), "").Is(http.StatusOK))
 	require.Equal(s, []int{2, 1}, []int{len(page.Keys), len(rest.Keys)})
 	s.admin.Call("DELETE ssh-keys?fingerprint="+url.QueryEscape(page.Next), "").Is(http.StatusNoContent)
 }
@@ -362,5 +362,5 @@ func mistakesAreExplained(s *apiScenario) {
 	s.admin.Call("GET "+s.path+"/-/nothing", "").Is(http.StatusNotFound)
 	s.admin.Call("GET openapi.yaml", "").Is(http.StatusOK)
 	_, err := s.API.Show(s.Context(), "a")
-	require.Equal(s, http.StatusNotFound, apiclient.Status(err))
+	require.Equal(s, http.StatusNotFound, client.Status(err))
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/ssh"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -47,7 +47,7 @@ func TestRepoCommands(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
 	require.Regexp(t, `^http://.*/team/app\.git$`, c.Quorate("repo", "create", "team/app", "--default-branch=trunk"))
-	require.Equal(t, "refs/heads/trunk", parseJSON[api.Repo](t, c.Quorate("repo", "show", "team/app", "--json")).Head)
+	require.Equal(t, "refs/heads/trunk", parseJSON[types.Repo](t, c.Quorate("repo", "show", "team/app", "--json")).Head)
 	work := c.NewRepo("other")
 	require.Equal(t, "other\nteam/app", harness.Run(t, []string{"QUORATE_URL=" + c.URLs[1] + "/", "QUORATE_TOKEN=" + c.Token}, "repo", "list").OK(t))
 
@@ -65,10 +65,10 @@ func TestRepoCommands(t *testing.T) {
 	require.ErrorContains(t, err, "remote rejected")
 	c.Quorate("repo", "unprotect", "other", "refs/heads/*")
 	require.Regexp(t, `read-only +true`, c.Quorate("repo", "settings", "other", "--read-only", "--hidden=refs/pull/"))
-	settings := parseJSON[api.Settings](t, c.Quorate("repo", "settings", "other", "--no-read-only", "--json"))
+	settings := parseJSON[types.Settings](t, c.Quorate("repo", "settings", "other", "--no-read-only", "--json"))
 	require.False(t, *settings.ReadOnly)
 	require.Equal(t, []string{"refs/pull/"}, *settings.Hidden)
-	require.Empty(t, *parseJSON[api.Settings](t, c.Quorate("repo", "settings", "other", "--hidden=", "--json")).Hidden)
+	require.Empty(t, *parseJSON[types.Settings](t, c.Quorate("repo", "settings", "other", "--hidden=", "--json")).Hidden)
 
 	c.Quorate("repo", "delete", "other")
 	c.Try("repo", "show", "other").Fails(t, "no such repository")
@@ -96,7 +96,7 @@ func TestTokensAndKeysChangeOnEveryGateway(t *testing.T) {
 	awaitRefusal := func(token, why string) {
 		for _, url := range c.URLs {
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
-				_, err := apiclient.New([]string{url}, token, nil).OwnToken(context.Background())
+				_, err := client.New([]string{url}, token, nil).OwnToken(context.Background())
 				require.ErrorContains(t, err, why)
 			}, harness.Timeout, 10*time.Millisecond)
 		}
@@ -112,7 +112,7 @@ func TestTokensAndKeysChangeOnEveryGateway(t *testing.T) {
 	rotated := c.Quorate("token", "rotate")
 	for _, url := range c.URLs {
 		harness.Eventually(t, func() error {
-			return apiclient.New([]string{url}, rotated, nil).Do(t.Context(), "GET", "tokens/self", nil, nil)
+			return client.New([]string{url}, rotated, nil).Do(t.Context(), "GET", "tokens/self", nil, nil)
 		})
 	}
 	work.Git("ls-remote", "origin")
@@ -131,7 +131,7 @@ func TestTokensAndKeysChangeOnEveryGateway(t *testing.T) {
 	c.Quorate("token", "recover", "--new-key")
 	c.Stop("gateway1", "gateway2")
 	c.Up()
-	require.Len(t, parseJSON[api.KeyList](t, c.Quorate("token", "keys", "--json")).Keys, 2)
+	require.Len(t, parseJSON[types.KeyList](t, c.Quorate("token", "keys", "--json")).Keys, 2)
 }
 
 func TestSSHKeyCommands(t *testing.T) {

@@ -9,18 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/test/harness"
 )
 
 func TestVerifyInBatchesChecksEachRepositoryOnItsOwnNodes(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--nodes=4")
-	const repos = api.MaxVerified + 10
+	const repos = types.MaxVerified + 10
 	var creates errgroup.Group
 	for i := range repos {
 		creates.Go(func() error {
-			_, err := c.API.Create(t.Context(), fmt.Sprint("team/p", i), api.CreateRequest{})
+			_, err := c.API.Create(t.Context(), fmt.Sprint("team/p", i), types.CreateRequest{})
 			return err
 		})
 	}
@@ -31,7 +31,7 @@ func TestVerifyInBatchesChecksEachRepositoryOnItsOwnNodes(t *testing.T) {
 	team := c.REST(strings.TrimSpace(c.Quorate("token", "create", "--repo=team/*", "--scope=admin")), 0)
 	team.Call("POST verify", `{"names": ["team/p1", "other"]}`).Is(http.StatusForbidden)
 	team.Call("POST verify", `{"names": []}`).Is(http.StatusBadRequest)
-	failed := harness.Decode[api.Failures](team.Call("POST verify", `{"names": ["team/p1", "team/absent"]}`).Is(http.StatusOK)).Failed
+	failed := harness.Decode[types.Failures](team.Call("POST verify", `{"names": ["team/p1", "team/absent"]}`).Is(http.StatusOK)).Failed
 	require.Len(t, failed, 1)
 	require.Equal(t, "team/absent", failed[0].Name)
 

@@ -16,7 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
 	"quorate/internal/auth"
 	"quorate/internal/provision"
 )
@@ -82,17 +82,17 @@ func (f *clusterFlags) trusted() (*provision.Cluster, *x509.CertPool, error) {
 	return c, roots, nil
 }
 
-func (f *clusterFlags) client() (*apiclient.Client, error) {
+func (f *clusterFlags) client() (*client.Client, error) {
 	c, roots, err := f.trusted()
 	if err != nil {
 		return nil, err
 	}
-	return apiclient.New(c.URLs, c.Token, roots), nil
+	return client.New(c.URLs, c.Token, roots), nil
 }
 
 // session is what an operating command works with.
 type session struct {
-	*apiclient.Client
+	*client.Client
 	ctx  context.Context
 	json bool
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/config"
 	"quorate/internal/control"
 )
@@ -53,7 +53,7 @@ type controlSnapshot struct {
 }
 
 func (c *controlSnapshot) Run(s *session) error {
-	var snapshot api.Snapshot
+	var snapshot types.Snapshot
 	if err := s.Do(s.ctx, http.MethodGet, "control/snapshot", nil, &snapshot); err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ type controlReopen struct {
 
 func (c *controlReopen) Run(s *session) error {
 	var r control.Reopening
-	if err := s.Do(s.ctx, http.MethodPost, "control/reopen", api.ReopenRequest{Lost: c.Lost, AcceptLoss: c.AcceptLoss}, &r); err != nil {
+	if err := s.Do(s.ctx, http.MethodPost, "control/reopen", types.ReopenRequest{Lost: c.Lost, AcceptLoss: c.AcceptLoss}, &r); err != nil {
 		return err
 	}
 	if err := output(s.json, r, func(w io.Writer) { printReopening(w, &r) }); err != nil || r.Done {

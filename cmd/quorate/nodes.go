@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/control"
 	"quorate/internal/wake"
 )
@@ -153,7 +153,7 @@ type nodesPin struct {
 }
 
 func (c *nodesPin) Run(s *session) error {
-	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", api.PinRequest{Repo: c.Repo, Machines: c.Machines}, nil), "Pinned")
+	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", types.PinRequest{Repo: c.Repo, Machines: c.Machines}, nil), "Pinned")
 }
 
 type nodesUnpin struct {
@@ -161,5 +161,5 @@ type nodesUnpin struct {
 }
 
 func (c *nodesUnpin) Run(s *session) error {
-	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", api.PinRequest{Repo: c.Repo}, nil), "Unpinned")
+	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", types.PinRequest{Repo: c.Repo}, nil), "Unpinned")
 }

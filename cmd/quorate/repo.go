@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 )
 
@@ -51,7 +51,7 @@ type repoCreate struct {
 }
 
 func (c *repoCreate) Run(s *session) error {
-	repo, err := s.Create(s.ctx, c.Name, api.CreateRequest{DefaultBranch: c.DefaultBranch, ObjectFormat: c.ObjectFormat, Landing: c.Landing})
+	repo, err := s.Create(s.ctx, c.Name, types.CreateRequest{DefaultBranch: c.DefaultBranch, ObjectFormat: c.ObjectFormat, Landing: c.Landing})
 	if err != nil {
 		return err
 	}
@@ -85,11 +85,11 @@ type repoList struct {
 }
 
 func (c *repoList) Run(s *session) error {
-	repos, err := apiclient.Collect(s.Repos(s.ctx, c.Prefix, c.Deleted))
+	repos, err := client.Collect(s.Repos(s.ctx, c.Prefix, c.Deleted))
 	if err != nil {
 		return err
 	}
-	return output(s.json, api.RepoPage{Repos: repos}, func(w io.Writer) {
+	return output(s.json, types.RepoPage{Repos: repos}, func(w io.Writer) {
 		for _, repo := range repos {
 			fmt.Fprintln(w, repo.Name)
 		}
@@ -143,30 +143,30 @@ type repoSettings struct {
 }
 
 func (c *repoSettings) Run(s *session) error {
-	patch := api.Settings{
+	patch := types.Settings{
 		DefaultBranch: c.DefaultBranch, Landing: c.Landing, ReadOnly: c.ReadOnly, Blocked: c.Blocked,
 		PreReceive: webhook(c.PreReceive), PostReceive: webhook(c.PostReceive),
 	}
 	if c.Hidden != nil {
 		patch.Hidden = new(slices.DeleteFunc(strings.Split(*c.Hidden, ","), func(prefix string) bool { return prefix == "" }))
 	}
-	if patch == (api.Settings{}) {
+	if patch == (types.Settings{}) {
 		return s.printSettings(s.Settings(s.ctx, c.Name))
 	}
 	return s.printSettings(s.Configure(s.ctx, c.Name, patch))
 }
 
-func webhook(url *string) *api.Webhook {
+func webhook(url *string) *types.Webhook {
 	switch {
 	case url == nil:
 		return nil
 	case *url == "":
-		return &api.Webhook{}
+		return &types.Webhook{}
 	}
-	return &api.Webhook{URL: *url, Secret: os.Getenv("QUORATE_WEBHOOK_SECRET")}
+	return &types.Webhook{URL: *url, Secret: os.Getenv("QUORATE_WEBHOOK_SECRET")}
 }
 
-func (s *session) printSettings(settings api.Settings, err error) error {
+func (s *session) printSettings(settings types.Settings, err error) error {
 	if err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ type repoProtect struct {
 }
 
 func (c *repoProtect) Run(s *session) error {
-	return s.printSettings(s.Protect(s.ctx, c.Name, api.Protection{Pattern: c.Pattern, NoForce: c.NoForce, NoDelete: c.NoDelete, Pushers: c.Pusher}))
+	return s.printSettings(s.Protect(s.ctx, c.Name, types.Protection{Pattern: c.Pattern, NoForce: c.NoForce, NoDelete: c.NoDelete, Pushers: c.Pusher}))
 }
 
 type repoUnprotect struct{ repoPattern }
@@ -208,11 +208,11 @@ type repoRefs struct {
 }
 
 func (c *repoRefs) Run(s *session) error {
-	refs, err := apiclient.Collect(s.Refs(s.ctx, c.Name, c.Prefix))
+	refs, err := client.Collect(s.Refs(s.ctx, c.Name, c.Prefix))
 	if err != nil {
 		return err
 	}
-	return output(s.json, map[string][]api.Ref{"refs": refs}, func(w io.Writer) {
+	return output(s.json, map[string][]types.Ref{"refs": refs}, func(w io.Writer) {
 		for _, ref := range refs {
 			fmt.Fprintf(w, "%s\t%s\n", ref.ID, ref.Ref)
 		}
@@ -230,8 +230,8 @@ func (c *repoUpdate) Run(s *session) error {
 	if c.New == "" {
 		return errors.New("--new is empty: to delete the reference, give all zeros")
 	}
-	written, err := s.UpdateRefs(s.ctx, c.Name, "", api.Update{Ref: c.Ref, Old: c.Old, New: &c.New})
-	if e, ok := errors.AsType[*api.Error](err); ok && len(e.Refs) > 0 {
+	written, err := s.UpdateRefs(s.ctx, c.Name, "", types.Update{Ref: c.Ref, Old: c.Old, New: &c.New})
+	if e, ok := errors.AsType[*types.Error](err); ok && len(e.Refs) > 0 {
 		return fmt.Errorf("%w: it holds %s", err, e.Refs[0].ID)
 	} else if err != nil {
 		return err
@@ -245,10 +245,10 @@ type repoEvents struct {
 }
 
 func (c *repoEvents) Run(s *session) error {
-	all := api.EventPage{Events: []api.Event{}, Next: c.After}
+	all := types.EventPage{Events: []types.Event{}, Next: c.After}
 	for all.Position == 0 || all.Next < all.Position {
 		page, err := s.Events(s.ctx, c.Name, all.Next, true)
-		if e, ok := errors.AsType[*api.Error](err); ok && e.Resume != nil {
+		if e, ok := errors.AsType[*types.Error](err); ok && e.Resume != nil {
 			return fmt.Errorf("events up to position %d are no longer kept: give --after %[1]d", *e.Resume)
 		} else if err != nil {
 			return err

@@ -8,8 +8,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 )
 
@@ -44,11 +44,11 @@ func (c *sshKeyAdd) Run(s *session) error {
 type sshKeyList struct{}
 
 func (*sshKeyList) Run(s *session) error {
-	keys, err := apiclient.Collect(s.SSHKeys(s.ctx))
+	keys, err := client.Collect(s.SSHKeys(s.ctx))
 	if err != nil {
 		return err
 	}
-	return output(s.json, api.SSHKeyPage{Keys: keys}, func(w io.Writer) {
+	return output(s.json, types.SSHKeyPage{Keys: keys}, func(w io.Writer) {
 		fmt.Fprintln(w, "FINGERPRINT\tSUBJECT\tREPO\tSCOPE\tAUTHORITY")
 		for _, key := range keys {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%t\n", key.Fingerprint, key.Subject, key.Repo, key.Scope, key.Authority)

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/provision"
 )
@@ -34,7 +34,7 @@ type tokenCreate struct {
 }
 
 func (c *tokenCreate) Run(s *session) error {
-	issued, err := s.CreateToken(s.ctx, api.TokenRequest{Grant: auth.Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope}, TTL: c.TTL})
+	issued, err := s.CreateToken(s.ctx, types.TokenRequest{Grant: auth.Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope}, TTL: c.TTL})
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
 )
 
 type verifyCommand struct {
@@ -21,7 +21,7 @@ func (c *verifyCommand) Run(s *session) error {
 		return errors.New("--parallel must be at least 1")
 	}
 	told := time.Now()
-	report, err := s.VerifyAll(s.ctx, c.Names, c.Parallel, func(r apiclient.Report) {
+	report, err := s.VerifyAll(s.ctx, c.Names, c.Parallel, func(r client.Report) {
 		if time.Since(told) > 5*time.Second {
 			fmt.Fprintf(os.Stderr, "%d checked, %d failed\n", r.Checked, len(r.Failed))
 			told = time.Now()

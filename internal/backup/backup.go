@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 // A chain of bundles starts afresh at maxChain, or from minChain if the later ones outweigh the first.
@@ -58,8 +58,8 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, full bool) (R
 	})
 }
 
-func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[string]api.Summary, error) {
-	found := map[string]api.Summary{}
+func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[string]types.Summary, error) {
+	found := map[string]types.Summary{}
 	for repo, err := range t.Client.Repos(ctx, prefix, deleted) {
 		if err != nil {
 			return nil, err
@@ -83,7 +83,7 @@ func (f folder) noteDeleted(name string, when time.Time) (bool, error) {
 }
 
 // save brings one repository's backup up to now or later.
-func (t *Transfer) save(ctx context.Context, f folder, now api.Description, full bool) (changed bool, _ error) {
+func (t *Transfer) save(ctx context.Context, f folder, now types.Description, full bool) (changed bool, _ error) {
 	if now.Head == restoring {
 		return false, errors.New("its restore has not finished, so its backup is left as it is")
 	}
@@ -145,9 +145,9 @@ func (t *Transfer) addBundle(ctx context.Context, f folder, m *manifest) error {
 }
 
 // refsUnder returns references that held together with an earlier description's generation and settings.
-func (r remote) refsUnder(ctx context.Context, was api.Description) (refs, error) {
+func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, error) {
 	all, err := r.refs(ctx)
-	var now api.Description
+	var now types.Description
 	if err == nil {
 		now, err = r.Client.Describe(ctx, r.name, true)
 	}

@@ -16,7 +16,7 @@ import (
 	"strings"
 	"syscall"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 )
 
@@ -33,7 +33,7 @@ const (
 // manifest is one repository in a backup.
 type manifest struct {
 	Layout int `json:"layout"`
-	api.Description
+	types.Description
 	// Bundles each build on those before. The last lists every reference; with none, there is no reference.
 	Bundles []bundle `json:"bundles"`
 }

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 // Import makes a repository like source, which is a URL or a path. If source
@@ -96,7 +96,7 @@ func (i *importer) run(ctx context.Context, source string) error {
 	return o.withUpdate(ctx, i.remote, i.present, listed.head, mirror)
 }
 
-func (i *importer) adopt(there api.Summary) (err error) {
+func (i *importer) adopt(there types.Summary) (err error) {
 	i.head = there.Head
 	i.format, err = parseFormat(there.ObjectFormat)
 	return err
@@ -109,7 +109,7 @@ func (i *importer) mirror(ctx context.Context, from local) error {
 		return err
 	}
 	if i.head == "" {
-		created, err := i.Client.Create(ctx, i.name, api.CreateRequest{DefaultBranch: goal.head, ObjectFormat: goal.format.String()})
+		created, err := i.Client.Create(ctx, i.name, types.CreateRequest{DefaultBranch: goal.head, ObjectFormat: goal.format.String()})
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (i *importer) mirror(ctx context.Context, from local) error {
 	}
 	// HEAD moves first, because its branch cannot be deleted.
 	if goal.head != "" && goal.head != i.head {
-		if _, err := i.Client.Configure(ctx, i.name, api.Settings{DefaultBranch: &goal.head}); err != nil {
+		if _, err := i.Client.Configure(ctx, i.name, types.Settings{DefaultBranch: &goal.head}); err != nil {
 			return err
 		}
 		i.changed = true
@@ -173,13 +173,13 @@ func (i *importer) imported(ctx context.Context) (refs, error) {
 	values := refs{}
 	for after := uint64(0); ; {
 		page, err := i.Client.Events(ctx, i.name, after, false)
-		if e, ok := errors.AsType[*api.Error](err); ok && e.Resume != nil {
+		if e, ok := errors.AsType[*types.Error](err); ok && e.Resume != nil {
 			after = *e.Resume
 			continue
 		}
 		for _, event := range page.Events {
 			for _, u := range event.Updates {
-				if strings.HasSuffix(event.Pusher, api.ImportSuffix) {
+				if strings.HasSuffix(event.Pusher, types.ImportSuffix) {
 					values[u.Ref] = *u.New
 				}
 			}

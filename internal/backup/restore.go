@@ -10,7 +10,7 @@ import (
 	"slices"
 	"syscall"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 // restoring is a repository's default branch until its restore ends. It is set
@@ -92,11 +92,11 @@ func (t *Transfer) restore(ctx context.Context, f folder, m manifest) (changed b
 }
 
 // createOrRead returns what the cluster has under the name, after creating it if that is nothing.
-func (r remote) createOrRead(ctx context.Context) (there api.Description, present refs, err error) {
+func (r remote) createOrRead(ctx context.Context) (there types.Description, present refs, err error) {
 	there, err = r.Client.Describe(ctx, r.name, true)
 	existed := !absent(err)
 	if !existed {
-		there.Summary, err = r.Client.Create(ctx, r.name, api.CreateRequest{DefaultBranch: restoring, ObjectFormat: r.format.String()})
+		there.Summary, err = r.Client.Create(ctx, r.name, types.CreateRequest{DefaultBranch: restoring, ObjectFormat: r.format.String()})
 	}
 	if err == nil && there.ObjectFormat != r.format.String() {
 		err = fmt.Errorf("the backup is %s, but the cluster's repository is %s: delete that first", r.format, there.ObjectFormat)
@@ -114,9 +114,9 @@ func (r remote) unlock(ctx context.Context, f folder, m manifest) error {
 			return err
 		}
 	}
-	_, err := r.Client.Configure(ctx, r.name, api.Settings{
+	_, err := r.Client.Configure(ctx, r.name, types.Settings{
 		DefaultBranch: new(restoring), ReadOnly: new(false), Blocked: new(false),
-		Protections: &[]api.Protection{}, PreReceive: &api.Webhook{}, PostReceive: &api.Webhook{},
+		Protections: &[]types.Protection{}, PreReceive: &types.Webhook{}, PostReceive: &types.Webhook{},
 	})
 	return err
 }

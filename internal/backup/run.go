@@ -20,7 +20,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/wake"
 )
@@ -33,7 +33,7 @@ const (
 
 // Transfer is one run of a command.
 type Transfer struct {
-	Client *apiclient.Client
+	Client *client.Client
 	// Parallel is how many repositories are worked on at once.
 	Parallel int
 	// SliceBytes is the size above which a history is sent in several pushes.
@@ -111,7 +111,7 @@ func (t *Transfer) each(ctx context.Context, names []string, do job) (Report, er
 // reachable reports whether, after one job's failure, others can hope to succeed.
 func (t *Transfer) reachable(ctx context.Context, failure error) bool {
 	_, err := t.Client.URL(ctx)
-	return err == nil && apiclient.Status(failure) != http.StatusUnauthorized
+	return err == nil && client.Status(failure) != http.StatusUnauthorized
 }
 
 // every calls fn at intervals until the function that it returns is called.
@@ -151,7 +151,7 @@ func persist(ctx context.Context, name string, do job) (changed bool, err error)
 func transient(err error) bool {
 	_, network := errors.AsType[*net.OpError](err)
 	return network || errors.Is(err, errTransient) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) ||
-		apiclient.Status(err) > http.StatusInternalServerError
+		client.Status(err) > http.StatusInternalServerError
 }
 
-func absent(err error) bool { return apiclient.Status(err) == http.StatusNotFound }
+func absent(err error) bool { return client.Status(err) == http.StatusNotFound }

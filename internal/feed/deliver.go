@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
@@ -51,8 +51,8 @@ type Delivery struct {
 	Repository string `json:"repository"`
 	Generation uint64 `json:"generation"`
 	// LostThrough, if set, says that undelivered events up to that position have left history.
-	LostThrough uint64      `json:"lost_through,omitempty"`
-	Events      []api.Event `json:"events"`
+	LostThrough uint64        `json:"lost_through,omitempty"`
+	Events      []types.Event `json:"events"`
 }
 
 // progress is what one turn leaves for the next.
@@ -138,14 +138,14 @@ func (d *deliverer) send(b *backlog, state *pb.State, place router.Place) error 
 
 // gather returns the delivery that follows a position, and the position that it reaches.
 func (d *deliverer) gather(state *pb.State, place router.Place, after uint64) (_ Delivery, through uint64, _ error) {
-	delivery := Delivery{Repository: place.Repo, Generation: state.Meta.Generation, Events: []api.Event{}}
+	delivery := Delivery{Repository: place.Repo, Generation: state.Meta.Generation, Events: []types.Event{}}
 	entries, err := router.Entries(d.ctx, d.cluster, place, after, min(maxUpdates, state.Position-after))
 	if errors.Is(err, router.ErrTrimmed) {
 		delivery.LostThrough, err = router.LastTrimmed(d.ctx, d.cluster, place, after)
 		return delivery, delivery.LostThrough, err
 	}
 	for updates := 0; len(entries) > 0 && updates < maxUpdates; entries = entries[1:] {
-		for _, event := range api.EventsOf(entries[0], state.Meta.Format, false) {
+		for _, event := range types.EventsOf(entries[0], state.Meta.Format, false) {
 			delivery.Events, updates = append(delivery.Events, event), updates+len(event.Updates)
 		}
 		through = entries[0].Position

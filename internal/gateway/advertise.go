@@ -115,7 +115,7 @@ func (g *Gateway) listRefs(s *session, q *wire.Request) error {
 	return s.list(&listing)
 }
 
-// Refs implements api.Repos.
+// Refs implements handlers.Repos.
 func (g *Gateway) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
 	_, view, err := g.current(ctx, repo)
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway/statuspage"
@@ -57,7 +57,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "starting: control has not yet said where repositories are", http.StatusServiceUnavailable)
 	case r.URL.Path == "/readyz":
 		in.serveReady(w, r.URL.Query().Has("all"))
-	case strings.HasPrefix(r.URL.Path, api.Prefix):
+	case strings.HasPrefix(r.URL.Path, types.Prefix):
 		in.api.ServeHTTP(w, r)
 	case r.URL.Path == statuspage.Path:
 		in.page.ServeHTTP(w, r)

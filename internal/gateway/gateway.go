@@ -101,7 +101,7 @@ type session struct {
 	ctx          context.Context
 	repo, pusher string
 	v2           bool
-	// transfer says that an admin is importing or backing up: see api.TransferHeader.
+	// transfer says that an admin is importing or backing up: see types.TransferHeader.
 	transfer bool
 	// prefixes, if there are any, narrow a push.
 	prefixes []string

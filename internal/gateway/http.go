@@ -9,7 +9,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/git/wire"
 )
@@ -60,7 +60,7 @@ func findRoute(r *http.Request) (_ *route, path string) {
 
 func isGit(r *http.Request) bool {
 	route, _ := findRoute(r)
-	return route != nil && !strings.HasPrefix(r.URL.Path, api.Prefix)
+	return route != nil && !strings.HasPrefix(r.URL.Path, types.Prefix)
 }
 
 func repoOf(path string) string { return strings.TrimSuffix(strings.Trim(path, "/"), ".git") }
@@ -98,8 +98,8 @@ func (g *Gateway) serveHTTP(c *httpConn, grant *auth.Grant, repo string) (err er
 		sizeHint: max(c.r.ContentLength, 0), memory: ticket{gate: g.memory, repo: repo}, conn: c,
 	}
 	defer s.memory.release()
-	if s.transfer = header[api.TransferHeader] != nil; s.transfer && !grant.Allows(repo, auth.Admin) {
-		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, api.TransferHeader, repo)
+	if s.transfer = header[types.TransferHeader] != nil; s.transfer && !grant.Allows(repo, auth.Admin) {
+		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}
 	if service == receivePack {
 		if s.prefixes, err = parsePrefixes(header[PrefixesHeader]...); err != nil {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/git/wire"
@@ -41,7 +41,7 @@ func (g *Gateway) receive(s *session) error {
 		push: &pb.Push{Pusher: s.pusher, Updates: p.Updates},
 	}
 	if s.transfer {
-		w.push.Op, w.push.Pusher = pb.Op_OP_UPDATE, s.pusher+api.ImportSuffix
+		w.push.Op, w.push.Pusher = pb.Op_OP_UPDATE, s.pusher+types.ImportSuffix
 	}
 	if err == nil {
 		err = s.memory.take(sessionBytes + unpaid + int64(p.OptionBytes))

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 
-	"quorate/internal/api"
+	"quorate/internal/api/handlers"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/config"
@@ -75,7 +75,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if err != nil {
 		return err
 	}
-	rest := api.New(api.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
+	rest := handlers.New(handlers.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
 	door.open(&inside{
 		git: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.

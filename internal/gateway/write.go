@@ -37,7 +37,7 @@ type write struct {
 	submitting func()
 }
 
-// Write implements api.Repos.
+// Write implements handlers.Repos.
 func (g *Gateway) Write(ctx context.Context, repo string, push *pb.Push) router.Answer {
 	return g.write(ctx, &write{repo: repo, push: push})
 }

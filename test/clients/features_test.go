@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/ssh"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/git/gittest"
 )
@@ -62,7 +62,7 @@ var features = map[string]func(*forge, *stage){
 		bot.Commit("by the bot", "elsewhere", "content")
 		s.publish(1)
 		require.Contains(s, s.fails(bot, "push", "origin", "HEAD:refs/land/main"), "not turned on")
-		f.configure(s, api.Settings{Landing: new(true)})
+		f.configure(s, types.Settings{Landing: new(true)})
 		said := s.says(bot, "push", "origin", "HEAD:refs/land/main")
 		bot.Git("fetch")
 		require.Contains(s, said, "landed on refs/heads/main as "+bot.ID("origin/main").String())
@@ -85,16 +85,16 @@ var features = map[string]func(*forge, *stage){
 	},
 	"a blocked or deleted repository serves nothing": func(f *forge, s *stage) {
 		tip := s.publish(1)
-		f.configure(s, api.Settings{Blocked: new(true)})
+		f.configure(s, types.Settings{Blocked: new(true)})
 		require.Contains(s, s.fails(s.work, "ls-remote"), "blocked")
 		require.Contains(s, s.fails(s.work, "push", "origin", "main:other"), "blocked")
 		require.NoError(s, f.API.Delete(s.Context(), s.name, 0))
 		require.Contains(s, s.fails(s.work, "ls-remote"), "not found")
 		require.NoError(s, f.API.Undelete(s.Context(), s.name))
-		f.configure(s, api.Settings{Blocked: new(false)})
+		f.configure(s, types.Settings{Blocked: new(false)})
 		require.Contains(s, s.work.Git("ls-remote"), tip.String())
 		require.NoError(s, f.API.Delete(s.Context(), s.name, 0))
-		_, err := f.API.Create(s.Context(), s.name, api.CreateRequest{})
+		_, err := f.API.Create(s.Context(), s.name, types.CreateRequest{})
 		require.NoError(s, err)
 		s.fails(s.clone(), "fetch", "origin", tip.String())
 	},
@@ -116,7 +116,7 @@ var features = map[string]func(*forge, *stage){
 	},
 }
 
-func (f *forge) configure(s *stage, settings api.Settings) {
+func (f *forge) configure(s *stage, settings types.Settings) {
 	_, err := f.API.Configure(s.Context(), s.name, settings)
 	require.NoError(s, err)
 }
@@ -218,11 +218,11 @@ func sshScopes(f *forge, s *stage) {
 	require.NoError(s, certificate.SignCert(rand.Reader, authority))
 	certified, err := ssh.NewCertSigner(certificate, user)
 	require.NoError(s, err)
-	client, err := dialSSH(address, certified)
+	conn, err := dialSSH(address, certified)
 	require.NoError(s, err)
-	defer client.Close()
+	defer conn.Close()
 	run := func(command string) string {
-		session, err := client.NewSession()
+		session, err := conn.NewSession()
 		require.NoError(s, err)
 		out, _ := session.CombinedOutput(command)
 		return string(out)
@@ -231,9 +231,9 @@ func sshScopes(f *forge, s *stage) {
 	require.Contains(s, run("git-receive-pack '/"+s.name+".git'"), "may not write")
 	require.Contains(s, run("git-upload-pack 'another'"), "may not read")
 	require.Contains(s, run("echo hello"), "no shell")
-	_, err = client.Dial("tcp", address)
+	_, err = conn.Dial("tcp", address)
 	require.ErrorContains(s, err, "forwards nothing")
 
-	require.NoError(s, apiclient.New(f.URLs[:1], f.Token, nil).RemoveSSHKey(s.Context(), fingerprint))
+	require.NoError(s, client.New(f.URLs[:1], f.Token, nil).RemoveSSHKey(s.Context(), fingerprint))
 	require.Contains(s, run("git-upload-pack '"+s.name+"'"), "not registered")
 }

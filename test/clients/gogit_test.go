@@ -13,15 +13,15 @@ import (
 	"quorate/internal/git/gittest"
 )
 
-// client is another implementation of Git, with its work tree in a folder.
-type client struct {
+// otherClient is another implementation of Git, with its work tree in a folder.
+type otherClient struct {
 	clone, fetch func(s *stage, dir string)
 	// push sends main.
 	push func(s *stage, dir string)
 }
 
 // smoke has a client clone, push and fetch, with stock Git on the other side.
-func (c client) smoke(s *stage) {
+func (c otherClient) smoke(s *stage) {
 	s.publish(3)
 	theirs := gittest.New(s, s.format)
 	require.NoError(s, os.RemoveAll(filepath.Join(theirs.Dir, ".git")))
@@ -44,7 +44,7 @@ func goGit(f *forge, s *stage) {
 		keys.HostKeyCallback, method = ssh.InsecureIgnoreHostKey(), keys
 	}
 	var repo *gogit.Repository
-	client{
+	otherClient{
 		clone: func(s *stage, dir string) {
 			var err error
 			repo, err = gogit.PlainClone(dir, false, &gogit.CloneOptions{URL: s.url, Auth: method})

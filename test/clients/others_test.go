@@ -39,7 +39,7 @@ func pygit2(script string) func(*stage, string) {
 
 func TestOtherClients(t *testing.T) {
 	f := newForge(t)
-	for name, c := range map[string]client{
+	for name, c := range map[string]otherClient{
 		"JGit": {
 			clone: func(s *stage, dir string) { jgit(s, dir, "clone", s.url, dir) },
 			push:  func(s *stage, dir string) { jgit(s, dir, "push", "origin", "main") },

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
@@ -20,7 +20,7 @@ var hidings = map[string]func(*forge, *stage){
 		s.work.Git("push", "origin", "main")
 		s.clone()
 		require.NoError(s, f.API.Delete(s.Context(), s.name, 0))
-		_, err := f.API.Create(s.Context(), s.name, api.CreateRequest{ObjectFormat: s.format.String()})
+		_, err := f.API.Create(s.Context(), s.name, types.CreateRequest{ObjectFormat: s.format.String()})
 		require.NoError(s, err)
 	},
 	"another repository": func(f *forge, s *stage) {

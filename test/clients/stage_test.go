@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/ssh"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -98,7 +98,7 @@ func newKey(t *testing.T) (_ ssh.Signer, file string) {
 // register gives a key its grant, and returns its fingerprint once the first gateway knows it.
 func register(t *testing.T, c *harness.Cluster, key ssh.Signer, row auth.SSHKey) string {
 	row.PublicKey = string(ssh.MarshalAuthorizedKey(key.PublicKey()))
-	row, err := apiclient.New(c.URLs[:1], c.Token, nil).AddSSHKey(t.Context(), row)
+	row, err := client.New(c.URLs[:1], c.Token, nil).AddSSHKey(t.Context(), row)
 	require.NoError(t, err)
 	return row.Fingerprint
 }
@@ -151,7 +151,7 @@ type stage struct {
 
 func (f *forge) stage(t *testing.T, w way) *stage {
 	name := fmt.Sprint("team/r", f.repos.Add(1))
-	_, err := f.API.Create(t.Context(), name, api.CreateRequest{ObjectFormat: w.format.String()})
+	_, err := f.API.Create(t.Context(), name, types.CreateRequest{ObjectFormat: w.format.String()})
 	require.NoError(t, err)
 	url := f.Remote(0, name)
 	if w.ssh {

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/test/harness"
 )
 
@@ -34,8 +34,8 @@ func TestKeyedRetriesApplyOnceAndAreInTheEventsOnce(t *testing.T) {
 		writers.Go(func() {
 			for try := 0; !enough.Load() || try%2 == 1; {
 				ref := fmt.Sprintf("refs/heads/%d/%d", writer, try/2)
-				written, err := client.UpdateRefs(t.Context(), "keyed", ref, api.Update{Ref: ref, New: &tip})
-				if refusal, ok := errors.AsType[*api.Error](err); err != nil && !t.Failed() && (!ok || refusal.Status >= http.StatusServiceUnavailable) {
+				written, err := client.UpdateRefs(t.Context(), "keyed", ref, types.Update{Ref: ref, New: &tip})
+				if refusal, ok := errors.AsType[*types.Error](err); err != nil && !t.Failed() && (!ok || refusal.Status >= http.StatusServiceUnavailable) {
 					time.Sleep(10 * time.Millisecond)
 					continue
 				}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/dev/bench"
 	"quorate/internal/store/storetest"
 	"quorate/test/harness"
@@ -32,7 +32,7 @@ func TestAlteredReplicaIsOutvotedServesNothingAndIsRepaired(t *testing.T) {
 			c.Stop(slices.Concat(gateways, nodes)...)
 			require.NoError(t, storetest.SetRef(c.Process(node).Data, "altered", "refs/heads/main", old.Bytes()))
 			c.Up()
-			c.awaitReplica("altered", node, api.Current)
+			c.awaitReplica("altered", node, types.Current)
 			for gateway := 0; readFirst && gateway < len(gateways); gateway++ {
 				require.Contains(t, work.Git("ls-remote", c.Remote(gateway, "altered"), "main"), tip)
 				clone := filepath.Join(t.TempDir(), "clone")
@@ -40,11 +40,11 @@ func TestAlteredReplicaIsOutvotedServesNothingAndIsRepaired(t *testing.T) {
 				require.Equal(t, tip, work.Git("--git-dir", clone, "rev-parse", "main"))
 			}
 
-			_, err := c.API.UpdateRefs(t.Context(), "altered", "", api.Update{Ref: "refs/heads/main", Old: old.String(), New: &next})
-			var lost *api.Error
+			_, err := c.API.UpdateRefs(t.Context(), "altered", "", types.Update{Ref: "refs/heads/main", Old: old.String(), New: &next})
+			var lost *types.Error
 			require.ErrorAs(t, err, &lost, "only the altered replica could accept this")
-			require.Equal(t, []api.Ref{{Ref: "refs/heads/main", ID: tip}}, lost.Refs)
-			_, err = c.API.UpdateRefs(t.Context(), "altered", "", api.Update{Ref: "refs/heads/main", Old: tip, New: &next})
+			require.Equal(t, []types.Ref{{Ref: "refs/heads/main", ID: tip}}, lost.Refs)
+			_, err = c.API.UpdateRefs(t.Context(), "altered", "", types.Update{Ref: "refs/heads/main", Old: tip, New: &next})
 			require.NoError(t, err)
 
 			c.Converge("altered")

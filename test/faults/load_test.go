@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/dev/bench"
 	"quorate/internal/dev/bench/content"
 	"quorate/internal/dev/bench/report"
@@ -61,13 +61,13 @@ func (c *trial) startLoad(prefix string, workload bench.Workload) *load {
 func (l *load) awaitProgress() {
 	l.t.Helper()
 	const entries = 20
-	from := l.awaitShown(l.repos[0], func(shown api.Repo) bool { return shown.Quorum }).Position
-	l.awaitShown(l.repos[0], func(shown api.Repo) bool { return shown.Position >= from+entries })
+	from := l.awaitShown(l.repos[0], func(shown types.Repo) bool { return shown.Quorum }).Position
+	l.awaitShown(l.repos[0], func(shown types.Repo) bool { return shown.Position >= from+entries })
 }
 
 func (l *load) coordinator() string {
 	l.t.Helper()
-	return l.awaitShown(l.repos[0], func(shown api.Repo) bool { return shown.Coordinator != "" }).Coordinator
+	return l.awaitShown(l.repos[0], func(shown types.Repo) bool { return shown.Coordinator != "" }).Coordinator
 }
 
 // finish ends the load, and requires that it broke no promise and met no failure that an outage does not explain.

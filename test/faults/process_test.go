@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 func TestLossOfAnyOneNodeFailsNothing(t *testing.T) {
@@ -44,8 +44,8 @@ func TestPushWithoutQuorumIsRefusedAndNeverAppears(t *testing.T) {
 	survivor := c.Show("quiet").Coordinator
 	over := c.failures.excuse(noQuorum)
 	c.Kill(except(nodes, survivor)...)
-	_, err := c.API.UpdateRefs(t.Context(), "quiet", "", api.Update{Ref: "refs/heads/refused", New: &first})
-	var refusal *api.Error
+	_, err := c.API.UpdateRefs(t.Context(), "quiet", "", types.Update{Ref: "refs/heads/refused", New: &first})
+	var refusal *types.Error
 	require.ErrorAs(t, err, &refusal)
 	require.Equal(t, http.StatusServiceUnavailable, refusal.Status, err)
 	_, err = work.Try(nil, "push", "origin", "main")

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/dev/bench"
 	"quorate/test/harness"
 )
@@ -36,13 +36,13 @@ func TestReplicaRejoinsWhileTheStormGoesOn(t *testing.T) {
 				c.Kill(node)
 				l.awaitProgress()
 				c.Up()
-				c.awaitReplica(l.repos[0], node, api.Current)
+				c.awaitReplica(l.repos[0], node, types.Current)
 			}
 			for _, node := range nodes {
 				c.Pause(node)
 				l.awaitProgress()
 				c.Resume(node)
-				c.awaitReplica(l.repos[0], node, api.Current)
+				c.awaitReplica(l.repos[0], node, types.Current)
 			}
 			l.finish()
 			c.requireIdenticalDisks(l.repos...)

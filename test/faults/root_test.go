@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 func (c *trial) run(name string, args ...string) {
@@ -77,7 +77,7 @@ func TestFullDiskFailsNothingAndRecovers(t *testing.T) {
 	l := c.startLoad("fleet/", fleet())
 	for _, node := range nodes {
 		free := c.fill(node)
-		c.awaitReplica(l.repos[0], node, api.Stale)
+		c.awaitReplica(l.repos[0], node, types.Stale)
 		l.awaitProgress()
 		free()
 		c.awaitHealth()

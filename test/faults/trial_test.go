@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
@@ -52,7 +52,7 @@ func (c *trial) awaitHealth() {
 // repos lists the repositories whose names begin with prefix.
 func (c *trial) repos(prefix string) (names []string) {
 	c.t.Helper()
-	summaries, err := apiclient.Collect(c.API.Repos(c.t.Context(), prefix, false))
+	summaries, err := client.Collect(c.API.Repos(c.t.Context(), prefix, false))
 	require.NoError(c.t, err)
 	for _, summary := range summaries {
 		names = append(names, summary.Name)
@@ -130,7 +130,7 @@ func (c *trial) replaceDisk(node, from string) {
 // awaitReplica waits until a node's replica is in a state.
 func (c *trial) awaitReplica(repo, node, state string) {
 	c.t.Helper()
-	c.awaitShown(repo, func(shown api.Repo) bool {
+	c.awaitShown(repo, func(shown types.Repo) bool {
 		for _, replica := range shown.Replicas {
 			if replica.Node == node && replica.State == state {
 				return true
@@ -140,7 +140,7 @@ func (c *trial) awaitReplica(repo, node, state string) {
 	})
 }
 
-func (c *trial) awaitShown(repo string, wanted func(api.Repo) bool) (shown api.Repo) {
+func (c *trial) awaitShown(repo string, wanted func(types.Repo) bool) (shown types.Repo) {
 	c.t.Helper()
 	harness.Eventually(c.t, func() (err error) {
 		if shown, err = c.API.Show(c.t.Context(), repo); err == nil && !wanted(shown) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
@@ -98,10 +98,10 @@ func incrementsAreBundles(b backups, format git.Format) {
 func settingsComeBackLast(b backups) {
 	source := b.imported(git.SHA1)
 	b.from.Quorate("repo", "create", b.repo+"/empty", "--default-branch=dev", "--object-format=sha256")
-	hook := &api.Webhook{URL: "http://127.0.0.1:" + strings.Split(b.to.URLs[0], ":")[2] + "/healthz", Secret: hookSecret}
-	_, err := b.from.API.Configure(b.Context(), b.repo, api.Settings{
+	hook := &types.Webhook{URL: "http://127.0.0.1:" + strings.Split(b.to.URLs[0], ":")[2] + "/healthz", Secret: hookSecret}
+	_, err := b.from.API.Configure(b.Context(), b.repo, types.Settings{
 		Landing: new(true), ReadOnly: new(true), Blocked: new(true), Hidden: &[]string{"refs/pull/"}, PreReceive: hook, PostReceive: hook,
-		Protections: &[]api.Protection{{Pattern: "refs/*", Pushers: []string{"nobody"}}},
+		Protections: &[]types.Protection{{Pattern: "refs/*", Pushers: []string{"nobody"}}},
 	})
 	require.NoError(b, err)
 	require.Equal(b, 2, b.save())

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
 	"quorate/internal/git/gittest"
@@ -46,7 +46,7 @@ func listen(t *testing.T, c *harness.Cluster, repo string) *listener {
 	l.work.Git("push", "origin", l.work.Commit("before the webhook").String()+":refs/heads/main")
 	server := httptest.NewServer(l)
 	t.Cleanup(server.Close)
-	_, err := c.API.Configure(t.Context(), repo, api.Settings{PostReceive: &api.Webhook{URL: server.URL, Secret: hookSecret}})
+	_, err := c.API.Configure(t.Context(), repo, types.Settings{PostReceive: &types.Webhook{URL: server.URL, Secret: hookSecret}})
 	require.NoError(t, err)
 	return l
 }
@@ -169,9 +169,9 @@ func TestAHangingEndpointDelaysNoOther(t *testing.T) {
 	c.Quorate("import", "dead", dir)
 	for i := range repos {
 		name := fmt.Sprint("dead/", i)
-		_, err := c.API.Configure(t.Context(), name, api.Settings{PostReceive: &api.Webhook{URL: hanging.URL, Secret: hookSecret}})
+		_, err := c.API.Configure(t.Context(), name, types.Settings{PostReceive: &types.Webhook{URL: hanging.URL, Secret: hookSecret}})
 		require.NoError(t, err)
-		_, err = c.API.UpdateRefs(t.Context(), name, "", api.Update{Ref: "refs/heads/other", New: &id})
+		_, err = c.API.UpdateRefs(t.Context(), name, "", types.Update{Ref: "refs/heads/other", New: &id})
 		require.NoError(t, err)
 	}
 	l := listen(t, c, "app")

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/dev/local"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -29,7 +29,7 @@ type Cluster struct {
 	Dir  string
 	Port int
 	// API has the admin token.
-	API *apiclient.Client
+	API *client.Client
 	t   testing.TB
 }
 
@@ -96,7 +96,7 @@ func (c *Cluster) TryUp(flags ...string) Result {
 	c.t.Helper()
 	result := c.Try(append([]string{"up", "--detach", "--port", strconv.Itoa(c.Port)}, flags...)...)
 	if described, err := provision.ReadCluster(c.Dir); err == nil {
-		c.Cluster, c.API = *described, apiclient.New(described.URLs, described.Token, nil)
+		c.Cluster, c.API = *described, client.New(described.URLs, described.Token, nil)
 	}
 	return result
 }
@@ -161,7 +161,7 @@ func (c *Cluster) RemoteAs(token string, gateway int, repo string) string {
 // NewRepo creates an empty repository, and returns a work tree whose origin it is, through the first gateway.
 func (c *Cluster) NewRepo(name string) *gittest.Repo {
 	c.t.Helper()
-	_, err := c.API.Create(c.t.Context(), name, api.CreateRequest{})
+	_, err := c.API.Create(c.t.Context(), name, types.CreateRequest{})
 	require.NoError(c.t, err)
 	work := gittest.New(c.t, git.SHA1)
 	work.Git("remote", "add", "origin", c.Remote(0, name))
@@ -169,7 +169,7 @@ func (c *Cluster) NewRepo(name string) *gittest.Repo {
 }
 
 // Show describes a repository and its replicas.
-func (c *Cluster) Show(name string) api.Repo {
+func (c *Cluster) Show(name string) types.Repo {
 	c.t.Helper()
 	repo, err := c.API.Show(c.t.Context(), name)
 	require.NoError(c.t, err)
@@ -177,7 +177,7 @@ func (c *Cluster) Show(name string) api.Repo {
 }
 
 // Converge waits until every replica of a repository is current, and all are alike.
-func (c *Cluster) Converge(name string) api.Repo {
+func (c *Cluster) Converge(name string) types.Repo {
 	c.t.Helper()
 	Eventually(c.t, func() error {
 		repo, err := c.API.Show(context.Background(), name)

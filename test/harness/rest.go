@@ -14,12 +14,12 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 // Specification is the API's OpenAPI file.
 var Specification = sync.OnceValues(func() (*openapi3.T, error) {
-	spec, err := openapi3.NewLoader().LoadFromData([]byte(api.Specification))
+	spec, err := openapi3.NewLoader().LoadFromData([]byte(types.Specification))
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ type Answer struct {
 func (r REST) Call(line, body string, headers ...string) Answer {
 	r.t.Helper()
 	method, path, _ := strings.Cut(line, " ")
-	request, err := http.NewRequestWithContext(r.t.Context(), method, r.URL+api.Prefix+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(r.t.Context(), method, r.URL+types.Prefix+path, strings.NewReader(body))
 	require.NoError(r.t, err)
 	request.SetBasicAuth("anyone", r.Token)
 	request.Header.Set("Content-Type", "application/json")
@@ -70,7 +70,7 @@ func (r REST) conform(request *http.Request, answer Answer) {
 	r.t.Helper()
 	spec, err := Specification()
 	require.NoError(r.t, err)
-	path, name := "/"+strings.TrimPrefix(request.URL.Path, api.Prefix), ""
+	path, name := "/"+strings.TrimPrefix(request.URL.Path, types.Prefix), ""
 	if rest, ok := strings.CutPrefix(path, "/repos/"); ok {
 		name, _, _ = strings.Cut(rest, "/-/")
 		path = "/repos/{name}" + rest[len(name):]

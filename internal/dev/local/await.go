@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
 	"quorate/internal/auth"
 	"quorate/internal/server/process"
 )
@@ -47,7 +47,7 @@ func (l *launch) await(ctx context.Context, timeout time.Duration) error {
 }
 
 func (l *launch) ready(ctx context.Context) error {
-	var gateway *apiclient.Client
+	var gateway *client.Client
 	anyPaused := false
 	for _, m := range l.members {
 		if process.Paused(m.pid) {
@@ -69,7 +69,7 @@ func (l *launch) ready(ctx context.Context) error {
 }
 
 // joined names a process that was started and is not yet at work, or returns nil. Repair may go on.
-func (l *launch) joined(ctx context.Context, gateway *apiclient.Client) error {
+func (l *launch) joined(ctx context.Context, gateway *client.Client) error {
 	if !slices.ContainsFunc(l.members, func(m *member) bool { return m.ended != nil }) {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (l *launch) joined(ctx context.Context, gateway *apiclient.Client) error {
 	if ctx.Err() != nil {
 		l.timeout += l.timeout / 2
 	}
-	if apiclient.Status(err) == http.StatusUnauthorized {
+	if client.Status(err) == http.StatusUnauthorized {
 		slog.Warn("the token in cluster.json is no longer accepted: replace it, or run quorate token recover")
 		return nil
 	} else if err != nil {
@@ -101,9 +101,9 @@ func (l *launch) joined(ctx context.Context, gateway *apiclient.Client) error {
 	return nil
 }
 
-func (m *member) client(token string) *apiclient.Client {
+func (m *member) client(token string) *client.Client {
 	if m.api == nil {
-		m.api = apiclient.New([]string{"http://" + m.Address(m.Port)}, token, nil)
+		m.api = client.New([]string{"http://" + m.Address(m.Port)}, token, nil)
 	}
 	return m.api
 }

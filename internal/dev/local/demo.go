@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
 	"quorate/internal/dev/bench/content"
 	"quorate/internal/dev/bench/smart"
 	"quorate/internal/git/stock"
@@ -37,7 +37,7 @@ type demo struct {
 	dir     string
 	options Options
 	cluster *provision.Cluster
-	api     *apiclient.Client
+	api     *client.Client
 }
 
 // Demo shows a throw-away cluster at work, and leaves nothing behind.
@@ -94,7 +94,7 @@ func (d *demo) up() error {
 	if d.cluster = cmp.Or(cluster, d.cluster); err != nil {
 		return err
 	}
-	d.api = apiclient.New(cluster.URLs, cluster.Token, nil)
+	d.api = client.New(cluster.URLs, cluster.Token, nil)
 	d.say("ready in %s at %s", since(began), strings.Join(cluster.URLs, " and "))
 	return nil
 }
@@ -135,7 +135,7 @@ func (d *demo) push(text string) error {
 
 func (d *demo) pushAndClone() error {
 	const greeting = "Hello, Quorate"
-	if _, err := d.api.Create(d.ctx, demoRepo, api.CreateRequest{}); err != nil {
+	if _, err := d.api.Create(d.ctx, demoRepo, types.CreateRequest{}); err != nil {
 		return err
 	}
 	if _, err := d.git("", "init", "--initial-branch=main", "work"); err != nil {
@@ -252,9 +252,9 @@ func (d *demo) converge() error {
 	})
 }
 
-func (d *demo) describe(repo api.Repo) {
+func (d *demo) describe(repo types.Repo) {
 	for _, r := range repo.Replicas {
-		if r.State == api.Down {
+		if r.State == types.Down {
 			d.say("%s  down", r.Node)
 		} else {
 			d.say("%s  %s  position %d  digest %.12s", r.Node, r.State, r.Position, r.Digest)

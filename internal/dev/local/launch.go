@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"quorate/internal/api/apiclient"
+	"quorate/internal/api/client"
 	"quorate/internal/auth"
 	"quorate/internal/provision"
 	"quorate/internal/server/process"
@@ -45,7 +45,7 @@ type member struct {
 	status int
 	// logStart is the size of the log before the process began.
 	logStart int64
-	api      *apiclient.Client
+	api      *client.Client
 }
 
 // startAll starts what is not running and rewrites cluster.json. One process that cannot start stops no other.

@@ -1,41 +1,14 @@
-package api
+package handlers
 
 import (
 	"context"
 	"net/http"
 
+	"quorate/internal/api/types"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/control"
 )
-
-// NodesRequest names nodes to drain, undrain or remove.
-type NodesRequest struct {
-	Nodes []string `json:"nodes"`
-}
-
-// DrainList is the progress of every draining node.
-type DrainList struct {
-	Drains []control.Drain `json:"drains"`
-}
-
-// PinRequest keeps a repository's group on these machines. With none it lifts the pin.
-type PinRequest struct {
-	Repo     string   `json:"repo"`
-	Machines []string `json:"machines"`
-}
-
-// ReopenRequest reopens the groups that have no majority without the lost nodes.
-type ReopenRequest struct {
-	Lost []string `json:"lost"`
-	// Without AcceptLoss nothing changes.
-	AcceptLoss bool `json:"accept_loss"`
-}
-
-// Snapshot is all that control holds.
-type Snapshot struct {
-	Data []byte `json:"data"`
-}
 
 // Admin returns what answers the operator's endpoints.
 func (s *Server) Admin() *control.Admin {
@@ -44,7 +17,7 @@ func (s *Server) Admin() *control.Admin {
 
 // heldBy returns the names on one node, or as many as it lists before ctx ends.
 func (s *Server) heldBy(ctx context.Context, node string) (names []string) {
-	for listing := (bulk.Listing{Limit: MaxPage}); ; {
+	for listing := (bulk.Listing{Limit: types.MaxPage}); ; {
 		page, err := s.Bulk.ListRepos(ctx, node, listing)
 		for _, listed := range page {
 			names, listing.After = append(names, listed.Repo), listed.Repo
@@ -62,12 +35,12 @@ func (s *Server) drains(c *call) error {
 	if err != nil {
 		return err
 	}
-	return reply(c, http.StatusOK, DrainList{drains})
+	return reply(c, http.StatusOK, types.DrainList{Drains: drains})
 }
 
 func (s *Server) changeNodes(change func(*control.Admin, context.Context, []string) error) func(*call) error {
 	return func(c *call) error {
-		request, err := decode[NodesRequest](c)
+		request, err := decode[types.NodesRequest](c)
 		if err != nil {
 			return err
 		}
@@ -79,7 +52,7 @@ func (s *Server) changeNodes(change func(*control.Admin, context.Context, []stri
 }
 
 func (s *Server) pin(c *call) error {
-	request, err := decode[PinRequest](c)
+	request, err := decode[types.PinRequest](c)
 	if err != nil {
 		return err
 	}
@@ -101,7 +74,7 @@ func (s *Server) configureControl(c *call) error {
 }
 
 func (s *Server) reopen(c *call) error {
-	request, err := decode[ReopenRequest](c)
+	request, err := decode[types.ReopenRequest](c)
 	if err != nil {
 		return err
 	}
@@ -117,7 +90,7 @@ func (s *Server) snapshot(c *call) error {
 	if err != nil {
 		return err
 	}
-	return reply(c, http.StatusOK, Snapshot{data})
+	return reply(c, http.StatusOK, types.Snapshot{Data: data})
 }
 
 func (s *Server) forget(c *call) error { return c.done(s.Admin().Forget(c.Context(), c.query("name"))) }

@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"cmp"
@@ -8,32 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 )
-
-// TokenRequest asks for a token. Its subject defaults to the caller's.
-type TokenRequest struct {
-	auth.Grant
-	// TTL is a duration such as "24h".
-	TTL string `json:"ttl,omitempty"`
-}
-
-// RevokeRequest names a token by itself or by its id.
-type RevokeRequest struct {
-	Token string `json:"token"`
-}
-
-// KeyList is the signing keys in use, oldest first.
-type KeyList struct {
-	Keys []auth.KeyInfo `json:"keys"`
-}
-
-// SSHKeyPage is some SSH keys in order of fingerprint.
-type SSHKeyPage struct {
-	Keys []auth.SSHKey `json:"keys"`
-	// Next is the following page's after. The last page has none.
-	Next string `json:"next,omitempty"`
-}
 
 // audit logs a change of access, which no repository's feed records.
 func (c *call) audit(what string, args ...any) {
@@ -41,7 +18,7 @@ func (c *call) audit(what string, args ...any) {
 }
 
 func (s *Server) createToken(c *call) error {
-	request, err := decode[TokenRequest](c)
+	request, err := decode[types.TokenRequest](c)
 	if err != nil {
 		return err
 	}
@@ -63,7 +40,7 @@ func (s *Server) createToken(c *call) error {
 func (s *Server) ownToken(c *call) error { return reply(c, http.StatusOK, c.token) }
 
 func (s *Server) revokeToken(c *call) error {
-	request, err := decode[RevokeRequest](c)
+	request, err := decode[types.RevokeRequest](c)
 	if err != nil {
 		return err
 	}
@@ -74,7 +51,9 @@ func (s *Server) revokeToken(c *call) error {
 	return c.done(err)
 }
 
-func (s *Server) listKeys(c *call) error { return reply(c, http.StatusOK, KeyList{s.Access.Keys()}) }
+func (s *Server) listKeys(c *call) error {
+	return reply(c, http.StatusOK, types.KeyList{Keys: s.Access.Keys()})
+}
 
 func (s *Server) rotateKey(c *call) error {
 	issued, err := s.Access.Rotate(c.Context(), c.token)
@@ -94,12 +73,12 @@ func (s *Server) retireKey(c *call) error {
 }
 
 func (s *Server) listSSHKeys(c *call) error {
-	limit, err := c.limit(MaxPage)
+	limit, err := c.limit(types.MaxPage)
 	if err != nil {
 		return err
 	}
 	keys, after := s.Access.SSHKeys(), c.query("after")
-	page := SSHKeyPage{Keys: []auth.SSHKey{}}
+	page := types.SSHKeyPage{Keys: []auth.SSHKey{}}
 	for _, fingerprint := range slices.Sorted(maps.Keys(keys)) {
 		if len(page.Keys) == limit {
 			page.Next = page.Keys[limit-1].Fingerprint

@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"bytes"
@@ -9,45 +9,13 @@ import (
 	"strings"
 	"sync"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
-
-// Verification is what each replica of a repository found when it checked itself.
-type Verification struct {
-	Name string `json:"name"`
-	// OK says that every replica is sound, and holds what the others held at its position.
-	OK       bool      `json:"ok"`
-	Replicas []Finding `json:"replicas"`
-}
-
-// Finding is one replica's part in a Verification.
-type Finding struct {
-	Replica
-	Fault string `json:"fault,omitempty"`
-}
-
-// MaxVerified is the most repositories that one request may verify.
-const MaxVerified = 256
-
-// VerifyRequest names repositories to verify together, which is several times cheaper than one by one.
-type VerifyRequest struct {
-	Names []string `json:"names"`
-}
-
-// Failures has those of a VerifyRequest that are not known to be sound.
-type Failures struct {
-	Failed []Failure `json:"failed"`
-}
-
-// Failure is a repository that is not known to be sound. Error is set if it could not be checked.
-type Failure struct {
-	Verification
-	Error string `json:"error,omitempty"`
-}
 
 func (s *Server) verify(c *call) error {
 	audit := s.audit(c.Context(), []string{c.repo})[0]
@@ -58,12 +26,12 @@ func (s *Server) verify(c *call) error {
 }
 
 func (s *Server) verifyBatch(c *call) error {
-	request, err := decode[VerifyRequest](c)
+	request, err := decode[types.VerifyRequest](c)
 	if err != nil {
 		return err
 	}
-	if len(request.Names) == 0 || len(request.Names) > MaxVerified {
-		return invalid("name from 1 to %d repositories", MaxVerified)
+	if len(request.Names) == 0 || len(request.Names) > types.MaxVerified {
+		return invalid("name from 1 to %d repositories", types.MaxVerified)
 	}
 	for _, name := range request.Names {
 		if err := protocol.ValidRepoName(name); err != nil {
@@ -73,20 +41,20 @@ func (s *Server) verifyBatch(c *call) error {
 			return err
 		}
 	}
-	failed := []Failure{}
+	failed := []types.Failure{}
 	for _, audit := range s.audit(c.Context(), request.Names) {
 		if audit.err != nil {
-			failed = append(failed, Failure{audit.Verification, audit.err.Error()})
+			failed = append(failed, types.Failure{Verification: audit.Verification, Error: audit.err.Error()})
 		} else if !audit.OK {
-			failed = append(failed, Failure{Verification: audit.Verification})
+			failed = append(failed, types.Failure{Verification: audit.Verification})
 		}
 	}
-	return reply(c, http.StatusOK, Failures{failed})
+	return reply(c, http.StatusOK, types.Failures{Failed: failed})
 }
 
 // audit is a Verification in the making.
 type audit struct {
-	Verification
+	types.Verification
 	err error
 	// committed is the state when the verification began.
 	committed *pb.State
@@ -98,7 +66,7 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	audits := make([]*audit, len(names))
 	var work sync.WaitGroup
 	for i, name := range names {
-		audits[i] = &audit{Verification: Verification{Name: name, Replicas: []Finding{}}}
+		audits[i] = &audit{Verification: types.Verification{Name: name, Replicas: []types.Finding{}}}
 		work.Go(func() { audits[i].err = s.begin(ctx, audits[i]) })
 	}
 	work.Wait()
@@ -106,12 +74,12 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	type share struct {
 		names    []string
 		audits   []*audit
-		findings []*Finding
+		findings []*types.Finding
 	}
 	shares := map[string]share{}
 	for _, a := range audits {
 		for i, f := range a.Replicas {
-			if old := shares[f.Node]; f.State != Down {
+			if old := shares[f.Node]; f.State != types.Down {
 				shares[f.Node] = share{append(old.names, a.Name), append(old.audits, a), append(old.findings, &a.Replicas[i])}
 			}
 		}
@@ -121,7 +89,7 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 			found, err := s.Bulk.Verify(ctx, node, share.names)
 			for i, a := range share.audits {
 				if err != nil {
-					*share.findings[i] = Finding{Replica{Node: node, State: Down}, err.Error()}
+					*share.findings[i] = types.Finding{Replica: types.Replica{Node: node, State: types.Down}, Fault: err.Error()}
 				} else {
 					*share.findings[i] = s.compare(ctx, node, found[i], a.place, a.committed)
 				}
@@ -131,8 +99,8 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	work.Wait()
 
 	for _, a := range audits {
-		slices.SortFunc(a.Replicas, func(a, b Finding) int { return strings.Compare(a.Node, b.Node) })
-		a.OK = len(a.Replicas) > 0 && !slices.ContainsFunc(a.Replicas, func(f Finding) bool { return f.State != Current })
+		slices.SortFunc(a.Replicas, func(a, b types.Finding) int { return strings.Compare(a.Node, b.Node) })
+		a.OK = len(a.Replicas) > 0 && !slices.ContainsFunc(a.Replicas, func(f types.Finding) bool { return f.State != types.Current })
 	}
 	return audits
 }
@@ -151,9 +119,9 @@ func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 		return err
 	}
 	for _, r := range inspection.Replicas {
-		f := Finding{Replica: Replica{Node: r.Node}}
+		f := types.Finding{Replica: types.Replica{Node: r.Node}}
 		if r.Down {
-			f.State, f.Fault = Down, "it does not answer"
+			f.State, f.Fault = types.Down, "it does not answer"
 		}
 		a.Replicas = append(a.Replicas, f)
 	}
@@ -161,30 +129,30 @@ func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 }
 
 // compare judges what a node found in itself by what was committed when the verification began.
-func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place router.Place, committed *pb.State) Finding {
-	finding := func(state, fault string) Finding {
-		f := Finding{describe(node, found.State), fault}
+func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place router.Place, committed *pb.State) types.Finding {
+	finding := func(state, fault string) types.Finding {
+		f := types.Finding{Replica: describe(node, found.State), Fault: fault}
 		f.State = state
 		return f
 	}
 	position, id := found.State.GetPosition(), committed.Id
 	switch {
 	case found.Fault != "":
-		return finding(Damaged, found.Fault)
+		return finding(types.Damaged, found.Fault)
 	case position < committed.Position:
-		return finding(Stale, fmt.Sprintf("it is behind position %d", committed.Position))
+		return finding(types.Stale, fmt.Sprintf("it is behind position %d", committed.Position))
 	case position > committed.Position:
 		// Pushes went on meanwhile. Another replica's history says what this one should hold.
 		place.Position, place.Nodes = position, slices.DeleteFunc(slices.Clone(place.Nodes), func(n string) bool { return n == node && len(place.Nodes) > 1 })
 		entries, err := router.Entries(ctx, s.Cluster, place, position-1, 1)
 		if err != nil {
-			return finding(Stale, fmt.Sprintf("no other replica confirms position %d: %v", position, err))
+			return finding(types.Stale, fmt.Sprintf("no other replica confirms position %d: %v", position, err))
 		}
 		id = entries[0].Id
 	}
 	// The id seals the digest, which the node has just recomputed from its references.
 	if !protocol.IsSealed(found.State) || !bytes.Equal(found.State.Id, id) {
-		return finding(Damaged, "it differs from the others")
+		return finding(types.Damaged, "it differs from the others")
 	}
-	return finding(Current, "")
+	return finding(types.Current, "")
 }

@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"encoding/hex"
@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -14,36 +15,6 @@ import (
 
 // rawCursor marks a cursor in hexadecimal, for a name that JSON would alter. No name has a colon.
 const rawCursor = "hex:"
-
-// Ref is a reference and its value, which is all zeros if it does not exist.
-type Ref struct {
-	Ref string `json:"ref"`
-	ID  string `json:"id"`
-	// Peeled is what an annotated tag finally points to.
-	Peeled string `json:"peeled,omitempty"`
-}
-
-// RefPage is part of a repository's references at one position.
-type RefPage struct {
-	Generation uint64 `json:"generation"`
-	Position   uint64 `json:"position"`
-	Refs       []Ref  `json:"refs"`
-	// Next is the following page's after. The last page has none.
-	Next string `json:"next,omitempty"`
-}
-
-// Update is a compare-and-swap of one reference. All zeros, or nothing, is no value.
-type Update struct {
-	Ref string `json:"ref"`
-	Old string `json:"old"`
-	// New is a pointer so that leaving it out is a mistake, and not a delete.
-	New *string `json:"new"`
-}
-
-// UpdateRequest changes all its references or none.
-type UpdateRequest struct {
-	Updates []Update `json:"updates"`
-}
 
 // readable refuses to show the contents of a repository that is absent, or blocked to the caller.
 func (c *call) readable(state *pb.State) error {
@@ -57,7 +28,7 @@ func (c *call) readable(state *pb.State) error {
 }
 
 func (s *Server) listRefs(c *call) error {
-	limit, err := c.limit(MaxPage)
+	limit, err := c.limit(types.MaxPage)
 	if err != nil {
 		return err
 	}
@@ -75,7 +46,7 @@ func (s *Server) listRefs(c *call) error {
 	if err := c.readable(state); err != nil {
 		return err
 	}
-	page := RefPage{Generation: state.Meta.Generation, Position: state.Position, Refs: []Ref{}}
+	page := types.RefPage{Generation: state.Meta.Generation, Position: state.Position, Refs: []types.Ref{}}
 	if len(refs) > limit {
 		refs, page.Next = refs[:limit], refs[limit-1].Name
 	}
@@ -83,14 +54,14 @@ func (s *Server) listRefs(c *call) error {
 		page.Next = rawCursor + hex.EncodeToString([]byte(page.Next))
 	}
 	for _, ref := range refs {
-		page.Refs = append(page.Refs, Ref{ref.Name, hex.EncodeToString(ref.Id), hex.EncodeToString(ref.Peeled)})
+		page.Refs = append(page.Refs, types.Ref{Ref: ref.Name, ID: hex.EncodeToString(ref.Id), Peeled: hex.EncodeToString(ref.Peeled)})
 	}
 	c.tag(state)
 	return reply(c, http.StatusOK, page)
 }
 
 func (s *Server) updateRefs(c *call) error {
-	request, err := decode[UpdateRequest](c)
+	request, err := decode[types.UpdateRequest](c)
 	if err != nil {
 		return err
 	}
@@ -112,7 +83,7 @@ func (s *Server) updateRefs(c *call) error {
 	return reply(c, http.StatusOK, written)
 }
 
-func parseUpdates(updates []Update) (parsed []*pb.Update, err error) {
+func parseUpdates(updates []types.Update) (parsed []*pb.Update, err error) {
 	if len(updates) == 0 {
 		return nil, invalid("updates must name at least one reference")
 	}
@@ -142,14 +113,6 @@ func parseID(text string) ([]byte, bool) {
 		return nil, true
 	}
 	return id, true
-}
-
-// hexID writes an id, or as many zeros as one of that size has digits.
-func hexID(id []byte, size int) string {
-	if len(id) == 0 {
-		return strings.Repeat("0", 2*size)
-	}
-	return hex.EncodeToString(id)
 }
 
 // idBytes returns the size of the ids in updates.

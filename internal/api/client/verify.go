@@ -1,4 +1,4 @@
-package apiclient
+package client
 
 import (
 	"cmp"
@@ -8,31 +8,31 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 // Verify has every replica of a repository check itself.
-func (c *Client) Verify(ctx context.Context, repo string) (api.Verification, error) {
-	return fetch[api.Verification](ctx, c, http.MethodPost, path(repo, "verify"), nil)
+func (c *Client) Verify(ctx context.Context, repo string) (types.Verification, error) {
+	return fetch[types.Verification](ctx, c, http.MethodPost, path(repo, "verify"), nil)
 }
 
 // Report is the result of VerifyAll.
 type Report struct {
-	OK      bool          `json:"ok"`
-	Checked int           `json:"checked"`
-	Failed  []api.Failure `json:"failed"`
+	OK      bool            `json:"ok"`
+	Checked int             `json:"checked"`
+	Failed  []types.Failure `json:"failed"`
 }
 
 // VerifyAll verifies the named repositories or, with no names, all that exist
 // or were deleted. It keeps parallel batches in flight, and tells progress of each that ends.
 func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int, progress func(Report)) (Report, error) {
-	report := Report{Failed: []api.Failure{}}
+	report := Report{Failed: []types.Failure{}}
 	var mu sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(parallel)
 	check := func(batch []string) {
 		checks.Go(func() error {
-			found, err := fetch[api.Failures](ctx, c, http.MethodPost, "verify", api.VerifyRequest{Names: batch})
+			found, err := fetch[types.Failures](ctx, c, http.MethodPost, "verify", types.VerifyRequest{Names: batch})
 			if err != nil {
 				return err
 			}
@@ -45,7 +45,7 @@ func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int, pr
 	}
 	var batch []string
 	err := c.eachRepo(ctx, names, func(name string) {
-		if batch = append(batch, name); len(batch) == api.MaxVerified {
+		if batch = append(batch, name); len(batch) == types.MaxVerified {
 			check(batch)
 			batch = nil
 		}

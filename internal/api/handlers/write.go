@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"cmp"
@@ -6,17 +6,12 @@ import (
 	"encoding/hex"
 	"net/http"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
 
 const maxKeyBytes = 255
-
-// Written answers a write that was accepted.
-type Written struct {
-	// Position is that of the entry which holds the write.
-	Position uint64 `json:"position"`
-}
 
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
 func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
@@ -38,12 +33,12 @@ func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
 }
 
 // write is submit for a write whose every rejection is an error.
-func (s *Server) write(c *call, push *pb.Push) (Written, error) {
+func (s *Server) write(c *call, push *pb.Push) (types.Written, error) {
 	answer, err := s.submit(c, push)
 	if err != nil {
-		return Written{}, err
+		return types.Written{}, err
 	}
-	return Written{answer.Position}, rejection(push, answer.Outcome)
+	return types.Written{Position: answer.Position}, rejection(push, answer.Outcome)
 }
 
 // rejection returns nil for an outcome that is ACCEPTED.
@@ -64,7 +59,7 @@ func rejection(push *pb.Push, o *pb.Outcome) error {
 	case pb.Verdict_STALE:
 		e := problem(http.StatusConflict, "stale info: a reference did not hold the expected value")
 		for _, ref := range o.Seen {
-			e.Refs = append(e.Refs, Ref{Ref: ref.Name, ID: hexID(ref.Id, idBytes(push.Updates))})
+			e.Refs = append(e.Refs, types.Ref{Ref: ref.Name, ID: types.HexID(ref.Id, idBytes(push.Updates))})
 		}
 		return e
 	case pb.Verdict_EXISTS:

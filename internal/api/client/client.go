@@ -1,5 +1,5 @@
-// Package apiclient calls a cluster's API.
-package apiclient
+// Package client calls a cluster's API.
+package client
 
 import (
 	"bytes"
@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 const (
@@ -88,7 +88,7 @@ func (c *Client) Ready(ctx context.Context) error {
 }
 
 // Do sends in as JSON to a path under /api/v1/, and reads the answer into out.
-// Either may be nil. If the server answered, the error is an *api.Error.
+// Either may be nil. If the server answered, the error is a *types.Error.
 func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
 	return c.do(ctx, method, path, http.Header{}, in, out)
 }
@@ -106,7 +106,7 @@ func (c *Client) do(ctx context.Context, method, path string, header http.Header
 		header.Set("Content-Type", "application/json")
 	}
 	header.Set("Authorization", "Bearer "+c.Token)
-	err = c.send(ctx, method, url+api.Prefix+strings.TrimPrefix(path, api.Prefix), header, body, out)
+	err = c.send(ctx, method, url+types.Prefix+strings.TrimPrefix(path, types.Prefix), header, body, out)
 	if err != nil && Status(err) == 0 {
 		c.chosen.Store(nil)
 	}
@@ -144,7 +144,7 @@ func (c *Client) open(request *http.Request) (io.ReadCloser, error) {
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	e := &api.Error{Status: response.StatusCode}
+	e := &types.Error{Status: response.StatusCode}
 	if json.Unmarshal(text, e) != nil || e.Message == "" {
 		e.Message = fmt.Sprintf("%s: %.500s", response.Status, bytes.TrimSpace(text))
 	}
@@ -153,7 +153,7 @@ func (c *Client) open(request *http.Request) (io.ReadCloser, error) {
 
 // Status returns the HTTP status behind err, or zero if it is not the server's answer.
 func Status(err error) int {
-	if e, ok := errors.AsType[*api.Error](err); ok {
+	if e, ok := errors.AsType[*types.Error](err); ok {
 		return e.Status
 	}
 	return 0

@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
@@ -25,7 +26,7 @@ import (
 // These tests hold replicas in states that a real cluster leaves at once. The rest are in test/.
 
 func TestOpenAPIFileHasExactlyTheServersRoutesAndScopes(t *testing.T) {
-	spec, err := openapi3.NewLoader().LoadFromData([]byte(Specification))
+	spec, err := openapi3.NewLoader().LoadFromData([]byte(types.Specification))
 	require.NoError(t, err)
 	require.NoError(t, spec.Validate(t.Context()))
 	var served, described []string
@@ -150,7 +151,7 @@ func ask[T any](w *world, line, body string, status int) (answer T) {
 	w.Helper()
 	access, admin := authtest.NewAccess(w)
 	method, path, _ := strings.Cut(line, " ")
-	request, recorder := httptest.NewRequest(method, Prefix+path, strings.NewReader(body)), httptest.NewRecorder()
+	request, recorder := httptest.NewRequest(method, types.Prefix+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.SetBasicAuth("", admin.Secret)
 	New(Options{Access: access, Cluster: w, Repos: w, Bulk: w, Map: w.groups}).ServeHTTP(recorder, request)
 	require.Equal(w, status, recorder.Code, recorder.Body.String())
@@ -160,7 +161,7 @@ func ask[T any](w *world, line, body string, status int) (answer T) {
 
 func (w *world) list(limit int) (names []string) {
 	for after, more := "", true; more; more = after != "" {
-		page := ask[RepoPage](w, fmt.Sprintf("GET repos?limit=%d&after=%s", limit, after), "", http.StatusOK)
+		page := ask[types.RepoPage](w, fmt.Sprintf("GET repos?limit=%d&after=%s", limit, after), "", http.StatusOK)
 		for _, repo := range page.Repos {
 			names = append(names, repo.Name)
 		}
@@ -189,15 +190,15 @@ func TestListIsNotMisledByAStaleReplica(t *testing.T) {
 	require.Equal(t, []string{"new"}, w.list(1))
 
 	delete(w.held, "node3")
-	require.Contains(t, ask[Error](w, "GET repos", "", http.StatusServiceUnavailable).Message, "only 1 of 3 nodes")
+	require.Contains(t, ask[types.Error](w, "GET repos", "", http.StatusServiceUnavailable).Message, "only 1 of 3 nodes")
 }
 
 func TestReaderWhoFellOffTheEndIsToldWhereToResume(t *testing.T) {
 	w := newWorld(t, 3)
 	w.put("a", newHistory(99))
 	for _, w.trimmed = range []uint64{1, 37, 99, 100} {
-		require.Equal(t, w.trimmed, *ask[Error](w, "GET repos/a/-/events?after=0", "", http.StatusGone).Resume)
-		page := ask[EventPage](w, fmt.Sprint("GET repos/a/-/events?after=", w.trimmed), "", http.StatusOK)
+		require.Equal(t, w.trimmed, *ask[types.Error](w, "GET repos/a/-/events?after=0", "", http.StatusGone).Resume)
+		page := ask[types.EventPage](w, fmt.Sprint("GET repos/a/-/events?after=", w.trimmed), "", http.StatusOK)
 		require.Len(t, page.Events, int(100-w.trimmed))
 		require.EqualValues(t, 100, page.Next)
 	}
@@ -207,7 +208,7 @@ func TestShowCallsAReplicaStaleThatDoesNotKnowItYet(t *testing.T) {
 	w, h := newWorld(t, 3), newHistory(2)
 	w.put("a", h)
 	w.held["node2"]["a"] = h.states[2]
-	require.Equal(t, Stale, ask[Repo](w, "GET repos/a", "", http.StatusOK).Replicas[1].State)
+	require.Equal(t, types.Stale, ask[types.Repo](w, "GET repos/a", "", http.StatusOK).Replicas[1].State)
 }
 
 func TestVerifyComparesEachReplicaAtItsOwnPosition(t *testing.T) {
@@ -221,21 +222,21 @@ func TestVerifyComparesEachReplicaAtItsOwnPosition(t *testing.T) {
 		held        *pb.State
 		fault, want string
 	}{
-		"equal":               {h.states[3], "", Current},
-		"ahead":               {h.states[4], "", Current},
-		"behind":              {h.states[2], "", Stale},
-		"empty":               {nil, "", Stale},
-		"different":           {fork.states[3], "", Damaged},
-		"ahead and different": {fork.states[4], "", Damaged},
-		"another digest":      {altered, "", Damaged},
-		"unsound":             {h.states[3], "a blob is missing", Damaged},
+		"equal":               {h.states[3], "", types.Current},
+		"ahead":               {h.states[4], "", types.Current},
+		"behind":              {h.states[2], "", types.Stale},
+		"empty":               {nil, "", types.Stale},
+		"different":           {fork.states[3], "", types.Damaged},
+		"ahead and different": {fork.states[4], "", types.Damaged},
+		"another digest":      {altered, "", types.Damaged},
+		"unsound":             {h.states[3], "a blob is missing", types.Damaged},
 	} {
 		w := newWorld(t, 3)
 		w.put("a", h)
 		w.hidden, w.held["node1"]["a"], w.fault = 1, c.held, map[string]string{"node1": c.fault}
-		v := ask[Verification](w, "POST repos/a/-/verify", "", http.StatusOK)
+		v := ask[types.Verification](w, "POST repos/a/-/verify", "", http.StatusOK)
 		require.Equal(t, c.want, v.Replicas[0].State, name)
-		require.Equal(t, c.want == Current, v.OK, name)
+		require.Equal(t, c.want == types.Current, v.OK, name)
 	}
 }
 
@@ -243,7 +244,7 @@ func TestRefusedAndUnknownWritesAreToldApart(t *testing.T) {
 	w := newWorld(t, 3)
 	for status, code := range map[router.Status]int{router.Refused: http.StatusServiceUnavailable, router.Unknown: http.StatusGatewayTimeout} {
 		w.answer = router.Answer{Status: status, Reason: "no quorum: two nodes are down"}
-		e := ask[Error](w, "POST repos/a/-/refs", `{"updates": [{"ref": "refs/heads/main", "new": ""}]}`, code)
+		e := ask[types.Error](w, "POST repos/a/-/refs", `{"updates": [{"ref": "refs/heads/main", "new": ""}]}`, code)
 		require.Contains(t, e.Message, w.answer.Reason)
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -19,44 +20,17 @@ const (
 	maxSettingsAttempts = 32
 )
 
-// Settings is a repository's settings. An answer has every field; a request has those to change.
-type Settings struct {
-	DefaultBranch *string       `json:"default_branch,omitempty"`
-	Landing       *bool         `json:"landing,omitempty"`
-	ReadOnly      *bool         `json:"read_only,omitempty"`
-	Blocked       *bool         `json:"blocked,omitempty"`
-	Hidden        *[]string     `json:"hidden,omitempty"`
-	Protections   *[]Protection `json:"protections,omitempty"`
-	PreReceive    *Webhook      `json:"pre_receive,omitempty"`
-	PostReceive   *Webhook      `json:"post_receive,omitempty"`
-}
-
-// Protection restricts the references that match a pattern, in which * matches any run of characters.
-type Protection struct {
-	Pattern  string `json:"pattern"`
-	NoForce  bool   `json:"no_force"`
-	NoDelete bool   `json:"no_delete"`
-	// Pushers, unless empty, are the only subjects who may change the references.
-	Pushers []string `json:"pushers,omitempty"`
-}
-
-// Webhook is off if URL is empty. Only a backup is told its secret.
-type Webhook struct {
-	URL    string `json:"url"`
-	Secret string `json:"secret,omitempty"`
-}
-
-func describeSettings(meta *pb.Meta) Settings {
+func describeSettings(meta *pb.Meta) types.Settings {
 	s := cmp.Or(meta.Settings, &pb.Settings{})
-	protections := []Protection{}
+	protections := []types.Protection{}
 	for _, p := range s.Protections {
-		protections = append(protections, Protection{p.Pattern, p.NoForce, p.NoDelete, p.Pushers})
+		protections = append(protections, types.Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
 	}
-	return Settings{
+	return types.Settings{
 		DefaultBranch: new(strings.TrimPrefix(meta.Head, branches)),
 		Landing:       &s.Landing, ReadOnly: &s.ReadOnly, Blocked: &s.Blocked,
 		Hidden: new(append([]string{}, s.Hidden...)), Protections: &protections,
-		PreReceive: &Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &Webhook{URL: s.PostReceive.GetUrl()},
+		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
 	}
 }
 
@@ -73,19 +47,19 @@ func (s *Server) settings(c *call) error {
 }
 
 func (s *Server) patchSettings(c *call) error {
-	patch, err := decode[Settings](c)
+	patch, err := decode[types.Settings](c)
 	if err != nil {
 		return err
 	}
-	return s.configure(c, patch.apply)
+	return s.configure(c, func(change *pb.Meta) error { return applyPatch(change, patch) })
 }
 
 func (s *Server) protect(c *call) error {
-	rule, err := decode[Protection](c)
+	rule, err := decode[types.Protection](c)
 	if err != nil {
 		return err
 	}
-	return s.configure(c, func(change *pb.Meta) error { return rule.addTo(change.Settings) })
+	return s.configure(c, func(change *pb.Meta) error { return addProtection(change.Settings, rule) })
 }
 
 func (s *Server) unprotect(c *call) error {
@@ -136,7 +110,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 	return problem(http.StatusServiceUnavailable, "busy: the settings keep changing")
 }
 
-func (patch Settings) apply(change *pb.Meta) (err error) {
+func applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 	s := change.Settings
 	if patch.DefaultBranch != nil {
 		if change.Head, err = head(*patch.DefaultBranch); err != nil {
@@ -155,7 +129,7 @@ func (patch Settings) apply(change *pb.Meta) (err error) {
 	if patch.Protections != nil {
 		s.Protections = nil
 		for i, rule := range *patch.Protections {
-			if err := rule.addTo(s); err != nil {
+			if err := addProtection(s, rule); err != nil {
 				return err
 			}
 			if len(s.Protections) != i+1 {
@@ -163,18 +137,18 @@ func (patch Settings) apply(change *pb.Meta) (err error) {
 			}
 		}
 	}
-	return cmp.Or(patch.PreReceive.replace(&s.PreReceive), patch.PostReceive.replace(&s.PostReceive))
+	return cmp.Or(replaceWebhook(&s.PreReceive, patch.PreReceive), replaceWebhook(&s.PostReceive, patch.PostReceive))
 }
 
-// addTo adds the rule, in place of any with its pattern.
-func (p Protection) addTo(s *pb.Settings) error {
+// addProtection adds the rule, in place of any with its pattern.
+func addProtection(s *pb.Settings, p types.Protection) error {
 	switch {
 	case !git.ValidRefName(strings.ReplaceAll(p.Pattern, "*", "x")):
 		return invalid("a protection's pattern must be a reference's full name, with * for any run of characters, such as refs/heads/release/*")
 	case !p.NoForce && !p.NoDelete && len(p.Pushers) == 0:
 		return invalid("the rule for %s restricts nothing: set no_force, no_delete or pushers", p.Pattern)
-	case len(s.Protections) >= MaxPage:
-		return invalid("a repository has at most %d protection rules", MaxPage)
+	case len(s.Protections) >= types.MaxPage:
+		return invalid("a repository has at most %d protection rules", types.MaxPage)
 	}
 	removeProtection(s, p.Pattern)
 	s.Protections = append(s.Protections, &pb.Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
@@ -187,8 +161,8 @@ func removeProtection(s *pb.Settings, pattern string) (found bool) {
 	return len(s.Protections) < before
 }
 
-// replace applies a requested webhook, if there is one. The secret stays as long as the URL does.
-func (w *Webhook) replace(hook **pb.Webhook) error {
+// replaceWebhook applies a requested webhook, if there is one. The secret stays as long as the URL does.
+func replaceWebhook(hook **pb.Webhook, w *types.Webhook) error {
 	if w == nil {
 		return nil
 	}

@@ -1,11 +1,11 @@
-package apiclient
+package client
 
 import (
 	"context"
 	"net/http"
 	"time"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/control"
 	"quorate/internal/wake"
 )
@@ -37,10 +37,10 @@ func (c *Client) Status(ctx context.Context, wait time.Duration) (control.Status
 
 // ChangeNodes does "drain", "undrain" or "remove" to nodes.
 func (c *Client) ChangeNodes(ctx context.Context, action string, nodes []string) error {
-	return c.Do(ctx, http.MethodPost, "nodes/"+action, api.NodesRequest{Nodes: nodes}, nil)
+	return c.Do(ctx, http.MethodPost, "nodes/"+action, types.NodesRequest{Nodes: nodes}, nil)
 }
 
 // Drains returns the progress of every draining node.
-func (c *Client) Drains(ctx context.Context) (api.DrainList, error) {
-	return fetch[api.DrainList](ctx, c, http.MethodGet, "nodes/drain", nil)
+func (c *Client) Drains(ctx context.Context) (types.DrainList, error) {
+	return fetch[types.DrainList](ctx, c, http.MethodGet, "nodes/drain", nil)
 }

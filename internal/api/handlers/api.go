@@ -1,9 +1,8 @@
-// Package api serves /api/v1, which openapi.yaml describes. Every write goes through the voted path.
-package api
+// Package handlers serves /api/v1. Every write goes through the voted path.
+package handlers
 
 import (
 	"context"
-	_ "embed"
 	"fmt"
 	"io"
 	"maps"
@@ -11,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
@@ -18,14 +18,6 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control"
 )
-
-// Prefix starts the path of every request that the API answers.
-const Prefix = "/api/v1/"
-
-// Specification is the OpenAPI file.
-//
-//go:embed openapi.yaml
-var Specification string
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
 type Repos interface {
@@ -123,7 +115,7 @@ func (s *Server) serve(c *call) (err error) {
 		return err
 	}
 	// Names hold slashes, which ServeMux could not match, and it would redirect bad ones to good ones.
-	path, target := strings.TrimPrefix(c.URL.Path, Prefix), auth.Everything
+	path, target := strings.TrimPrefix(c.URL.Path, types.Prefix), auth.Everything
 	if rest, ok := strings.CutPrefix(path, "repos/"); ok {
 		c.repo, _, _ = strings.Cut(rest, "/-/")
 		if err := protocol.ValidRepoName(c.repo); err != nil {
@@ -150,7 +142,7 @@ func (s *Server) route(c *call, path string) (route, error) {
 		c.w.Header().Set("Allow", strings.Join(slices.Sorted(maps.Keys(methods)), ", "))
 		return route{}, problem(http.StatusMethodNotAllowed, "this endpoint takes %s", c.w.Header().Get("Allow"))
 	}
-	return route{}, problem(http.StatusNotFound, "no such endpoint: see %sopenapi.yaml", Prefix)
+	return route{}, problem(http.StatusNotFound, "no such endpoint: see %sopenapi.yaml", types.Prefix)
 }
 
 // need refuses a token that lacks scope over target, a name or a glob.
@@ -163,6 +155,6 @@ func (c *call) need(target string, scope auth.Scope) error {
 
 func serveSpecification(c *call) error {
 	c.w.Header().Set("Content-Type", "application/yaml")
-	_, _ = io.WriteString(c.w, Specification)
+	_, _ = io.WriteString(c.w, types.Specification)
 	return nil
 }

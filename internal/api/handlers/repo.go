@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
@@ -26,58 +27,9 @@ const (
 	publishLag = 250 * time.Millisecond
 )
 
-// CreateRequest is the optional body of a create.
-type CreateRequest struct {
-	DefaultBranch string `json:"default_branch,omitempty"`
-	ObjectFormat  string `json:"object_format,omitempty"`
-	Landing       bool   `json:"landing,omitempty"`
-}
-
-// Summary is a repository at one position.
-type Summary struct {
-	Name         string    `json:"name"`
-	Generation   uint64    `json:"generation"`
-	Head         string    `json:"head"`
-	Position     uint64    `json:"position"`
-	ObjectFormat string    `json:"object_format"`
-	Deleted      time.Time `json:"deleted,omitzero"`
-}
-
-// Repo is a repository and its replicas.
-type Repo struct {
-	Summary
-	// Quorum is false if no majority answered, so that the summary may be out of date.
-	Quorum      bool      `json:"quorum"`
-	Coordinator string    `json:"coordinator"`
-	Replicas    []Replica `json:"replicas"`
-}
-
-// Converged reports whether every replica is current, and all are alike.
-func (r Repo) Converged() bool {
-	return r.Quorum && !slices.ContainsFunc(r.Replicas, func(replica Replica) bool {
-		return replica.State != Current || replica.Position != r.Position || replica.Digest != r.Replicas[0].Digest
-	})
-}
-
-// Replica is one node's copy.
-type Replica struct {
-	Node     string `json:"node"`
-	State    string `json:"state"`
-	Position uint64 `json:"position"`
-	Digest   string `json:"digest"`
-}
-
-// The states of a Replica. Only verify finds one damaged.
-const (
-	Current = "current"
-	Stale   = "stale"
-	Down    = "down"
-	Damaged = "damaged"
-)
-
-func summarize(name string, state *pb.State) Summary {
+func summarize(name string, state *pb.State) types.Summary {
 	meta := state.GetMeta()
-	summary := Summary{
+	summary := types.Summary{
 		Name: name, Generation: meta.GetGeneration(), Head: meta.GetHead(),
 		Position: state.GetPosition(), ObjectFormat: git.Format(meta.GetFormat()).String(),
 	}
@@ -92,7 +44,7 @@ func (s *Server) state(ctx context.Context, repo string) (*pb.State, router.Plac
 }
 
 func (s *Server) create(c *call) error {
-	request, err := decode[CreateRequest](c)
+	request, err := decode[types.CreateRequest](c)
 	if err != nil {
 		return err
 	}
@@ -164,7 +116,7 @@ func (s *Server) show(c *call) error {
 	if err != nil {
 		return err
 	}
-	repo := Repo{Quorum: doubt == nil, Coordinator: inspection.Coordinator}
+	repo := types.Repo{Quorum: doubt == nil, Coordinator: inspection.Coordinator}
 	least := state.GetPosition()
 	for _, r := range inspection.Replicas {
 		if doubt != nil && r.State.GetPosition() > state.GetPosition() {
@@ -172,23 +124,23 @@ func (s *Server) show(c *call) error {
 		}
 		replica := describe(r.Node, r.State)
 		if r.Down {
-			replica.State = Down
+			replica.State = types.Down
 		} else if r.Stale || replica.Position < least {
-			replica.State = Stale
+			replica.State = types.Stale
 		}
 		repo.Replicas = append(repo.Replicas, replica)
 	}
 	if !protocol.Exists(state) {
 		return doubt
 	}
-	slices.SortFunc(repo.Replicas, func(a, b Replica) int { return strings.Compare(a.Node, b.Node) })
+	slices.SortFunc(repo.Replicas, func(a, b types.Replica) int { return strings.Compare(a.Node, b.Node) })
 	repo.Summary = summarize(c.repo, state)
 	c.tag(state)
 	return reply(c, http.StatusOK, repo)
 }
 
-func describe(node string, state *pb.State) Replica {
-	return Replica{Node: node, State: Current, Position: state.GetPosition(), Digest: hex.EncodeToString(state.GetDigest())}
+func describe(node string, state *pb.State) types.Replica {
+	return types.Replica{Node: node, State: types.Current, Position: state.GetPosition(), Digest: hex.EncodeToString(state.GetDigest())}
 }
 
 // inspect gives replicas that think themselves current a moment to reach position.

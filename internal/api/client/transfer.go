@@ -1,4 +1,4 @@
-package apiclient
+package client
 
 import (
 	"context"
@@ -8,12 +8,12 @@ import (
 	"strconv"
 	"time"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 )
 
 // Describe returns all of a repository but its references.
-func (c *Client) Describe(ctx context.Context, repo string, secrets bool) (api.Description, error) {
-	return fetch[api.Description](ctx, c, http.MethodGet, path(repo, "description?secrets="+strconv.FormatBool(secrets)), nil)
+func (c *Client) Describe(ctx context.Context, repo string, secrets bool) (types.Description, error) {
+	return fetch[types.Description](ctx, c, http.MethodGet, path(repo, "description?secrets="+strconv.FormatBool(secrets)), nil)
 }
 
 // Transfer sends a request to a service of Git's protocol 2, as an admin, and returns the answer. Repo must be a valid name.
@@ -28,7 +28,7 @@ func (c *Client) Transfer(ctx context.Context, repo, service string, body io.Rea
 	}
 	request.ContentLength, request.Header = size, http.Header{
 		"Authorization": {"Bearer " + c.Token}, "Content-Type": {"application/x-" + service + "-request"},
-		"Git-Protocol": {"version=2"}, api.TransferHeader: {"true"},
+		"Git-Protocol": {"version=2"}, types.TransferHeader: {"true"},
 	}
 	answer, err := c.open(request)
 	if err != nil && Status(err) == 0 {

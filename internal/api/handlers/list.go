@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
@@ -25,17 +26,10 @@ const (
 	listReads = 32
 )
 
-// RepoPage is some repositories in order of name. It may be short, or empty, and still have a next.
-type RepoPage struct {
-	Repos []Summary `json:"repos"`
-	// Next is the following page's after. The last page has none.
-	Next string `json:"next,omitempty"`
-}
-
 // listRepos merges the nodes' listings, since control has no row for a repository.
 func (s *Server) listRepos(c *call) error {
 	deleted, flagErr := c.flag("deleted")
-	limit, err := c.limit(MaxRepoPage)
+	limit, err := c.limit(types.MaxRepoPage)
 	if err := cmp.Or(flagErr, err); err != nil {
 		return err
 	}
@@ -53,7 +47,7 @@ func (s *Server) listRepos(c *call) error {
 		return err
 	}
 
-	page, names := RepoPage{Repos: []Summary{}, Next: horizon}, answers.names(horizon)
+	page, names := types.RepoPage{Repos: []types.Summary{}, Next: horizon}, answers.names(horizon)
 	if len(names) > limit {
 		names, page.Next = names[:limit], names[limit-1]
 	}

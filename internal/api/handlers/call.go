@@ -1,4 +1,4 @@
-package api
+package handlers
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/control"
 )
@@ -20,10 +21,6 @@ const (
 	maxBodyBytes = 4 << 20
 	bodyTimeout  = 30 * time.Second
 	defaultPage  = 100
-	// MaxPage is the largest limit that a listing takes.
-	MaxPage = 1000
-	// MaxRepoPage is that for repositories, of which every page asks every node.
-	MaxRepoPage = 20_000
 )
 
 // call is one authenticated request.
@@ -38,23 +35,11 @@ type call struct {
 // admin reports whether the caller may see and write what settings keep from others.
 func (c *call) admin() bool { return c.token.Allows(c.repo, auth.Admin) }
 
-// Error is the body of every answer that is not a success.
-type Error struct {
-	Status  int    `json:"-"`
-	Message string `json:"error"`
-	// Refs has, after a lost race, the present values of the references that differed.
-	Refs []Ref `json:"refs,omitempty"`
-	// Resume is, for a reader who fell off the end of the events, the earliest cursor that still works.
-	Resume *uint64 `json:"resume,omitempty"`
+func problem(status int, format string, args ...any) *types.Error {
+	return &types.Error{Status: status, Message: fmt.Sprintf(format, args...)}
 }
 
-func (e *Error) Error() string { return e.Message }
-
-func problem(status int, format string, args ...any) *Error {
-	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
-}
-
-func invalid(format string, args ...any) *Error {
+func invalid(format string, args ...any) *types.Error {
 	return problem(http.StatusBadRequest, format, args...)
 }
 
@@ -62,7 +47,7 @@ var errNoRepo = problem(http.StatusNotFound, "no such repository")
 
 func (c *call) fail(err error) {
 	// What is not the client's fault is the cluster's, and worth a retry.
-	e := &Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+	e := &types.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
 	switch {
 	case errors.As(err, &e):
 	case errors.Is(err, auth.ErrUnauthenticated):

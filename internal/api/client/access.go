@@ -1,4 +1,4 @@
-package apiclient
+package client
 
 import (
 	"context"
@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"net/url"
 
-	"quorate/internal/api"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 )
 
 // CreateToken makes a token no wider than the client's.
-func (c *Client) CreateToken(ctx context.Context, request api.TokenRequest) (auth.Issued, error) {
+func (c *Client) CreateToken(ctx context.Context, request types.TokenRequest) (auth.Issued, error) {
 	return fetch[auth.Issued](ctx, c, http.MethodPost, "tokens", request)
 }
 
@@ -22,12 +22,12 @@ func (c *Client) OwnToken(ctx context.Context) (auth.Token, error) {
 
 // RevokeToken ends a token, given as itself or by its id.
 func (c *Client) RevokeToken(ctx context.Context, token string) error {
-	return c.Do(ctx, http.MethodPost, "tokens/revoke", api.RevokeRequest{Token: token}, nil)
+	return c.Do(ctx, http.MethodPost, "tokens/revoke", types.RevokeRequest{Token: token}, nil)
 }
 
 // SigningKeys lists the keys whose tokens are accepted.
-func (c *Client) SigningKeys(ctx context.Context) (api.KeyList, error) {
-	return fetch[api.KeyList](ctx, c, http.MethodGet, "signing-keys", nil)
+func (c *Client) SigningKeys(ctx context.Context) (types.KeyList, error) {
+	return fetch[types.KeyList](ctx, c, http.MethodGet, "signing-keys", nil)
 }
 
 // RotateKey adds a signing key, and returns the like of the client's token, signed with it.
@@ -52,5 +52,5 @@ func (c *Client) RemoveSSHKey(ctx context.Context, fingerprint string) error {
 
 // SSHKeys yields the registered keys.
 func (c *Client) SSHKeys(ctx context.Context) iter.Seq2[auth.SSHKey, error] {
-	return pages(ctx, c, "ssh-keys", url.Values{}, func(p api.SSHKeyPage) ([]auth.SSHKey, string) { return p.Keys, p.Next })
+	return pages(ctx, c, "ssh-keys", url.Values{}, func(p types.SSHKeyPage) ([]auth.SSHKey, string) { return p.Keys, p.Next })
 }

@@ -1,0 +1,32 @@
+package handlers
+
+import (
+	"encoding/hex"
+	"net/http"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/consensus/protocol"
+)
+
+func (s *Server) description(c *call) error {
+	secrets, err := c.flag("secrets")
+	if err == nil && secrets {
+		err = c.need(auth.Everything, auth.Admin)
+	}
+	if err != nil {
+		return err
+	}
+	state, _, err := s.state(c.Context(), c.repo)
+	if err != nil {
+		return err
+	}
+	if !protocol.Exists(state) {
+		return errNoRepo
+	}
+	d := types.Description{Summary: summarize(c.repo, state), Version: hex.EncodeToString(state.Id), Settings: describeSettings(state.Meta)}
+	if settings := state.Meta.Settings; secrets {
+		d.Settings.PreReceive.Secret, d.Settings.PostReceive.Secret = settings.GetPreReceive().GetSecret(), settings.GetPostReceive().GetSecret()
+	}
+	return reply(c, http.StatusOK, d)
+}

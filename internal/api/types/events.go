@@ -1,0 +1,48 @@
+package types
+
+import (
+	"strings"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+// Event is one accepted write. Those of one entry share its position.
+type Event struct {
+	Position uint64    `json:"position"`
+	Op       string    `json:"op"`
+	Pusher   string    `json:"pusher"`
+	Time     time.Time `json:"time"`
+	Updates  []Update  `json:"updates"`
+}
+
+// EventPage is the events of some whole entries, in order. It is empty only at the end of the feed.
+type EventPage struct {
+	Generation uint64 `json:"generation"`
+	// Position is where the feed ends for now.
+	Position uint64  `json:"position"`
+	Events   []Event `json:"events"`
+	// Next is the following page's after.
+	Next uint64 `json:"next"`
+}
+
+// EventsOf returns the events of an entry: those that changed references or, with all, every one.
+func EventsOf(entry *pb.Entry, format pb.ObjectFormat, all bool) (events []Event) {
+	size := git.Format(format).Size()
+	for _, v := range entry.Pushes {
+		event := Event{
+			Position: entry.Position, Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
+			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
+		}
+		for _, u := range protocol.AppliedUpdates(v) {
+			event.Updates = append(event.Updates, Update{u.Ref, HexID(u.Old, size), new(HexID(u.New, size))})
+		}
+		audited := all && v.Outcome.Verdict == pb.Verdict_ACCEPTED && v.Push.Op != pb.Op_OP_DELIVERED
+		if len(event.Updates) > 0 || audited {
+			events = append(events, event)
+		}
+	}
+	return events
+}
