@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -11,14 +12,16 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/control"
 	"quorate/internal/gateway"
+	"quorate/internal/memory"
 	"quorate/internal/server/node"
 	"quorate/internal/server/process"
 	"quorate/internal/telemetry"
 )
 
 type configFlags struct {
-	Config string `required:"" short:"c" type:"path" placeholder:"FILE" help:"The process's TOML file."`
-	Check  bool   `help:"Check the file and the certificates, and exit."`
+	Config  string `required:"" short:"c" type:"path" placeholder:"FILE" help:"The process's TOML file."`
+	Check   bool   `help:"Check the file and the certificates, and exit."`
+	Sharers int    `default:"1" placeholder:"N" help:"How many nodes and gateways share this machine or cgroup. It divides the default memory budget."`
 }
 
 type (
@@ -71,7 +74,10 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 		return err
 	}
 	defer lock.Close()
-	process.Tune(role)
+	memory.SetBudget(cmp.Or(cfg.Common().MemoryBytes, memory.DefaultBudget(flags.Sharers)))
+	if role != auth.Control {
+		memory.GuideCollector()
+	}
 	if err := telemetry.Start(cfg.Common(), string(role)); err != nil {
 		return err
 	}

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+
+	"quorate/internal/memory"
 )
 
 // A name is one label of a host name, because certificates carry it as one.
@@ -21,6 +23,7 @@ const nameRule = "must be up to 63 lower-case letters, digits and inner hyphens,
 func (p *Process) check(c *checker) {
 	c.require(processName.MatchString(p.Name), "name", nameRule)
 	c.path("state", &p.State)
+	c.require(p.MemoryBytes == 0 || p.MemoryBytes >= memory.MinBytes, "memory_bytes", fmt.Sprint("must be 0 or at least ", memory.MinBytes))
 	if p.Metrics != "" {
 		c.listen("metrics", p.Metrics)
 	}
@@ -94,8 +97,8 @@ func (l *Limits) check(c *checker) {
 	c.require(l.MaxFetchRequestBytes > 0, "limits.max_fetch_request_bytes", "must be positive")
 	c.require(l.IdleTime.Duration >= time.Second, "limits.idle_time", "must be at least 1s")
 	c.require(l.MaxConnections > 0, "limits.max_connections", "must be positive")
-	c.require(l.RequestMemoryBytes >= 1<<20, "limits.request_memory_bytes", "must be at least 1048576")
-	c.require(l.RefCacheBytes > 0, "limits.ref_cache_bytes", "must be positive")
+	c.require(l.RequestMemoryBytes == 0 || l.RequestMemoryBytes >= 1<<20, "limits.request_memory_bytes", "must be 0 or at least 1048576")
+	c.require(l.RefCacheBytes >= 0, "limits.ref_cache_bytes", "must not be negative")
 	c.require(l.SpoolBytes >= l.MaxPackBytes, "limits.spool_bytes", "must be at least limits.max_pack_bytes")
 }
 

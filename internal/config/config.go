@@ -18,6 +18,8 @@ type Process struct {
 	State string `toml:"state"`
 	// Metrics is where /metrics and /debug/pprof listen. Empty turns them off.
 	Metrics string `toml:"metrics"`
+	// MemoryBytes is a node's or gateway's memory budget. Zero takes it from the machine or its cgroup.
+	MemoryBytes int64 `toml:"memory_bytes"`
 	// Controls has the host:port at which each control serves clients.
 	Controls []string `toml:"controls"`
 	TLS      TLS      `toml:"tls"`
@@ -127,7 +129,7 @@ type Limits struct {
 	MaxFetchRequestBytes int64 `toml:"max_fetch_request_bytes"`
 	// IdleTime is how long a client may neither send nor read when it is its turn.
 	IdleTime Duration `toml:"idle_time"`
-	// These bound all clients together.
+	// These bound all clients together. Zero bytes of memory is a share of the process's budget.
 	MaxConnections     int   `toml:"max_connections"`
 	RequestMemoryBytes int64 `toml:"request_memory_bytes"`
 	RefCacheBytes      int64 `toml:"ref_cache_bytes"`
@@ -181,7 +183,7 @@ func DefaultGateway() *Gateway {
 		Limits: Limits{
 			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
 			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
-			RequestMemoryBytes: 192 << 20, RefCacheBytes: 192 << 20, SpoolBytes: 64 << 30,
+			SpoolBytes: 64 << 30,
 		},
 		Webhooks: defaultWebhooks(),
 	}

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/storm"
 	"quorate/internal/git/wire"
+	"quorate/internal/memory"
 )
 
 // Git's two services.
@@ -90,8 +92,8 @@ func New(o Options) *Gateway {
 		Webhooks: webhook.New(o.Config.Webhooks.Allow, o.Config.Webhooks.Timeout.Duration),
 		limits:   limits,
 		retries:  storm.NewRetries(),
-		refs:     refs.New(o.Cluster, o.Bulk, limits.RefCacheBytes),
-		memory:   newGate(limits.RequestMemoryBytes, heldBytes.WithLabelValues("memory")),
+		refs:     refs.New(o.Cluster, o.Bulk, cmp.Or(limits.RefCacheBytes, memory.References.Bytes())),
+		memory:   newGate(cmp.Or(limits.RequestMemoryBytes, memory.Requests.Bytes()), heldBytes.WithLabelValues("memory")),
 		spool:    newGate(limits.SpoolBytes, heldBytes.WithLabelValues("spool")),
 	}
 }

@@ -105,7 +105,7 @@ func (l *launch) start(m *member) error {
 		return err
 	}
 	sharers := len(l.folder.Plan.Processes) - len(l.folder.Plan.Of(auth.Control))
-	cmd := exec.Command(l.binary, string(m.Role), "--config", l.folder.ConfigFile(m.Process))
+	cmd := exec.Command(l.binary, string(m.Role), "--config", l.folder.ConfigFile(m.Process), "--sharers", fmt.Sprint(sharers))
 	// The last value wins, so the user's own does.
 	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", process.Cores(m.Role, sharers))}, os.Environ()...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = l.folder.Dir, log, log

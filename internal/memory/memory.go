@@ -1,0 +1,92 @@
+// Package memory holds the process's one memory budget. Every cache and queue
+// takes its bound from a Share listed here, and the collector aims to stay inside the whole.
+package memory
+
+import (
+	"sync/atomic"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// MinBytes is the least budget on which a process works.
+	MinBytes = 128 << 20
+	// maxDefaultBytes leaves the rest of a large machine to the kernel's cache of packs.
+	maxDefaultBytes = 2 << 30
+	// usualSharers is a control, a node and a gateway, which may share any machine unannounced.
+	usualSharers = 3
+)
+
+// Share is a part of the budget, in thousandths.
+type Share int64
+
+// The shares of a node. Those of a role add up to no more than 650, which leaves the rest for garbage and stacks.
+const (
+	// Database is Pebble's cache of blocks, and Memtables its writes that are not yet in tables.
+	Database  Share = 100
+	Memtables Share = 60
+	// Repositories is the state, references and open packs of the repositories in use.
+	Repositories Share = 100
+	// Objects is inflated objects.
+	Objects Share = 100
+	// Ancestry is the first-parent history of busy branches.
+	Ancestry Share = 20
+	// Coordinating is the pushes that wait at a coordinator, and Voting those that wait at a replica.
+	Coordinating Share = 95
+	Voting       Share = 95
+	// LogQueue is the writes that wait for the log.
+	LogQueue Share = 30
+)
+
+// The shares of a gateway.
+const (
+	// Requests is what requests in progress hold.
+	Requests Share = 250
+	// References is the references that listings and advertisements are made from.
+	References Share = 300
+)
+
+// The shares of both.
+const (
+	// SendQueues is the messages that wait for a peer.
+	SendQueues Share = 30
+	// Table is for each small lookup table, such as verified tokens or repositories' coordinators. Four are allowed for.
+	Table Share = 5
+)
+
+var budgetBytes atomic.Int64
+
+// SetBudget sets the process's budget. It comes before anything takes a share.
+func SetBudget(bytes int64) { budgetBytes.Store(bytes) }
+
+// Budget returns the process's budget in bytes. Where none was set, as in tests
+// and the simulator, it is the same on every machine.
+func Budget() int64 {
+	if bytes := budgetBytes.Load(); bytes > 0 {
+		return bytes
+	}
+	return maxDefaultBytes
+}
+
+// Bytes returns the size of the share.
+func (s Share) Bytes() int64 { return Budget() / 1000 * int64(s) }
+
+// DefaultBudget returns the budget for one of so many processes that share this machine or cgroup.
+func DefaultBudget(sharers int) int64 {
+	// Each fails only if there is no such limit, and then returns zero.
+	machine, _ := memlimit.FromSystem()
+	cgroup, _ := memlimit.FromCgroup()
+	return defaultBudget(machine, cgroup, sharers)
+}
+
+// defaultBudget leaves a quarter for the kernel's cache of files and for stock Git.
+func defaultBudget(machineBytes, cgroupBytes uint64, sharers int) int64 {
+	bytes := uint64(maxDefaultBytes)
+	if machineBytes > 0 {
+		bytes = min(bytes, machineBytes/4*3/uint64(max(sharers, usualSharers)))
+	}
+	if cgroupBytes > 0 {
+		bytes = min(bytes, cgroupBytes/4*3/uint64(max(sharers, 1)))
+	}
+	return max(int64(bytes), MinBytes)
+}
