@@ -1,141 +1,102 @@
-// Package gateway speaks Git to clients, over HTTP and SSH, and takes every
-// write to the cluster. It keeps nothing that matters.
+// Package gateway holds what the parts of a gateway share. A gateway speaks
+// Git to clients and takes every write to the cluster. It keeps nothing that matters.
 //
-// Each transport authenticates a client and makes a session. From there a push
-// goes through receive.go, pack.go and write.go, and a read through
-// advertise.go and fetch.go.
+// A transport (githttp, gitssh) authenticates a client and makes a Session. It
+// hands that to one of the Services: advertise opens a conversation, and push
+// or fetch answers what follows. Package server/gateway puts them together.
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
+	"strings"
+	"sync"
 	"time"
 
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
-	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/consensus/router"
-	"quorate/internal/feed/webhook"
-	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/refs"
-	"quorate/internal/gateway/storm"
 	"quorate/internal/git/wire"
-	"quorate/internal/memory"
 )
 
 // Git's two services.
 const (
-	uploadPack  = "git-upload-pack"
-	receivePack = "git-receive-pack"
+	UploadPack  = "git-upload-pack"
+	ReceivePack = "git-receive-pack"
 )
 
-// greetingTime is how long a stranger has to send its headers or finish its handshake.
-const greetingTime = 30 * time.Second
-
-// Errors that clients are shown.
-var (
-	errNoRepository = errors.New("repository not found")
-	errBlocked      = errors.New("this repository is blocked")
-	errOverLimit    = errors.New("over the limit")
-	errBusy         = errors.New("busy: this gateway has too much to do, try again shortly")
-	errStopping     = errors.New("busy: this gateway is stopping, try again shortly")
-	errUnknown      = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all; fetch and look")
+const (
+	// Agent is how the server names itself to clients.
+	Agent = "quorate"
+	// GreetingTime is how long a stranger has to send its headers or finish its handshake.
+	GreetingTime = 30 * time.Second
+	// DrainTime is how long a refused client may go on sending.
+	DrainTime = 10 * time.Second
+	// WriteBytes is how much is handed to a connection at a time.
+	WriteBytes = 64 << 10
 )
 
-// Bulk moves what is too large for a message. A *bulk.Client is one.
-type Bulk interface {
-	refs.Lister
-	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack bulk.Spool) error
-	UploadPack(context.Context, bulk.Source, bulk.Upload, io.Writer) error
+// WriteBuffers holds values of type *[WriteBytes]byte.
+var WriteBuffers = sync.Pool{New: func() any { return new([WriteBytes]byte) }}
+
+// Services is what a transport hands its sessions to.
+type Services struct {
+	// Advertise opens a conversation with either of Git's services.
+	Advertise func(s *Session, service string) error
+	// Push and Fetch answer one request that follows an advertisement.
+	Push, Fetch func(*Session) error
 }
 
-// Options is what a Gateway is built on.
-type Options struct {
-	Config  *config.Gateway
-	Cluster router.Cluster
-	Bulk    Bulk
-	Map     *protocol.Map
-	Access  *auth.Access
-	// Rules returns the newest version of the checking rules that every node has.
-	Rules func() uint32
-	// Log gets a line for each push, so it should not block.
-	Log *slog.Logger
-}
-
-// Gateway serves Git clients. It is safe for concurrent use.
-type Gateway struct {
-	Options
-	// Activity tallies the pushes of the last few minutes.
-	Activity activity.Tally
-	// Webhooks calls the addresses that this gateway's settings allow.
-	Webhooks *webhook.Client
-
-	limits        *config.Limits
-	refs          *refs.Cache
-	brake         storm.Brake
-	retries       *storm.Retries
-	shares        shares
-	memory, spool *gate
-}
-
-// New returns a gateway that listens nowhere yet.
-func New(o Options) *Gateway {
-	limits := &o.Config.Limits
-	return &Gateway{
-		Options:  o,
-		Webhooks: webhook.New(o.Config.Webhooks.Allow, o.Config.Webhooks.Timeout.Duration),
-		limits:   limits,
-		retries:  storm.NewRetries(),
-		refs:     refs.New(o.Cluster, o.Bulk, cmp.Or(limits.RefCacheBytes, memory.References.Bytes())),
-		memory:   newGate(cmp.Or(limits.RequestMemoryBytes, memory.Requests.Bytes()), heldBytes.WithLabelValues("memory")),
-		spool:    newGate(limits.SpoolBytes, heldBytes.WithLabelValues("spool")),
+// Serve answers one request that follows an advertisement. It returns wire.ErrNoRequest if there was none.
+func (v Services) Serve(s *Session, service string) error {
+	if service == ReceivePack {
+		return v.Push(s)
 	}
+	return v.Fetch(s)
 }
 
-// session is one HTTP request or SSH command, of a client who is allowed to make it.
-type session struct {
-	ctx          context.Context
-	repo, pusher string
-	v2           bool
-	// transfer says that an admin is importing or backing up: see types.TransferHeader.
-	transfer bool
-	// prefixes, if there are any, narrow a push.
-	prefixes []string
-	// stateful says that one stream carries the whole conversation, so its end marks nothing.
-	stateful bool
-	// sizeHint is the length of the input, or 0 if that is not known.
-	sizeHint int64
-	// memory is what the session holds. The transport releases it.
-	memory ticket
-	conn
+// Session is one HTTP request or SSH command, of a client who is allowed to make it.
+type Session struct {
+	Ctx  context.Context
+	Repo string
+	// Subject is whom the client's token or key names.
+	Subject string
+	V2      bool
+	// Transfer says that an admin is importing or backing up.
+	Transfer bool
+	// Prefixes, if there are any, narrow a push.
+	Prefixes []string
+	// Stateful says that one stream carries the whole conversation, so its end marks nothing.
+	Stateful bool
+	// SizeHint is the length of the input, or 0 if that is not known.
+	SizeHint int64
+	// Memory is what the session holds. The transport releases it.
+	Memory Reservation
+	Conn
 }
 
-// conn is a transport's side of a session. Reads and writes fail once the client has been idle for too long.
-type conn interface {
+// Conn is a transport's side of a session. Reads and writes fail once the client has been idle for too long.
+type Conn interface {
 	// A write is sent at once.
 	io.ReadWriter
-	// answer sends all, or the last part, of an answer.
-	answer(data []byte) error
-	// list sends a listing as all of an answer.
-	list(*refs.Listing) error
-	// interrupt sends message to a client that is still sending, and discards
+	// Answer sends all, or the last part, of an answer.
+	Answer(data []byte) error
+	// List sends a listing as all of an answer.
+	List(*refs.Listing) error
+	// Interrupt sends message to a client that is still sending, and discards
 	// the rest of its input for a while: Git reads no report until it has finished.
-	interrupt(message []byte)
+	Interrupt(message []byte)
 }
 
-// authorize says why grant may not use a service of repo, or returns nil.
-func authorize(grant *auth.Grant, service, repo string) error {
+// Authorize says why grant may not use a service of repo, or returns nil.
+func Authorize(grant *auth.Grant, service, repo string) error {
 	if err := protocol.ValidRepoName(repo); err != nil {
-		return fmt.Errorf("%w: %w", errNoRepository, err)
+		return fmt.Errorf("%w: %w", ErrNoRepository, err)
 	}
 	scope := auth.Read
-	if service == receivePack {
+	if service == ReceivePack {
 		scope = auth.Write
 	}
 	if !grant.Allows(repo, scope) {
@@ -144,67 +105,47 @@ func authorize(grant *auth.Grant, service, repo string) error {
 	return nil
 }
 
-// converse answers one request that follows an advertisement. It returns wire.ErrNoRequest if there was none.
-func (g *Gateway) converse(s *session, service string) error {
-	if service == receivePack {
-		return g.receive(s)
-	}
-	return g.upload(s)
-}
-
-func (g *Gateway) locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error) {
-	began := time.Now()
-	place, err := g.Cluster.Locate(ctx, repo, next)
-	if err == nil && place.Early.Reading == nil { // A long read is no sign of a storm.
-		g.brake.Observe(repo, time.Since(began))
-	}
-	return place, err
-}
-
-// begin admits a session that starts by reading.
-func (g *Gateway) begin(s *session) error {
-	if err := s.memory.take(sessionBytes); err != nil {
-		return err
-	}
-	return g.brake.Admit(s.ctx, s.repo)
-}
-
-// current returns a view that includes every push acknowledged before the call.
-func (g *Gateway) current(ctx context.Context, repo string) (router.Place, *refs.View, error) {
-	place, err := g.locate(ctx, repo, g.refs.NextRead(repo))
-	if err != nil {
-		return place, nil, err
-	}
-	view, err := g.refs.At(ctx, place)
-	return place, view, err
-}
-
-// open is current for a Git client, to whom a missing or blocked repository is an error.
-func (g *Gateway) open(s *session) (router.Place, *refs.View, error) {
-	place, view, err := g.current(s.ctx, s.repo)
-	if err == nil {
-		err = s.served(view.State)
-	}
-	return place, view, err
-}
-
-func (s *session) served(state *pb.State) error {
+// CheckServed says why a repository in that state is not served to the session, or returns nil.
+func (s *Session) CheckServed(state *pb.State) error {
 	switch {
 	case !protocol.Exists(state):
-		return errNoRepository
-	case state.Meta.Settings.GetBlocked() && !s.transfer:
-		return errBlocked
+		return ErrNoRepository
+	case state.Meta.Settings.GetBlocked() && !s.Transfer:
+		return ErrBlocked
 	}
 	return nil
 }
 
-// overLimit is the refusal that names a limit.
-func overLimit(what, key string, limit int64) error {
-	return fmt.Errorf("%s %w of %d (limits.%s)", what, errOverLimit, limit, key)
+// RepoOf returns the name of the repository at a URL's path.
+func RepoOf(path string) string { return strings.TrimSuffix(strings.Trim(path, "/"), ".git") }
+
+// ParsePrefixes reads the lists with which a pusher narrows its advertisement.
+func ParsePrefixes(lists ...string) (prefixes []string, err error) {
+	for _, list := range lists {
+		for prefix := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == ' ' }) {
+			if !strings.HasPrefix(prefix, "refs/") {
+				return nil, wire.Error("each prefix of a narrow advertisement must start with refs/")
+			}
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes, nil
 }
 
-// clientsFault reports whether the same request would fail again.
-func clientsFault(err error) bool {
-	_, malformed := errors.AsType[wire.Error](err)
-	return malformed || errors.Is(err, errOverLimit) || errors.Is(err, io.ErrUnexpectedEOF)
+// SendListing gathers a listing's many small pieces into few writes.
+func SendListing(listing *refs.Listing, send func([]byte) error) error {
+	buf := WriteBuffers.Get().(*[WriteBytes]byte)
+	defer WriteBuffers.Put(buf)
+	used := 0
+	for piece := range listing.Pieces() {
+		for piece != "" {
+			n := copy(buf[used:], piece)
+			if piece, used = piece[n:], (used+n)%WriteBytes; used == 0 {
+				if err := send(buf[:]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return send(buf[:used])
 }

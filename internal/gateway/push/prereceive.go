@@ -1,4 +1,4 @@
-package gateway
+package push
 
 import (
 	"context"
@@ -41,7 +41,7 @@ func preReceive(view *refs.View) *pb.Webhook {
 }
 
 // approve asks the repository's pre-receive webhook, unless that has already agreed to w.
-func (g *Gateway) approve(ctx context.Context, w *write, view *refs.View) error {
+func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) error {
 	hook := preReceive(view)
 	if hook == nil || hook.EqualVT(w.approved) {
 		return nil
@@ -50,7 +50,7 @@ func (g *Gateway) approve(ctx context.Context, w *write, view *refs.View) error 
 	if err != nil {
 		return err
 	}
-	reply, err := g.Webhooks.Post(ctx, hook, "pre-receive", body)
+	reply, err := svc.webhooks.Post(ctx, hook, "pre-receive", body)
 	switch {
 	case err == nil && reply.OK():
 		w.approved, w.message = hook, reply.Text
@@ -63,7 +63,7 @@ func (g *Gateway) approve(ctx context.Context, w *write, view *refs.View) error 
 		}
 		return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: reason}
 	}
-	g.Log.Warn("pre-receive webhook did not answer", "repo", w.repo, "status", reply.Status, "error", err)
+	svc.Log.Warn("pre-receive webhook did not answer", "repo", w.repo, "status", reply.Status, "error", err)
 	return errHookSilent
 }
 

@@ -20,7 +20,8 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control"
-	"quorate/internal/gateway/express"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/telemetry"
 )
@@ -39,8 +40,8 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 
-	door := newDoor()
-	server, err := serveHTTP(cfg, door, fail)
+	routes := newRoutes()
+	server, err := serveHTTP(cfg, routes, fail)
 	if err != nil {
 		return err
 	}
@@ -70,17 +71,17 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	streams := bulk.NewClient(bulk.ClientOptions{TLS: peers, Address: ctl.Address, Log: slog.Default()})
 	defer streams.Close()
 
-	g := New(Options{Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log})
+	g := assemble(options{Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log})
 	stopSSH, err := g.listenSSH()
 	if err != nil {
 		return err
 	}
 	rest := handlers.New(handlers.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
-	door.open(&inside{
-		git: g,
+	routes.open(&endpoints{
+		git: g.http,
 		// A browser that has shown the page sends its admin token with any site's forms too.
 		api:    http.NewCrossOriginProtection().Handler(rest),
-		page:   statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: &g.Activity, Access: access, Status: rest.Admin().Status}),
+		page:   statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: &g.activity, Access: access, Status: rest.Admin().Status}),
 		groups: ctl.Map(), upFor: cluster.UpFor,
 	})
 	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)
@@ -121,7 +122,7 @@ func boundUnsent(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*express.Server, error) {
+func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*http.Server, error) {
 	https, err := auth.HTTPS(cfg.HTTPS)
 	if err != nil {
 		return nil, err
@@ -132,18 +133,18 @@ func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*ex
 	}
 	server := &http.Server{
 		Handler: handler, TLSConfig: https, MaxHeaderBytes: 64 << 10,
-		ReadHeaderTimeout: greetingTime, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: 2 * time.Minute,
+		ReadHeaderTimeout: gateway.GreetingTime, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-	whole, serve := express.New(server, isGit), server.Serve
+	serve := server.Serve
 	if https != nil {
 		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
 	}
 	go func() { fail(fmt.Errorf("%w: %w", errListener, serve(listener))) }()
-	return whole, nil
+	return server, nil
 }
 
-func (g *Gateway) listenSSH() (stop func(context.Context), err error) {
+func (g *parts) listenSSH() (stop func(context.Context), err error) {
 	if g.Config.SSH.Listen == "" {
 		return func(context.Context) {}, nil
 	}
@@ -151,9 +152,12 @@ func (g *Gateway) listenSSH() (stop func(context.Context), err error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := listen(g.Config.SSH.Listen, g.limits)
+	listener, err := listen(g.Config.SSH.Listen, &g.Config.Limits)
 	if err != nil {
 		return nil, err
 	}
-	return g.ServeSSH(listener, hostKey).Shutdown, nil
+	return gitssh.Serve(listener, gitssh.Options{
+		Services: g.services, Access: g.Access, HostKey: hostKey,
+		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, Log: g.Log,
+	}).Shutdown, nil
 }

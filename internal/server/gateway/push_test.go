@@ -22,6 +22,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/githttp"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/wire"
@@ -71,6 +72,8 @@ func (r *rig) setHook(handler http.HandlerFunc) {
 func TestAWebhookSetSinceTheAdvertisementIsAskedOnce(t *testing.T) {
 	r := newRig(t)
 	r.advertisement()
+	type proposal struct{ Ref, Old, New string }
+	type question struct{ Updates []proposal }
 	var asked []question
 	r.setHook(func(w http.ResponseWriter, request *http.Request) {
 		asked = append(asked, question{})
@@ -101,10 +104,10 @@ func TestAWebhookThatDoesNotAgreeStopsThePush(t *testing.T) {
 func impatient(cfg *config.Gateway) { cfg.Limits.IdleTime.Duration = time.Second }
 
 func TestAWaitingPusherHearsFromTheGatewayAndIsNotIdle(t *testing.T) {
-	eachHTTP(t, impatient, waitForPulse)
+	eachHTTP(t, impatient, waitForKeepAlive)
 }
 
-func waitForPulse(t *testing.T, r *rig) {
+func waitForKeepAlive(t *testing.T, r *rig) {
 	heard := make(chan struct{})
 	r.setHook(func(http.ResponseWriter, *http.Request) { <-heard })
 	response, err := r.server.Client().Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
@@ -127,7 +130,7 @@ func TestHiddenAndUnaskedReferencesAreNeitherShownNorWritten(t *testing.T) {
 	byAPI := &pb.Push{Op: pb.Op_OP_UPDATE, Updates: []*pb.Update{create("refs/pull/2/head")}}
 	require.Equal(t, pb.Verdict_ACCEPTED, r.gateway.Write(t.Context(), "r", byAPI).Outcome.Verdict)
 
-	r.header.Set(PrefixesHeader, "refs/heads/bot/, refs/pull/")
+	r.header.Set(githttp.PrefixesHeader, "refs/heads/bot/, refs/pull/")
 	require.Equal(t, []string{"refs/heads/bot/1", trunk}, regexp.MustCompile(`refs/[a-z0-9/]+`).FindAllString(r.advertisement(), -1))
 	require.Contains(t, r.push(nil, &pb.Update{Ref: "refs/heads/other"}), "ng refs/heads/other outside the prefixes")
 	require.Contains(t, r.push(smallPack, create("refs/heads/bot/2")), "ok ")
@@ -258,7 +261,7 @@ func TestStalledPushersFillOnlyTheirRepositorysShareAndLeaveNothing(t *testing.T
 func TestASilentPusherIsDropped(t *testing.T) {
 	eachHTTP(t, impatient, func(t *testing.T, r *rig) {
 		defer r.stall("r", 1<<20)()
-		require.Eventually(t, func() bool { return held(r.gateway.spool) > 0 }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return r.gateway.spool.Used() > 0 }, time.Minute, time.Millisecond)
 		r.requireNothingHeld()
 	})
 }
@@ -275,8 +278,8 @@ func BenchmarkPush(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		reader.Reset(body)
-		r.gateway.ServeHTTP(nowhere{}, get)
-		r.gateway.ServeHTTP(nowhere{}, post)
+		r.gateway.http.ServeHTTP(nowhere{}, get)
+		r.gateway.http.ServeHTTP(nowhere{}, post)
 		r.pushes = r.pushes[:0]
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package push
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
 )
@@ -37,23 +38,23 @@ type pack struct {
 // demote turns an inline pack into one that is staged.
 func (p *pack) demote() {
 	if p.spool == nil {
-		p.spool = loan{bytes.NewReader(p.inline), func() {}}
+		p.spool = sharedSpool{bytes.NewReader(p.inline), func() {}}
 	}
 	p.about, p.inline = &pb.Pack{Hash: p.about.Hash, Size: p.about.Size, Staged: true}, nil
 }
 
-// lend returns the spool, which stays open at least until the result is closed.
-func (p *pack) lend() bulk.Spool {
+// share returns the spool, which stays open at least until the result is closed.
+func (p *pack) share() bulk.Spool {
 	p.senders.Add(1)
-	return loan{p.spool, p.senders.Done}
+	return sharedSpool{p.spool, p.senders.Done}
 }
 
-type loan struct {
+type sharedSpool struct {
 	io.ReaderAt
 	end func()
 }
 
-func (l loan) Close() error {
+func (l sharedSpool) Close() error {
 	l.end()
 	return nil
 }
@@ -70,22 +71,22 @@ func (p *pack) discard() {
 // spool is a file with no name, so nothing is left of it however the gateway ends.
 type spool struct {
 	*os.File
-	room ticket
+	room gateway.Reservation
 }
 
 func (s *spool) Close() error {
-	defer s.room.release()
+	defer s.room.Release()
 	return s.File.Close()
 }
 
 // receivePack reads a pack to its end. It stays in memory while it is small and memory is plentiful.
-func (g *Gateway) receivePack(s *session, idBytes int, p *pack) error {
+func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error {
 	format := git.SHA1
 	if idBytes == git.SHA256.Size() {
 		format = git.SHA256
 	}
 	var in io.Reader = s
-	if s.stateful {
+	if s.Stateful {
 		in = wire.UntilPackEnd(s, format.Checksum())
 	}
 	data, err := readSmall(in, s)
@@ -97,10 +98,10 @@ func (g *Gateway) receivePack(s *session, idBytes int, p *pack) error {
 	switch {
 	case err != nil:
 		return err
-	case int64(len(data)) > g.limits.MaxPackBytes:
-		return g.packTooLarge()
+	case int64(len(data)) > svc.limits.MaxPackBytes:
+		return svc.packTooLarge()
 	case !whole:
-		return g.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p)
+		return svc.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p)
 	case objects > 0:
 		p.about, p.inline = protocol.InlinePack(data), data
 		return nil
@@ -113,13 +114,13 @@ func (g *Gateway) receivePack(s *session, idBytes int, p *pack) error {
 	return nil
 }
 
-func (g *Gateway) packTooLarge() error {
-	return overLimit("the pack's size in bytes is", "max_pack_bytes", g.limits.MaxPackBytes)
+func (svc *Service) packTooLarge() error {
+	return gateway.OverLimit("the pack's size in bytes is", "max_pack_bytes", svc.limits.MaxPackBytes)
 }
 
 // readSmall reads until io.EOF, which it returns, or until it should hold no more.
-func readSmall(in io.Reader, s *session) ([]byte, error) {
-	data := make([]byte, 0, min(cmp.Or(s.sizeHint, firstReadBytes)+1, firstReadBytes))
+func readSmall(in io.Reader, s *gateway.Session) ([]byte, error) {
+	data := make([]byte, 0, min(cmp.Or(s.SizeHint, firstReadBytes)+1, firstReadBytes))
 	for {
 		n, err := in.Read(data[len(data):cap(data)])
 		if data = data[:len(data)+n]; len(data) > protocol.MaxInlinePackBytes && errors.Is(err, io.EOF) {
@@ -129,8 +130,8 @@ func readSmall(in io.Reader, s *session) ([]byte, error) {
 			return data, err
 		}
 		if len(data) == cap(data) {
-			more := min(max(len(data), firstReadBytes, int(s.sizeHint)+1-len(data)), protocol.MaxInlinePackBytes+1-len(data))
-			if !s.memory.takeSpare(int64(more)) && len(data) >= wire.PackHeaderBytes {
+			more := min(max(len(data), firstReadBytes, int(s.SizeHint)+1-len(data)), protocol.MaxInlinePackBytes+1-len(data))
+			if !s.Memory.TakeSpare(int64(more)) && len(data) >= wire.PackHeaderBytes {
 				return data, nil
 			}
 			data = append(make([]byte, 0, len(data)+more), data...)
@@ -138,18 +139,18 @@ func readSmall(in io.Reader, s *session) ([]byte, error) {
 	}
 }
 
-func (g *Gateway) spoolPack(s *session, in io.Reader, p *pack) error {
-	file, err := os.CreateTemp(cmp.Or(g.Config.Spool, g.Config.State), "spool-")
+func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack) error {
+	file, err := os.CreateTemp(cmp.Or(svc.Config.Spool, svc.Config.State), "spool-")
 	if err != nil {
-		return g.spoolFailed(err)
+		return svc.spoolFailed(err)
 	}
-	spool := &spool{file, ticket{gate: g.spool, repo: s.repo}}
+	spool := &spool{file, svc.Spool.For(s.Repo)}
 	p.spool = spool
 	if err := os.Remove(file.Name()); err != nil {
-		return g.spoolFailed(err)
+		return svc.spoolFailed(err)
 	}
 	buf := make([]byte, firstReadBytes)
-	if s.memory.takeSpare(spoolReadBytes) {
+	if s.Memory.TakeSpare(spoolReadBytes) {
 		buf = make([]byte, spoolReadBytes)
 	}
 	hash, size := sha256.New(), int64(0)
@@ -158,14 +159,14 @@ func (g *Gateway) spoolPack(s *session, in io.Reader, p *pack) error {
 		if ended = errors.Is(err, io.EOF); err != nil && !ended {
 			return err
 		}
-		if size += int64(n); size > g.limits.MaxPackBytes {
-			return g.packTooLarge()
+		if size += int64(n); size > svc.limits.MaxPackBytes {
+			return svc.packTooLarge()
 		}
-		if err := spool.room.take(int64(n)); err != nil {
+		if err := spool.room.Take(int64(n)); err != nil {
 			return err
 		}
 		if _, err := file.Write(buf[:n]); err != nil {
-			return g.spoolFailed(err)
+			return svc.spoolFailed(err)
 		}
 		hash.Write(buf[:n])
 	}
@@ -173,17 +174,17 @@ func (g *Gateway) spoolPack(s *session, in io.Reader, p *pack) error {
 	if p.about.Staged {
 		return nil
 	}
-	if err := s.memory.take(size); err != nil {
+	if err := s.Memory.Take(size); err != nil {
 		return err
 	}
 	p.inline = make([]byte, size)
 	if _, err := file.ReadAt(p.inline, 0); err != nil {
-		return g.spoolFailed(err)
+		return svc.spoolFailed(err)
 	}
 	return nil
 }
 
-func (g *Gateway) spoolFailed(err error) error {
-	g.Log.Error("cannot spool a pack", "error", err)
+func (svc *Service) spoolFailed(err error) error {
+	svc.Log.Error("cannot spool a pack", "error", err)
 	return errSpool
 }

@@ -1,4 +1,4 @@
-package gateway
+package push
 
 import (
 	"cmp"
@@ -11,69 +11,70 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/git/wire"
 )
 
 // updateBytes is the memory that an update takes on its way to the replicas, apart from its name.
 const updateBytes = 256
 
-// receive takes a whole push, and only then has it applied, so a slow client holds no turn.
-func (g *Gateway) receive(s *session) error {
+// Receive takes a whole push, and only then has it applied, so a slow client holds no turn.
+func (svc *Service) Receive(s *gateway.Session) error {
 	in := wire.NewReader(s)
 	var unpaid int64
 	p, err := wire.ReadPush(in, func(p *wire.Push, u *pb.Update) error {
-		if len(p.Updates) > g.limits.MaxUpdates {
-			return g.tooManyUpdates()
+		if len(p.Updates) > svc.limits.MaxUpdates {
+			return svc.tooManyUpdates()
 		}
 		// A short list is read whole even under overload, so that each update gets its answer.
-		if unpaid += updateBytes + 2*int64(len(u.Ref)); unpaid < sessionBytes {
+		if unpaid += updateBytes + 2*int64(len(u.Ref)); unpaid < gateway.SessionBytes {
 			return nil
 		}
 		owed := unpaid
 		unpaid = 0
-		return s.memory.take(owed)
+		return s.Memory.Take(owed)
 	})
 	if len(p.Updates) == 0 {
 		return err
 	}
 	w := &write{
-		repo: s.repo, prefixes: s.prefixes, options: p.Options,
-		push: &pb.Push{Pusher: s.pusher, Updates: p.Updates},
+		repo: s.Repo, prefixes: s.Prefixes, options: p.Options,
+		push: &pb.Push{Pusher: s.Subject, Updates: p.Updates},
 	}
-	if s.transfer {
-		w.push.Op, w.push.Pusher = pb.Op_OP_UPDATE, s.pusher+types.ImportSuffix
+	if s.Transfer {
+		w.push.Op, w.push.Pusher = pb.Op_OP_UPDATE, s.Subject+types.ImportSuffix
 	}
 	if err == nil {
-		err = s.memory.take(sessionBytes + unpaid + int64(p.OptionBytes))
+		err = s.Memory.Take(gateway.SessionBytes + unpaid + int64(p.OptionBytes))
 	}
 	if err == nil && p.HasPack() {
 		defer w.pack.discard()
-		err = g.receivePack(s, p.IDBytes, &w.pack)
+		err = svc.receivePack(s, p.IDBytes, &w.pack)
 	}
 	if err != nil {
 		answer := failed(err)
-		g.record(w, answer, 0)
-		s.interrupt(p.AppendMessage(nil, wire.BandProgress, "error: "+err.Error()))
+		svc.record(w, answer, 0)
+		s.Interrupt(p.AppendMessage(nil, wire.BandProgress, "error: "+err.Error()))
 		return report(s, p, answer, "")
 	}
-	pulse := startPulse(s, p)
-	w.submitting = pulse.begin
-	answer := g.write(s.ctx, w)
-	pulse.stop()
-	if len(s.prefixes) > 0 && answer.Outcome.GetVerdict() == pb.Verdict_STALE {
-		g.retries.Lost(s.race())
+	keepAlive := startKeepAlive(s, p)
+	w.submitting = keepAlive.begin
+	answer := svc.write(s.Ctx, w)
+	keepAlive.stop()
+	if answer.Outcome.GetVerdict() == pb.Verdict_STALE {
+		svc.Advertiser.Lost(s)
 	}
 	return report(s, p, answer, w.message)
 }
 
 // report tells a pusher how its push ended.
-func report(s *session, p *wire.Push, answer router.Answer, message string) error {
+func report(s *gateway.Session, p *wire.Push, answer router.Answer, message string) error {
 	r := wire.Report{Message: message}
 	switch {
 	case answer.Status == router.Unknown && p.SideBand:
-		return s.answer(p.AppendMessage(nil, wire.BandError, errUnknown.Error()))
+		return s.Answer(p.AppendMessage(nil, wire.BandError, gateway.ErrUnknown.Error()))
 	case answer.Status == router.Unknown:
-		return errUnknown
+		return gateway.ErrUnknown
 	case answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED:
 		if r.Reason = reasons(p.Updates, answer); !p.Report {
 			return errors.New("push failed: " + reasonOf(answer))
@@ -82,7 +83,7 @@ func report(s *session, p *wire.Push, answer router.Answer, message string) erro
 		r.Landed = answer.Outcome.Landed
 		r.Message = strings.TrimLeft(fmt.Sprintf("%s\nlanded on %s as %x", strings.TrimSpace(message), r.Landed.Ref, r.Landed.New), "\n")
 	}
-	return s.answer(p.AppendReport(make([]byte, 0, 256), r))
+	return s.Answer(p.AppendReport(make([]byte, 0, 256), r))
 }
 
 // reasons returns what each reference of a failed push is told.

@@ -1,4 +1,4 @@
-package gateway
+package githttp
 
 import (
 	"errors"
@@ -8,25 +8,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git/wire"
 )
 
-const (
-	// A shorter listing is sent faster than it is compressed.
-	minGzipBytes = 32 << 10
-	// writeBytes is how much is handed to a connection at a time.
-	writeBytes = 64 << 10
-	// drainTime is how long a refused client may go on sending.
-	drainTime = 10 * time.Second
-)
-
-var writeBuffers = sync.Pool{New: func() any { return new([writeBytes]byte) }}
+// A shorter listing is sent faster than it is compressed.
+const minGzipBytes = 32 << 10
 
 // httpConn is one request and its response.
 type httpConn struct {
@@ -60,7 +52,7 @@ func (c *httpConn) Read(p []byte) (int, error) {
 }
 
 func idleError(idle time.Duration) error {
-	return overLimit("the client's silence, in seconds, is", "idle_time", int64(idle.Seconds()))
+	return gateway.OverLimit("the client's silence, in seconds, is", "idle_time", int64(idle.Seconds()))
 }
 
 // begin sets the headers. A size below zero is not known.
@@ -78,7 +70,7 @@ func (c *httpConn) begin(size int) {
 
 // send gives each part of data its own time, so that a slow client is not taken for an idle one.
 func (c *httpConn) send(data []byte) error {
-	for part := range slices.Chunk(data, writeBytes) {
+	for part := range slices.Chunk(data, gateway.WriteBytes) {
 		_ = c.controller().SetWriteDeadline(time.Now().Add(c.idle))
 		if _, err := c.w.Write(part); err != nil {
 			return err
@@ -97,18 +89,18 @@ func (c *httpConn) Write(p []byte) (int, error) {
 	return len(p), c.controller().Flush()
 }
 
-func (c *httpConn) answer(data []byte) error {
+func (c *httpConn) Answer(data []byte) error {
 	c.begin(len(data))
 	return c.send(data)
 }
 
-func (c *httpConn) list(listing *refs.Listing) error {
+func (c *httpConn) List(listing *refs.Listing) error {
 	if listing.Size() >= minGzipBytes && acceptsGzip(c.r.Header.Get("Accept-Encoding")) {
 		listing = listing.Gzip()
 		c.w.Header().Set("Content-Encoding", "gzip")
 	}
 	c.begin(listing.Size())
-	return sendListing(listing, c.send)
+	return gateway.SendListing(listing, c.send)
 }
 
 func acceptsGzip(encodings string) bool {
@@ -120,34 +112,16 @@ func acceptsGzip(encodings string) bool {
 	return false
 }
 
-// sendListing gathers a listing's many small pieces into few writes.
-func sendListing(listing *refs.Listing, send func([]byte) error) error {
-	buf := writeBuffers.Get().(*[writeBytes]byte)
-	defer writeBuffers.Put(buf)
-	used := 0
-	for piece := range listing.Pieces() {
-		for piece != "" {
-			n := copy(buf[used:], piece)
-			if piece, used = piece[n:], (used+n)%writeBytes; used == 0 {
-				if err := send(buf[:]); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return send(buf[:used])
-}
-
-func (c *httpConn) interrupt(message []byte) {
+func (c *httpConn) Interrupt(message []byte) {
 	if c.ended {
 		return
 	}
 	// Mostly the rest is short and already here, and the report can then go alone.
 	_ = c.controller().EnableFullDuplex()
-	if c.r.ContentLength < 0 || c.r.ContentLength > writeBytes {
+	if c.r.ContentLength < 0 || c.r.ContentLength > gateway.WriteBytes {
 		_, _ = c.Write(message)
 	}
-	_ = c.controller().SetReadDeadline(time.Now().Add(min(drainTime, c.idle)))
+	_ = c.controller().SetReadDeadline(time.Now().Add(min(gateway.DrainTime, c.idle)))
 	_, _ = io.Copy(io.Discard, c.r.Body)
 }
 
@@ -158,9 +132,9 @@ func (c *httpConn) finish(err error) {
 		c.begin(0)
 	case c.begun:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
-	case c.route == &postFetch && (errors.Is(err, errBusy) || errors.Is(err, bulk.ErrBusy) || errors.Is(err, errOverLimit)):
+	case c.route == &postFetch && (errors.Is(err, gateway.ErrBusy) || errors.Is(err, bulk.ErrBusy) || errors.Is(err, gateway.ErrOverLimit)):
 		// Git does not print the body of an error to a POST, and these say what to do.
-		_ = c.answer(wire.AppendError(nil, err.Error()))
+		_ = c.Answer(wire.AppendError(nil, err.Error()))
 	default:
 		status := statusOf(err)
 		if status == http.StatusServiceUnavailable {
@@ -172,13 +146,13 @@ func (c *httpConn) finish(err error) {
 
 func statusOf(err error) int {
 	switch {
-	case errors.Is(err, errNoRepository), errors.Is(err, bulk.ErrGeneration):
+	case errors.Is(err, gateway.ErrNoRepository), errors.Is(err, bulk.ErrGeneration):
 		return http.StatusNotFound
-	case errors.Is(err, auth.ErrForbidden), errors.Is(err, errBlocked):
+	case errors.Is(err, auth.ErrForbidden), errors.Is(err, gateway.ErrBlocked):
 		return http.StatusForbidden
-	case errors.Is(err, errUnknown):
+	case errors.Is(err, gateway.ErrUnknown):
 		return http.StatusGatewayTimeout
-	case clientsFault(err):
+	case gateway.ClientsFault(err):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable

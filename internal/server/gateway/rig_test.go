@@ -25,14 +25,13 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
-	"quorate/internal/gateway/express"
 	"quorate/internal/git/wire"
 )
 
 // cluster stands for the replicas of one repository. It believes any pack.
 type cluster struct {
 	router.Cluster
-	Bulk
+	bulkClient
 
 	mu       sync.Mutex
 	position uint64
@@ -128,7 +127,7 @@ func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64,
 type rig struct {
 	*cluster
 	t       testing.TB
-	gateway *Gateway
+	gateway *parts
 	server  *httptest.Server
 	token   string
 	header  http.Header
@@ -145,33 +144,25 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 		meta: &pb.Meta{Generation: 1, StorageId: 1, Head: "refs/heads/main", Settings: &pb.Settings{}},
 	}
 	access, admin := authtest.NewAccess(t)
-	g := New(Options{
+	g := assemble(options{
 		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access,
 		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
 	})
 	g.Map.Learn(&pb.Config{Version: 1})
-	server := httptest.NewUnstartedServer(g)
-	lane := express.New(server.Config, isGit)
-	server.Start()
-	t.Cleanup(func() { server.Close(); lane.Close() })
+	server := httptest.NewServer(g.http)
+	t.Cleanup(server.Close)
 	return &rig{c, t, g, server, admin.Secret, http.Header{}}
 }
 
-// eachHTTP runs test over HTTP/1.1, the same on a connection in the express lane, and HTTP/2.
+// eachHTTP runs test over HTTP/1.1 and HTTP/2.
 func eachHTTP(t *testing.T, tweak func(*config.Gateway), test func(*testing.T, *rig)) {
 	t.Parallel()
-	for _, way := range []string{"HTTP1", "express", "HTTP2"} {
+	for _, way := range []string{"HTTP1", "HTTP2"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, tweak)
-			switch way {
-			case "express":
-				response, err := r.server.Client().Get(r.server.URL + "/r/info/refs?service=" + uploadPack)
-				require.NoError(t, err)
-				_, _ = io.Copy(io.Discard, response.Body)
-				response.Body.Close()
-			case "HTTP2":
-				r.server = httptest.NewUnstartedServer(r.gateway)
+			if way == "HTTP2" {
+				r.server = httptest.NewUnstartedServer(r.gateway.http)
 				r.server.EnableHTTP2 = true
 				r.server.StartTLS()
 				t.Cleanup(r.server.Close)
@@ -240,14 +231,12 @@ func packOf(objects uint32, size int) []byte {
 var smallPack = packOf(3, 1500)
 
 func (r *rig) requireNothingHeld() {
-	require.Eventually(r.t, func() bool { return held(r.gateway.memory)+held(r.gateway.spool) == 0 }, time.Minute, time.Millisecond)
+	require.Eventually(r.t, func() bool { return r.gateway.memory.Used()+r.gateway.spool.Used() == 0 }, time.Minute, time.Millisecond)
 	left, err := os.ReadDir(r.gateway.Config.State)
 	require.NoError(r.t, err)
 	require.Empty(r.t, left)
 }
 
-func held(g *gate) int64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.used
+func decided(outcome *pb.Outcome, position uint64) router.Answer {
+	return router.Answer{Status: router.Decided, Outcome: outcome, Position: position}
 }

@@ -1,4 +1,5 @@
-package gateway
+// Package githttp speaks Git's smart HTTP.
+package githttp
 
 import (
 	"errors"
@@ -6,11 +7,13 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/gateway"
 	"quorate/internal/git/wire"
 )
 
@@ -32,25 +35,25 @@ func newRoutes(service string) (opening, post route) {
 }
 
 var (
-	openFetch, postFetch = newRoutes(uploadPack)
-	openPush, postPush   = newRoutes(receivePack)
+	openFetch, postFetch = newRoutes(gateway.UploadPack)
+	openPush, postPush   = newRoutes(gateway.ReceivePack)
 	noCache              = []string{"no-cache"}
 )
 
 // findRoute returns nil for a request that is not smart HTTP.
 func findRoute(r *http.Request) (_ *route, path string) {
-	if path, ok := strings.CutSuffix(r.URL.Path, "/"+uploadPack); ok {
+	if path, ok := strings.CutSuffix(r.URL.Path, "/"+gateway.UploadPack); ok {
 		return &postFetch, path
 	}
-	if path, ok := strings.CutSuffix(r.URL.Path, "/"+receivePack); ok {
+	if path, ok := strings.CutSuffix(r.URL.Path, "/"+gateway.ReceivePack); ok {
 		return &postPush, path
 	}
 	if path, ok := strings.CutSuffix(r.URL.Path, "/info/refs"); ok {
 		for parameter := range strings.SplitSeq(r.URL.RawQuery, "&") {
 			switch parameter {
-			case "service=" + uploadPack:
+			case "service=" + gateway.UploadPack:
 				return &openFetch, path
-			case "service=" + receivePack:
+			case "service=" + gateway.ReceivePack:
 				return &openPush, path
 			}
 		}
@@ -58,17 +61,20 @@ func findRoute(r *http.Request) (_ *route, path string) {
 	return nil, ""
 }
 
-func isGit(r *http.Request) bool {
-	route, _ := findRoute(r)
-	return route != nil && !strings.HasPrefix(r.URL.Path, types.Prefix)
+// Handler serves Git's smart HTTP.
+type Handler struct {
+	Services gateway.Services
+	Access   *auth.Access
+	// Memory bounds what requests hold.
+	Memory *gateway.Budget
+	// IdleTime is how long a client may keep a request waiting.
+	IdleTime time.Duration
 }
 
-func repoOf(path string) string { return strings.TrimSuffix(strings.Trim(path, "/"), ".git") }
-
-// ServeHTTP serves Git's smart HTTP.
-func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	route, path := findRoute(r)
-	token, err := g.Access.Authenticate(r)
+	token, err := h.Access.Authenticate(r)
 	switch {
 	case err != nil:
 		w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
@@ -81,33 +87,33 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case route.requestType != "" && r.Header.Get("Content-Type") != route.requestType:
 		http.Error(w, "the content type must be "+route.requestType, http.StatusUnsupportedMediaType)
 	default:
-		c := &httpConn{w: w, r: r, route: route, body: r.Body, idle: g.limits.IdleTime.Duration}
-		err := g.serveHTTP(c, &token.Grant, repoOf(path))
-		countSession("http", err)
+		c := &httpConn{w: w, r: r, route: route, body: r.Body, idle: h.IdleTime}
+		err := h.serve(c, &token.Grant, gateway.RepoOf(path))
+		gateway.CountSession("http", err)
 		c.finish(err)
 	}
 }
 
-func (g *Gateway) serveHTTP(c *httpConn, grant *auth.Grant, repo string) (err error) {
+func (h *Handler) serve(c *httpConn, grant *auth.Grant, repo string) (err error) {
 	service, header := c.route.service, c.r.Header
-	if err := authorize(grant, service, repo); err != nil {
+	if err := gateway.Authorize(grant, service, repo); err != nil {
 		return err
 	}
-	s := &session{
-		ctx: c.r.Context(), repo: repo, pusher: grant.Subject, v2: wire.WantsV2(header.Get("Git-Protocol")),
-		sizeHint: max(c.r.ContentLength, 0), memory: ticket{gate: g.memory, repo: repo}, conn: c,
+	s := &gateway.Session{
+		Ctx: c.r.Context(), Repo: repo, Subject: grant.Subject, V2: wire.WantsV2(header.Get("Git-Protocol")),
+		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.For(repo), Conn: c,
 	}
-	defer s.memory.release()
-	if s.transfer = header[types.TransferHeader] != nil; s.transfer && !grant.Allows(repo, auth.Admin) {
+	defer s.Memory.Release()
+	if s.Transfer = header[types.TransferHeader] != nil; s.Transfer && !grant.Allows(repo, auth.Admin) {
 		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}
-	if service == receivePack {
-		if s.prefixes, err = parsePrefixes(header[PrefixesHeader]...); err != nil {
+	if service == gateway.ReceivePack {
+		if s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...); err != nil {
 			return err
 		}
 	}
 	if c.route.method == http.MethodGet {
-		return g.advertise(s, service)
+		return h.Services.Advertise(s, service)
 	}
 	switch header.Get("Content-Encoding") {
 	case "", "identity":
@@ -121,7 +127,7 @@ func (g *Gateway) serveHTTP(c *httpConn, grant *auth.Grant, repo string) (err er
 	default:
 		return wire.Error("protocol error: the only content encoding is gzip")
 	}
-	if err := g.converse(s, service); !errors.Is(err, wire.ErrNoRequest) {
+	if err := h.Services.Serve(s, service); !errors.Is(err, wire.ErrNoRequest) {
 		return err
 	}
 	return nil

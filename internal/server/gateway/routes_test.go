@@ -11,10 +11,10 @@ import (
 
 func TestARequestWaitsForAGatewayThatIsStarting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newDoor()
+		rs := newRoutes()
 		get := func(path string) int {
 			w := httptest.NewRecorder()
-			d.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+			rs.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 			return w.Code
 		}
 		require.Equal(t, http.StatusServiceUnavailable, get("/p17.git/info/refs"), "but not for ever")
@@ -23,7 +23,7 @@ func TestARequestWaitsForAGatewayThatIsStarting(t *testing.T) {
 		go func() { early <- get("/p17.git/info/refs") }()
 		synctest.Wait()
 		require.Equal(t, http.StatusServiceUnavailable, get("/readyz"))
-		d.open(&inside{git: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })})
+		rs.open(&endpoints{git: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })})
 		require.Equal(t, http.StatusTeapot, <-early)
 	})
 }

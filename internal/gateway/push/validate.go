@@ -1,4 +1,4 @@
-package gateway
+package push
 
 import (
 	"bytes"
@@ -6,6 +6,8 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
@@ -18,17 +20,17 @@ func reject(verdict pb.Verdict, ref, reason string) *pb.Outcome {
 	return &pb.Outcome{Verdict: verdict, Ref: ref, Reason: reason}
 }
 
-func (g *Gateway) tooManyUpdates() error {
-	return overLimit("the number of references in this push is", "max_updates", int64(g.limits.MaxUpdates))
+func (svc *Service) tooManyUpdates() error {
+	return gateway.OverLimit("the number of references in this push is", "max_updates", int64(svc.limits.MaxUpdates))
 }
 
 // validate rejects a push that no repository would take, and turns one to refs/land/ into a landing.
-func (g *Gateway) validate(push *pb.Push) *pb.Outcome {
-	if len(push.Updates) > g.limits.MaxUpdates {
-		return reject(pb.Verdict_INVALID, "", g.tooManyUpdates().Error())
+func (svc *Service) validate(push *pb.Push) *pb.Outcome {
+	if len(push.Updates) > svc.limits.MaxUpdates {
+		return reject(pb.Verdict_INVALID, "", svc.tooManyUpdates().Error())
 	}
 	for _, u := range push.Updates {
-		if reason := g.fault(push, u); reason != "" {
+		if reason := svc.fault(push, u); reason != "" {
 			return reject(pb.Verdict_INVALID, u.Ref, reason)
 		}
 	}
@@ -43,11 +45,11 @@ func (g *Gateway) validate(push *pb.Push) *pb.Outcome {
 	return nil
 }
 
-func (g *Gateway) fault(push *pb.Push, u *pb.Update) string {
+func (svc *Service) fault(push *pb.Push, u *pb.Update) string {
 	byGit := push.Op == pb.Op_OP_PUSH
 	switch {
-	case len(u.Ref) > g.limits.MaxRefNameBytes:
-		return overLimit("the length of this name is", "max_ref_name_bytes", int64(g.limits.MaxRefNameBytes)).Error()
+	case len(u.Ref) > svc.limits.MaxRefNameBytes:
+		return gateway.OverLimit("the length of this name is", "max_ref_name_bytes", int64(svc.limits.MaxRefNameBytes)).Error()
 	case len(u.New) > 0 && !git.FitsFiles(u.Ref):
 		return "a part of this name is too long for Git to keep as a file"
 	// Stock Git lets a pusher delete a name such as refs/x, but not make one.
@@ -59,20 +61,20 @@ func (g *Gateway) fault(push *pb.Push, u *pb.Update) string {
 	return ""
 }
 
-// judge returns the rejection that w meets at view, as far as the gateway can tell, or nil.
-func (w *write) judge(view *refs.View) *pb.Outcome {
+// check returns the rejection that w meets at view, as far as the gateway can tell, or nil.
+func (w *write) check(view *refs.View) *pb.Outcome {
 	meta := view.State.Meta
 	switch {
 	case !protocol.Exists(view.State):
-		return reject(pb.Verdict_NO_REPOSITORY, "", errNoRepository.Error())
+		return reject(pb.Verdict_NO_REPOSITORY, "", gateway.ErrNoRepository.Error())
 	case w.push.Generation != 0 && w.push.Generation != meta.Generation:
 		return reject(pb.Verdict_WRONG_GENERATION, "", "the repository was deleted or made anew")
 	case meta.Settings.GetBlocked():
-		return reject(pb.Verdict_DENIED, "", errBlocked.Error())
+		return reject(pb.Verdict_DENIED, "", gateway.ErrBlocked.Error())
 	case meta.Settings.GetReadOnly():
 		return reject(pb.Verdict_DENIED, "", "this repository is read-only")
 	}
-	if rejection := w.judgeNames(view); rejection != nil {
+	if rejection := w.checkNames(view); rejection != nil {
 		return rejection
 	}
 	// The replicas must see a keyed push lose, to remember that it did.
@@ -91,8 +93,8 @@ func (w *write) judge(view *refs.View) *pb.Outcome {
 	return &pb.Outcome{Verdict: pb.Verdict_STALE, Ref: seen[0].Name, Seen: seen}
 }
 
-func (w *write) judgeNames(view *refs.View) *pb.Outcome {
-	asked := narrowed(view, w.prefixes)
+func (w *write) checkNames(view *refs.View) *pb.Outcome {
+	asked := advertise.Narrowed(view, w.prefixes)
 	fits := func(id []byte) bool { return len(id) == 0 || len(id) == view.IDBytes() }
 	for _, u := range w.push.Updates {
 		switch {

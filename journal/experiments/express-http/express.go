@@ -1,3 +1,5 @@
+//go:build ignore
+
 // Package express serves small, plain HTTP/1.1 requests for less than half of
 // what net/http spends on them: one read, one write, and no other goroutine.
 //

@@ -1,10 +1,12 @@
-package gateway
+// Package gitssh serves Git over SSH.
+package gitssh
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -13,12 +15,14 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"quorate/internal/auth"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git/wire"
 )
 
 const (
-	// prefixesFlag is PrefixesHeader for SSH, as an option of git-receive-pack.
+	// prefixesFlag is githttp.PrefixesHeader for SSH, as an option of git-receive-pack.
 	prefixesFlag = "--prefixes="
 	// keyExtension carries a client's key from the handshake to its commands.
 	keyExtension = "quorate-key"
@@ -28,9 +32,21 @@ const (
 
 var errNotGit = errors.New("this server has no shell: it runs only git-upload-pack and git-receive-pack")
 
-// SSHServer serves Git's two commands, and nothing else of SSH.
-type SSHServer struct {
-	gateway  *Gateway
+// Options is what a Server is built on.
+type Options struct {
+	Services gateway.Services
+	Access   *auth.Access
+	HostKey  ssh.Signer
+	// Memory bounds what commands hold.
+	Memory *gateway.Budget
+	// IdleTime is how long a client may keep a command waiting.
+	IdleTime time.Duration
+	Log      *slog.Logger
+}
+
+// Server serves Git's two commands, and nothing else of SSH.
+type Server struct {
+	Options
 	config   ssh.ServerConfig
 	listener net.Listener
 	// closed ends every connection.
@@ -40,14 +56,14 @@ type SSHServer struct {
 	commands sync.RWMutex
 }
 
-// ServeSSH answers the connections of listener until Shutdown.
-func (g *Gateway) ServeSSH(listener net.Listener, hostKey ssh.Signer) *SSHServer {
-	s := &SSHServer{gateway: g, listener: listener}
+// Serve answers the connections of listener until Shutdown.
+func Serve(listener net.Listener, o Options) *Server {
+	s := &Server{Options: o, listener: listener}
 	s.closed, s.close = context.WithCancel(context.Background())
-	s.config.ServerVersion = "SSH-2.0-" + agent
-	s.config.AddHostKey(hostKey)
+	s.config.ServerVersion = "SSH-2.0-" + gateway.Agent
+	s.config.AddHostKey(o.HostKey)
 	s.config.PublicKeyCallback = func(_ ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
-		_, err := g.Access.VerifySSH(key)
+		_, err := s.Access.VerifySSH(key)
 		return &ssh.Permissions{Extensions: map[string]string{keyExtension: string(key.Marshal())}}, err
 	}
 	go s.accept()
@@ -55,21 +71,21 @@ func (g *Gateway) ServeSSH(listener net.Listener, hostKey ssh.Signer) *SSHServer
 }
 
 // Shutdown lets commands finish until ctx ends, and closes every connection.
-func (s *SSHServer) Shutdown(ctx context.Context) {
+func (s *Server) Shutdown(ctx context.Context) {
 	s.listener.Close()
 	defer context.AfterFunc(ctx, s.close)()
 	s.commands.Lock()
 	s.close()
 }
 
-func (s *SSHServer) accept() {
+func (s *Server) accept() {
 	for {
 		socket, err := s.listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
-			s.gateway.Log.Warn("cannot accept an SSH connection", "error", err)
+			s.Log.Warn("cannot accept an SSH connection", "error", err)
 			time.Sleep(100 * time.Millisecond)
 		default:
 			go s.serve(socket)
@@ -77,11 +93,11 @@ func (s *SSHServer) accept() {
 	}
 }
 
-func (s *SSHServer) serve(socket net.Conn) {
+func (s *Server) serve(socket net.Conn) {
 	ctx, cancel := context.WithCancel(s.closed)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(greetingTime))
+	_ = socket.SetDeadline(time.Now().Add(gateway.GreetingTime))
 	conn, channels, requests, err := ssh.NewServerConn(socket, &s.config)
 	if err != nil {
 		return
@@ -89,7 +105,7 @@ func (s *SSHServer) serve(socket net.Conn) {
 	_ = socket.SetDeadline(time.Time{})
 	go ssh.DiscardRequests(requests)
 
-	idle := s.gateway.limits.IdleTime.Duration
+	idle := s.IdleTime
 	open := make(chan struct{}, maxChannels)
 	for {
 		select {
@@ -118,7 +134,7 @@ func (s *SSHServer) serve(socket net.Conn) {
 	}
 }
 
-func (s *SSHServer) serveChannel(ctx context.Context, conn *ssh.ServerConn, c *sshConn, requests <-chan *ssh.Request) {
+func (s *Server) serveChannel(ctx context.Context, conn *ssh.ServerConn, c *sshConn, requests <-chan *ssh.Request) {
 	defer c.channel.Close()
 	command, v2, ok := c.awaitCommand(requests)
 	if !ok {
@@ -130,12 +146,12 @@ func (s *SSHServer) serveChannel(ctx context.Context, conn *ssh.ServerConn, c *s
 		ssh.DiscardRequests(requests)
 		cancel()
 	}()
-	err := errStopping
+	err := gateway.ErrStopping
 	if s.commands.TryRLock() {
 		defer s.commands.RUnlock()
-		err = s.run(&session{ctx: ctx, v2: v2, stateful: true, conn: c}, conn.Permissions.Extensions[keyExtension], command)
+		err = s.run(&gateway.Session{Ctx: ctx, V2: v2, Stateful: true, Conn: c}, conn.Permissions.Extensions[keyExtension], command)
 	}
-	countSession("ssh", err)
+	gateway.CountSession("ssh", err)
 	var exit struct{ Status uint32 }
 	defer c.watch().Stop()
 	if err != nil {
@@ -146,9 +162,8 @@ func (s *SSHServer) serveChannel(ctx context.Context, conn *ssh.ServerConn, c *s
 	_, _ = c.channel.SendRequest("exit-status", false, ssh.Marshal(exit))
 }
 
-func (s *SSHServer) run(session *session, rawKey, command string) error {
-	g := s.gateway
-	service, err := session.parseCommand(command)
+func (s *Server) run(session *gateway.Session, rawKey, command string) error {
+	service, err := parseCommand(session, command)
 	if err != nil {
 		return err
 	}
@@ -158,20 +173,20 @@ func (s *SSHServer) run(session *session, rawKey, command string) error {
 	}
 	// A connection may outlive its key, and a reader's command may too.
 	step := func(serve func() error) error {
-		grant, err := g.Access.VerifySSH(key)
+		grant, err := s.Access.VerifySSH(key)
 		if err == nil {
-			err = authorize(grant, service, session.repo)
+			err = gateway.Authorize(grant, service, session.Repo)
 		}
 		if err != nil {
 			return err
 		}
-		session.pusher, session.memory = grant.Subject, ticket{gate: g.memory, repo: session.repo}
-		defer session.memory.release()
+		session.Subject, session.Memory = grant.Subject, s.Memory.For(session.Repo)
+		defer session.Memory.Release()
 		return serve()
 	}
-	err = step(func() error { return g.advertise(session, service) })
-	for again := true; again && err == nil; again = session.v2 && service == uploadPack {
-		err = step(func() error { return g.converse(session, service) })
+	err = step(func() error { return s.Services.Advertise(session, service) })
+	for again := true; again && err == nil; again = session.V2 && service == gateway.UploadPack {
+		err = step(func() error { return s.Services.Serve(session, service) })
 	}
 	if errors.Is(err, wire.ErrNoRequest) {
 		return nil
@@ -180,24 +195,24 @@ func (s *SSHServer) run(session *session, rawKey, command string) error {
 }
 
 // parseCommand reads what Git would have a shell run. No valid name needs more than plain quotes.
-func (s *session) parseCommand(command string) (service string, err error) {
+func parseCommand(s *gateway.Session, command string) (service string, err error) {
 	if rest, ok := strings.CutPrefix(command, "git "); ok {
 		command = "git-" + rest
 	}
 	words := strings.Fields(command)
-	if len(words) < 2 || (words[0] != uploadPack && words[0] != receivePack) {
+	if len(words) < 2 || (words[0] != gateway.UploadPack && words[0] != gateway.ReceivePack) {
 		return "", errNotGit
 	}
 	var lists []string
 	for _, flag := range words[1 : len(words)-1] {
 		list, ok := strings.CutPrefix(flag, prefixesFlag)
-		if !ok || words[0] != receivePack {
+		if !ok || words[0] != gateway.ReceivePack {
 			return "", fmt.Errorf("unknown argument %q", flag)
 		}
 		lists = append(lists, list)
 	}
-	s.repo = repoOf(strings.Trim(words[len(words)-1], `'"`))
-	s.prefixes, err = parsePrefixes(lists...)
+	s.Repo = gateway.RepoOf(strings.Trim(words[len(words)-1], `'"`))
+	s.Prefixes, err = gateway.ParsePrefixes(lists...)
 	return words[0], err
 }
 
@@ -235,10 +250,10 @@ func (c *sshConn) Read(p []byte) (int, error) {
 	return c.channel.Read(p)
 }
 
-func (c *sshConn) Write(p []byte) (int, error) { return len(p), c.answer(p) }
+func (c *sshConn) Write(p []byte) (int, error) { return len(p), c.Answer(p) }
 
-func (c *sshConn) answer(data []byte) error {
-	for part := range slices.Chunk(data, writeBytes) {
+func (c *sshConn) Answer(data []byte) error {
+	for part := range slices.Chunk(data, gateway.WriteBytes) {
 		timer := c.watch()
 		_, err := c.channel.Write(part)
 		if timer.Stop(); err != nil {
@@ -248,10 +263,10 @@ func (c *sshConn) answer(data []byte) error {
 	return nil
 }
 
-func (c *sshConn) list(listing *refs.Listing) error { return sendListing(listing, c.answer) }
+func (c *sshConn) List(listing *refs.Listing) error { return gateway.SendListing(listing, c.Answer) }
 
-func (c *sshConn) interrupt(message []byte) {
-	_ = c.answer(message)
+func (c *sshConn) Interrupt(message []byte) {
+	_ = c.Answer(message)
 	drained := make(chan struct{})
 	go func() {
 		defer close(drained)
@@ -259,6 +274,6 @@ func (c *sshConn) interrupt(message []byte) {
 	}()
 	select {
 	case <-drained:
-	case <-time.After(min(drainTime, c.idle)):
+	case <-time.After(min(gateway.DrainTime, c.idle)):
 	}
 }

@@ -14,71 +14,71 @@ import (
 	"quorate/internal/gateway/statuspage"
 )
 
-// door routes a gateway's requests. It opens before there is anything inside, to say that the gateway is starting.
-type door struct {
-	inside atomic.Pointer[inside]
-	// ready is closed once inside is set.
+// routes sends each HTTP request to its handler. It serves before there are any, to say that the gateway is starting.
+type routes struct {
+	endpoints atomic.Pointer[endpoints]
+	// ready is closed once endpoints is set.
 	ready chan struct{}
 }
 
 // startTimeout is how long a request waits for a gateway that is starting. One with a saved map needs only a moment.
 const startTimeout = 5 * time.Second
 
-func newDoor() *door { return &door{ready: make(chan struct{})} }
+func newRoutes() *routes { return &routes{ready: make(chan struct{})} }
 
-func (d *door) open(in *inside) {
-	d.inside.Store(in)
-	close(d.ready)
+func (rs *routes) open(h *endpoints) {
+	rs.endpoints.Store(h)
+	close(rs.ready)
 }
 
-// await returns what is inside, or nil if there is nothing yet. Probes get their answer at once.
-func (d *door) await(r *http.Request) *inside {
-	if d.inside.Load() == nil && r.URL.Path != "/healthz" && r.URL.Path != "/readyz" {
+// await returns the handlers, or nil if there are none yet. Probes get their answer at once.
+func (rs *routes) await(r *http.Request) *endpoints {
+	if rs.endpoints.Load() == nil && r.URL.Path != "/healthz" && r.URL.Path != "/readyz" {
 		select {
-		case <-d.ready:
+		case <-rs.ready:
 		case <-r.Context().Done():
 		case <-time.After(startTimeout):
 		}
 	}
-	return d.inside.Load()
+	return rs.endpoints.Load()
 }
 
-type inside struct {
+type endpoints struct {
 	git, api, page http.Handler
 	groups         *protocol.Map
 	upFor          func(node string) time.Duration
 }
 
-func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch in := d.await(r); {
+func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch h := rs.await(r); {
 	case r.URL.Path == "/healthz":
 		_, _ = io.WriteString(w, "ok\n")
-	case in == nil:
+	case h == nil:
 		http.Error(w, "starting: control has not yet said where repositories are", http.StatusServiceUnavailable)
 	case r.URL.Path == "/readyz":
-		in.serveReady(w, r.URL.Query().Has("all"))
+		h.serveReady(w, r.URL.Query().Has("all"))
 	case strings.HasPrefix(r.URL.Path, types.Prefix):
-		in.api.ServeHTTP(w, r)
+		h.api.ServeHTTP(w, r)
 	case r.URL.Path == statuspage.Path:
-		in.page.ServeHTTP(w, r)
+		h.page.ServeHTTP(w, r)
 	default:
-		in.git.ServeHTTP(w, r)
+		h.git.ServeHTTP(w, r)
 	}
 }
 
 // serveReady says whether a push would succeed: to any repository if all is set, or else to most.
 // A load balancer should ask the latter, or one group's outage would take every gateway out of use.
-func (in *inside) serveReady(w http.ResponseWriter, all bool) {
+func (h *endpoints) serveReady(w http.ResponseWriter, all bool) {
 	up := map[string]bool{}
 	answers := func(m *pb.Member) bool {
 		if _, asked := up[m.Node]; !asked {
-			up[m.Node] = in.upFor(m.Node) > 0
+			up[m.Node] = h.upFor(m.Node) > 0
 		}
 		return up[m.Node]
 	}
-	groups, cutOff := in.groups.Groups(), uint32(0)
+	groups, cutOff := h.groups.Groups(), uint32(0)
 	for group := range groups {
-		if !protocol.HasMajority(in.groups.Config(group), answers) {
+		if !protocol.HasMajority(h.groups.Config(group), answers) {
 			cutOff++
 		}
 	}

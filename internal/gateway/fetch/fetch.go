@@ -1,34 +1,62 @@
-package gateway
+// Package fetch answers the requests of a fetch or a clone.
+package fetch
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"quorate/internal/bulk"
+	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
 )
 
+var (
+	fetches = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "quorate_gateway_fetches_total", Help: "Rounds of fetches, answered in process or by stock Git.",
+	}, []string{"path"})
+	fetchesInProcess, fetchesRelayed = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
+)
+
+// Uploader has stock Git answer a fetch on a replica. A *bulk.Client is one.
+type Uploader interface {
+	UploadPack(context.Context, bulk.Source, bulk.Upload, io.Writer) error
+}
+
+// Service answers fetches. It is safe for concurrent use.
+type Service struct {
+	Repos      *gateway.Repos
+	Advertiser *advertise.Service
+	Bulk       Uploader
+	Limits     *config.Limits
+}
+
 // recorder keeps a reader's request as it is parsed, in case stock Git has to answer it.
 type recorder struct {
-	*session
-	limit int64
-	raw   []byte
+	session *gateway.Session
+	limit   int64
+	raw     []byte
 }
 
 func (r *recorder) Read(p []byte) (int, error) {
 	n, err := r.session.Read(p)
 	if int64(len(r.raw)+n) > r.limit {
-		return 0, overLimit("the size of this request is", "max_fetch_request_bytes", r.limit)
+		return 0, gateway.OverLimit("the size of this request is", "max_fetch_request_bytes", r.limit)
 	}
 	if had := cap(r.raw); len(r.raw)+n > had {
 		r.raw = slices.Grow(r.raw, n)
-		if err := r.memory.take(int64(cap(r.raw) - had)); err != nil {
+		if err := r.session.Memory.Take(int64(cap(r.raw) - had)); err != nil {
 			return 0, err
 		}
 	}
@@ -36,14 +64,14 @@ func (r *recorder) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// upload answers one request of a reader.
-func (g *Gateway) upload(s *session) error {
-	if err := g.begin(s); err != nil {
+// Upload answers one request of a reader.
+func (svc *Service) Upload(s *gateway.Session) error {
+	if err := svc.Repos.Admit(s); err != nil {
 		return err
 	}
-	request := &recorder{session: s, limit: g.limits.MaxFetchRequestBytes, raw: make([]byte, 0, 512)}
+	request := &recorder{session: s, limit: svc.Limits.MaxFetchRequestBytes, raw: make([]byte, 0, 512)}
 	read, in := wire.ReadWants, wire.NewReader(request)
-	if s.v2 {
+	if s.V2 {
 		read = wire.ReadCommand
 	}
 	q, err := read(in)
@@ -51,10 +79,10 @@ func (g *Gateway) upload(s *session) error {
 	case err != nil:
 		return err
 	case q.Command == wire.CommandList:
-		return g.listRefs(s, q)
-	case !s.v2 && s.stateful:
-		return g.negotiate(s, q, request)
-	case !s.v2:
+		return svc.Advertiser.ListRefs(s, q)
+	case !s.V2 && s.Stateful:
+		return svc.negotiate(s, q, request)
+	case !s.V2:
 		// A request may end with its wants, to learn the shallow commits.
 		if err = q.ReadHaves(in); errors.Is(err, io.EOF) {
 			q.General = true
@@ -62,56 +90,57 @@ func (g *Gateway) upload(s *session) error {
 			return err
 		}
 	}
-	return g.fetch(s, q, request.raw, s)
+	return svc.fetch(s, q, request.raw, s)
 }
 
 // fetch answers one stateless round. What stock Git says goes to relay.
-func (g *Gateway) fetch(s *session, q *wire.Request, raw []byte, relay io.Writer) error {
+func (svc *Service) fetch(s *gateway.Session, q *wire.Request, raw []byte, relay io.Writer) error {
 	small := &q.Fetch
 	if q.General {
 		small = nil
 	}
-	place, reading, err := g.read(s, q, small)
+	place, reading, err := svc.read(s, q, small)
 	if err != nil {
 		return err
 	}
 	if !q.General && !reading.Large {
 		fetchesInProcess.Inc()
-		buffer := writeBuffers.Get().(*[writeBytes]byte)
-		defer writeBuffers.Put(buffer)
+		buffer := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
+		defer gateway.WriteBuffers.Put(buffer)
 		last, err := q.StreamFetched(buffer[:0], reading.Fetched, s)
 		if err != nil {
 			return err
 		}
-		return s.answer(last)
+		return s.Answer(last)
 	}
 	upload := bulk.Upload{Generation: reading.State.Meta.Generation, Request: raw}
-	if s.v2 {
+	if s.V2 {
 		upload.Version = 2
 	}
 	fetchesRelayed.Inc()
-	return g.Bulk.UploadPack(s.ctx, refs.Source(place), upload, relay)
+	return svc.Bulk.UploadPack(s.Ctx, refs.Source(place), upload, relay)
 }
 
 // read gets the repository's state and the answer to fetch, unless that is nil,
 // and checks that the repository may answer q.
-func (g *Gateway) read(s *session, q *wire.Request, fetch *pb.Fetch) (place router.Place, reading *pb.Reading, err error) {
+func (svc *Service) read(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (place router.Place, reading *pb.Reading, err error) {
 	read := &pb.Read{}
 	if fetch != nil {
 		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
 		read.What = &pb.Read_Fetch{Fetch: fetch.CloneVT()}
 	}
-	switch place, err = g.locate(s.ctx, s.repo, read); {
+	switch place, err = svc.Repos.Locate(s.Ctx, s.Repo, read); {
 	case err != nil:
 	case place.Position == 0:
-		err = errNoRepository
-	case fetch == nil:
-		reading, err = g.Cluster.Read(s.ctx, place, read)
+		err = gateway.ErrNoRepository
 	default:
-		reading, err = g.fetchSmall(s, place, read)
+		reading, err = svc.Repos.Cluster.Read(s.Ctx, place, read)
 	}
 	if err == nil {
-		err = s.served(reading.State)
+		err = s.Memory.Take(int64(len(reading.Fetched.GetPack())))
+	}
+	if err == nil {
+		err = s.CheckServed(reading.State)
 	}
 	if err == nil {
 		err = q.Check(git.Format(reading.State.Meta.Format).Size())
@@ -122,10 +151,10 @@ func (g *Gateway) read(s *session, q *wire.Request, fetch *pb.Fetch) (place rout
 // negotiate serves a fetch in protocol 0 on one stream. Replicas keep no state
 // between rounds, so the gateway gathers the common commits and then makes the
 // one stateless request that ends the fetch.
-func (g *Gateway) negotiate(s *session, q *wire.Request, request *recorder) error {
+func (svc *Service) negotiate(s *gateway.Session, q *wire.Request, request *recorder) error {
 	wants := slices.Clip(request.raw)
 	if q.Deepens {
-		if err := g.fetch(s, q, wants, s); err != nil {
+		if err := svc.fetch(s, q, wants, s); err != nil {
 			return err
 		}
 	}
@@ -138,28 +167,28 @@ func (g *Gateway) negotiate(s *session, q *wire.Request, request *recorder) erro
 		if q.Fetch.Done {
 			break
 		}
-		kept, err := g.acknowledge(s, q)
+		kept, err := svc.acknowledge(s, q)
 		if err != nil {
 			return err
 		}
 		haves = append(haves, kept...)
 	}
 	q.Fetch.Haves = append(haves, q.Fetch.Haves...)
-	return g.fetch(s, q, q.AppendHaves(wants), &afterFlush{to: s, passed: !q.Deepens})
+	return svc.fetch(s, q, q.AppendHaves(wants), &afterFlush{to: s, passed: !q.Deepens})
 }
 
 // acknowledge answers a round of haves, and returns those worth keeping.
-func (g *Gateway) acknowledge(s *session, q *wire.Request) ([][]byte, error) {
+func (svc *Service) acknowledge(s *gateway.Session, q *wire.Request) ([][]byte, error) {
 	if !q.Detailed {
 		// An older client is told of nothing in common until it is done.
-		return q.Fetch.Haves, s.answer(q.AppendFetched(nil, &pb.Fetched{}))
+		return q.Fetch.Haves, s.Answer(q.AppendFetched(nil, &pb.Fetched{}))
 	}
-	_, reading, err := g.read(s, q, &pb.Fetch{Haves: q.Fetch.Haves})
+	_, reading, err := svc.read(s, q, &pb.Fetch{Haves: q.Fetch.Haves})
 	if err != nil {
 		return nil, err
 	}
 	common := reading.Fetched.GetCommon()
-	return common, s.answer(q.AppendFetched(nil, &pb.Fetched{Common: common}))
+	return common, s.Answer(q.AppendFetched(nil, &pb.Fetched{Common: common}))
 }
 
 // afterFlush drops a list of shallow commits that the client already has.

@@ -1,78 +1,81 @@
-package gateway
+// Package advertise tells clients of a repository's references.
+package advertise
 
 import (
 	"context"
 	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/storm"
 	"quorate/internal/git/wire"
 )
 
-const agent = "quorate"
+// Service lists references. It is safe for concurrent use.
+type Service struct {
+	repos   *gateway.Repos
+	retries *storm.Retries
+}
 
-// advertise opens a conversation with either service.
-func (g *Gateway) advertise(s *session, service string) error {
-	if err := g.begin(s); err != nil {
+// New returns a Service for repos.
+func New(repos *gateway.Repos) *Service { return &Service{repos: repos, retries: storm.NewRetries()} }
+
+// Lost notes that a session's push has lost a race.
+func (svc *Service) Lost(s *gateway.Session) {
+	if len(s.Prefixes) > 0 {
+		svc.retries.Lost(race(s))
+	}
+}
+
+// Advertise opens a conversation with either service.
+func (svc *Service) Advertise(s *gateway.Session, service string) error {
+	if err := svc.repos.Admit(s); err != nil {
 		return err
 	}
-	if service == receivePack && len(s.prefixes) == 0 {
-		done, err := g.refs.Pace(s.ctx, s.repo)
+	if service == gateway.ReceivePack && len(s.Prefixes) == 0 {
+		done, err := svc.repos.Refs.Pace(s.Ctx, s.Repo)
 		if err != nil {
 			return err
 		}
 		defer done()
-	} else if service == receivePack {
-		if err := g.retries.Admit(s.ctx, s.race()); err != nil {
+	} else if service == gateway.ReceivePack {
+		if err := svc.retries.Admit(s.Ctx, race(s)); err != nil {
 			return err
 		}
 	}
-	place, view, err := g.open(s)
+	place, view, err := svc.repos.Open(s)
 	if err != nil {
 		return err
 	}
-	if s.v2 && service == uploadPack {
-		return s.answer(wire.AppendCommands(make([]byte, 0, 256), agent, view.IDBytes()))
+	if s.V2 && service == gateway.UploadPack {
+		return s.Answer(wire.AppendCommands(make([]byte, 0, 256), gateway.Agent, view.IDBytes()))
 	}
 	var listing refs.Listing
-	if !s.stateful {
+	if !s.Stateful {
 		listing.Add(string(wire.Append(make([]byte, 0, 64), "# service=", service, "\n")) + wire.FlushPacket)
 	}
-	common := " object-format=" + wire.FormatName(view.IDBytes()) + " agent=" + agent
-	if service == receivePack {
+	common := " object-format=" + wire.FormatName(view.IDBytes()) + " agent=" + gateway.Agent
+	if service == gateway.ReceivePack {
 		listing.Offer(wire.PushCapabilities + common)
-		listing.AddRefs(view, narrowed(view, s.prefixes).Without(view.State.Meta.Settings.GetHidden()), nil)
-		listing.Add(g.refs.Haves(place, view))
+		listing.AddRefs(view, Narrowed(view, s.Prefixes).Without(view.State.Meta.Settings.GetHidden()), nil)
+		listing.Add(svc.repos.Refs.Haves(place, view))
 	} else {
-		addFetchable(&listing, view, s.stateful, wire.FetchCapabilities+common)
+		addFetchable(&listing, view, s.Stateful, wire.FetchCapabilities+common)
 	}
 	if listing.Offering() {
 		listing.Add(string(wire.AppendID(nil, "", wire.ZeroID(view.IDBytes()), " capabilities^{}\n")))
 	}
 	listing.Add(wire.FlushPacket)
-	return s.list(&listing)
+	return s.List(&listing)
 }
 
 // race is for a session that has prefixes.
-func (s *session) race() storm.Race { return storm.Race{Repo: s.repo, Prefix: s.prefixes[0]} }
+func race(s *gateway.Session) storm.Race { return storm.Race{Repo: s.Repo, Prefix: s.Prefixes[0]} }
 
-// narrowed returns the references that a pusher asked to be told of, which are also the ones that it may push to.
-func narrowed(view *refs.View, prefixes []string) refs.Selection {
+// Narrowed returns the references that a pusher asked to be told of, which are also the ones that it may push to.
+func Narrowed(view *refs.View, prefixes []string) refs.Selection {
 	return refs.Select(prefixes, view.Head().Name, view.State.Meta.Head)
-}
-
-// parsePrefixes reads the lists with which a pusher narrows its advertisement.
-func parsePrefixes(lists ...string) (prefixes []string, err error) {
-	for _, list := range lists {
-		for prefix := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == ' ' }) {
-			if !strings.HasPrefix(prefix, "refs/") {
-				return nil, wire.Error("each prefix of a narrow advertisement must start with refs/")
-			}
-			prefixes = append(prefixes, prefix)
-		}
-	}
-	return prefixes, nil
 }
 
 // addFetchable adds what a reader is told in protocol 0.
@@ -90,9 +93,9 @@ func addFetchable(listing *refs.Listing, view *refs.View, stateful bool, capabil
 	})
 }
 
-// listRefs answers ls-refs.
-func (g *Gateway) listRefs(s *session, q *wire.Request) error {
-	_, view, err := g.open(s)
+// ListRefs answers ls-refs.
+func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
+	_, view, err := svc.repos.Open(s)
 	if err == nil {
 		err = q.Check(view.IDBytes())
 	}
@@ -112,12 +115,12 @@ func (g *Gateway) listRefs(s *session, q *wire.Request) error {
 	}
 	listing.AddRefs(view, selection, peel)
 	listing.Add(wire.FlushPacket)
-	return s.list(&listing)
+	return s.List(&listing)
 }
 
 // Refs implements handlers.Repos.
-func (g *Gateway) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
-	_, view, err := g.current(ctx, repo)
+func (svc *Service) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
+	_, view, err := svc.repos.Current(ctx, repo)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,4 +1,4 @@
-package gateway
+package push
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/git"
 )
 
@@ -38,56 +39,56 @@ type write struct {
 }
 
 // Write implements handlers.Repos.
-func (g *Gateway) Write(ctx context.Context, repo string, push *pb.Push) router.Answer {
-	return g.write(ctx, &write{repo: repo, push: push})
+func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push) router.Answer {
+	return svc.write(ctx, &write{repo: repo, push: push})
 }
 
 // write is the one way to change a repository.
-func (g *Gateway) write(ctx context.Context, w *write) (answer router.Answer) {
-	defer func(start time.Time) { g.record(w, answer, time.Since(start)) }(time.Now())
+func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) {
+	defer func(start time.Time) { svc.record(w, answer, time.Since(start)) }(time.Now())
 	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
-		w.push.Rules = g.rules(nil)
-		return g.Cluster.Push(w.repo, w.push, nil)
+		w.push.Rules = svc.rules(nil)
+		return svc.Repos.Cluster.Push(w.repo, w.push, nil)
 	}
-	if rejection := g.validate(w.push); rejection != nil {
+	if rejection := svc.validate(w.push); rejection != nil {
 		return decided(rejection, 0)
 	}
-	return g.update(ctx, w)
+	return svc.update(ctx, w)
 }
 
 // update applies a valid change of references. A cached view may say "go on",
 // as the replicas check that its generation and settings still hold. Only a
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
-func (g *Gateway) update(ctx context.Context, w *write) router.Answer {
-	if view := g.refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.pack.about.GetStaged() && w.judge(view) == nil {
-		if answer, final := g.submit(w, view.State.Meta); final {
+func (svc *Service) update(ctx context.Context, w *write) router.Answer {
+	if view := svc.Repos.Refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.pack.about.GetStaged() && w.check(view) == nil {
+		if answer, final := svc.submit(w, view.State.Meta); final {
 			return answer
 		}
 	}
 	for range maxAttempts {
-		place, view, err := g.current(ctx, w.repo)
+		place, view, err := svc.Repos.Current(ctx, w.repo)
 		if err != nil {
 			return failed(err)
 		}
-		rejection := w.judge(view)
+		rejection := w.check(view)
 		if w.push.Key != "" && protocol.Exists(view.State) && (rejection != nil || preReceive(view) != nil) {
 			// An earlier push with this key has the last word. Meant for no generation, w can only learn its answer.
-			if answer, final := g.submit(w, &pb.Meta{Generation: math.MaxUint64}); final {
+			if answer, final := svc.submit(w, &pb.Meta{Generation: math.MaxUint64}); final {
 				return answer
 			}
 		}
 		if rejection != nil {
 			return decided(rejection, view.State.Position)
 		}
-		if err := g.approve(ctx, w, view); err != nil {
+		if err := svc.approve(ctx, w, view); err != nil {
 			return failed(err)
 		}
-		if err := g.stage(ctx, w, place); errors.Is(err, bulk.ErrUnavailable) && g.stranded(w) {
+		if err := svc.stage(ctx, w, place); errors.Is(err, bulk.ErrUnavailable) && svc.stranded(w) {
 			continue
 		} else if err != nil {
 			return failed(err)
 		}
-		if answer, final := g.submit(w, view.State.Meta); final {
+		if answer, final := svc.submit(w, view.State.Meta); final {
 			return answer
 		}
 	}
@@ -96,13 +97,13 @@ func (g *Gateway) update(ctx context.Context, w *write) router.Answer {
 
 // submit has the replicas vote on w. The answer is not final if meta, by which
 // w was let through, no longer holds, or if the pack may fare better staged, or staged anew.
-func (g *Gateway) submit(w *write, meta *pb.Meta) (answer router.Answer, final bool) {
-	push := g.submission(w)
+func (svc *Service) submit(w *write, meta *pb.Meta) (answer router.Answer, final bool) {
+	push := svc.submission(w)
 	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
 	if w.submitting != nil {
 		w.submitting()
 	}
-	answer = g.Cluster.Push(w.repo, push, w.pack.inline)
+	answer = svc.Repos.Cluster.Push(w.repo, push, w.pack.inline)
 	switch o := answer.Outcome; o.GetVerdict() {
 	case pb.Verdict_WRONG_GENERATION:
 		return answer, false
@@ -114,23 +115,23 @@ func (g *Gateway) submit(w *write, meta *pb.Meta) (answer router.Answer, final b
 			return answer, false
 		}
 	}
-	return answer, answer.Status != router.Refused || !g.stranded(w)
+	return answer, answer.Status != router.Refused || !svc.stranded(w)
 }
 
-func (g *Gateway) submission(w *write) *pb.Push {
+func (svc *Service) submission(w *write) *pb.Push {
 	p := w.push
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key,
-		Pack: w.pack.about, Rules: g.rules(w.pack.about),
+		Pack: w.pack.about, Rules: svc.rules(w.pack.about),
 	}
 }
 
 // rules returns how a push with that pack is checked. The replicas inflate
 // the pack anyway, so a tight limit finds a costly one at no cost to the rest.
-func (g *Gateway) rules(pack *pb.Pack) *pb.Rules {
-	l := g.limits
+func (svc *Service) rules(pack *pb.Pack) *pb.Rules {
+	l := svc.limits
 	rules := &pb.Rules{
-		Version: g.Rules(), MaxObjectBytes: l.MaxObjectBytes, MaxObjects: l.MaxObjects,
+		Version: svc.Rules(), MaxObjectBytes: l.MaxObjectBytes, MaxObjects: l.MaxObjects,
 		MaxDeltaDepth: l.MaxDeltaDepth, MaxExpandedBytes: l.MaxExpandedBytes, MaxTreeDepth: l.MaxTreeDepth,
 	}
 	if protocol.IsInline(pack) && (l.MaxExpandedBytes == 0 || l.MaxExpandedBytes > maxInlineExpandedBytes) {
@@ -142,17 +143,17 @@ func (g *Gateway) rules(pack *pb.Pack) *pb.Rules {
 var noSettings = &pb.Settings{}
 
 // stage hands a spooled pack to the replicas, once for each configuration of their group.
-func (g *Gateway) stage(ctx context.Context, w *write, place router.Place) error {
-	if !w.pack.about.GetStaged() || w.pack.stagedFor != nil && !g.stranded(w) {
+func (svc *Service) stage(ctx context.Context, w *write, place router.Place) error {
+	if !w.pack.about.GetStaged() || w.pack.stagedFor != nil && !svc.stranded(w) {
 		return nil
 	}
-	w.pack.stagedFor = g.Map.Config(g.Map.Group(w.repo))
-	return g.Bulk.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, g.submission(w), w.pack.lend())
+	w.pack.stagedFor = svc.Map.Config(svc.Map.Group(w.repo))
+	return svc.Bulk.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, svc.submission(w), w.pack.share())
 }
 
 // stranded reports whether the group has moved since w's pack was sent to it.
-func (g *Gateway) stranded(w *write) bool {
-	return w.pack.stagedFor != nil && w.pack.stagedFor != g.Map.Config(w.pack.stagedFor.Group)
+func (svc *Service) stranded(w *write) bool {
+	return w.pack.stagedFor != nil && w.pack.stagedFor != svc.Map.Config(w.pack.stagedFor.Group)
 }
 
 func decided(outcome *pb.Outcome, position uint64) router.Answer {
@@ -164,7 +165,7 @@ func failed(err error) router.Answer {
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		return decided(&pb.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}, 0)
 	}
-	if clientsFault(err) {
+	if gateway.ClientsFault(err) {
 		return decided(&pb.Outcome{Verdict: pb.Verdict_INVALID, Reason: err.Error()}, 0)
 	}
 	return router.Answer{Status: router.Refused, Reason: err.Error()}

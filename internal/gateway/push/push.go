@@ -1,0 +1,53 @@
+// Package push takes a write from a client to the cluster: receive.go and
+// pack.go read it, validate.go and prereceive.go decide whether it may go on,
+// and write.go submits it.
+package push
+
+import (
+	"context"
+	"log/slog"
+
+	"quorate/internal/bulk"
+	"quorate/internal/config"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/feed/webhook"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/activity"
+	"quorate/internal/gateway/advertise"
+)
+
+// Stager hands a large pack to a group's replicas. A *bulk.Client is one.
+type Stager interface {
+	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack bulk.Spool) error
+}
+
+// Options is what a Service is built on.
+type Options struct {
+	Config     *config.Gateway
+	Repos      *gateway.Repos
+	Advertiser *advertise.Service
+	Bulk       Stager
+	Map        *protocol.Map
+	// Spool bounds the packs that wait on disk.
+	Spool *gateway.Budget
+	// Rules returns the newest version of the checking rules that every node has.
+	Rules func() uint32
+	// Activity tallies the pushes of the last few minutes.
+	Activity *activity.Tally
+	// Log gets a line for each push, so it should not block.
+	Log *slog.Logger
+}
+
+// Service applies pushes. It is safe for concurrent use.
+type Service struct {
+	Options
+	limits   *config.Limits
+	webhooks *webhook.Client
+}
+
+// New returns a Service.
+func New(o Options) *Service {
+	hooks := o.Config.Webhooks
+	return &Service{Options: o, limits: &o.Config.Limits, webhooks: webhook.New(hooks.Allow, hooks.Timeout.Duration)}
+}
