@@ -15,7 +15,8 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/config"
-	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
 )
 
 type controlCommands struct {
@@ -38,7 +39,7 @@ func (c *controlSet) Run(s *session) error {
 	if c.Grace < 0 || c.Grace.Seconds() > math.MaxUint32 {
 		return errors.New("--grace is out of range")
 	}
-	settings := control.Settings{Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())), MovesPerNode: c.MovesPerNode}
+	settings := report.Settings{Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())), MovesPerNode: c.MovesPerNode}
 	if err := s.Do(s.ctx, http.MethodPatch, "control/settings", settings, &settings); err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (c *controlRestore) Run(ctx context.Context) error {
 	if err := config.Load(c.Config, cfg); err != nil {
 		return err
 	}
-	if err := control.Restore(ctx, &cfg.Process, c.File); err != nil {
+	if err := clustermap.Restore(ctx, &cfg.Process, c.File); err != nil {
 		return err
 	}
 	fmt.Println("Control has all that the file has. If any of it was missing, nothing moves until every node has been heard.")
@@ -89,7 +90,7 @@ type controlReopen struct {
 }
 
 func (c *controlReopen) Run(s *session) error {
-	var r control.Reopening
+	var r report.Reopening
 	if err := s.Do(s.ctx, http.MethodPost, "control/reopen", types.ReopenRequest{Lost: c.Lost, AcceptLoss: c.AcceptLoss}, &r); err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (c *controlReopen) Run(s *session) error {
 	return errors.New("nothing has changed: to go ahead, add --accept-loss")
 }
 
-func printReopening(w io.Writer, r *control.Reopening) {
+func printReopening(w io.Writer, r *report.Reopening) {
 	var repos []string
 	for _, group := range r.Closed {
 		repos = append(repos, group.Repos...)
@@ -107,13 +108,13 @@ func printReopening(w io.Writer, r *control.Reopening) {
 	fmt.Fprintf(w, "%d groups have lost a majority of their copies.\n", r.Groups)
 	fmt.Fprintln(w, "Reopening them loses every acknowledged push, and every new repository, that had not reached a survivor.")
 	if len(repos) > 0 {
-		fmt.Fprintf(w, "The survivors hold %d repositories of theirs (--json has them all): %s\n", len(repos), control.Few(repos))
+		fmt.Fprintf(w, "The survivors hold %d repositories of theirs (--json has them all): %s\n", len(repos), report.Few(repos))
 	}
 	if r.Emptied > 0 {
 		fmt.Fprintf(w, "%d of the groups have no survivor. Their repositories are lost, and need restoring from a backup.\n", r.Emptied)
 	}
 	if len(r.Lost) > 0 {
-		fmt.Fprintf(w, "The disks of these nodes can never be used again: %s\n", control.Few(r.Lost))
+		fmt.Fprintf(w, "The disks of these nodes can never be used again: %s\n", report.Few(r.Lost))
 	}
 	if r.Done {
 		fmt.Fprintln(w, "Reopened. Ask those who pushed lately to push again.")

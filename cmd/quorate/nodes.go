@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/control"
+	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -34,8 +34,8 @@ func (*nodesList) Run(s *session) error {
 		return err
 	}
 	list := struct {
-		Nodes []control.NodeStatus `json:"nodes"`
-		Pins  []control.PinStatus  `json:"pins,omitempty"`
+		Nodes []report.NodeStatus `json:"nodes"`
+		Pins  []report.PinStatus  `json:"pins,omitempty"`
 	}{status.Nodes, status.Pins}
 	return output(s.json, list, func(w io.Writer) {
 		fmt.Fprintln(w, "NODE\tSTATE\tZONE\tMACHINE\tADDRESS\tWEIGHT\tGROUPS\tHOMES\tREPOS\tSTALE\tFREE")
@@ -49,7 +49,7 @@ func (*nodesList) Run(s *session) error {
 	})
 }
 
-func nodeState(n control.NodeStatus) string {
+func nodeState(n report.NodeStatus) string {
 	state := "down"
 	if n.Up {
 		state = "up"
@@ -103,7 +103,7 @@ func (c *nodesDrain) follow(s *session) error {
 		if err != nil {
 			return fmt.Errorf("the drain goes on, and this command follows it again: %w", err)
 		}
-		list.Drains = slices.DeleteFunc(list.Drains, func(d control.Drain) bool { return !slices.Contains(c.Nodes, d.Node) })
+		list.Drains = slices.DeleteFunc(list.Drains, func(d report.Drain) bool { return !slices.Contains(c.Nodes, d.Node) })
 		if len(list.Drains) < len(c.Nodes) {
 			return errors.New("one of these nodes has been undrained or removed")
 		}
@@ -113,7 +113,7 @@ func (c *nodesDrain) follow(s *session) error {
 		}
 		switch {
 		case left == 0:
-			return output(s.json, list, func(w io.Writer) { fmt.Fprintf(w, "Drained, and safe to stop: %s\n", control.Few(c.Nodes)) })
+			return output(s.json, list, func(w io.Writer) { fmt.Fprintf(w, "Drained, and safe to stop: %s\n", report.Few(c.Nodes)) })
 		case left != last && seconds == 0:
 			fmt.Fprintf(os.Stderr, "%d groups to move\n", left)
 		case left != last:
@@ -138,13 +138,13 @@ type nodeNames struct {
 type nodesUndrain struct{ nodeNames }
 
 func (c *nodesUndrain) Run(s *session) error {
-	return s.done(s.ChangeNodes(s.ctx, "undrain", c.Nodes), "Taking groups again: "+control.Few(c.Nodes))
+	return s.done(s.ChangeNodes(s.ctx, "undrain", c.Nodes), "Taking groups again: "+report.Few(c.Nodes))
 }
 
 type nodesRemove struct{ nodeNames }
 
 func (c *nodesRemove) Run(s *session) error {
-	return s.done(s.ChangeNodes(s.ctx, "remove", c.Nodes), "Removed: "+control.Few(c.Nodes))
+	return s.done(s.ChangeNodes(s.ctx, "remove", c.Nodes), "Removed: "+report.Few(c.Nodes))
 }
 
 type nodesPin struct {

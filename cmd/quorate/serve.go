@@ -11,6 +11,8 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/etcd"
 	"quorate/internal/memory"
 	"quorate/internal/server/gateway"
 	"quorate/internal/server/node"
@@ -32,7 +34,7 @@ type (
 
 func (c *controlCommand) Run(ctx context.Context) error {
 	err := serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), control.Run)
-	if !errors.Is(err, control.ErrStartAgain) {
+	if !errors.Is(err, etcd.ErrStartAgain) {
 		return err
 	}
 	slog.Warn("starting again", "reason", err)
@@ -47,7 +49,7 @@ func (c *controlCommand) Run(ctx context.Context) error {
 
 func (c *nodeCommand) Run(ctx context.Context) error {
 	err := serve(ctx, c.configFlags, auth.Node, config.DefaultNode(), node.Run)
-	if errors.Is(err, control.ErrRemoved) {
+	if errors.Is(err, clustermap.ErrRemoved) {
 		return removedError{err}
 	}
 	return err

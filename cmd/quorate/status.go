@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/control"
+	"quorate/internal/control/report"
 )
 
 // shownZones keeps the status on one screen.
@@ -42,7 +42,7 @@ func (t tally) with(up bool) tally {
 
 func (t tally) String() string { return fmt.Sprintf("%d of %d up", t.up, t.all) }
 
-func printStatus(w io.Writer, s *control.Status) {
+func printStatus(w io.Writer, s *report.Status) {
 	roles, zones := map[string]tally{}, map[string]tally{}
 	for _, p := range s.Processes {
 		roles[p.Role] = roles[p.Role].with(p.Up)
@@ -69,7 +69,7 @@ func printStatus(w io.Writer, s *control.Status) {
 		}
 	}
 	if len(full) > 0 {
-		fmt.Fprintf(w, "  nearly full\t%s\n", control.Few(full))
+		fmt.Fprintf(w, "  nearly full\t%s\n", report.Few(full))
 	}
 	fmt.Fprintf(w, "Groups\t%d of %d replicas each; %d moving, %d waiting\n", s.Groups.Total, s.Settings.Replicas, s.Groups.Moving, s.Groups.Waiting)
 	if s.ControlUp {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth/authtest"
-	"quorate/internal/control"
+	"quorate/internal/control/report"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/statuspage"
 	"quorate/test/harness"
@@ -50,7 +50,7 @@ func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	access, admin := authtest.NewAccess(t)
 	server := httptest.NewServer(statuspage.New(statuspage.Options{
 		Gateway: "gateway7", Access: access, Activity: tenBusyMinutes(),
-		Status: func(context.Context) *control.Status { return fleet() },
+		Status: func(context.Context) *report.Status { return fleet() },
 	}))
 	t.Cleanup(server.Close)
 	tab := open(t, server.URL, admin.Secret)
@@ -71,24 +71,24 @@ func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	require.Empty(t, tab.complaints())
 }
 
-func fleet() *control.Status {
-	s := &control.Status{ControlUp: true, Groups: control.Groups{Total: 16384, Moving: 12}, Problems: []control.Problem{
+func fleet() *report.Status {
+	s := &report.Status{ControlUp: true, Groups: report.Groups{Total: 16384, Moving: 12}, Problems: []report.Problem{
 		{What: "nodes down: node212, node640", Do: "Start them. `quorate nodes drain NAME` moves their groups now."},
 		{What: "stale replicas: 4800", Do: "Wait for repair."},
 	}}
 	for i := range 15 {
 		role := map[bool]string{true: "control", false: "gateway"}[i < 3]
-		s.Processes = append(s.Processes, control.Presence{Process: control.Process{Role: role}, Up: true})
+		s.Processes = append(s.Processes, report.Presence{Process: report.Process{Role: role}, Up: true})
 	}
 	for i := range 1100 {
-		s.Nodes = append(s.Nodes, control.NodeStatus{
+		s.Nodes = append(s.Nodes, report.NodeStatus{
 			Name: fmt.Sprint("node", i+1), Machine: fmt.Sprint("db", i+1), Address: fmt.Sprintf("db%d.example:7411", i+1),
 			Zone: []string{"east", "north", "<b>west</b>"}[i%3], Up: i != 211 && i != 639,
 			Groups: 45, Repositories: 4909, FreeBytes: 3 << 39, TotalBytes: 4 << 40,
 		})
 	}
 	s.Nodes[87].Stale, s.Nodes[87].StaleNames = 4800, []string{"p1017", "team/app", strings.Repeat("long", 50)}
-	s.Nodes[901].Drain = &control.Drain{}
+	s.Nodes[901].Drain = &report.Drain{}
 	return s
 }
 

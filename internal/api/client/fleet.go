@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/control"
+	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -18,11 +18,11 @@ const (
 
 // Status asks every process how it is. It asks again until the cluster is
 // healthy or wait has passed, and returns the last answer.
-func (c *Client) Status(ctx context.Context, wait time.Duration) (control.Status, error) {
+func (c *Client) Status(ctx context.Context, wait time.Duration) (report.Status, error) {
 	for end := time.Now().Add(wait); ; {
 		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, statusTimeout)
-		status, err := fetch[control.Status](attempt, c, http.MethodGet, "status", nil)
+		status, err := fetch[report.Status](attempt, c, http.MethodGet, "status", nil)
 		cancel()
 		ourFault := Status(err) > 0 && Status(err) < http.StatusInternalServerError
 		if err == nil && status.Healthy || ourFault || !time.Now().Before(end) {

@@ -16,7 +16,8 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
-	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/planner"
 )
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
@@ -43,7 +44,7 @@ type Options struct {
 	Repos   Repos
 	Bulk    Nodes
 	Map     *protocol.Map
-	Control *control.Client
+	Control *clustermap.Client
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }
@@ -88,9 +89,9 @@ func New(o Options) *Server {
 		"signing-keys":              {"GET": {auth.Admin, s.listKeys}, "POST": {auth.Admin, s.rotateKey}, "DELETE": {auth.Admin, s.retireKey}},
 		"ssh-keys":                  {"GET": {auth.Admin, s.listSSHKeys}, "POST": {auth.Admin, s.addSSHKey}, "DELETE": {auth.Admin, s.removeSSHKey}},
 		"status":                    {"GET": {auth.Admin, s.status}},
-		"nodes/drain":               {"GET": {auth.Admin, s.drains}, "POST": {auth.Admin, s.changeNodes((*control.Admin).Drain)}},
-		"nodes/undrain":             {"POST": {auth.Admin, s.changeNodes((*control.Admin).Undrain)}},
-		"nodes/remove":              {"POST": {auth.Admin, s.changeNodes((*control.Admin).Remove)}},
+		"nodes/drain":               {"GET": {auth.Admin, s.drains}, "POST": {auth.Admin, s.changeNodes((*planner.Admin).Drain)}},
+		"nodes/undrain":             {"POST": {auth.Admin, s.changeNodes((*planner.Admin).Undrain)}},
+		"nodes/remove":              {"POST": {auth.Admin, s.changeNodes((*planner.Admin).Remove)}},
 		"nodes/pin":                 {"POST": {auth.Admin, s.pin}},
 		"control/settings":          {"PATCH": {auth.Admin, s.configureControl}},
 		"control/reopen":            {"POST": {auth.Admin, s.reopen}},

@@ -14,7 +14,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
-	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
 )
 
 const (
@@ -57,7 +57,7 @@ func (c *call) fail(err error) {
 		e.Status = http.StatusForbidden
 	case errors.Is(err, auth.ErrInvalid):
 		e.Status = http.StatusBadRequest
-	case errors.Is(err, control.ErrRefused):
+	case errors.Is(err, clustermap.ErrRefused):
 		e.Status = http.StatusConflict
 	case errors.Is(err, auth.ErrNotFound):
 		e.Status = http.StatusNotFound

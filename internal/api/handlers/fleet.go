@@ -7,12 +7,13 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/control"
+	"quorate/internal/control/planner"
+	"quorate/internal/control/report"
 )
 
 // Admin returns what answers the operator's endpoints.
-func (s *Server) Admin() *control.Admin {
-	return &control.Admin{Client: s.Control, Survey: s.Survey, List: s.heldBy}
+func (s *Server) Admin() *planner.Admin {
+	return &planner.Admin{Client: s.Control, Survey: s.Survey, List: s.heldBy}
 }
 
 // heldBy returns the names on one node, or as many as it lists before ctx ends.
@@ -38,7 +39,7 @@ func (s *Server) drains(c *call) error {
 	return reply(c, http.StatusOK, types.DrainList{Drains: drains})
 }
 
-func (s *Server) changeNodes(change func(*control.Admin, context.Context, []string) error) func(*call) error {
+func (s *Server) changeNodes(change func(*planner.Admin, context.Context, []string) error) func(*call) error {
 	return func(c *call) error {
 		request, err := decode[types.NodesRequest](c)
 		if err != nil {
@@ -63,7 +64,7 @@ func (s *Server) pin(c *call) error {
 }
 
 func (s *Server) configureControl(c *call) error {
-	settings, err := decode[control.Settings](c)
+	settings, err := decode[report.Settings](c)
 	if err == nil {
 		settings, err = s.Admin().Configure(c.Context(), settings)
 	}

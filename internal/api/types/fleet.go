@@ -1,6 +1,6 @@
 package types
 
-import "quorate/internal/control"
+import "quorate/internal/control/report"
 
 // NodesRequest names nodes to drain, undrain or remove.
 type NodesRequest struct {
@@ -9,7 +9,7 @@ type NodesRequest struct {
 
 // DrainList is the progress of every draining node.
 type DrainList struct {
-	Drains []control.Drain `json:"drains"`
+	Drains []report.Drain `json:"drains"`
 }
 
 // PinRequest keeps a repository's group on these machines. With none it lifts the pin.

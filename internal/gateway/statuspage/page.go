@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"quorate/internal/auth"
-	"quorate/internal/control"
+	"quorate/internal/control/report"
 	"quorate/internal/gateway/activity"
 )
 
@@ -51,7 +51,7 @@ type Options struct {
 	Activity *activity.Tally
 	Access   *auth.Access
 	// Status asks every process now, and takes a few seconds at most.
-	Status func(context.Context) *control.Status
+	Status func(context.Context) *report.Status
 }
 
 // Page is an http.Handler. It authenticates each request itself.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/control"
+	"quorate/internal/control/report"
 	"quorate/internal/gateway/activity"
 )
 
@@ -16,16 +16,16 @@ import (
 type rig struct {
 	surveys
 	time  time.Time
-	nodes []control.NodeStatus
+	nodes []report.NodeStatus
 	asked int
 }
 
 func newRig(nodes int) *rig {
-	r := &rig{time: time.Unix(1e9, 0), nodes: make([]control.NodeStatus, nodes)}
+	r := &rig{time: time.Unix(1e9, 0), nodes: make([]report.NodeStatus, nodes)}
 	r.now = func() time.Time { return r.time }
-	r.ask = func(context.Context) *control.Status {
+	r.ask = func(context.Context) *report.Status {
 		r.asked++
-		return &control.Status{Nodes: append([]control.NodeStatus{}, r.nodes...)}
+		return &report.Status{Nodes: append([]report.NodeStatus{}, r.nodes...)}
 	}
 	return r
 }
@@ -59,7 +59,7 @@ func TestALargeClusterIsAskedLessOften(t *testing.T) {
 func TestRepairsProgressIsCountedFromTheMostSeenLately(t *testing.T) {
 	r := newRig(1)
 	see := func(after time.Duration, stale int) []repair {
-		r.nodes[0] = control.NodeStatus{Name: "node1", Up: true, Stale: stale}
+		r.nodes[0] = report.NodeStatus{Name: "node1", Up: true, Stale: stale}
 		return r.after(after).Repairs
 	}
 	require.Zero(t, see(0, 100)[0].Left)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/control"
+	"quorate/internal/control/report"
 	"quorate/internal/gateway/activity"
 )
 
@@ -50,14 +50,14 @@ type zone struct {
 }
 
 type node struct {
-	control.NodeStatus
+	report.NodeStatus
 	// State is in words, and Level is its colour.
 	State, Level string
 }
 
 // repair is one node's way back from the most stale replicas that the page has seen on it.
 type repair struct {
-	control.NodeStatus
+	report.NodeStatus
 	Peak, Done int
 	// Left is zero until there is progress to judge by.
 	Left time.Duration
@@ -99,7 +99,7 @@ func newView(gateway string, s *survey, pushes *activity.Tally, now time.Time) *
 	return v
 }
 
-func describe(n control.NodeStatus) node {
+func describe(n report.NodeStatus) node {
 	switch {
 	case !n.Up:
 		return node{n, "down", "bad"}
@@ -126,7 +126,7 @@ func (z *zone) Notable() []node {
 	return slices.DeleteFunc(slices.Clone(z.Nodes), func(n node) bool { return n.Level == "good" })
 }
 
-func (s *survey) repairOf(n control.NodeStatus) repair {
+func (s *survey) repairOf(n report.NodeStatus) repair {
 	peak := s.peaks[n.Name]
 	r := repair{NodeStatus: n, Peak: peak.stale, Done: peak.stale - n.Stale}
 	if r.Done > 0 {

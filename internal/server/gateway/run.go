@@ -19,7 +19,8 @@ import (
 	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/router"
-	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
@@ -50,15 +51,15 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if err != nil {
 		return err
 	}
-	ctl, err := control.Connect(&cfg.Process, control.Process{Role: string(auth.Gateway), Address: cfg.Listen})
+	ctl, err := clustermap.Connect(&cfg.Process, report.Process{Role: string(auth.Gateway), Address: cfg.Listen})
 	if err != nil {
 		return err
 	}
 	defer ctl.Close()
 	access, err := auth.NewAccess(cfg.TokenKey, auth.Tables{
-		Keys:    control.NewTable[auth.SigningKey](ctl, "keys"),
-		Revoked: control.NewTable[auth.Revocation](ctl, "revoked"),
-		SSHKeys: control.NewTable[auth.SSHKey](ctl, "ssh"),
+		Keys:    clustermap.NewTable[auth.SigningKey](ctl, "keys"),
+		Revoked: clustermap.NewTable[auth.Revocation](ctl, "revoked"),
+		SSHKeys: clustermap.NewTable[auth.SSHKey](ctl, "ssh"),
 	})
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/witness"
-	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/store"
 	"quorate/internal/wake"
 )
@@ -40,7 +40,7 @@ func (p *process) join(ctx context.Context) error {
 		attempt, cancel := context.WithTimeout(ctx, controlTimeout)
 		_, err := p.control.Recorded(attempt, p.cfg.Name)
 		if err == nil && p.control.View().Cluster() == nil {
-			if err = p.control.Report(attempt, p.info(), &pb.Watermark{Disk: disk}, &control.Usage{}); err == nil {
+			if err = p.control.Report(attempt, p.info(), &pb.Watermark{Disk: disk}, &clustermap.Usage{}); err == nil {
 				p.firstDisk = disk
 			}
 		}
@@ -71,7 +71,7 @@ func (n *node) examine(ctx context.Context) error {
 	}
 	for warned, old := false, false; ; warned = true {
 		recorded := make(chan error, 1)
-		var record control.Record
+		var record clustermap.Record
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 			defer cancel()
@@ -91,7 +91,7 @@ func (n *node) examine(ctx context.Context) error {
 		case err != nil:
 			return err
 		case record.Removed:
-			return control.ErrRemoved
+			return clustermap.ErrRemoved
 		case own.Disk != 0 && (record.Quarantine || old && len(n.control.View().Reopened()) > 0):
 			return errLost
 		case old && (own.Disk == 0 || controlErr == nil): // The saved map may be as old as the disk, and lack a reopening.
@@ -116,8 +116,8 @@ func (n *node) testify(from protocol.Peer, m *pb.Message) {
 	n.witness.Receive(from, m)
 }
 
-func (p *process) info() *control.Info {
-	return &control.Info{
+func (p *process) info() *clustermap.Info {
+	return &clustermap.Info{
 		Name: p.cfg.Name, Address: p.cfg.Advertise, Zone: p.cfg.Zone, Machine: p.cfg.Machine,
 		Weight: p.cfg.Weight, Rules: protocol.RulesVersion,
 	}
@@ -127,7 +127,7 @@ func (n *node) report(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	usage := n.store.Usage()
-	return n.control.Report(ctx, n.info(), n.store.Watermark(), &control.Usage{
+	return n.control.Report(ctx, n.info(), n.store.Watermark(), &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(),
 	})
@@ -143,5 +143,5 @@ func (n *node) reopeningsHeeded() uint64 {
 
 // final reports whether control's answer to a report ends the node's run.
 func final(err error) bool {
-	return errors.Is(err, control.ErrDiskDead) || errors.Is(err, control.ErrRemoved) || errors.Is(err, control.ErrUnfit)
+	return errors.Is(err, clustermap.ErrDiskDead) || errors.Is(err, clustermap.ErrRemoved) || errors.Is(err, clustermap.ErrUnfit)
 }

@@ -14,6 +14,8 @@ import (
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
 	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
 	"quorate/internal/dev/local"
 )
 
@@ -48,17 +50,17 @@ func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
 	first := &process{cfg: startNode(1)}
 	double := first.cfg.Process
 	double.State = t.TempDir()
-	asFirst, err := control.Connect(&double, control.Process{})
+	asFirst, err := clustermap.Connect(&double, report.Process{})
 	require.NoError(t, err)
 	defer asFirst.Close()
-	var record control.Record
+	var record clustermap.Record
 	require.Eventually(t, func() bool {
 		record, _ = asFirst.Recorded(ctx, "node1") // It fails until control is up.
 		return record.Watermark != nil
 	}, timeout, 10*time.Millisecond, "node1 has not reported")
 
 	// Rather than wait 12 s for the report to lapse, replace it with one that does not count either.
-	require.NoError(t, asFirst.Report(ctx, first.info(), record.Watermark, &control.Usage{ReadOnly: true}))
+	require.NoError(t, asFirst.Report(ctx, first.info(), record.Watermark, &clustermap.Usage{ReadOnly: true}))
 	startNode(2)
 	startNode(3)
 	require.Eventually(t, func() bool { return asFirst.Map() != nil }, timeout, 10*time.Millisecond, "no placement was made")

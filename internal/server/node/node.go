@@ -20,7 +20,8 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/witness"
-	"quorate/internal/control"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
 	"quorate/internal/repair"
@@ -46,7 +47,7 @@ type process struct {
 	cfg     *config.Node
 	log     *slog.Logger
 	tls     *tls.Config
-	control *control.Client
+	control *clustermap.Client
 	gauge   repair.Gauge
 	// mapChanged gathers the groups that have a new configuration.
 	mapChanged *batch[uint32]
@@ -78,18 +79,18 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	if p.tls, err = auth.TLS(&cfg.Process); err != nil {
 		return err
 	}
-	if p.control, err = control.Connect(&cfg.Process, control.Process{}); err != nil {
+	if p.control, err = clustermap.Connect(&cfg.Process, report.Process{}); err != nil {
 		return err
 	}
 	defer p.control.Close()
-	p.control.OnChange(func(change control.Change) { p.mapChanged.add(change.Groups...) })
+	p.control.OnChange(func(change clustermap.Change) { p.mapChanged.add(change.Groups...) })
 
 	for err = p.join(ctx); err == nil && ctx.Err() == nil; {
 		switch err = p.run(ctx); {
 		case errors.Is(err, store.ErrDiskDamaged), errors.Is(err, errLost):
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
 			err = store.Quarantine(cfg.Data)
-		case errors.Is(err, control.ErrDiskDead), errors.Is(err, errRoomy):
+		case errors.Is(err, clustermap.ErrDiskDead), errors.Is(err, errRoomy):
 			err = nil
 		case errors.Is(err, store.ErrFull):
 			p.log.Error("the node cannot start on this disk yet, and will try again", "error", err)

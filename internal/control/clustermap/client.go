@@ -1,0 +1,282 @@
+package clustermap
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/control/report"
+	"quorate/internal/wake"
+)
+
+// ErrRefused starts the error of a request that is mistaken or unsafe, and changed nothing.
+var ErrRefused = errors.New("refused")
+
+// Options configures a Client.
+type Options struct {
+	// Endpoints are the host:port addresses of etcd's members.
+	Endpoints []string
+	TLS       *tls.Config
+	// File is where the view is saved, so that the process can start with
+	// control down. It must be outside a node's data folder. Empty saves nothing.
+	File string
+	// Process, if it has a name, answers when status asks who is up. Nodes are asked directly.
+	Process report.Process
+	Log     *slog.Logger
+}
+
+// Change says what differs in a new view.
+type Change struct {
+	// Groups lists those with a new configuration.
+	Groups []uint32
+	// Other is set if a node, a setting or a table changed.
+	Other bool
+}
+
+// Client is a process's cache of control. Its methods that take no context
+// never block, and work while control is down.
+type Client struct {
+	options Options
+	log     *slog.Logger
+	link    *Link
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+
+	view    atomic.Pointer[View]
+	groups  atomic.Pointer[protocol.Map]
+	changed wake.Broadcast
+	// ready is set once the subscribers have heard of the placement.
+	ready atomic.Bool
+	// publishing is held while a view is saved and its subscribers are told.
+	publishing  sync.Mutex
+	file        savedFile
+	subscribers []func(Change)
+
+	// incoming holds rows that are not yet saved and in view.
+	incoming struct {
+		sync.Mutex
+		rows []*Row
+		wake chan struct{}
+	}
+	// syncing is held while this client's rows are compared with control's.
+	syncing chan struct{}
+	agreed  agreement
+	// synced is the last such comparison, or nil if it no longer counts.
+	synced atomic.Pointer[Loaded]
+	// reporter is the node for which Report was called.
+	reporter atomic.Pointer[string]
+}
+
+// Open reads the saved file and starts to follow control. It does not wait for control.
+func Open(options Options) (*Client, error) {
+	link, err := newLink(options.Endpoints, options.TLS)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{options: options, log: cmp.Or(options.Log, slog.Default()), link: link, syncing: make(chan struct{}, 1)}
+	c.file.path, c.incoming.wake = options.File, make(chan struct{}, 1)
+	saved, err := c.readFile()
+	if err != nil {
+		return nil, err
+	}
+	c.install(saved, saved.all())
+
+	ctx, stop := context.WithCancel(context.Background())
+	c.stop = stop
+	c.tasks.Go(func() { c.follow(ctx) })
+	c.tasks.Go(func() { c.publishIncoming(ctx) })
+	if options.Process.Name != "" {
+		c.tasks.Go(func() { c.answerRollCalls(ctx) })
+	}
+	return c, nil
+}
+
+func (c *Client) readFile() (*View, error) {
+	if c.options.File == "" {
+		return new(View), nil
+	}
+	data, err := os.ReadFile(c.options.File)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(View), os.MkdirAll(filepath.Dir(c.options.File), 0o700)
+	} else if err != nil {
+		return nil, err
+	}
+	saved, err := parseSnapshot(data)
+	if errors.Is(err, errNoSnapshot) {
+		c.log.Warn("ignoring the saved map; waiting for control", "file", c.options.File, "error", err)
+		return new(View), nil
+	}
+	return saved, err
+}
+
+// Close stops following control.
+func (c *Client) Close() {
+	c.stop()
+	c.link.close()
+	c.tasks.Wait()
+}
+
+// Ready waits until the placement is known, from the saved file or from
+// control. In a new cluster that is once the first nodes have called Report.
+func (c *Client) Ready(ctx context.Context) error {
+	if err := c.Await(ctx, func(*View) bool { return c.ready.Load() }); err != nil {
+		return fmt.Errorf("waiting for the first placement: %w", err)
+	}
+	return nil
+}
+
+// Await returns once done holds for the view.
+func (c *Client) Await(ctx context.Context, done func(*View) bool) error {
+	for {
+		changed := c.changed.Next()
+		if done(c.View()) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Map returns the groups' configurations: nil before Ready, and then always the same map.
+func (c *Client) Map() *protocol.Map { return c.groups.Load() }
+
+// View returns the latest nodes and settings.
+func (c *Client) View() *View { return c.view.Load() }
+
+// Address returns where a node listens, or "" for an unknown node.
+func (c *Client) Address(node string) string { return c.View().Node(node).GetInfo().GetAddress() }
+
+// Rules returns the newest version of the checking rules that every node has.
+func (c *Client) Rules() uint32 { return c.View().Cluster().GetRules() }
+
+// OnChange calls fn at once with only Other set, and then after each change to
+// the view and the map, one call at a time. It must not block or call OnChange.
+func (c *Client) OnChange(fn func(Change)) {
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	c.subscribers = append(c.subscribers, fn)
+	fn(Change{Other: true})
+}
+
+// publish takes rows into the view. It saves them first, so that nothing acts
+// on a configuration that would be lost along with control's data.
+func (c *Client) publish(rows ...*Row) (before, after *View) {
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	before = c.View()
+	view, taken := before.With(rows)
+	if len(taken) == 0 {
+		return before, before
+	}
+	if c.options.File != "" && view.Cluster() != nil {
+		if err := c.file.save(view, taken); err != nil {
+			c.log.Error("cannot save the map", "error", err)
+		}
+	}
+	c.install(view, taken)
+	return before, view
+}
+
+func (c *Client) install(view *View, taken []*Row) {
+	groups := c.Map()
+	if groups == nil && view.Cluster() != nil {
+		groups, taken = protocol.NewMap(view.Cluster().Groups), view.all()
+	}
+	var change Change
+	for _, row := range taken {
+		if row.Config == nil {
+			change.Other = true
+		} else if groups != nil {
+			groups.Learn(row.Config)
+			change.Groups = append(change.Groups, row.Config.Group)
+		}
+	}
+	c.groups.Store(groups)
+	c.view.Store(view)
+	for _, fn := range c.subscribers {
+		fn(change)
+	}
+	c.ready.Store(groups != nil)
+	c.changed.Fire()
+}
+
+// Fresh returns a view that has every row written before the call.
+func (c *Client) Fresh(ctx context.Context) (*View, error) {
+	at, err := c.link.reconcile(ctx, c.View())
+	if err != nil {
+		return nil, err
+	}
+	if at.View.Cluster() == nil {
+		return nil, fmt.Errorf("%w: it has not placed the groups yet", ErrUnavailable)
+	}
+	c.publish(at.View.all()...)
+	return c.View(), nil
+}
+
+// Amend writes the rows that propose makes of a fresh view, each only if it has not changed since.
+func (c *Client) Amend(ctx context.Context, propose func(*View) ([]*Row, error)) error {
+	for {
+		view, err := c.Fresh(ctx)
+		if err != nil {
+			return err
+		}
+		rows, err := propose(view)
+		if err != nil {
+			return err
+		}
+		n, err := c.link.Swap(ctx, view, rows)
+		if err != nil {
+			return err
+		}
+		if n == len(rows) {
+			c.publish(rows...)
+			return nil
+		}
+	}
+}
+
+// Connect opens the client that a process's configuration describes. A node
+// passes no self; a gateway passes its role and address.
+func Connect(cfg *config.Process, self report.Process) (*Client, error) {
+	dialling, err := dialTLS(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if self.Role != "" {
+		self.Name = cfg.Name
+	}
+	return Open(Options{Endpoints: cfg.Controls, TLS: dialling, File: filepath.Join(cfg.State, "map"), Process: self})
+}
+
+func dialTLS(cfg *config.Process) (*tls.Config, error) {
+	if own := cfg.Etcd; own != nil {
+		return transport.TLSInfo{TrustedCAFile: own.CA, CertFile: own.Cert, KeyFile: own.Key}.ClientConfig()
+	}
+	dialling, err := auth.TLS(cfg)
+	if err == nil {
+		dialling.ServerName = auth.Control.ServerName()
+	}
+	return dialling, err
+}
+
+// Link returns the client's connection to etcd.
+func (c *Client) Link() *Link { return c.link }
+
+// Changed returns a channel that is closed when the view next changes.
+func (c *Client) Changed() <-chan struct{} { return c.changed.Next() }

@@ -1,0 +1,130 @@
+package clustermap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"quorate/internal/config"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// A snapshot is a series of frames, each a length and a compressed Snapshot.
+// The first has every row, and any others have rows that changed later.
+
+// These options are valid, so there is no error.
+var (
+	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<18))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(256<<20))
+)
+
+var errNoSnapshot = errors.New("not a snapshot of control, or a damaged one")
+
+func frame(rows []*Row) []byte {
+	return protowire.AppendBytes(nil, compressor.EncodeAll([]byte(encode(&Snapshot{Format: Format, Rows: rows})), nil))
+}
+
+// Snapshot returns every row, in the form that Restore reads.
+func (v *View) Snapshot() []byte { return frame(v.all()) }
+
+// parseSnapshot stops at a frame that a crash tore. Nobody had acted on its rows.
+func parseSnapshot(data []byte) (*View, error) {
+	var rows []*Row
+	for {
+		var snapshot Snapshot
+		compressed, n := protowire.ConsumeBytes(data)
+		plain, err := decompressor.DecodeAll(compressed, nil)
+		if err != nil || snapshot.UnmarshalVT(plain) != nil || snapshot.Format == 0 {
+			break
+		}
+		if err := checkFormat(snapshot.Format); err != nil {
+			return nil, err
+		}
+		rows, data = append(rows, snapshot.Rows...), data[n:]
+	}
+	if rows == nil {
+		return nil, errNoSnapshot
+	}
+	return viewOf(rows), nil
+}
+
+func checkFormat(found uint32) error {
+	if found > Format {
+		return fmt.Errorf("control's data has format %d and this build reads up to %d: upgrade it", found, Format)
+	}
+	return nil
+}
+
+// savedFile keeps a view on disk, as a snapshot.
+type savedFile struct {
+	path string
+	// room is how much may be appended before the file is written afresh. It is
+	// zero while the end of the file cannot be trusted.
+	room int
+}
+
+// save makes view durable, given the rows in which it differs from the last one saved.
+func (s *savedFile) save(view *View, changed []*Row) (err error) {
+	room := s.room
+	if s.room = 0; room > 0 {
+		if data := frame(changed); len(data) < room && writeFile(s.path, os.O_APPEND, data) == nil {
+			s.room = room - len(data)
+			return nil
+		}
+	}
+	data := view.Snapshot()
+	if err := writeFile(s.path+".new", os.O_CREATE|os.O_TRUNC, data); err != nil {
+		return err
+	}
+	if err := os.Rename(s.path+".new", s.path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(s.path))
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(dir.Sync(), dir.Close()); err == nil {
+		s.room = len(data)
+	}
+	return err
+}
+
+func writeFile(path string, flags int, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// Restore offers control the rows of a snapshot or of a saved map. Control
+// keeps those that are newer than its own, so an old one does no harm.
+func Restore(ctx context.Context, cfg *config.Process, snapshot []byte) error {
+	view, err := parseSnapshot(snapshot)
+	if err != nil {
+		return err
+	}
+	if view.Cluster() == nil {
+		return errors.New("the snapshot holds no cluster")
+	}
+	dialling, err := dialTLS(cfg)
+	if err != nil {
+		return err
+	}
+	l, err := newLink(cfg.Controls, dialling)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	_, err = l.reconcile(ctx, view)
+	return err
+}

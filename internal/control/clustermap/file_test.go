@@ -1,0 +1,72 @@
+package clustermap
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// paper is a view that a test changes.
+type paper struct{ view *View }
+
+// saveChange gives a group a new version, and saves that.
+func (p *paper) saveChange(t testing.TB, file *savedFile) {
+	c := p.view.groups[0]
+	row := GroupRow(p.view.Successor(c, c.Members, nil))
+	p.view, _ = p.view.With([]*Row{row})
+	require.NoError(t, file.save(p.view, []*Row{row}))
+}
+
+func TestTheSavedFileSurvivesATornEndAndStaysSmall(t *testing.T) {
+	p, file := &paper{placed(3, 100)}, &savedFile{path: filepath.Join(t.TempDir(), "map")}
+	for range 30 {
+		p.saveChange(t, file)
+		data, err := os.ReadFile(file.path)
+		require.NoError(t, err)
+		require.Less(t, len(data), 3*len(p.view.Snapshot()))
+		next := frame([]*Row{GroupRow(p.view.Successor(p.view.groups[0], nil, nil))})
+		for _, tail := range [][]byte{nil, next[:len(next)-1], make([]byte, 10)} {
+			saved, err := parseSnapshot(append(data, tail...))
+			require.NoError(t, err)
+			_, differing := saved.With(p.view.all())
+			require.Empty(t, differing)
+			require.Equal(t, p.view.groups[0].Version, saved.groups[0].Version)
+		}
+	}
+}
+
+func TestRestoreRefusesWhatIsNoSnapshot(t *testing.T) {
+	whole := placed(3, 100).Snapshot()
+	flipped := append([]byte(nil), whole...)
+	flipped[len(flipped)/2] ^= 1
+	for _, data := range [][]byte{nil, []byte("text"), whole[:len(whole)-1], flipped} {
+		require.ErrorIs(t, Restore(t.Context(), nil, data), errNoSnapshot)
+	}
+}
+
+func BenchmarkSaveOneChange(b *testing.B) {
+	p, file := &paper{placed(1100, 16384)}, &savedFile{path: filepath.Join(b.TempDir(), "map")}
+	b.Run("append", func(b *testing.B) {
+		for b.Loop() {
+			p.saveChange(b, file)
+		}
+	})
+	b.Run("rewrite", func(b *testing.B) {
+		for b.Loop() {
+			file.room = 0
+			p.saveChange(b, file)
+		}
+		b.ReportMetric(float64(file.room), "bytes")
+	})
+}
+
+func BenchmarkLoadTheMapOf1100(b *testing.B) {
+	snapshot := placed(1100, 16384).Snapshot()
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := parseSnapshot(snapshot)
+		require.NoError(b, err)
+	}
+}

@@ -1,0 +1,216 @@
+package clustermap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/wake"
+)
+
+const (
+	// checkEvery is how often a client checks that its watch can still be trusted.
+	checkEvery = 2 * time.Second
+	// publishGap lets a burst of rows share one write of the saved file.
+	publishGap = 25 * time.Millisecond
+)
+
+// errReload ends a watch after which nothing is wrong.
+var errReload = errors.New("reload")
+
+// follow keeps the view current until ctx ends.
+func (c *Client) follow(ctx context.Context) {
+	worked, warned := time.Now(), false
+	for {
+		at, err := c.sync(ctx)
+		if err == nil {
+			if warned {
+				c.log.Info("control is answering")
+			}
+			c.confirmTerm(ctx)
+			err = c.Watch(ctx, at)
+			c.synced.Store(nil)
+			worked, warned = time.Now(), false
+		} else if !warned && ctx.Err() == nil && time.Since(worked) > 5*time.Second {
+			c.log.Warn("cannot follow control; working from the saved map", "error", err)
+			warned = true
+		}
+		// The larger the cluster, the more its clients spread their reloads.
+		spread := time.Duration(1+len(c.View().rows)) * time.Millisecond
+		if warned {
+			spread += time.Second
+		} else if !errors.Is(err, errReload) {
+			spread += 100 * time.Millisecond
+		}
+		if wake.After(ctx, rand.N(min(spread, 3*time.Second))) != nil {
+			return
+		}
+	}
+}
+
+// sync returns once this client and control have each other's rows.
+func (c *Client) sync(ctx context.Context) (*Loaded, error) {
+	select {
+	case c.syncing <- struct{}{}:
+		defer func() { <-c.syncing }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	if at := c.synced.Load(); at != nil {
+		return at, nil
+	}
+	at, err := c.agree(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.synced.Store(&at)
+	return &at, nil
+}
+
+// agreement is a view that had the same rows as control did at a head.
+type agreement struct {
+	view *View
+	head head
+}
+
+// agree compares the client's rows with control's, unless neither has changed since it last did.
+// A slow control would otherwise have a whole fleet load every row, again and again. It needs syncing.
+func (c *Client) agree(ctx context.Context) (Loaded, error) {
+	known := c.View()
+	if c.agreed.view == known {
+		found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey), etcd.OpGet(HeadKey))
+		if err != nil {
+			return Loaded{}, err
+		}
+		if term, _ := First(found[0]); headOf(found[1]) == c.agreed.head {
+			return Loaded{revision: revision, Term: string(term)}, nil
+		}
+	}
+	c.agreed = agreement{}
+	at, err := c.link.reconcile(ctx, known)
+	if err == nil && at.View.Cluster() != nil {
+		// Older builds leave the head empty.
+		if before, after := c.publish(at.View.all()...); before == known && at.head.value != "" {
+			c.agreed = agreement{after, at.head}
+		}
+	}
+	at.View = nil // The client's own view shares most of it; the rest need not be kept.
+	return at, err
+}
+
+// reconcile writes back the rows of known that control has forgotten, and returns control's.
+func (l *Link) reconcile(ctx context.Context, known *View) (Loaded, error) {
+	for {
+		at, err := l.Load(ctx)
+		if err != nil || known.Cluster() == nil {
+			return at, err
+		}
+		if theirs := at.View.Cluster(); theirs != nil && theirs.Id != known.Cluster().Id {
+			return at, errors.New("control belongs to another cluster than the saved map does")
+		}
+		newer := slices.DeleteFunc(known.all(), func(row *Row) bool {
+			return row.Key == RecoveryRow || at.View.Like(row).GetVersion() >= row.Version
+		})
+		if len(newer) == 0 {
+			return at, nil
+		}
+		complete, err := l.offer(ctx, at.View, newer, known.Recovery())
+		if err != nil {
+			return at, err
+		}
+		// Others are offering the same rows, and a fleet must not all do so at once.
+		if !complete && wake.After(ctx, rand.N(time.Duration(50+2*len(known.rows))*time.Millisecond)) != nil {
+			return at, ctx.Err()
+		}
+	}
+}
+
+// offer stops all moves, and then writes rows. It reports whether it wrote them all.
+func (l *Link) offer(ctx context.Context, base *View, rows []*Row, known *Recovery) (bool, error) {
+	waiting := Revise(RecoveryRow, base.rows[RecoveryRow])
+	waiting.Recovery = &Recovery{Waiting: true, LeastVersion: max(base.Recovery().GetLeastVersion(), known.GetLeastVersion())}
+	// A group's row names nodes, and the cluster's says that every group has one.
+	var others, groups, cluster []*Row
+	for _, row := range rows {
+		switch {
+		case row.Cluster != nil:
+			cluster = append(cluster, row)
+		case row.Config != nil:
+			groups = append(groups, row)
+		default:
+			others = append(others, row)
+		}
+	}
+	for _, step := range [][]*Row{{waiting}, others, groups, cluster} {
+		if n, err := l.Swap(ctx, base, step); err != nil || n < len(step) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// Watch takes in changes after at, until the client must compare its rows with control's again.
+func (c *Client) Watch(ctx context.Context, at *Loaded) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	if c.View().Cluster() != nil {
+		tasks.Go(func() error { return c.link.Watch(ctx, sharedKeys, at.revision, c.receive) })
+	} else {
+		// The first placement is cheaper to load than to watch.
+		for _, key := range []string{RowKeys + ClusterRow, TermKey} {
+			tasks.Go(func() error { return c.link.Watch(ctx, key, at.revision, func(Entries) error { return errReload }) })
+		}
+	}
+	tasks.Go(func() error {
+		// A watch is silent both on a member that is cut off and on one that went back in time.
+		for wake.After(ctx, checkEvery) == nil {
+			found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey))
+			if err != nil {
+				return err
+			}
+			if term, _ := First(found[0]); string(term) != at.Term || revision < at.revision {
+				break
+			}
+		}
+		return errReload
+	})
+	return tasks.Wait()
+}
+
+func (c *Client) receive(batch Entries) error {
+	for _, kv := range batch.Kvs {
+		if string(kv.Key) == TermKey {
+			return errReload
+		}
+	}
+	rows, err := parseRows(batch)
+	c.incoming.Lock()
+	c.incoming.rows = append(c.incoming.rows, rows...)
+	backlog := len(c.incoming.rows)
+	c.incoming.Unlock()
+	wake.Signal(c.incoming.wake)
+	if backlog > 4*len(c.View().groups)+1000 {
+		return errReload // The saved file's disk is stalled; reloading waits for it.
+	}
+	return err
+}
+
+func (c *Client) publishIncoming(ctx context.Context) {
+	for wake.After(ctx, publishGap) == nil {
+		select {
+		case <-c.incoming.wake:
+		case <-ctx.Done():
+			return
+		}
+		c.incoming.Lock()
+		rows := c.incoming.rows
+		c.incoming.rows = nil
+		c.incoming.Unlock()
+		c.publish(rows...)
+	}
+}

@@ -1,0 +1,196 @@
+package clustermap
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+)
+
+const (
+	// AttemptTimeout is how long one member of etcd has to answer before the next is tried.
+	AttemptTimeout = 2 * time.Second
+	// maxSlowRounds bounds how often that doubles while every member is too slow. Each
+	// try costs control a handshake, so a fleet in a hurry would keep it from catching up.
+	maxSlowRounds = 3
+)
+
+// ErrUnavailable says that no member of control answered with a quorum behind it.
+var ErrUnavailable = errors.New("control is not answering")
+
+// Link is a connection to etcd. It stays with one member until that fails.
+// etcd's own client spreads requests over all members and waits for those that
+// are down, so one paused member would delay a third of all requests.
+type Link struct {
+	endpoints []string
+	tls       *tls.Config
+	// timeouts counts the tries that ran out of time since one was quick.
+	timeouts atomic.Int64
+
+	mu     sync.Mutex
+	at     int
+	conn   *grpc.ClientConn
+	closed bool
+}
+
+func newLink(endpoints []string, config *tls.Config) (*Link, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("no address of control is configured")
+	}
+	return &Link{endpoints: endpoints, tls: config, at: rand.IntN(len(endpoints))}, nil
+}
+
+func (l *Link) dial(endpoint string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithNoProxy(), grpc.WithDisableServiceConfig(),
+		grpc.WithTransportCredentials(credentials.NewTLS(l.tls)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)))
+}
+
+func (l *Link) current() (conn *grpc.ClientConn, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, context.Canceled
+	}
+	if l.conn == nil {
+		l.conn, err = l.dial(l.endpoints[l.at])
+	}
+	return l.conn, err
+}
+
+// drop leaves conn, which ends its watches, for the next member.
+func (l *Link) drop(conn *grpc.ClientConn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == conn {
+		_ = conn.Close()
+		l.conn, l.at = nil, (l.at+1)%len(l.endpoints)
+	}
+}
+
+func (l *Link) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed = true; l.conn != nil {
+		_ = l.conn.Close()
+	}
+}
+
+func kv(conn *grpc.ClientConn) etcd.KV {
+	return etcd.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
+}
+
+// Txn runs ops if the conditions hold, trying each member once. It may run twice.
+func (l *Link) Txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (reply *etcd.TxnResponse, err error) {
+	for range len(l.endpoints) {
+		var conn *grpc.ClientConn
+		if conn, err = l.current(); err != nil {
+			return nil, err
+		}
+		began, timeout := time.Now(), AttemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds)
+		attempt, cancel := context.WithTimeout(ctx, timeout)
+		reply, err = kv(conn).Txn(attempt).If(conditions...).Then(ops...).Commit()
+		cancel()
+		if took := time.Since(began); took >= timeout {
+			l.timeouts.Add(1)
+		} else if err == nil && took < AttemptTimeout/4 {
+			l.timeouts.Store(0)
+		}
+		if err == nil {
+			return reply, nil
+		}
+		// A caller's hurry is no reason to reconnect, which would add to the load of a slow member.
+		// Nor is a full quota, which all members share: reconnecting would end the watch, and cost a reload.
+		if ctx.Err() != nil || errors.Is(err, rpctypes.ErrNoSpace) {
+			break
+		}
+		l.drop(conn)
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// Entries is the answer to one read.
+type Entries = *etcdserverpb.RangeResponse
+
+// Get runs reads at one revision, which it returns too.
+func (l *Link) Get(ctx context.Context, reads ...etcd.Op) ([]Entries, int64, error) {
+	reply, err := l.Txn(ctx, nil, reads...)
+	if err != nil {
+		return nil, 0, err
+	}
+	found := make([]Entries, len(reads))
+	for i, r := range reply.Responses {
+		found[i] = r.GetResponseRange()
+	}
+	return found, reply.Header.Revision, nil
+}
+
+// First returns the value of a single key and the revision that wrote it, which is zero if none has.
+func First(found Entries) ([]byte, int64) {
+	if len(found.Kvs) == 0 {
+		return nil, 0
+	}
+	return found.Kvs[0].Value, found.Kvs[0].ModRevision
+}
+
+// Watch calls fn with each batch of keys put under prefix after a revision. It
+// returns when fn fails, the connection breaks or that revision is compacted.
+func (l *Link) Watch(ctx context.Context, prefix string, after int64, fn func(Entries) error) error {
+	conn, err := l.current()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := etcdserverpb.NewWatchClient(conn).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{
+			Key: []byte(prefix), RangeEnd: []byte(etcd.GetPrefixRangeEnd(prefix)), StartRevision: after + 1,
+			Filters: []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NODELETE},
+		},
+	}})
+	for err == nil {
+		var reply *etcdserverpb.WatchResponse
+		if reply, err = stream.Recv(); err != nil {
+			break
+		}
+		if reply.Canceled {
+			return errors.New("watch ended: " + reply.CancelReason)
+		}
+		batch := &etcdserverpb.RangeResponse{}
+		for _, event := range reply.Events {
+			batch.Kvs = append(batch.Kvs, event.Kv)
+		}
+		if len(batch.Kvs) > 0 {
+			err = fn(batch)
+		}
+	}
+	return err
+}
+
+// Answers reports whether one member of etcd is running, with or without a majority.
+func (l *Link) Answers(ctx context.Context, endpoint string) bool {
+	conn, err := l.dial(endpoint)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_, err = etcdserverpb.NewMaintenanceClient(conn).Status(ctx, &etcdserverpb.StatusRequest{})
+	return err == nil
+}
+
+// Endpoints returns the addresses of etcd's members.
+func (l *Link) Endpoints() []string { return l.endpoints }

@@ -1,0 +1,230 @@
+package clustermap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+)
+
+// What Report may say. Any other error is worth a retry.
+var (
+	// ErrDiskDead says that the node must take a new disk id. See Record.Quarantine first.
+	ErrDiskDead = errors.New("this disk was replaced, declared lost, or is older than control's record of it")
+	// ErrRemoved says that the node must not run.
+	ErrRemoved = errors.New("this node was removed from the cluster; `quorate nodes undrain` takes it back")
+	// ErrUnfit says that the node must not run as it is.
+	ErrUnfit = errors.New("this node cannot join the cluster")
+)
+
+// Record is what control knows of a node.
+type Record struct {
+	// Watermark is the highest reported for its present disk: nil if it has none.
+	Watermark *pb.Watermark
+	// Dead lists disk ids that the node must never use again.
+	Dead []uint64
+	// Quarantine says that groups were reopened without the node. Whatever its disk
+	// holds must be set aside, not used as a head start, before it reports a new disk id.
+	Quarantine bool
+	Removed    bool
+}
+
+// Record returns what the view knows of a node, which is all but the watermark's
+// counts. It is the next best thing to Recorded when control is down.
+func (v *View) Record(node string) Record { return recordOf(v.Node(node), nil) }
+
+func recordOf(node *Node, report *Report) Record {
+	r := Record{Dead: node.GetDead(), Quarantine: node.GetLost(), Removed: node.GetState() == State_REMOVED}
+	if disk := node.GetDisk(); disk != 0 {
+		if r.Watermark = report.GetWatermark(); r.Watermark.GetDisk() != disk {
+			r.Watermark = &pb.Watermark{Disk: disk}
+		}
+	}
+	return r
+}
+
+// stored is what etcd holds for one node.
+type stored struct {
+	row            *Row
+	report         *Report
+	reportRevision int64
+	term           string
+}
+
+func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
+	// Until the comparison is done, control's record may be one that it has since forgotten replacing.
+	at, err := c.sync(ctx)
+	if err != nil {
+		return stored{}, err
+	}
+	found, _, err := c.link.Get(ctx, etcd.OpGet(RowKeys+NodeRows+name), etcd.OpGet(ReportKeys+name))
+	if err != nil {
+		return stored{}, err
+	}
+	s := stored{report: new(Report), term: at.Term}
+	if s.row, err = parseRow(found[0]); err != nil {
+		return s, err
+	}
+	if s.row.GetVersion() < c.View().rows[NodeRows+name].GetVersion() {
+		return s, fmt.Errorf("%w: it is behind this node's saved map", ErrUnavailable)
+	}
+	var report []byte
+	report, s.reportRevision = First(found[1])
+	return s, s.report.UnmarshalVT(report)
+}
+
+// ParseReports returns the reports among keys that were read, by node.
+func ParseReports(found Entries) (map[string]*Report, error) {
+	reports := make(map[string]*Report, len(found.Kvs))
+	for _, kv := range found.Kvs {
+		report := new(Report)
+		if err := report.UnmarshalVT(kv.Value); err != nil {
+			return nil, fmt.Errorf("reading %q: %w", kv.Key, err)
+		}
+		reports[string(kv.Key[len(ReportKeys):])] = report
+	}
+	return reports, nil
+}
+
+// Recorded returns control's record of a node. It fails at once if control's processes are down.
+func (c *Client) Recorded(ctx context.Context, node string) (Record, error) {
+	s, err := c.readNode(ctx, node)
+	return recordOf(s.row.GetNode(), s.report), err
+}
+
+// Report tells control that a node is alive and how far its disk has come. A
+// node calls it at its start, every few seconds, and as it stops. The first
+// report adds the node. A new disk id replaces the old one for good.
+func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark, usage *Usage) error {
+	if err := c.admit(info, watermark); err != nil {
+		return err
+	}
+	c.reporter.Store(&info.Name)
+	for {
+		s, err := c.readNode(ctx, info.Name)
+		if err != nil {
+			return err
+		}
+		node, report, err := s.next(info, watermark, usage)
+		if err != nil {
+			return err
+		}
+		key, reportKey := NodeRows+info.Name, ReportKeys+info.Name
+		ops := []etcd.Op{etcd.OpPut(reportKey, encode(report))}
+		if !node.EqualVT(s.row.GetNode()) {
+			row := Revise(key, s.row)
+			row.Node = node
+			ops = append(ops, Put(row), TouchHead())
+		}
+		if reply, err := c.link.Txn(ctx, append(Unchanged(reportKey, s.reportRevision), Holds(key, s.row)), ops...); err != nil || reply.Succeeded {
+			return err
+		}
+	}
+}
+
+func (c *Client) admit(info *Info, watermark *pb.Watermark) error {
+	switch {
+	case info.GetName() == "" || info.Address == "" || watermark.GetDisk() == 0:
+		return fmt.Errorf("%w: it needs a name, an address and a disk id", ErrUnfit)
+	case !(info.Weight >= 0) || math.IsInf(info.Weight, 0):
+		return fmt.Errorf("%w: its weight must be a positive number", ErrUnfit)
+	case info.Rules < c.Rules():
+		return fmt.Errorf("%w: it has version %d of the checking rules and the cluster uses %d; upgrade it", ErrUnfit, info.Rules, c.Rules())
+	}
+	return nil
+}
+
+// next applies rule 16 to a report.
+func (s stored) next(info *Info, watermark *pb.Watermark, usage *Usage) (*Node, *Report, error) {
+	old := s.row.GetNode()
+	node := cmp.Or(old.CloneVT(), &Node{})
+	node.Info, node.Disk, node.Lost = info, watermark.Disk, false
+	highest := watermark.CloneVT()
+	switch recorded := recordOf(old, s.report).Watermark; {
+	case node.State == State_REMOVED:
+		return nil, nil, ErrRemoved
+	case slices.Contains(node.Dead, watermark.Disk):
+		return nil, nil, ErrDiskDead
+	case recorded == nil:
+	case recorded.Disk != watermark.Disk:
+		node.Dead = append(node.Dead, recorded.Disk)
+	case recorded.Starts > watermark.Starts:
+		return nil, nil, ErrDiskDead
+	default:
+		// Two reports may cross, so fewer writes prove nothing here.
+		highest.Writes = max(watermark.Writes, recorded.Writes)
+	}
+	return node, &Report{Watermark: highest, Usage: usage, Term: s.term}, nil
+}
+
+// confirmTerm repeats a node's last report, for which a new planner is waiting.
+func (c *Client) confirmTerm(ctx context.Context) {
+	if name := c.reporter.Load(); name != nil {
+		s, err := c.readNode(ctx, *name)
+		if err != nil || s.reportRevision == 0 || s.report.Term == s.term {
+			return
+		}
+		s.report.Term = s.term
+		key := ReportKeys + *name
+		// If this fails, the next report does the same.
+		_, _ = c.link.Txn(ctx, Unchanged(key, s.reportRevision), etcd.OpPut(key, encode(s.report)))
+	}
+}
+
+// Moved says that these joint configurations have finished copying, and
+// replaces each with its new members. One that has been replaced meanwhile is
+// left alone, and is no error. After an error, call it again. Batch them: a call
+// costs a write to etcd.
+func (c *Client) Moved(ctx context.Context, joint []*pb.Config) error {
+	heard, err := c.reportedSinceSync(ctx)
+	if err != nil {
+		return err
+	}
+	view := c.View()
+	if view.Recovery().GetWaiting() {
+		return fmt.Errorf("%w: it lost data, and is waiting to hear from every node", ErrUnavailable)
+	}
+	var before, after []*Row
+	// etcd refuses a transaction that writes a key twice.
+	joint = slices.SortedFunc(slices.Values(joint), func(a, b *pb.Config) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Version, a.Version))
+	})
+	for _, config := range slices.CompactFunc(joint, func(a, b *pb.Config) bool { return a.Group == b.Group }) {
+		// Had control abandoned the move and then forgotten so, one of these would have told it.
+		if !protocol.IsMajority(config.Members, func(m *pb.Member) bool { return heard[m.Node] != nil }) {
+			err = fmt.Errorf("%w: it has not heard lately from most members of group %d", ErrUnavailable, config.Group)
+		} else if protocol.IsJoint(config) {
+			before = append(before, GroupRow(config))
+			after = append(after, GroupRow(view.Successor(config, config.Next, nil)))
+		}
+	}
+	same := Holds(RecoveryRow, view.rows[RecoveryRow])
+	if n, failed := c.link.Swap(ctx, viewOf(before), after, same); failed != nil || n == len(after) {
+		return cmp.Or(failed, err)
+	}
+	// Some were not written: either they had been replaced, or a recovery has begun.
+	if reply, failed := c.link.Txn(ctx, []etcd.Cmp{same}, etcd.OpGet(HeadKey)); failed != nil || reply.Succeeded {
+		return cmp.Or(failed, err)
+	}
+	return fmt.Errorf("%w: a recovery has begun or ended", ErrUnavailable)
+}
+
+// reportedSinceSync returns the reports made since this client last connected or reloaded.
+func (c *Client) reportedSinceSync(ctx context.Context) (map[string]*Report, error) {
+	at, err := c.sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, _, err := c.link.Get(ctx, etcd.OpGet(ReportKeys, etcd.WithPrefix(), etcd.WithKeysOnly(), etcd.WithMinModRev(at.revision+1)))
+	if err != nil {
+		return nil, err
+	}
+	return ParseReports(found[0])
+}

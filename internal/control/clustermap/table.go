@@ -1,0 +1,98 @@
+package clustermap
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"sync/atomic"
+)
+
+// maxValueBytes keeps what every process caches small.
+const maxValueBytes = 16 << 10
+
+// Table is a small map, stored as JSON, that every process caches. Get and All never block.
+type Table[T any] struct {
+	client *Client
+	prefix string
+	values atomic.Pointer[map[string]T]
+}
+
+// NewTable returns the table with a name, which has no slash.
+func NewTable[T any](c *Client, name string) *Table[T] {
+	t := &Table[T]{client: c, prefix: valueRows + name + "/"}
+	var seen map[string]*Row
+	c.OnChange(func(change Change) {
+		if !change.Other {
+			return
+		}
+		if rows := maps.Collect(c.View().Under(t.prefix)); seen == nil || !maps.Equal(rows, seen) {
+			seen = rows
+			t.decode(rows)
+		}
+	})
+	return t
+}
+
+func (t *Table[T]) decode(rows map[string]*Row) {
+	values := make(map[string]T, len(rows))
+	for key, row := range rows {
+		if len(row.Value) == 0 {
+			continue
+		}
+		var value T
+		if err := json.Unmarshal(row.Value, &value); err != nil {
+			t.client.log.Error("cannot read a row", "key", row.Key, "error", err)
+			continue
+		}
+		values[key] = value
+	}
+	t.values.Store(&values)
+}
+
+// Get returns one value.
+func (t *Table[T]) Get(key string) (T, bool) {
+	value, ok := (*t.values.Load())[key]
+	return value, ok
+}
+
+// All returns a copy of the table.
+func (t *Table[T]) All() map[string]T { return maps.Clone(*t.values.Load()) }
+
+// Put stores a value. When it returns, Get shows it.
+func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if len(key)+len(data) > maxValueBytes {
+		return fmt.Errorf("%w: a row may take at most %d bytes", ErrRefused, maxValueBytes)
+	}
+	return t.write(ctx, key, data)
+}
+
+// Delete removes a value, if there is one.
+func (t *Table[T]) Delete(ctx context.Context, key string) error { return t.write(ctx, key, nil) }
+
+func (t *Table[T]) write(ctx context.Context, key string, data []byte) error {
+	c := t.client
+	if _, err := c.sync(ctx); err != nil {
+		return err
+	}
+	// The cached row is nearly always control's, and the write checks that it is.
+	for view := c.View(); ; {
+		row := Revise(t.prefix+key, view.rows[t.prefix+key])
+		row.Value = data
+		n, err := c.link.Swap(ctx, view, []*Row{row})
+		if n == 1 {
+			c.publish(row)
+			return nil
+		}
+		if err == nil {
+			view, err = c.Fresh(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

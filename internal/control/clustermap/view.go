@@ -1,0 +1,200 @@
+// Package clustermap keeps what the whole cluster must agree on: which nodes
+// exist, where each group lives, and a few settings. It is stored in etcd as
+// versioned rows, which every process caches through a Client, so control is
+// never on the path of a push or a read.
+//
+// The caches are also control's backup. A client that knows a newer row than
+// control does writes it back, and the planner then waits until it has heard
+// from every node.
+package clustermap
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "quorate/internal/consensus/protocol/pb"
+)
+
+// Format is the version of everything that this package stores.
+const Format = 1
+
+// Keys of rows.
+const (
+	ClusterRow  = "cluster"
+	RecoveryRow = "recovery"
+	groupRows   = "group/"
+	NodeRows    = "node/"
+	PinRows     = "pin/"
+	valueRows   = "value/"
+)
+
+// View is every row at one moment. It never changes.
+type View struct {
+	// groups holds the configurations, which are most rows; rows holds the others.
+	groups []*pb.Config
+	rows   map[string]*Row
+}
+
+// Cluster returns the cluster's settings, or nil before the first placement.
+func (v *View) Cluster() *Cluster { return v.rows[ClusterRow].GetCluster() }
+
+// Node returns a node, or nil.
+func (v *View) Node(name string) *Node { return v.rows[NodeRows+name].GetNode() }
+
+// Nodes returns the nodes that have not been removed, in order of name.
+func (v *View) Nodes() []*Node {
+	return slices.DeleteFunc(v.AllNodes(), func(n *Node) bool { return n.State == State_REMOVED })
+}
+
+// AllNodes is Nodes with the removed ones too.
+func (v *View) AllNodes() (nodes []*Node) {
+	for _, row := range v.Under(NodeRows) {
+		nodes = append(nodes, row.Node)
+	}
+	slices.SortFunc(nodes, func(a, b *Node) int { return CompareNames(a.Info.Name, b.Info.Name) })
+	return nodes
+}
+
+// CompareNames puts node2 before node10.
+func CompareNames(a, b string) int {
+	stem := func(name string) string { return strings.TrimRight(name, "0123456789") }
+	return cmp.Or(strings.Compare(stem(a), stem(b)), cmp.Compare(len(a), len(b)), strings.Compare(a, b))
+}
+
+// Recovery returns nil unless control has ever lost data.
+func (v *View) Recovery() *Recovery { return v.rows[RecoveryRow].GetRecovery() }
+
+// Under yields the rows whose keys start with prefix, by the rest of the key.
+func (v *View) Under(prefix string) iter.Seq2[string, *Row] {
+	return func(yield func(string, *Row) bool) {
+		for key, row := range v.rows {
+			if rest, ok := strings.CutPrefix(key, prefix); ok && !yield(rest, row) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) all() []*Row {
+	rows := slices.AppendSeq(make([]*Row, 0, len(v.rows)+len(v.groups)), maps.Values(v.rows))
+	for _, c := range v.groups {
+		if c != nil {
+			rows = append(rows, GroupRow(c))
+		}
+	}
+	return rows
+}
+
+// Like returns the view's row with the same key as row, or nil.
+func (v *View) Like(row *Row) *Row {
+	if row.Config == nil {
+		return v.rows[row.Key]
+	}
+	if g := int(row.Config.Group); g < len(v.groups) && v.groups[g] != nil {
+		return GroupRow(v.groups[g])
+	}
+	return nil
+}
+
+// With returns v with those of rows that it lacks and that are no older than its own, and those rows.
+func (v *View) With(rows []*Row) (*View, []*Row) {
+	next := &View{groups: slices.Clone(v.groups), rows: make(map[string]*Row, len(v.rows))}
+	maps.Copy(next.rows, v.rows)
+	var taken []*Row
+	for _, row := range rows {
+		if old := next.Like(row); old.GetVersion() > row.Version || old.EqualVT(row) {
+			continue
+		}
+		taken = append(taken, row)
+		if row.Config == nil {
+			next.rows[row.Key] = row
+			continue
+		}
+		for int(row.Config.Group) >= len(next.groups) {
+			next.groups = append(next.groups, nil)
+		}
+		next.groups[row.Config.Group] = row.Config
+	}
+	return next, taken
+}
+
+func viewOf(rows []*Row) *View {
+	v, _ := new(View).With(rows)
+	return v
+}
+
+// Successor returns the configuration that follows c.
+func (v *View) Successor(c *pb.Config, members, next []*pb.Member) *pb.Config {
+	version := max(c.Version+1, v.Recovery().GetLeastVersion())
+	return &pb.Config{Group: c.Group, Version: version, Members: members, Next: next, Lineage: c.Lineage}
+}
+
+// GroupRow returns the row that holds a configuration.
+func GroupRow(c *pb.Config) *Row {
+	return &Row{Key: groupRows + strconv.Itoa(int(c.Group)), Version: c.Version, Config: c}
+}
+
+// Revise returns an empty row to follow old, which may be nil. Its version
+// follows the clock, so that it also outranks what control may have forgotten.
+func Revise(key string, old *Row) *Row {
+	return &Row{Key: key, Version: max(old.GetVersion()+1, uint64(time.Now().UnixMilli()))}
+}
+
+func encode(m interface{ MarshalVT() ([]byte, error) }) string {
+	data, _ := m.MarshalVT() // Generated code fails only for foreign message types.
+	return string(data)
+}
+
+// Reopened returns the groups that have ever been reopened.
+func (v *View) Reopened() (configs []*pb.Config) {
+	for _, c := range v.groups {
+		if c.GetLineage() > 0 {
+			configs = append(configs, c)
+		}
+	}
+	return configs
+}
+
+// Reopenings rises whenever a group is reopened.
+func (v *View) Reopenings() (n uint64) {
+	for _, c := range v.Reopened() {
+		n += c.Lineage
+	}
+	return n
+}
+
+// EditNodes returns the rows that result from changing each named node.
+func (v *View) EditNodes(names []string, change func(*Node)) (rows []*Row, err error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		old := v.rows[NodeRows+name]
+		if old == nil {
+			return nil, fmt.Errorf("%w: there is no node %q", ErrRefused, name)
+		}
+		row := Revise(old.Key, old)
+		row.Node = old.Node.CloneVT()
+		if change(row.Node); !row.Node.EqualVT(old.Node) {
+			rows = append(rows, row)
+		}
+	}
+	return rows, nil
+}
+
+// EditCluster returns the row that results from changing the cluster's settings.
+func (v *View) EditCluster(change func(*Cluster)) *Row {
+	row := Revise(ClusterRow, v.rows[ClusterRow])
+	row.Cluster = v.Cluster().CloneVT()
+	change(row.Cluster)
+	return row
+}
+
+// Configs returns every group's configuration, by group. The caller must not change it.
+func (v *View) Configs() []*pb.Config { return v.groups }
+
+// Row returns the row with a key that is not a group's, or nil.
+func (v *View) Row(key string) *Row { return v.rows[key] }

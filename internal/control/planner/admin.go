@@ -1,0 +1,190 @@
+package planner
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/placement"
+	"quorate/internal/control/report"
+)
+
+// Admin does what an operator asks. Its client is Ready.
+type Admin struct {
+	*clustermap.Client
+	// Survey has a node compare itself with its peers now.
+	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
+	// List returns the repositories that a node holds, or as many as it can.
+	List func(ctx context.Context, node string) []string
+}
+
+// supposing returns the fleet as it would be with rows written and every node up.
+func supposing(v *clustermap.View, rows ...*clustermap.Row) *fleet {
+	next, _ := v.With(rows)
+	return newFleet(next, func(string) condition { return condition{up: true} })
+}
+
+// room refuses a fleet whose active nodes are on too few machines for its replicas, or for a pin.
+func (f *fleet) room() error {
+	machines := map[string]bool{}
+	for _, place := range f.places() {
+		if place.State != placement.Leaving {
+			machines[place.Machine] = true
+		}
+	}
+	replicas := int(f.view.Cluster().Replicas)
+	if len(machines) < replicas {
+		return fmt.Errorf("%w: %d replicas need %d machines, and there would be %d; add a node first", clustermap.ErrRefused, replicas, replicas, len(machines))
+	}
+	for _, pin := range pins(f.view) {
+		if n := len(slices.DeleteFunc(slices.Clone(pin.Machines), func(m string) bool { return !machines[m] })); n < replicas {
+			return fmt.Errorf("%w: %d replicas need %d machines, and %s would be pinned to %d", clustermap.ErrRefused, replicas, replicas, pin.Repo, n)
+		}
+	}
+	return nil
+}
+
+func (f *fleet) drain(i int) *report.Drain {
+	n := f.nodes[i]
+	if n.State != clustermap.State_DRAINING {
+		return nil
+	}
+	d := &report.Drain{Node: n.Info.Name, GroupsLeft: f.held[i], GroupsAtStart: max(int(n.DrainGroups), f.held[i])}
+	if done := d.GroupsAtStart - d.GroupsLeft; done > 0 && d.GroupsLeft > 0 {
+		d.SecondsLeft = 1 + int(time.Since(time.UnixMilli(n.DrainBeganMs)).Seconds()*float64(d.GroupsLeft)/float64(done))
+	}
+	return d
+}
+
+// Drains returns the progress of each draining node.
+func (a *Admin) Drains(ctx context.Context) ([]report.Drain, error) {
+	view, err := a.Fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f, drains := supposing(view), []report.Drain{}
+	for i := range f.nodes {
+		if d := f.drain(i); d != nil {
+			drains = append(drains, *d)
+		}
+	}
+	return drains, nil
+}
+
+// Drain starts to move every group off nodes. For one that is down, that is replacing it now.
+func (a *Admin) Drain(ctx context.Context, names []string) error {
+	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+		before := supposing(v)
+		rows, err := v.EditNodes(names, func(n *clustermap.Node) {
+			if n.State == clustermap.State_ACTIVE {
+				n.State, n.DrainBeganMs, n.DrainGroups = clustermap.State_DRAINING, time.Now().UnixMilli(), uint32(before.held[before.index[n.Info.Name]])
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		return rows, supposing(v, rows...).room()
+	})
+}
+
+// Undrain lets nodes that were drained or removed take groups again.
+func (a *Admin) Undrain(ctx context.Context, names []string) error {
+	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+		return v.EditNodes(names, func(n *clustermap.Node) { n.State, n.DrainBeganMs, n.DrainGroups = clustermap.State_ACTIVE, 0, 0 })
+	})
+}
+
+// Remove takes out nodes that are empty or down, unless that would close a group.
+func (a *Admin) Remove(ctx context.Context, names []string) error {
+	running := a.running(ctx, names)
+	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+		rows, err := v.EditNodes(names, func(n *clustermap.Node) { n.State = clustermap.State_REMOVED })
+		if err != nil {
+			return nil, err
+		}
+		after := supposing(v, rows...)
+		for _, name := range running {
+			if held := after.held[after.index[name]]; held > 0 {
+				return nil, fmt.Errorf("%w: %s is up and holds %d groups; run `quorate nodes drain %s` first", clustermap.ErrRefused, name, held, name)
+			}
+		}
+		if n := len(after.closedGroups()) - len(supposing(v).closedGroups()); n > 0 {
+			return nil, fmt.Errorf("%w: %d groups would lose their majority; if the nodes are gone for good, run `quorate control reopen NODE...` first", clustermap.ErrRefused, n)
+		}
+		return rows, nil
+	})
+}
+
+// running returns those of names that answer now.
+func (a *Admin) running(ctx context.Context, names []string) []string {
+	nodes := slices.DeleteFunc(a.View().Nodes(), func(n *clustermap.Node) bool { return !slices.Contains(names, n.Info.Name) })
+	surveys := a.survey(ctx, nodes)
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, up := surveys[name]; return !up })
+}
+
+// Pin keeps a repository's whole group on some of these machines. With none, it lifts the pin.
+func (a *Admin) Pin(ctx context.Context, repo string, machines []string) error {
+	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+		group := protocol.GroupOf(repo, v.Cluster().Groups)
+		key := clustermap.PinRows + strconv.Itoa(int(group))
+		row := clustermap.Revise(key, v.Row(key))
+		row.Pin = &clustermap.Pin{Group: group, Repo: repo, Machines: slices.Compact(slices.Sorted(slices.Values(machines)))}
+		if len(machines) == 0 {
+			return []*clustermap.Row{row}, nil
+		}
+		if old := v.Row(key).GetPin(); len(old.GetMachines()) > 0 && old.Repo != repo {
+			return nil, fmt.Errorf("%w: %s shares its group with %s, which is pinned; unpin that first", clustermap.ErrRefused, repo, old.Repo)
+		}
+		f := supposing(v, row)
+		places := f.places()
+		for _, machine := range machines {
+			if !slices.ContainsFunc(places, func(p placement.Node) bool { return p.Machine == machine }) {
+				return nil, fmt.Errorf("%w: no node is on a machine named %q", clustermap.ErrRefused, machine)
+			}
+		}
+		return []*clustermap.Row{row}, f.room()
+	})
+}
+
+func settingsOf(c *clustermap.Cluster) report.Settings {
+	return report.Settings{Replicas: c.Replicas, GraceSeconds: c.GraceSeconds, MovesPerNode: c.MovesPerNode}
+}
+
+// Configure changes those settings that are not zero, and returns them all.
+func (a *Admin) Configure(ctx context.Context, s report.Settings) (report.Settings, error) {
+	if s.Replicas != 0 && s.Replicas != 3 && s.Replicas != 5 {
+		return s, fmt.Errorf("%w: replicas must be 3 or 5", clustermap.ErrRefused)
+	}
+	if s.GraceSeconds != 0 && s.GraceSeconds < uint32(quietFor.Seconds()) {
+		return s, fmt.Errorf("%w: the grace period must be at least %v", clustermap.ErrRefused, quietFor)
+	}
+	err := a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+		row := v.EditCluster(func(c *clustermap.Cluster) {
+			c.Replicas, c.GraceSeconds = cmp.Or(s.Replicas, c.Replicas), cmp.Or(s.GraceSeconds, c.GraceSeconds)
+			c.MovesPerNode = cmp.Or(s.MovesPerNode, c.MovesPerNode)
+		})
+		if row.Cluster.Replicas > v.Cluster().Replicas {
+			return []*clustermap.Row{row}, supposing(v, row).room()
+		}
+		return []*clustermap.Row{row}, nil
+	})
+	return settingsOf(a.View().Cluster()), err
+}
+
+// Forget stops status from expecting a gateway or a control, until it runs again.
+func (a *Admin) Forget(ctx context.Context, name string) error {
+	reply, err := a.Link().Txn(ctx, nil, etcd.OpDelete(clustermap.ProcessKeys+name))
+	if err == nil && reply.Responses[0].GetResponseDeleteRange().Deleted == 0 {
+		return fmt.Errorf("%w: there is no gateway or control %q", clustermap.ErrRefused, name)
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package planner
+
+import (
+	"fmt"
+	"time"
+
+	"quorate/internal/control/report"
+)
+
+// diagnosis adds problems to a status.
+type diagnosis struct{ *report.Status }
+
+func (s diagnosis) problem(what, do string) {
+	s.Problems = append(s.Problems, report.Problem{What: what, Do: do})
+}
+
+// nodesProblem adds a problem that names the nodes which have it, if any do.
+func (s diagnosis) nodesProblem(has func(report.NodeStatus) bool, what, do string) {
+	var names []string
+	for _, n := range s.Nodes {
+		if has(n) {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) > 0 {
+		s.problem(what+": "+report.Few(names), do)
+	}
+}
+
+// diagnose lists the problems, the worst first.
+func (s diagnosis) diagnose(f *fleet, known knowledge) {
+	if s.Groups.Closed > 0 {
+		s.problem(fmt.Sprintf("closed groups, which lost most of their copies for good: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
+			"Run `quorate control reopen`. It says what may be lost before it changes anything.")
+	}
+	if s.Groups.Unavailable > 0 {
+		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),
+			"Bring their nodes back. If those are gone for good, run `quorate control reopen NODE...`.")
+	}
+	s.diagnoseProcesses(known)
+	s.diagnoseNodes(f)
+	switch busy := s.Groups.Moving + s.Groups.Waiting; {
+	case busy > 0:
+		s.problem(fmt.Sprintf("groups moving: %d, and waiting to move: %d", s.Groups.Moving, s.Groups.Waiting), "Wait. Pushes and reads go on meanwhile.")
+	case s.Groups.Short > s.Groups.Closed:
+		s.problem(fmt.Sprintf("groups with fewer than %d copies: %d", s.Settings.Replicas, s.Groups.Short-s.Groups.Closed),
+			"Start a node on another machine, or free some space, so that they have somewhere to go.")
+	default:
+		s.nodesProblem(func(n report.NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }, "draining, with nowhere for their groups to go",
+			"Start or add a node, free some space, or run `quorate nodes undrain NAME`.")
+	}
+}
+
+func closedRepos(closed []report.ClosedGroup) string {
+	var names []string
+	for _, group := range closed {
+		names = append(names, group.Repos...)
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "; among their repositories are " + report.Few(names)
+}
+
+func (s diagnosis) diagnoseProcesses(known knowledge) {
+	down := map[string][]string{}
+	for _, p := range s.Processes {
+		if !p.Up {
+			down[p.Role] = append(down[p.Role], p.Name)
+		}
+	}
+	if !s.ControlUp {
+		s.problem("control has no majority, so nothing moves and gateways cannot be counted",
+			"Start its members. Pushes, reads and failover go on without it.")
+	}
+	if names := down["control"]; len(names) > 0 {
+		s.problem("controls down: "+report.Few(names), "Start them. One that lost its data rejoins by itself from an empty folder.")
+	}
+	if names := down["gateway"]; len(names) > 0 {
+		s.problem("gateways down: "+report.Few(names), "Start them, or run `quorate control forget NAME` for one that is retired.")
+	}
+	if s.ControlUp && known.view.Recovery().GetWaiting() {
+		what := "control lost data and is taking it back from the nodes, so nothing moves"
+		if names := unheard(known.view, func(node string) bool { return known.reports[node].GetTerm() == known.term }); len(names) > 0 {
+			what += "; it has not heard from " + report.Few(names)
+		}
+		s.problem(what, "Start every node, or run `quorate nodes remove NAME` for one that is gone.")
+	}
+}
+
+func (s diagnosis) diagnoseNodes(f *fleet) {
+	do := fmt.Sprintf("Start them. The groups of a node that is silent for %v move elsewhere if they can; `quorate nodes drain NAME` moves them now.",
+		time.Duration(s.Settings.GraceSeconds)*time.Second)
+	if f.tooManyMissing() {
+		do = "Start them. So many are down that control replaces none unasked; `quorate nodes drain --down` tells it to."
+	}
+	s.nodesProblem(func(n report.NodeStatus) bool { return !n.Up && n.Groups > 0 }, "nodes down", do)
+	s.nodesProblem(func(n report.NodeStatus) bool { return !n.Up && n.Groups == 0 }, "nodes down that hold nothing",
+		"Start them, or run `quorate nodes remove NAME`.")
+	s.nodesProblem(func(n report.NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
+		"Wait. If it lasts, see in their logs why they cannot report to control.")
+	s.nodesProblem(func(n report.NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",
+		"Free space on their disks or mend them, or run `quorate nodes drain NAME`.")
+	// A long backlog holds comparisons back, and is reported as such below.
+	s.nodesProblem(func(n report.NodeStatus) bool { return len(n.Unchecked) > 0 && n.Stale == 0 }, "nodes that could not compare themselves with a peer that is up",
+		"Ask again. If it lasts, check the network between them; --json names the peers.")
+	var stale int
+	var names []string
+	for _, n := range s.Nodes {
+		stale += n.Stale
+		for _, repo := range n.StaleNames[:min(len(n.StaleNames), 3-len(names))] {
+			names = append(names, repo+" on "+n.Name)
+		}
+	}
+	if what := fmt.Sprint("stale replicas: ", stale); stale > 0 {
+		if len(names) > 0 {
+			what += ", such as " + report.Few(names)
+		}
+		s.problem(what, "Wait for repair. If the number does not fall, read those nodes' logs.")
+	}
+}

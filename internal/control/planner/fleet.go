@@ -1,0 +1,259 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/placement"
+)
+
+const (
+	// quietFor is how long a node may go without a report before nothing is asked of it.
+	quietFor = 12 * time.Second
+	// A disk is nearly full with less than one part in this many free.
+	freeParts = 20
+	// Beyond one machine, more than one in this many missing is too many to replace unasked.
+	missingParts = 50
+	// However many or few repositories a group holds, a node helps to move this many groups at a time.
+	fewestMoves, mostMoves = 2, 2048
+)
+
+// condition is what is known of a node's health.
+type condition struct {
+	// up is set if it answers, and has compared its rows with control's in this term.
+	up bool
+	// silence is how long it has not, as far as this term knows.
+	silence time.Duration
+	usage   *clustermap.Usage
+}
+
+func (c condition) full() bool {
+	return c.usage.GetReadOnly() || c.usage.GetFreeBytes() < c.usage.GetTotalBytes()/freeParts
+}
+
+// fleet decides which configurations to write next. It does no I/O.
+type fleet struct {
+	view       *clustermap.View
+	nodes      []*clustermap.Node
+	conditions []condition
+	index      map[string]int
+	// held counts each node's groups, old and new.
+	held       []int
+	reopenings uint64
+}
+
+func newFleet(view *clustermap.View, conditionOf func(node string) condition) *fleet {
+	f := &fleet{view: view, nodes: view.AllNodes(), index: map[string]int{}, reopenings: view.Reopenings()}
+	for i, n := range f.nodes {
+		f.index[n.Info.Name] = i
+		c := conditionOf(n.Info.Name)
+		c.up = c.up && n.State != clustermap.State_REMOVED && n.Disk != 0
+		f.conditions = append(f.conditions, c)
+	}
+	f.held = make([]int, len(f.nodes))
+	for _, c := range view.Configs() {
+		for _, name := range protocol.NodesOf(c) {
+			f.held[f.index[name]]++
+		}
+	}
+	return f
+}
+
+// sound reports whether a member's disk can still come back.
+func (f *fleet) sound(m *pb.Member) bool {
+	n := f.nodes[f.index[m.Node]]
+	return n.Disk == m.Disk && n.State != clustermap.State_REMOVED
+}
+
+func (f *fleet) up(m *pb.Member) bool { return f.sound(m) && f.conditions[f.index[m.Node]].up }
+
+// closed reports whether a majority of the group is gone for good.
+func (f *fleet) closed(c *pb.Config) bool { return !protocol.IsMajority(c.Members, f.sound) }
+
+// takes reports whether a node can store a copy now.
+func (f *fleet) takes(n int) bool { return f.conditions[n].up && !f.conditions[n].usage.GetReadOnly() }
+
+// tooManyMissing reports whether so many machines are silent that the cause is
+// more likely the network or the power than the machines.
+func (f *fleet) tooManyMissing() bool {
+	all, missing := map[string]bool{}, map[string]bool{}
+	for i, n := range f.nodes {
+		if n.State == clustermap.State_ACTIVE && n.Disk != 0 && f.held[i] > 0 {
+			all[n.Info.Machine] = true
+			if !f.conditions[i].up {
+				missing[n.Info.Machine] = true
+			}
+		}
+	}
+	return len(missing) > max(1, len(all)/missingParts)
+}
+
+func (f *fleet) places() []placement.Node {
+	grace := time.Duration(f.view.Cluster().GetGraceSeconds()) * time.Second
+	replace := !f.tooManyMissing()
+	places := make([]placement.Node, len(f.nodes))
+	for i, n := range f.nodes {
+		places[i] = placement.Node{Zone: n.Info.Zone, Machine: cmp.Or(n.Info.Machine, n.Info.Name), Weight: cmp.Or(n.Info.Weight, 1)}
+		switch c := f.conditions[i]; {
+		case n.State != clustermap.State_ACTIVE || n.Disk == 0 || !c.up && c.silence > max(grace, quietFor) && replace:
+			places[i].State = placement.Leaving
+		case !f.takes(i):
+			places[i].State = placement.Absent
+		case c.full():
+			places[i].State = placement.Full
+		}
+	}
+	return places
+}
+
+// step is a change of one group's configuration.
+type step struct {
+	to      *pb.Config
+	urgency urgency
+}
+
+type urgency int
+
+const (
+	// atOnce steps copy nothing, or copy to a new disk that has nothing else to do.
+	atOnce urgency = iota
+	// weakened groups are short of a copy.
+	weakened
+	routine
+	// rehome steps change only the home, which the other steps may change again.
+	rehome
+)
+
+// steps returns every step that could be taken now, the most urgent first.
+func (f *fleet) steps() (steps []step) {
+	groups := make([]placement.Group, len(f.view.Configs()))
+	for g, c := range f.view.Configs() {
+		members := c.Members
+		if protocol.IsJoint(c) {
+			members = c.Next
+		}
+		for _, m := range members {
+			groups[g].Members = append(groups[g].Members, f.index[m.Node])
+		}
+		// Any newer configuration that took effect is known to one of a majority,
+		// so even a control that lost data without noticing revives no old one.
+		movable := protocol.IsMajority(c.Members, f.up)
+		groups[g].Fixed = protocol.IsJoint(c) || !movable || slices.ContainsFunc(c.Members, f.renewed)
+		switch {
+		case movable && f.hopeless(c):
+			steps = append(steps, step{f.view.Successor(c, c.Members, nil), atOnce})
+		case movable && !protocol.IsJoint(c) && groups[g].Fixed:
+			steps = append(steps, step{f.toward(c, groups[g].Members).to, atOnce})
+		}
+	}
+	for _, row := range f.view.Under(clustermap.PinRows) {
+		groups[row.Pin.Group].Pin = row.Pin.Machines
+	}
+	for g, target := range placement.Plan(f.places(), groups, int(f.view.Cluster().Replicas)) {
+		if !slices.Equal(target, groups[g].Members) {
+			steps = append(steps, f.toward(f.view.Configs()[g], target))
+		}
+	}
+	steps = slices.DeleteFunc(steps, func(s step) bool { return f.hopeless(s.to) || f.premature(s.to) })
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.urgency, b.urgency) })
+	return steps
+}
+
+// renewed reports whether a member's node has a new disk that can take the old one's place.
+func (f *fleet) renewed(m *pb.Member) bool {
+	n := f.index[m.Node]
+	return f.nodes[n].Disk != m.Disk && f.nodes[n].State == clustermap.State_ACTIVE && f.takes(n)
+}
+
+// hopeless reports whether a move has lost a new member, or the majority that it needs to finish.
+func (f *fleet) hopeless(c *pb.Config) bool {
+	lively := func(m *pb.Member) bool {
+		condition := f.conditions[f.index[m.Node]]
+		return f.sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
+	}
+	lost := func(m *pb.Member) bool { return !lively(m) }
+	return protocol.IsJoint(c) && (slices.ContainsFunc(protocol.Additions(c), lost) || !protocol.IsMajority(c.Next, lively))
+}
+
+func (f *fleet) toward(c *pb.Config, target []int) step {
+	next := make([]*pb.Member, len(target))
+	kept := 0
+	for i, n := range target {
+		next[i] = f.member(n)
+		old := slices.IndexFunc(c.Members, func(m *pb.Member) bool { return m.Node == next[i].Node })
+		if old >= 0 && !f.renewed(c.Members[old]) {
+			next[i] = c.Members[old]
+			kept++
+		}
+	}
+	s := step{f.view.Successor(c, c.Members, next), routine}
+	switch {
+	case kept == len(next) && kept == len(c.Members):
+		s = step{f.view.Successor(c, next, nil), rehome}
+	case len(next) > len(c.Members) || slices.ContainsFunc(c.Members, func(m *pb.Member) bool { return !f.up(m) }):
+		s.urgency = weakened
+	}
+	return s
+}
+
+func (f *fleet) member(n int) *pb.Member {
+	return &pb.Member{Node: f.nodes[n].Info.Name, Disk: f.nodes[n].Disk}
+}
+
+// admit returns the steps for which their nodes have room.
+func (f *fleet) admit(steps []step) (admitted []*clustermap.Row) {
+	room := make([]int, len(f.nodes))
+	var repositories, replicas uint64
+	for i, c := range f.conditions {
+		if c.up {
+			repositories += c.usage.GetRepositories()
+			replicas += uint64(f.held[i])
+		}
+	}
+	limit := uint64(f.view.Cluster().MovesPerNode) * replicas / max(1, repositories)
+	for i := range room {
+		room[i] = int(min(max(limit, fewestMoves), mostMoves))
+	}
+	// Every node of the group that is up takes part, as a source or a target.
+	parties := func(c *pb.Config) (nodes []int) {
+		for _, name := range protocol.NodesOf(c) {
+			if n := f.index[name]; f.conditions[n].up {
+				nodes = append(nodes, n)
+			}
+		}
+		return nodes
+	}
+	moving := false
+	begin := func(c *pb.Config) {
+		moving = moving || protocol.IsJoint(c)
+		for _, n := range parties(c) {
+			room[n]--
+		}
+	}
+	for _, c := range f.view.Configs() {
+		if protocol.IsJoint(c) {
+			begin(c)
+		}
+	}
+	for _, s := range steps {
+		busy := slices.ContainsFunc(parties(s.to), func(n int) bool { return room[n] <= 0 })
+		if s.urgency == atOnce || !busy && (s.urgency != rehome || !moving) {
+			begin(s.to)
+			admitted = append(admitted, clustermap.GroupRow(s.to))
+		}
+	}
+	return admitted
+}
+
+// rules returns the newest version of the checking rules that every node has.
+func (f *fleet) rules() uint32 {
+	least := uint32(protocol.RulesVersion)
+	for _, n := range f.view.Nodes() {
+		least = min(least, n.Info.Rules)
+	}
+	return least
+}

@@ -1,0 +1,285 @@
+// Package planner decides where each group lives, and does what an operator
+// asks of the fleet. It changes the rows that package clustermap keeps.
+package planner
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
+	"quorate/internal/wake"
+)
+
+const (
+	// beatEvery is how often the planner shows that it lives; after takeoverAfter another takes over.
+	beatEvery     = time.Second
+	takeoverAfter = 4 * time.Second
+	// planGap is the least time between two plans.
+	planGap = 50 * time.Millisecond
+)
+
+var groupsGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "quorate_control_groups", Help: "Groups that are moving, waiting to move, unavailable or closed. Only the planner reports it.",
+}, []string{"state"})
+
+// heartbeat is the value of planKey.
+type heartbeat struct {
+	Planner string `json:"planner"`
+	// Silent has the seconds for which each missing node has sent no report.
+	Silent map[string]int `json:"silent,omitempty"`
+}
+
+func (h heartbeat) put() etcd.Op {
+	data, _ := json.Marshal(h) // Strings and numbers always encode.
+	return etcd.OpPut(clustermap.PlanKey, string(data))
+}
+
+// planner is one term of the one member of control that starts and abandons
+// moves. Each of its writes is conditional on the term, and on the row that it replaces.
+type planner struct {
+	*clustermap.Client
+	config *config.Control
+	term   string
+	began  time.Time
+	// news wakes the planner when a node comes back.
+	news wake.Broadcast
+	// unplaced is what the log last said that the first placement waits for.
+	unplaced string
+
+	mu    sync.Mutex
+	heard map[string]heard
+}
+
+type heard struct {
+	at    time.Time
+	usage *clustermap.Usage
+}
+
+// Run plans whenever no other member does, until ctx ends.
+func Run(ctx context.Context, cfg *config.Control) error {
+	c, err := clustermap.Connect(&cfg.Process, report.Process{Role: string(auth.Control), Address: cfg.Advertise})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	campaign(ctx, c, cfg)
+	return nil
+}
+
+func campaign(ctx context.Context, c *clustermap.Client, cfg *config.Control) {
+	var seen int64
+	var seenAt time.Time
+	for wait := time.Duration(0); wake.After(ctx, wait) == nil; {
+		wait = 100 * time.Millisecond
+		found, _, err := c.Link().Get(ctx, etcd.OpGet(clustermap.PlanKey))
+		if err != nil {
+			seen = 0
+			continue
+		}
+		value, revision := clustermap.First(found[0])
+		if revision != seen {
+			seen, seenAt = revision, time.Now()
+		}
+		var last heartbeat
+		if json.Unmarshal(value, &last) == nil && last.Planner != cfg.Name && time.Since(seenAt) < takeoverAfter {
+			wait = beatEvery / 2
+			continue
+		}
+		p := &planner{Client: c, config: cfg, term: rand.Text(), began: time.Now(), heard: map[string]heard{}}
+		reply, err := c.Link().Txn(ctx, clustermap.Unchanged(clustermap.PlanKey, revision), heartbeat{Planner: cfg.Name}.put(), etcd.OpPut(clustermap.TermKey, p.term))
+		if err == nil && reply.Succeeded {
+			slog.Info("planning")
+			if err := p.run(ctx, reply.Header.Revision); ctx.Err() == nil {
+				slog.Warn("no longer planning", "reason", err)
+			}
+		}
+	}
+}
+
+func (p *planner) run(ctx context.Context, revision int64) error {
+	defer groupsGauge.Reset()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.beat(ctx, revision) })
+	tasks.Go(func() error { return p.Link().Watch(ctx, clustermap.ReportKeys, revision, p.hear) })
+	tasks.Go(func() error { return p.plan(ctx) })
+	tasks.Go(func() error { return p.keepCheckpoint(ctx) })
+	return tasks.Wait()
+}
+
+func (p *planner) reigning() etcd.Cmp {
+	return etcd.Compare(etcd.Value(clustermap.TermKey), "=", p.term)
+}
+
+// beat ends the term if another has begun, or etcd has gone back in time.
+func (p *planner) beat(ctx context.Context, revision int64) error {
+	for wake.After(ctx, beatEvery) == nil {
+		h := heartbeat{Planner: p.config.Name, Silent: map[string]int{}}
+		for _, n := range p.View().Nodes() {
+			if c := p.condition(n.Info.Name); !c.up {
+				h.Silent[n.Info.Name] = int(c.silence.Seconds())
+			}
+		}
+		reply, err := p.Link().Txn(ctx, clustermap.Unchanged(clustermap.PlanKey, revision), h.put())
+		if err != nil {
+			return err
+		}
+		if !reply.Succeeded {
+			return errors.New("another member took over")
+		}
+		revision = reply.Header.Revision
+	}
+	return ctx.Err()
+}
+
+func (p *planner) hear(batch clustermap.Entries) error {
+	reports, err := clustermap.ParseReports(batch)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for name, report := range reports {
+		if report.Term == p.term {
+			if time.Since(p.heard[name].at) > quietFor {
+				p.news.Fire()
+			}
+			p.heard[name] = heard{time.Now(), report.Usage}
+		}
+	}
+	return err
+}
+
+// condition counts silence only within the term, so time that control spent down is held against no node.
+func (p *planner) condition(node string) condition {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h, ok := p.heard[node]
+	if !ok {
+		return condition{silence: time.Since(p.began)}
+	}
+	return condition{up: time.Since(h.at) < quietFor, silence: time.Since(h.at), usage: h.usage}
+}
+
+// situation is all that a plan depends on, so that an idle cluster is not planned again.
+type situation struct {
+	view  *clustermap.View
+	nodes []standing
+}
+
+type standing struct {
+	up, quiet, expired, full, readOnly bool
+	reopenings                         uint64
+}
+
+func (p *planner) situation() situation {
+	s := situation{view: p.View()}
+	grace := time.Duration(s.view.Cluster().GetGraceSeconds()) * time.Second
+	for _, n := range s.view.Nodes() {
+		c := p.condition(n.Info.Name)
+		s.nodes = append(s.nodes, standing{
+			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.usage.GetReopenings(),
+		})
+	}
+	return s
+}
+
+func (p *planner) plan(ctx context.Context) error {
+	var last situation
+	for {
+		changed, news := p.Changed(), p.news.Next()
+		now := p.situation()
+		var err error
+		switch {
+		case now.view.Cluster() == nil:
+			err = p.bootstrap(ctx)
+		case now.view.Recovery().GetWaiting():
+			err = p.finishRecovery(ctx)
+		case slices.ContainsFunc(now.nodes, func(s standing) bool { return !s.up }) && time.Since(p.began) < quietFor/2:
+			// A plan for the few that have reported so far would only be undone.
+		case now.view != last.view || !slices.Equal(now.nodes, last.nodes):
+			last, err = now, p.move(ctx, now.view)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-news:
+		case <-time.After(beatEvery):
+		}
+		if wake.After(ctx, planGap) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// move takes the steps for which there is room, and raises the rules' version if it can.
+func (p *planner) move(ctx context.Context, view *clustermap.View) error {
+	f := newFleet(view, p.condition)
+	steps := f.steps()
+	rows := f.admit(steps)
+	counts := f.count(steps)
+	groupsGauge.WithLabelValues("moving").Set(float64(counts.Moving))
+	groupsGauge.WithLabelValues("waiting").Set(float64(counts.Waiting))
+	groupsGauge.WithLabelValues("unavailable").Set(float64(counts.Unavailable))
+	groupsGauge.WithLabelValues("closed").Set(float64(counts.Closed))
+	if len(rows) > 0 {
+		slog.Info("changing groups", "now", len(rows), "later", len(steps)-len(rows))
+	}
+	if rules := f.rules(); rules > view.Cluster().Rules {
+		rows = append(rows, view.EditCluster(func(c *clustermap.Cluster) { c.Rules = rules }))
+	}
+	if _, err := p.Link().Swap(ctx, view, rows, p.reigning(), clustermap.Holds(clustermap.RecoveryRow, view.Row(clustermap.RecoveryRow))); err != nil {
+		return err
+	}
+	// A plan made before these rows arrive would take the same room twice.
+	ctx, cancel := context.WithTimeout(ctx, clustermap.AttemptTimeout)
+	defer cancel()
+	_ = p.Await(ctx, func(v *clustermap.View) bool {
+		return !slices.ContainsFunc(rows, func(row *clustermap.Row) bool { return v.Like(row).GetVersion() < row.Version })
+	})
+	return nil
+}
+
+// keepCheckpoint writes a checkpoint whenever the rows have changed and come to rest.
+func (p *planner) keepCheckpoint(ctx context.Context) error {
+	var before, tried int64
+	for wake.After(ctx, beatEvery) == nil {
+		found, _, err := p.Link().Get(ctx, etcd.OpGet(clustermap.HeadKey), etcd.OpGet(clustermap.CheckpointKey, etcd.WithKeysOnly()))
+		if err != nil {
+			return err
+		}
+		_, head := clustermap.First(found[0])
+		if _, written := clustermap.First(found[1]); written < head && head == before && head != tried && p.View().Cluster() != nil {
+			at, err := p.Link().Load(ctx)
+			if err == nil {
+				_, err = p.Link().Txn(ctx, at.Current(), checkpoint(at.View)...)
+			}
+			if err != nil {
+				return err
+			}
+			tried = head
+		}
+		before = head
+	}
+	return ctx.Err()
+}
+
+// checkpoint returns the write of a checkpoint, unless etcd would refuse its size.
+func checkpoint(view *clustermap.View) []etcd.Op {
+	if data := view.Snapshot(); len(data) < 1<<20 {
+		return []etcd.Op{etcd.OpPut(clustermap.CheckpointKey, string(data))}
+	}
+	return nil
+}

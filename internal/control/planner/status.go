@@ -1,0 +1,155 @@
+package planner
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/router"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
+)
+
+const (
+	// A process that has not answered in this time counts as down.
+	surveyTimeout   = 3 * time.Second
+	rollCallTimeout = 2 * time.Second
+	// shownGroups bounds the closed groups that a document lists.
+	shownGroups = 20
+)
+
+// Status asks every process now. It takes a few seconds at most.
+func (a *Admin) Status(ctx context.Context) *report.Status {
+	s := &report.Status{Problems: []report.Problem{}}
+	var asking sync.WaitGroup
+	asking.Go(func() { s.Processes, s.ControlUp = a.processes(ctx) })
+	surveys := a.survey(ctx, a.View().Nodes())
+	asking.Wait()
+
+	// Read after the surveys, since a node reports a new disk before it answers any.
+	known := knowledge{view: a.View()}
+	if s.ControlUp {
+		s.ControlUp = a.learn(ctx, &known) == nil
+	}
+	f := newFleet(known.view, func(node string) condition {
+		_, up := surveys[node]
+		return condition{up, time.Duration(known.plan.Silent[node]) * time.Second, known.reports[node].GetUsage()}
+	})
+	s.Planner, s.Settings = known.plan.Planner, settingsOf(known.view.Cluster())
+	s.Nodes, s.Groups, s.Pins = f.describe(surveys), f.count(f.steps()), pins(known.view)
+	s.Closed = a.describeClosed(ctx, f, f.closedGroups())
+	diagnosis{s}.diagnose(f, known)
+	s.Closed = s.Closed[:min(len(s.Closed), shownGroups)]
+	s.Healthy = len(s.Problems) == 0
+	return s
+}
+
+// knowledge is what control knows now.
+type knowledge struct {
+	view    *clustermap.View
+	reports map[string]*clustermap.Report
+	plan    heartbeat
+	term    string
+}
+
+func (a *Admin) learn(ctx context.Context, k *knowledge) error {
+	view, err := a.Fresh(ctx)
+	if err != nil {
+		return err
+	}
+	found, _, err := a.Link().Get(ctx, etcd.OpGet(clustermap.PlanKey), etcd.OpGet(clustermap.TermKey), etcd.OpGet(clustermap.ReportKeys, etcd.WithPrefix()))
+	if err != nil {
+		return err
+	}
+	term, _ := clustermap.First(found[1])
+	k.view, k.term = view, string(term)
+	if k.reports, err = clustermap.ParseReports(found[2]); err != nil {
+		return err
+	}
+	plan, _ := clustermap.First(found[0])
+	return json.Unmarshal(plan, &k.plan)
+}
+
+func (a *Admin) processes(ctx context.Context) (all []report.Presence, controlUp bool) {
+	// These are for when the roll call fails, which takes long enough already.
+	members := make([]report.Presence, len(a.Link().Endpoints()))
+	var asking sync.WaitGroup
+	probing, stop := context.WithTimeout(ctx, rollCallTimeout)
+	defer stop()
+	for i, address := range a.Link().Endpoints() {
+		asking.Go(func() {
+			members[i] = report.Presence{Process: report.Process{Name: address, Role: "control", Address: address}, Up: a.Link().Answers(probing, address)}
+		})
+	}
+	calling, cancel := context.WithTimeout(ctx, clustermap.AttemptTimeout+rollCallTimeout+time.Second)
+	defer cancel()
+	roll, err := a.RollCall(calling, rollCallTimeout)
+	if err != nil {
+		asking.Wait()
+		return members, false
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(roll), clustermap.CompareNames) {
+		all = append(all, *roll[name])
+	}
+	return all, true
+}
+
+func (f *fleet) describe(surveys map[string]router.Survey) (nodes []report.NodeStatus) {
+	homes := map[string]int{}
+	for _, c := range f.view.Configs() {
+		homes[c.Members[0].Node]++
+	}
+	for i, n := range f.nodes {
+		if n.State == clustermap.State_REMOVED {
+			continue
+		}
+		c, info := f.conditions[i], n.Info
+		survey, up := surveys[info.Name]
+		unchecked := slices.DeleteFunc(slices.Clone(survey.Unchecked), func(peer string) bool { _, up := surveys[peer]; return !up })
+		nodes = append(nodes, report.NodeStatus{
+			Name: info.Name, Address: info.Address, Zone: info.Zone, Machine: info.Machine, Weight: cmp.Or(info.Weight, 1),
+			Up: up, SilentSeconds: int(c.silence.Seconds()), WrongDisk: up && survey.Disk != n.Disk,
+			Drain: f.drain(i), Groups: f.held[i], Homes: homes[info.Name],
+			Repositories: c.usage.GetRepositories(), FreeBytes: c.usage.GetFreeBytes(), TotalBytes: c.usage.GetTotalBytes(),
+			NearlyFull: c.full(), ReadOnly: c.usage.GetReadOnly(),
+			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), report.ShownNames)], Unchecked: unchecked[:min(len(unchecked), report.ShownNames)],
+		})
+	}
+	return nodes
+}
+
+func (f *fleet) count(steps []step) report.Groups {
+	counts := report.Groups{Total: len(f.view.Configs()), Waiting: len(steps)}
+	for _, c := range f.view.Configs() {
+		if protocol.IsJoint(c) {
+			counts.Moving++
+		}
+		if len(f.survivors(c.Members)) < int(f.view.Cluster().Replicas) {
+			counts.Short++
+		}
+		if f.closed(c) {
+			counts.Closed++
+		} else if !protocol.IsMajority(c.Members, f.up) {
+			counts.Unavailable++
+		}
+	}
+	return counts
+}
+
+func pins(v *clustermap.View) (pins []report.PinStatus) {
+	for _, row := range v.Under(clustermap.PinRows) {
+		if len(row.Pin.Machines) > 0 {
+			pins = append(pins, report.PinStatus{Repo: row.Pin.Repo, Group: row.Pin.Group, Machines: row.Pin.Machines})
+		}
+	}
+	slices.SortFunc(pins, func(a, b report.PinStatus) int { return strings.Compare(a.Repo, b.Repo) })
+	return pins
+}
