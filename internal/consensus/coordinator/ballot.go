@@ -21,13 +21,13 @@ const (
 
 // ballot is one vote of the replicas: on a push, or on a chain of landings.
 type ballot struct {
-	*repo
+	repo   *repo
 	poll   poll
 	pushes []*push
 	// before is the number of the last submission that arrived before the ballot was sent.
 	before uint64
 	cast   []castVote
-	// object source is a node that has objects which others found missing.
+	// objectSource is a node that has objects which others found missing.
 	objectSource string
 	// packless lists the replicas that could not get a staged pack.
 	packless []protocol.Peer
@@ -42,11 +42,11 @@ type castVote struct {
 
 // hold has the replicas run a push whose turn has come.
 func (r *repo) hold(first *push) {
-	if !r.Env.Now().Before(first.deadline) {
+	if !r.env.Now().Before(first.deadline) {
 		r.finish(first, protocol.Refuse(pb.Why_BUSY, "the push waited too long for its turn"))
 		return
 	}
-	b := &ballot{repo: r, pushes: r.chain(first), before: r.arrivals}
+	b := &ballot{repo: r, pushes: r.chain(first), before: r.coordinator.arrivals}
 	pushes, packs := make([]*pb.Push, len(b.pushes)), make([][]byte, len(b.pushes))
 	for i, p := range b.pushes {
 		p.voting, pushes[i], packs[i] = true, p.Push, p.pack
@@ -57,7 +57,7 @@ func (r *repo) hold(first *push) {
 			Position: r.state.Position, Id: r.state.Id, Pushes: pushes, Packs: packs, ObjectSource: b.objectSource,
 		}}
 	}
-	r.open(&b.poll)
+	r.term.open(&b.poll)
 }
 
 // chain returns first and, if it is a landing, the landings that wait only for it.
@@ -96,7 +96,7 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 		return false
 	}
 	b.cast = append(b.cast, vote)
-	if protocol.HasMajority(b.config, func(member *pb.Member) bool {
+	if protocol.HasMajority(b.repo.term.config, func(member *pb.Member) bool {
 		return slices.ContainsFunc(b.cast, func(v castVote) bool { return v.by.Is(member) && bytes.Equal(v.Hash, vote.Hash) })
 	}) {
 		b.decide(vote.Vote)
@@ -115,8 +115,8 @@ func (b *ballot) lacksPack(replica protocol.Peer) {
 	if !slices.Contains(b.packless, replica) {
 		b.packless = append(b.packless, replica)
 	}
-	soon := b.Env.Now().Add(seekPackFor)
-	if soon.Before(b.poll.deadline) && !protocol.HasMajority(b.config, func(m *pb.Member) bool { return !protocol.IsAmong(m, b.packless) }) {
+	soon := b.repo.env.Now().Add(seekPackFor)
+	if soon.Before(b.poll.deadline) && !protocol.HasMajority(b.repo.term.config, func(m *pb.Member) bool { return !protocol.IsAmong(m, b.packless) }) {
 		b.poll.deadline = soon
 	}
 }
@@ -127,7 +127,7 @@ func (b *ballot) split() {
 	for _, v := range b.cast {
 		b.poll.await(v.by.Node)
 		if !objectsOnly {
-			b.Env.Send(v.by.Node, b.message(b.name, &pb.Message_Dissent{Dissent: &pb.Dissent{}}))
+			b.repo.env.Send(v.by.Node, b.repo.term.message(b.repo.name, &pb.Message_Dissent{Dissent: &pb.Dissent{}}))
 		} else if !v.missesObjects() {
 			b.objectSource = v.by.Node
 		}
@@ -145,8 +145,8 @@ func (b *ballot) dissent(v castVote) {
 		return
 	}
 	outvoted.Inc()
-	b.Log.Warn("replica outvoted", "repo", b.name, "node", v.by.Node, "push", protocol.PushID(b.pushes[0].Id))
-	b.Env.Send(v.by.Node, b.message(b.name, &pb.Message_Dissent{Dissent: &pb.Dissent{Outvoted: true}}))
+	b.repo.coordinator.Log.Warn("replica outvoted", "repo", b.repo.name, "node", v.by.Node, "push", protocol.PushID(b.pushes[0].Id))
+	b.repo.env.Send(v.by.Node, b.repo.term.message(b.repo.name, &pb.Message_Dissent{Dissent: &pb.Dissent{Outvoted: true}}))
 }
 
 func (b *ballot) decide(winner *pb.Vote) {
@@ -157,15 +157,15 @@ func (b *ballot) decide(winner *pb.Vote) {
 	if b.poll.awaited = nil; len(b.poll.inFlight) == 0 {
 		b.poll.close()
 	}
-	b.poll.deadline = b.Env.Now().Add(lateVotesFor)
+	b.poll.deadline = b.repo.env.Now().Add(lateVotesFor)
 
 	b.rejectLosers(b.pushes[0], winner.Votes[0].Outcome)
 	if slices.ContainsFunc(b.votes(), protocol.JoinsEntry) {
-		b.accepted = append(b.accepted, b)
+		b.repo.accepted = append(b.repo.accepted, b)
 	} else {
 		b.conclude()
 	}
-	b.proceed()
+	b.repo.proceed()
 }
 
 // votes pairs the winning outcomes with their pushes, which a vote does not repeat.
@@ -181,7 +181,7 @@ func (b *ballot) votes() []*pb.Voted {
 // one of its chain is told only now, when that one has committed.
 func (b *ballot) conclude() {
 	for i, p := range b.pushes {
-		b.finish(p, result(b.winner.Votes[i].Outcome, b.state.Position))
+		b.repo.finish(p, result(b.winner.Votes[i].Outcome, b.repo.state.Position))
 	}
 }
 
@@ -190,9 +190,9 @@ func (b *ballot) expired() {
 		return
 	}
 	for _, p := range b.pushes {
-		b.finish(p, protocol.Refuse(pb.Why_EXPIRED, ""))
+		b.repo.finish(p, protocol.Refuse(pb.Why_EXPIRED, ""))
 	}
-	b.proceed()
+	b.repo.proceed()
 }
 
 // rejectLosers answers, without running them, the waiting pushes that expect
@@ -205,7 +205,7 @@ func (b *ballot) rejectLosers(ran *push, outcome *pb.Outcome) {
 	}
 	for _, u := range ran.Updates {
 		var seen *pb.Ref
-		for p := range b.turns.behind(u.Ref) {
+		for p := range b.repo.turns.behind(u.Ref) {
 			if p.arrival > b.before {
 				break
 			}
@@ -216,7 +216,7 @@ func (b *ballot) rejectLosers(ran *push, outcome *pb.Outcome) {
 				return theirs.Ref == seen.Name && !bytes.Equal(theirs.Old, seen.Id)
 			}) {
 				losers.Inc()
-				b.finish(p, result(&pb.Outcome{Verdict: pb.Verdict_STALE, Ref: seen.Name, Seen: []*pb.Ref{seen}}, b.state.Position))
+				b.repo.finish(p, result(&pb.Outcome{Verdict: pb.Verdict_STALE, Ref: seen.Name, Seen: []*pb.Ref{seen}}, b.repo.state.Position))
 			}
 		}
 	}

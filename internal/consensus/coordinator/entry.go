@@ -13,7 +13,7 @@ const maxEntryBytes = 8 << 20
 // proposal is the entry in flight. There is never a second for its epoch and
 // position: if it cannot commit, the term ends.
 type proposal struct {
-	*repo
+	repo   *repo
 	poll   poll
 	parcel *pb.Parcel
 	next   *pb.State
@@ -45,7 +45,7 @@ func (r *repo) propose() {
 			}
 		}
 	}
-	e.parcel.Entry, e.next = protocol.NextEntry(r.state, votes, r.Env.Now().UnixMilli())
+	e.parcel.Entry, e.next = protocol.NextEntry(r.state, votes, r.env.Now().UnixMilli())
 	e.record()
 }
 
@@ -53,26 +53,26 @@ func (r *repo) propose() {
 func (r *repo) adopt(published *pb.State, orphan *pb.Parcel) {
 	next, ok := protocol.ApplyEntry(published, orphan.Entry)
 	if !ok {
-		r.Log.Error("a recorded entry does not follow from the published state", "repo", r.name, "position", next.Position)
-		r.end(pb.Why_NO_QUORUM)
+		r.coordinator.Log.Error("a recorded entry does not follow from the published state", "repo", r.name, "position", next.Position)
+		r.term.end(pb.Why_NO_QUORUM)
 		return
 	}
 	(&proposal{repo: r, parcel: orphan, next: next, adopted: true}).record()
 }
 
 func (e *proposal) record() {
-	e.proposal = e
+	e.repo.proposal = e
 	bare := &pb.Message_Record{Record: &pb.Record{Parcel: &pb.Parcel{Entry: e.parcel.Entry}}}
 	timeout := claimTimeout
 	for _, v := range e.parcel.Entry.Pushes {
 		timeout = max(timeout, protocol.TimeoutOf(v.Push))
 	}
-	e.poll = poll{repo: e.name, heard: e.heard, deadline: e.Env.Now().Add(timeout)}
+	e.poll = poll{repo: e.repo.name, heard: e.heard, deadline: e.repo.env.Now().Add(timeout)}
 	e.poll.expired = func() {
 		if e.adopted {
-			e.unadopted = e.parcel.Entry.Id
+			e.repo.coordinator.unadopted = e.parcel.Entry.Id
 		}
-		e.end(pb.Why_NO_QUORUM)
+		e.repo.term.end(pb.Why_NO_QUORUM)
 	}
 	e.poll.question = func(node string) protocol.Body {
 		if e.adopted || slices.Contains(e.needPacks, node) {
@@ -80,7 +80,7 @@ func (e *proposal) record() {
 		}
 		return bare
 	}
-	e.open(&e.poll)
+	e.repo.term.open(&e.poll)
 }
 
 func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
@@ -90,7 +90,7 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 			e.needPacks = append(e.needPacks, from.Node)
 		}
 		return false
-	case from.Node == e.Self && len(e.nodes) > 1:
+	case from.Node == e.repo.coordinator.Self && len(e.repo.term.nodes) > 1:
 		e.ownAck = []protocol.Peer{from}
 	default:
 		e.acked = append(e.acked, from)
@@ -102,19 +102,19 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 // tally commits on a majority. It asks for a witness only when the own
 // acknowledgement would complete one, or will have to as a member is down.
 func (e *proposal) tally() {
-	down := func(node string) bool { return e.Env.UpFor(node) == 0 }
+	down := func(node string) bool { return e.repo.env.UpFor(node) == 0 }
 	switch {
-	case e.proposal != e || e.ended:
-	case protocol.IsQuorum(e.config, e.acked):
+	case e.repo.proposal != e || e.repo.term.ended:
+	case protocol.IsQuorum(e.repo.term.config, e.acked):
 		e.commit()
 	case e.ownAck == nil:
-	case protocol.IsQuorum(e.config, slices.Concat(e.acked, e.ownAck)):
+	case protocol.IsQuorum(e.repo.term.config, slices.Concat(e.acked, e.ownAck)):
 		for _, p := range e.acked {
 			e.askWitness(p.Node)
 		}
-	case slices.ContainsFunc(e.nodes, down):
-		for _, node := range e.nodes {
-			if node != e.Self && !down(node) {
+	case slices.ContainsFunc(e.repo.term.nodes, down):
+		for _, node := range e.repo.term.nodes {
+			if node != e.repo.coordinator.Self && !down(node) {
 				e.askWitness(node)
 			}
 		}
@@ -131,10 +131,10 @@ func (e *proposal) askWitness(node string) {
 		To: pb.Role_WITNESS, From: pb.Role_COORDINATOR,
 		Body: &pb.Message_Recall{Recall: &pb.Recall{Disk: e.ownAck[0].Disk}},
 	}
-	e.calls.Ask(node, recall, firstResend, func(answer *pb.Message) {
+	e.repo.coordinator.calls.Ask(node, recall, firstResend, func(answer *pb.Message) {
 		if answer == nil {
 			e.asked = without(e.asked, node)
-			e.Env.After(firstRetry, e.tally)
+			e.repo.env.After(firstRetry, e.tally)
 			return
 		}
 		e.acked, e.ownAck = append(e.acked, e.ownAck...), nil
@@ -144,23 +144,23 @@ func (e *proposal) askWitness(node string) {
 
 func (e *proposal) commit() {
 	e.poll.close()
-	e.proposal, e.state = nil, e.next
-	e.fenced = e.fenced || !e.adopted
+	e.repo.proposal, e.repo.state = nil, e.next
+	e.repo.fenced = e.repo.fenced || !e.adopted
 	entries.Inc()
-	e.publish()
+	e.repo.publish()
 	for _, b := range e.ballots {
 		b.conclude()
 	}
-	e.proceed()
-	if !e.ended {
-		e.offerHome()
+	e.repo.proceed()
+	if !e.repo.term.ended {
+		e.repo.term.offerHome()
 	}
 }
 
 // publish tells every replica the committed position.
 func (r *repo) publish() {
-	m := r.message(r.name, &pb.Message_Publish{Publish: &pb.Publish{Position: r.state.Position, Id: r.state.Id}})
-	for _, node := range r.nodes {
-		r.Env.Send(node, m)
+	m := r.term.message(r.name, &pb.Message_Publish{Publish: &pb.Publish{Position: r.state.Position, Id: r.state.Id}})
+	for _, node := range r.term.nodes {
+		r.env.Send(node, m)
 	}
 }

@@ -63,13 +63,13 @@ func (c *Coordinator) rouse() {
 		config := c.Map.Config(m.toRouse[0])
 		nodes := protocol.NodesOf(config)
 		first := slices.IndexFunc(nodes, func(node string) bool { return c.Env.UpFor(node) > 0 })
-		switch g := c.current(config.Group, nil); {
+		switch t := c.current(config.Group, nil); {
 		case !protocol.IsJoint(config):
-		case g != nil && g.move == moveDone:
+		case t != nil && t.move == moveDone:
 			c.Moved(config)
-		case g != nil && g.leading:
-			g.queueMove()
-		case g == nil && first >= 0 && nodes[first] == c.Self:
+		case t != nil && t.leading:
+			t.queueMove()
+		case t == nil && first >= 0 && nodes[first] == c.Self:
 			m.rousing++
 			c.calls.Ask(c.Self, leadRequest(config, nil, false), claimTimeout, func(answer *pb.Message) {
 				if answer.GetRefusal().GetWhy() == pb.Why_LOYAL {
@@ -91,40 +91,40 @@ func (c *Coordinator) rouse() {
 	}
 }
 
-func (g *term) queueMove() {
-	if g.move == moveIdle && !slices.ContainsFunc(protocol.Additions(g.config), func(m *pb.Member) bool { return g.Env.UpFor(m.Node) == 0 }) {
-		g.move, g.moves.queued = moveQueued, append(g.moves.queued, g)
-		g.startMoves()
+func (t *term) queueMove() {
+	if t.move == moveIdle && !slices.ContainsFunc(protocol.Additions(t.config), func(m *pb.Member) bool { return t.env.UpFor(m.Node) == 0 }) {
+		t.move, t.coordinator.moves.queued = moveQueued, append(t.coordinator.moves.queued, t)
+		t.coordinator.startMoves()
 	}
 }
 
 func (c *Coordinator) startMoves() {
 	for m := &c.moves; len(m.queued) > 0 && m.running < maxMovingGroups; {
-		g := m.queued[0]
-		if m.queued = m.queued[1:]; !g.ended {
+		t := m.queued[0]
+		if m.queued = m.queued[1:]; !t.ended {
 			m.running++
-			g.move = moveRunning
-			g.listRepos()
+			t.move = moveRunning
+			t.listRepos()
 		}
 	}
 }
 
 // leaveMove gives up the term's place among the running moves.
-func (g *term) leaveMove() {
-	if g.move == moveRunning {
-		g.move = moveIdle
-		g.moves.running--
-		g.startMoves()
+func (t *term) leaveMove() {
+	if t.move == moveRunning {
+		t.move = moveIdle
+		t.coordinator.moves.running--
+		t.coordinator.startMoves()
 	}
 }
 
 // listRepos learns the group's repositories from a majority. Each of those has
 // promised this epoch, so any repository that they omit has nothing committed
 // in an earlier one, and never will.
-func (g *term) listRepos() {
+func (t *term) listRepos() {
 	var answered []protocol.Peer
 	names := map[string]bool{}
-	p := g.termPoll(&pb.Message_List{List: &pb.List{}})
+	p := t.termPoll(&pb.Message_List{List: &pb.List{}})
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		if m.GetListed() == nil {
 			return false
@@ -132,35 +132,35 @@ func (g *term) listRepos() {
 		for _, s := range m.GetListed().Repos {
 			names[s.Repo] = true
 		}
-		if answered = append(answered, from); protocol.IsQuorum(g.config, answered) {
+		if answered = append(answered, from); protocol.IsQuorum(t.config, answered) {
 			p.close()
-			(&copying{term: g, left: slices.Sorted(maps.Keys(names))}).more()
+			(&copying{term: t, left: slices.Sorted(maps.Keys(names))}).more()
 		}
 		return true
 	}
-	g.open(p)
+	t.open(p)
 }
 
 // copying is one attempt to have the new members hold every repository durably.
 type copying struct {
-	*term
+	term   *term
 	left   []string
 	active int
 	failed bool
 }
 
 func (c *copying) more() {
-	for len(c.left) > 0 && c.active < maxSecuring && !c.ended {
-		r := c.repo(c.left[0])
+	for len(c.left) > 0 && c.active < maxSecuring && !c.term.ended {
+		r := c.term.repo(c.left[0])
 		c.left, c.active = c.left[1:], c.active+1
 		r.wait(waiter{met: func() bool { return true }, done: func() { c.secure(r) }})
 	}
-	if c.active > 0 || c.ended {
+	if c.active > 0 || c.term.ended {
 		return
 	}
-	if c.leaveMove(); !c.failed {
-		c.move = moveDone
-		c.Moved(c.config)
+	if c.term.leaveMove(); !c.failed {
+		c.term.move = moveDone
+		c.term.coordinator.Moved(c.term.config)
 	}
 }
 
@@ -170,16 +170,16 @@ func (c *copying) secure(r *repo) {
 		c.more()
 	}
 	p := &poll{
-		repo: r.name, deadline: c.Env.Now().Add(secureTimeout),
+		repo: r.name, deadline: c.term.env.Now().Add(secureTimeout),
 		question: always(&pb.Message_Secure{Secure: &pb.Secure{Position: r.state.Position, Id: r.state.Id}}),
 		expired: func() {
 			c.failed = true
 			done()
 		},
 	}
-	c.gather(p, func(holders []protocol.Peer) bool {
+	c.term.gather(p, func(holders []protocol.Peer) bool {
 		holds := func(m *pb.Member) bool { return protocol.IsAmong(m, holders) }
-		return protocol.IsMajority(c.config.Next, holds) &&
-			!slices.ContainsFunc(protocol.Additions(c.config), func(m *pb.Member) bool { return !holds(m) })
+		return protocol.IsMajority(c.term.config.Next, holds) &&
+			!slices.ContainsFunc(protocol.Additions(c.term.config), func(m *pb.Member) bool { return !holds(m) })
 	}, done)
 }

@@ -16,8 +16,6 @@ const (
 	// An abstention usually ends within an fsync or two.
 	firstRetry = 2 * time.Millisecond
 	lastRetry  = 100 * time.Millisecond
-	// stuckAfter is the gap between resends from which a coordinator looks for an heir.
-	stuckAfter = 500 * time.Millisecond
 )
 
 // poll puts one question to every member of a group, and asks those again
@@ -45,18 +43,18 @@ func always(body protocol.Body) func(string) protocol.Body {
 	return func(string) protocol.Body { return body }
 }
 
-func (g *term) open(p *poll) {
-	p.term, p.Among, p.awaited = g, g.nodes, slices.Clone(g.nodes)
+func (t *term) open(p *poll) {
+	p.term, p.Among, p.awaited = t, t.nodes, slices.Clone(t.nodes)
 	p.resend, p.retry = firstResend, firstRetry
-	p.resendAt = g.Env.Now().Add(p.resend)
+	p.resendAt = t.env.Now().Add(p.resend)
 	p.Answer, p.Late = p.receive, p.late
-	g.calls.Open(&p.Call, p.resend)
+	t.coordinator.calls.Open(&p.Call, p.resend)
 	for _, node := range p.awaited {
 		p.ask(node)
 	}
 }
 
-func (p *poll) close() { p.term.calls.Close(&p.Call) }
+func (p *poll) close() { p.term.coordinator.calls.Close(&p.Call) }
 
 func (p *poll) ask(node string) {
 	p.await(node)
@@ -65,7 +63,7 @@ func (p *poll) ask(node string) {
 	}
 	m := p.term.message(p.repo, p.question(node))
 	m.Id = p.ID()
-	p.term.Env.Send(node, m)
+	p.term.env.Send(node, m)
 }
 
 // await has node asked again at the next retry.
@@ -76,15 +74,15 @@ func (p *poll) await(node string) {
 }
 
 func (p *poll) receive(from protocol.Peer, m *pb.Message) {
-	g := p.term
+	t := p.term
 	switch {
-	case g.ended:
+	case t.ended:
 		p.close()
 	case m.GetRefusal().GetWhy() == pb.Why_OUTDATED:
-		g.Map.Learn(m.GetRefusal().Config)
-		g.successor = m.Epoch
-		g.end(pb.Why_NOT_COORDINATOR)
-	case protocol.HasMember(g.config, from):
+		t.coordinator.Map.Learn(m.GetRefusal().Config)
+		t.successor = m.Epoch
+		t.end(pb.Why_NOT_COORDINATOR)
+	case protocol.HasMember(t.config, from):
 		p.inFlight = without(p.inFlight, from.Node)
 		if p.heard(from, m) {
 			p.awaited = without(p.awaited, from.Node)
@@ -95,14 +93,14 @@ func (p *poll) receive(from protocol.Peer, m *pb.Message) {
 }
 
 func (p *poll) retrySoon() {
-	p.term.calls.Hurry(&p.Call, p.retry)
+	p.term.coordinator.calls.Hurry(&p.Call, p.retry)
 	p.retry = min(2*p.retry, lastRetry)
 }
 
 func (p *poll) late() {
-	g, now := p.term, p.term.Env.Now()
+	t, now := p.term, p.term.env.Now()
 	switch {
-	case !g.sound():
+	case !t.sound():
 		p.close()
 		return
 	case !now.Before(p.deadline):
@@ -117,29 +115,17 @@ func (p *poll) late() {
 		p.stepAside()
 	}
 	for _, node := range p.awaited {
-		if g.Env.UpFor(node) == 0 {
+		if t.env.UpFor(node) == 0 {
 			p.inFlight = without(p.inFlight, node) // Ask as soon as it is back.
 		} else if !slices.Contains(p.inFlight, node) {
 			p.ask(node)
 		}
 	}
-	g.calls.Wait(&p.Call, min(p.resendAt.Sub(now), p.deadline.Sub(now)))
-}
-
-// stepAside offers the group to a member that has answered, if this node can
-// count neither on its own disk nor on its link to a third. The others would
-// stay loyal to it, though they may be a majority without it.
-func (p *poll) stepAside() {
-	g := p.term
-	down := func(node string) bool { return g.Env.UpFor(node) == 0 }
-	heir := slices.IndexFunc(g.nodes, func(node string) bool { return !down(node) && !slices.Contains(p.awaited, node) })
-	if heir >= 0 && slices.Contains(p.awaited, g.Self) && slices.ContainsFunc(p.awaited, down) {
-		g.Env.Send(g.nodes[heir], leadRequest(g.config, g.epoch, true))
-	}
+	t.coordinator.calls.Wait(&p.Call, min(p.resendAt.Sub(now), p.deadline.Sub(now)))
 }
 
 // gather asks every member for a plain yes, and calls done once enough have said it.
-func (g *term) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
+func (t *term) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
 	var agreed []protocol.Peer
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		if m.GetDone() == nil {
@@ -151,7 +137,7 @@ func (g *term) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
 		}
 		return true
 	}
-	g.open(p)
+	t.open(p)
 }
 
 func without(nodes []string, node string) []string {

@@ -35,16 +35,16 @@ type push struct {
 }
 
 func (c *Coordinator) submit(req request) {
-	g := c.leading(req, req.Epoch)
-	if g == nil {
+	t := c.leading(req, req.Epoch)
+	if t == nil {
 		return
 	}
 	s := req.GetSubmit()
-	if protocol.CompareEpochs(req.Epoch, g.epoch) != 0 || g.banned[string(s.Push.Id)] || c.Env.UpFor(c.Self) == 0 {
-		c.answer(req, g.epoch, protocol.Refuse(pb.Why_NOT_COORDINATOR, ""))
+	if protocol.CompareEpochs(req.Epoch, t.epoch) != 0 || t.banned[string(s.Push.Id)] || c.Env.UpFor(c.Self) == 0 {
+		c.answer(req, t.epoch, protocol.Refuse(pb.Why_NOT_COORDINATOR, ""))
 		return
 	}
-	r, size := g.repo(req.Repo), s.SizeVT()+pushOverheadBytes
+	r, size := t.repo(req.Repo), s.SizeVT()+pushOverheadBytes
 	if len(r.pending) >= maxRepoPushes || r.pendingBytes >= maxRepoBytes || c.heldBytes >= maxHeldBytes {
 		overloads.Inc()
 		c.refuse(req, pb.Why_BUSY, "too many pushes are waiting")
@@ -57,7 +57,7 @@ func (c *Coordinator) submit(req request) {
 	}
 	r.pending[string(p.Id)] = p
 	r.pendingBytes += size
-	g.pushes++
+	t.pushes++
 	c.heldBytes += size
 	r.turns.join(p)
 	r.proceed()
@@ -65,11 +65,11 @@ func (c *Coordinator) submit(req request) {
 
 // finish answers a push and gives up its turn.
 func (r *repo) finish(p *push, answer protocol.Body) {
-	r.answer(p.asker, r.successor, answer)
+	r.coordinator.answer(p.asker, r.term.successor, answer)
 	delete(r.pending, string(p.Id))
 	r.pendingBytes -= p.bytes
-	r.pushes--
-	r.heldBytes -= p.bytes
+	r.term.pushes--
+	r.coordinator.heldBytes -= p.bytes
 	r.turns.leave(p)
 }
 

@@ -22,8 +22,10 @@ const (
 
 // repo is one repository during one term.
 type repo struct {
-	*term
-	name string
+	coordinator *Coordinator
+	env         protocol.Env
+	term        *term
+	name        string
 	// state is the committed state, or nil until the repository is settled.
 	state *pb.State
 	// fenced is set once an entry made in this epoch has committed. Nothing
@@ -53,20 +55,20 @@ type waiter struct {
 }
 
 // repo returns a repository of the group, and starts to settle it if it is new to the term.
-func (g *term) repo(name string) *repo {
-	r := g.repos[name]
+func (t *term) repo(name string) *repo {
+	r := t.repos[name]
 	if r == nil {
-		if g.repos == nil {
-			g.repos = map[string]*repo{}
+		if t.repos == nil {
+			t.repos = map[string]*repo{}
 		}
-		r = &repo{term: g, name: name, pending: map[string]*push{}}
-		r.place = g.recent.PushFront(r)
-		g.repos[name] = r
-		g.sweepLater()
+		r = &repo{coordinator: t.coordinator, env: t.env, term: t, name: name, pending: map[string]*push{}}
+		r.place = t.coordinator.recent.PushFront(r)
+		t.repos[name] = r
+		t.coordinator.sweepLater()
 		r.settle()
 	}
-	g.recent.MoveToFront(r.place)
-	r.usedAt = g.Env.Now()
+	t.coordinator.recent.MoveToFront(r.place)
+	r.usedAt = t.env.Now()
 	return r
 }
 
@@ -75,7 +77,7 @@ func (g *term) repo(name string) *repo {
 func (r *repo) settle() {
 	var answered []protocol.Peer
 	var answers []*pb.Settled
-	p := r.termPoll(&pb.Message_Settle{Settle: &pb.Settle{}})
+	p := r.term.termPoll(&pb.Message_Settle{Settle: &pb.Settle{}})
 	p.repo = r.name
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		settled := m.GetSettled()
@@ -86,7 +88,7 @@ func (r *repo) settle() {
 			return true
 		}
 		answered, answers = append(answered, from), append(answers, settled)
-		if protocol.IsQuorum(r.config, answered) {
+		if protocol.IsQuorum(r.term.config, answered) {
 			p.close()
 			if published, orphan := newest(answers); orphan != nil {
 				r.adopt(published, orphan)
@@ -97,17 +99,17 @@ func (r *repo) settle() {
 		}
 		return true
 	}
-	r.open(p)
+	r.term.open(p)
 }
 
 // shuns reports whether to settle without a member, as its recorded entry could not be adopted last time.
 // Any majority will do. If every one has that entry, it may have committed, and the next attempt tries it again.
 func (r *repo) shuns(member protocol.Peer, recorded *pb.Entry) bool {
-	if recorded == nil || !bytes.Equal(recorded.Id, r.unadopted) {
+	if recorded == nil || !bytes.Equal(recorded.Id, r.coordinator.unadopted) {
 		return false
 	}
-	r.unadopted = nil
-	return protocol.HasMajority(r.config, func(m *pb.Member) bool { return !member.Is(m) && r.Env.UpFor(m.Node) > 0 })
+	r.coordinator.unadopted = nil
+	return protocol.HasMajority(r.term.config, func(m *pb.Member) bool { return !member.Is(m) && r.env.UpFor(m.Node) > 0 })
 }
 
 // newest returns the highest published state and, of the entries recorded
@@ -139,7 +141,7 @@ func newest(answers []*pb.Settled) (published *pb.State, orphan *pb.Parcel) {
 
 // proceed starts the ballots whose turn has come, and the next entry.
 func (r *repo) proceed() {
-	if r.ended || r.state == nil {
+	if r.term.ended || r.state == nil {
 		return
 	}
 	for p := r.turns.next(); p != nil; p = r.turns.next() {
@@ -154,14 +156,14 @@ func (r *repo) proceed() {
 			r.waiters = append(r.waiters, w)
 		}
 	}
-	if r.proposal == nil && len(r.accepted)+len(r.waiters) > 0 && r.sound() {
+	if r.proposal == nil && len(r.accepted)+len(r.waiters) > 0 && r.term.sound() {
 		r.propose()
 	}
 }
 
 func (r *repo) wait(w waiter) {
 	if len(r.waiters) >= maxWaiters && w.asker.Message != nil {
-		r.refuse(w.asker, pb.Why_BUSY, "")
+		r.coordinator.refuse(w.asker, pb.Why_BUSY, "")
 		return
 	}
 	r.waiters = append(r.waiters, w)
@@ -182,11 +184,11 @@ func (r *repo) abandon(why pb.Why) {
 	}
 	for _, w := range r.waiters {
 		if w.asker.Message != nil {
-			r.answer(w.asker, r.successor, protocol.Refuse(why, ""))
+			r.coordinator.answer(w.asker, r.term.successor, protocol.Refuse(why, ""))
 		}
 	}
 	r.waiters = nil
-	r.recent.Remove(r.place)
+	r.coordinator.recent.Remove(r.place)
 }
 
 func (c *Coordinator) sweepLater() {
@@ -207,7 +209,7 @@ func (c *Coordinator) sweepLater() {
 				continue
 			}
 			c.recent.Remove(r.place)
-			delete(r.repos, r.name)
+			delete(r.term.repos, r.name)
 		}
 		c.sweepLater()
 	})

@@ -16,9 +16,9 @@ func (p *repo) markDiverged(reason string) {
 		return
 	}
 	diverged.Inc()
-	p.Log.Warn("replica is wrong", "repo", p.name, "position", p.published(), "reason", reason)
+	p.replica.Log.Warn("replica is wrong", "repo", p.name, "position", p.published(), "reason", reason)
 	p.row = &pb.Row{State: p.row.State, Recorded: p.row.Recorded, Diverged: true}
-	p.unflagged = true
+	p.repair.unflagged = true
 	for _, n := range p.runs {
 		p.dropRun(n)
 	}
@@ -27,9 +27,9 @@ func (p *repo) markDiverged(reason string) {
 }
 
 func (p *repo) flag() {
-	p.exclusively(func() error { return p.Store.MarkDiverged(p.name) }, func(err error) {
-		if p.unflagged = err != nil; err != nil {
-			p.failed("flag", p.name, err)
+	p.exclusively(func() error { return p.replica.Store.MarkDiverged(p.name) }, func(err error) {
+		if p.repair.unflagged = err != nil; err != nil {
+			p.replica.failed("flag", p.name, err)
 			p.pause(failurePause)
 		}
 	})
@@ -45,8 +45,8 @@ func (p *repo) dissent(d *pb.Dissent) {
 		p.markDiverged("outvoted")
 		return
 	}
-	if now := p.Env.Now(); now.Sub(p.checkedAt) >= recheckGap {
-		p.checkedAt = now
+	if now := p.env.Now(); now.Sub(p.repair.checkedAt) >= recheckGap {
+		p.repair.checkedAt = now
 		look(p, func(v View) (protocol.Digest, error) {
 			var digest protocol.Digest
 			err := v.Refs("", func(ref *pb.Ref) bool {

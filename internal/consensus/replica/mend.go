@@ -28,8 +28,8 @@ const (
 	retryPause = 50 * time.Millisecond
 )
 
-// mending is the state of a repository's repair.
-type mending struct {
+// repairState is the state of a repository's repair.
+type repairState struct {
 	// unflagged is set while row.Diverged has yet to be written.
 	unflagged bool
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
@@ -45,8 +45,8 @@ type mending struct {
 }
 
 func (p *repo) want() {
-	if p.wantedAt = p.Env.Now(); p.wantedSince.IsZero() {
-		p.wantedSince = p.wantedAt
+	if p.repair.wantedAt = p.env.Now(); p.repair.wantedSince.IsZero() {
+		p.repair.wantedSince = p.repair.wantedAt
 	}
 }
 
@@ -66,27 +66,27 @@ func (p *repo) stale() bool {
 // review keeps the repository in the repair queue for as long as it is stale,
 // and holds its place in the budget until what was fetched has been applied.
 func (p *repo) review() {
-	if next := p.nextPage; next != nil && p.published() >= next.due {
-		if p.nextPage = nil; !p.pulling && !p.row.Diverged && p.published() < next.after {
+	if next := p.repair.nextPage; next != nil && p.published() >= next.due {
+		if p.repair.nextPage = nil; !p.repair.pulling && !p.row.Diverged && p.published() < next.after {
 			p.pull(next.source, next.after, 1)
 		}
 	}
 	stale := p.stale()
 	switch {
-	case !stale && !p.repairs.Has(p.name), p.pulling, p.busy && p.repairs.Running(p.name):
+	case !stale && !p.replica.repairs.Has(p.name), p.repair.pulling, p.busy && p.replica.repairs.Running(p.name):
 	case !stale || !p.group.member() || p.paused() || p.busy:
-		p.repairs.Remove(p.name)
+		p.replica.repairs.Remove(p.name)
 	default:
-		p.repairs.Add(p.name, p.urgency())
+		p.replica.repairs.Add(p.name, p.urgency())
 	}
 }
 
 func (p *repo) urgency() repair.Urgency {
-	nodes := protocol.NodesOf(p.Map.Config(p.group.id))
-	scarce := slices.ContainsFunc(nodes, func(node string) bool { return p.Env.UpFor(node) == 0 })
+	nodes := protocol.NodesOf(p.replica.Map.Config(p.group.id))
+	scarce := slices.ContainsFunc(nodes, func(node string) bool { return p.env.UpFor(node) == 0 })
 	// With every node up, another replica may still be stale, or its disk new, full or stalled.
-	stuck := !p.wantedSince.IsZero() && p.wantedAt.Sub(p.wantedSince) >= stuckAfter
-	switch wanted := p.Env.Now().Sub(p.wantedAt) < wantedFor; {
+	stuck := !p.repair.wantedSince.IsZero() && p.repair.wantedAt.Sub(p.repair.wantedSince) >= stuckAfter
+	switch wanted := p.env.Now().Sub(p.repair.wantedAt) < wantedFor; {
 	case wanted && (scarce || stuck):
 		return repair.Awaited
 	case scarce:
@@ -100,8 +100,8 @@ func (p *repo) urgency() repair.Urgency {
 
 // others returns the group's other nodes that are up, the likeliest source first.
 func (p *repo) others() []string {
-	nodes := slices.DeleteFunc(protocol.NodesOf(p.Map.Config(p.group.id)), func(node string) bool {
-		return node == p.Self || p.Env.UpFor(node) == 0
+	nodes := slices.DeleteFunc(protocol.NodesOf(p.replica.Map.Config(p.group.id)), func(node string) bool {
+		return node == p.replica.Self || p.env.UpFor(node) == 0
 	})
 	if i := slices.Index(nodes, p.source); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
@@ -115,11 +115,11 @@ func (p *repo) mend() {
 	sources := p.others()
 	switch {
 	case p.busy || !p.stale() || !p.group.member():
-		p.repairs.Remove(p.name)
+		p.replica.repairs.Remove(p.name)
 	case len(sources) == 0:
 		p.fruitless("", 1)
-		p.repairs.Remove(p.name)
-	case (p.row.Diverged || p.needSnapshot) && p.identified(p.nextSource(sources)):
+		p.replica.repairs.Remove(p.name)
+	case (p.row.Diverged || p.repair.needSnapshot) && p.identified(p.nextSource(sources)):
 		p.snapshot(p.nextSource(sources), len(sources))
 	default:
 		p.pull(p.nextSource(sources), p.published(), len(sources))
@@ -128,38 +128,38 @@ func (p *repo) mend() {
 
 // identified reports whether a snapshot from node would be of this lineage. If that is not known, the answer to a pull tells.
 func (p *repo) identified(node string) bool {
-	return protocol.Believes(p.Map.Config(p.group.id), protocol.Peer{Node: node, Disk: p.disks[node]}, nil)
+	return protocol.Believes(p.replica.Map.Config(p.group.id), protocol.Peer{Node: node, Disk: p.replica.disks[node]}, nil)
 }
 
 // nextSource moves on from one that did not help, however the list has changed since.
 func (p *repo) nextSource(sources []string) string {
-	if p.attempts == 0 {
+	if p.repair.attempts == 0 {
 		return sources[0]
 	}
-	return sources[(slices.Index(sources, p.unhelpful)+1)%len(sources)]
+	return sources[(slices.Index(sources, p.repair.unhelpful)+1)%len(sources)]
 }
 
 func (p *repo) fruitless(source string, sources int) {
-	p.unhelpful = source
-	if p.Env.Now().Sub(p.knownAt) > seekFor {
+	p.repair.unhelpful = source
+	if p.env.Now().Sub(p.knownAt) > seekFor {
 		p.known = nil
 	}
-	if p.attempts++; p.attempts%sources == 0 {
-		p.pause(min(time.Duration(p.attempts/sources)*retryPause, 2*time.Second))
+	if p.repair.attempts++; p.repair.attempts%sources == 0 {
+		p.pause(min(time.Duration(p.repair.attempts/sources)*retryPause, 2*time.Second))
 	}
 }
 
 func (p *repo) pull(source string, after uint64, sources int) {
-	p.pulling = true
+	p.repair.pulling = true
 	pull := &pb.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited}
 	p.askSources(source, pull, func(source string, answer *pb.Message) {
-		if p.pulling = false; p.place == nil {
+		if p.repair.pulling = false; p.place == nil {
 			return
 		}
 		switch pulled := answer.GetPulled(); {
 		case len(pulled.GetParcels()) > 0:
 			repairs.WithLabelValues("entries").Inc()
-			p.attempts, p.needSnapshot = 0, tooFarBehind(pulled)
+			p.repair.attempts, p.repair.needSnapshot = 0, tooFarBehind(pulled)
 			p.learn(pulled.Published.Position, pulled.Published.Id, source)
 			for _, parcel := range pulled.Parcels {
 				p.heard(&pb.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
@@ -167,11 +167,11 @@ func (p *repo) pull(source string, after uint64, sources int) {
 					o.committed = true
 				}
 			}
-			if last := after + uint64(len(pulled.Parcels)); last < pulled.Published.Position && !p.needSnapshot {
-				p.nextPage = &nextPage{source: source, after: last, due: after}
+			if last := after + uint64(len(pulled.Parcels)); last < pulled.Published.Position && !p.repair.needSnapshot {
+				p.repair.nextPage = &nextPage{source: source, after: last, due: after}
 			}
 		case answer.GetRefusal().GetWhy() == pb.Why_TRIMMED:
-			p.needSnapshot = p.published() == after
+			p.repair.needSnapshot = p.published() == after
 		default:
 			p.fruitless(source, sources)
 		}
@@ -188,7 +188,7 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 		m := &pb.Message{
 			To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: p.group.id, Repo: p.name, Body: &pb.Message_Pull{Pull: pull},
 		}
-		p.calls.Ask(source, m, pullTimeout, func(answer *pb.Message) {
+		p.replica.calls.Ask(source, m, pullTimeout, func(answer *pb.Message) {
 			if source == first {
 				refusal = answer
 			}
@@ -204,7 +204,7 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 	}
 	ask(first)
 	if others := slices.DeleteFunc(p.others(), func(node string) bool { return node == first }); len(others) > 0 {
-		p.Env.After(pullHedge, func() {
+		p.env.After(pullHedge, func() {
 			if awaited > 0 {
 				ask(others[0])
 			}
@@ -233,32 +233,32 @@ func (p *repo) snapshot(source string, sources int) {
 	mine := p.row
 	var state *pb.State
 	p.exclusively(func() error {
-		snapshot, err := p.Peers.Snapshot(source, p.name, mine)
+		snapshot, err := p.replica.Peers.Snapshot(source, p.name, mine)
 		if err != nil {
 			return err
 		}
 		if state = snapshot.State; !protocol.IsSealed(state) || !protocol.MatchesDigest(state, snapshot.Refs) || state.GetPosition() < mine.State.GetPosition() {
 			return errUnsound
 		}
-		return p.Store.Install(p.name, snapshot)
+		return p.replica.Store.Install(p.name, snapshot)
 	}, func(err error) {
-		if p.needSnapshot = false; err != nil {
-			p.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
+		if p.repair.needSnapshot = false; err != nil {
+			p.replica.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
 			p.fruitless(source, sources)
 			return
 		}
 		repairs.WithLabelValues("snapshot").Inc()
 		// Damage found during the copy of a replica that was merely behind has not been mended.
-		row := &pb.Row{State: state, Diverged: p.unflagged}
+		row := &pb.Row{State: state, Diverged: p.repair.unflagged}
 		if state.GetPosition() == mine.State.GetPosition() {
 			row.Recorded = mine.Recorded
 			p.fruitless(source, sources)
 		} else {
-			p.attempts = 0
+			p.repair.attempts = 0
 		}
 		if mine.Diverged {
-			p.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
-			p.attempts, p.pausedUntil = 0, time.Time{}
+			p.replica.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
+			p.repair.attempts, p.pausedUntil = 0, time.Time{}
 			for _, o := range p.offers {
 				o.checked, o.next = nil, nil
 			}

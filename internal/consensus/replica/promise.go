@@ -10,8 +10,9 @@ import (
 
 // group is the replica's promise to one group.
 type group struct {
-	*Replica
-	id uint32
+	replica *Replica
+	env     protocol.Env
+	id      uint32
 	// Work from an epoch below promised is refused. Work from promised waits
 	// until durable has caught up, which it does only after every record from
 	// earlier epochs has ended. So a new coordinator sees all such records.
@@ -30,7 +31,7 @@ type group struct {
 func (r *Replica) group(id uint32) *group {
 	g := r.groups[id]
 	if g == nil {
-		g = &group{Replica: r, id: id}
+		g = &group{replica: r, env: r.Env, id: id}
 		r.groups[id] = g
 	}
 	return g
@@ -40,15 +41,15 @@ func (r *Replica) group(id uint32) *group {
 // handled again once its epoch is durably promised.
 func (g *group) obeys(req request) bool {
 	switch {
-	case protocol.CompareEpochs(req.Epoch, g.promised) < 0, req.Epoch.Version < g.Map.Config(g.id).GetVersion() && !g.member():
-		g.refuse(req, pb.Why_OUTDATED)
+	case protocol.CompareEpochs(req.Epoch, g.promised) < 0, req.Epoch.Version < g.replica.Map.Config(g.id).GetVersion() && !g.member():
+		g.replica.refuse(req, pb.Why_OUTDATED)
 	case g.leaving:
-		g.abstain(req)
+		g.replica.abstain(req)
 	case protocol.CompareEpochs(req.Epoch, g.durable) == 0:
 		return true
 	default:
 		g.promised = req.Epoch
-		g.waiting = g.postpone(g.waiting, req)
+		g.waiting = g.replica.postpone(g.waiting, req)
 		g.proceed()
 	}
 	return false
@@ -61,16 +62,16 @@ func (g *group) proceed() {
 	case g.promised != g.durable:
 		g.promising = true
 		epoch := g.promised
-		g.write(func() error { return g.Store.Promise(g.id, epoch) }, func(err error) {
+		g.replica.write(func() error { return g.replica.Store.Promise(g.id, epoch) }, func(err error) {
 			if err != nil {
-				g.failed("promise", "", err)
-				g.resume(&g.waiting, g.abstain)
+				g.replica.failed("promise", "", err)
+				g.replica.resume(&g.waiting, g.replica.abstain)
 				g.left(err)
-				g.Env.After(failurePause, g.promiseAgain)
+				g.env.After(failurePause, g.promiseAgain)
 				return
 			}
 			g.promising, g.durable = false, epoch
-			g.resume(&g.waiting, g.redeliver)
+			g.replica.resume(&g.waiting, g.replica.redeliver)
 			g.proceed()
 		})
 	case g.leaving && !g.dropping && g.writes == 0:
@@ -90,22 +91,22 @@ func (g *group) preVote(req request) {
 	present := g.promised.GetNode()
 	switch {
 	case req.Epoch.Version < g.promised.GetVersion():
-		g.refuse(req, pb.Why_OUTDATED)
-	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node && g.Env.UpFor(present) > 0:
-		g.refuse(req, pb.Why_LOYAL)
+		g.replica.refuse(req, pb.Why_OUTDATED)
+	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node && g.env.UpFor(present) > 0:
+		g.replica.refuse(req, pb.Why_LOYAL)
 	default:
-		g.answer(req, protocol.Yes)
+		g.replica.answer(req, protocol.Yes)
 	}
 }
 
 func (g *group) list(req request) {
-	work(g.Replica, func() ([]*pb.Summary, error) { return g.Store.List(g.id) }, func(repos []*pb.Summary, err error) {
+	work(g.replica, func() ([]*pb.Summary, error) { return g.replica.Store.List(g.id) }, func(repos []*pb.Summary, err error) {
 		if err != nil {
-			g.failed("list", "", err)
-			g.abstain(req)
+			g.replica.failed("list", "", err)
+			g.replica.abstain(req)
 			return
 		}
-		g.answer(req, &pb.Message_Listed{Listed: &pb.Listed{Repos: repos}})
+		g.replica.answer(req, &pb.Message_Listed{Listed: &pb.Listed{Repos: repos}})
 	})
 }
 
@@ -113,7 +114,7 @@ func (g *group) list(req request) {
 // that is stale answers too, and one that has lost a pack still names the entry.
 func (p *repo) settle(req request) {
 	settled := &pb.Settled{Row: p.row}
-	answer := func() { p.answer(req, &pb.Message_Settled{Settled: settled}) }
+	answer := func() { p.replica.answer(req, &pb.Message_Settled{Settled: settled}) }
 	if p.row.Recorded == nil {
 		answer()
 		return
@@ -128,11 +129,11 @@ func (p *repo) settle(req request) {
 func (p *repo) secure(req request, s *pb.Secure) {
 	p.learn(s.Position, s.Id, req.from.Node)
 	p.awaitFor(req, s.Position, func() {
-		p.write(p.Store.Sync, func(err error) {
+		p.replica.write(p.replica.Store.Sync, func(err error) {
 			if err != nil {
-				p.abstain(req)
+				p.replica.abstain(req)
 			} else {
-				p.answer(req, protocol.Yes)
+				p.replica.answer(req, protocol.Yes)
 			}
 		})
 	})
@@ -141,8 +142,8 @@ func (p *repo) secure(req request, s *pb.Secure) {
 // member reports whether the replica should hold the group. A promise newer
 // than the map comes from a coordinator that knows better.
 func (g *group) member() bool {
-	config := g.Map.Config(g.id)
-	return !g.leaving && (g.promised.GetVersion() > config.GetVersion() || slices.Contains(protocol.NodesOf(config), g.Self))
+	config := g.replica.Map.Config(g.id)
+	return !g.leaving && (g.promised.GetVersion() > config.GetVersion() || slices.Contains(protocol.NodesOf(config), g.replica.Self))
 }
 
 // Leave deletes a group's data if the node is no longer a member. It first
@@ -163,9 +164,9 @@ func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
 
 func (g *group) drop() {
 	g.dropping = true
-	g.write(func() error { return g.Store.Drop(g.id) }, func(err error) {
+	g.replica.write(func() error { return g.replica.Store.Drop(g.id) }, func(err error) {
 		if err != nil {
-			g.failed("drop", "", err)
+			g.replica.failed("drop", "", err)
 		}
 		for _, name := range slices.Sorted(maps.Keys(g.loaded)) {
 			g.loaded[name].evict()
@@ -177,7 +178,7 @@ func (g *group) drop() {
 // left ends an attempt to leave, if there is one, and has another follow if it failed.
 func (g *group) left(err error) {
 	if g.leaving && err != nil {
-		g.Env.After(failurePause, func() { g.Leave(g.id, true) })
+		g.env.After(failurePause, func() { g.replica.Leave(g.id, true) })
 	}
 	g.leaving, g.dropping = false, false
 }

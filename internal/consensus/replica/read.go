@@ -24,10 +24,10 @@ const (
 func (p *repo) probe(req request, probe *pb.Probe) {
 	answer := func(reading *pb.Reading) {
 		if probe.MapVersion < p.group.promised.GetVersion() {
-			p.refuse(req, pb.Why_OUTDATED)
+			p.replica.refuse(req, pb.Why_OUTDATED)
 			return
 		}
-		p.answer(req, &pb.Message_Standing{Standing: &pb.Standing{
+		p.replica.answer(req, &pb.Message_Standing{Standing: &pb.Standing{
 			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(), Reading: reading,
 		}})
 	}
@@ -39,7 +39,7 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 	default:
 		p.serve(probe.Piggyback, func(reading *pb.Reading, _ pb.Why) {
 			if p.place == nil { // The node has left the group meanwhile, and row says nothing.
-				p.abstain(req)
+				p.replica.abstain(req)
 			} else {
 				answer(reading)
 			}
@@ -50,9 +50,9 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 func (p *repo) read(req request, read *pb.Read) {
 	answer := func(reading *pb.Reading, why pb.Why) {
 		if reading == nil {
-			p.refuse(req, why)
+			p.replica.refuse(req, why)
 		} else {
-			p.answer(req, &pb.Message_Reading{Reading: reading})
+			p.replica.answer(req, &pb.Message_Reading{Reading: reading})
 		}
 	}
 	if read.GetInspect() != nil {
@@ -69,13 +69,13 @@ func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
 	case read.What == nil || unchanged:
 		done(&pb.Reading{State: p.row.State, Delta: unchanged}, pb.Why_WHY_NONE)
 		return
-	case p.reads >= maxReads:
+	case p.replica.reads >= maxReads:
 		done(nil, pb.Why_BUSY)
 		return
 	}
-	p.reads++
+	p.replica.reads++
 	look(p, func(v View) (*pb.Reading, error) { return serveFrom(v, read) }, func(reading *pb.Reading, err error) {
-		switch p.reads--; {
+		switch p.replica.reads--; {
 		case errors.Is(err, ErrTrimmed):
 			done(nil, pb.Why_TRIMMED)
 		case err != nil || p.row.Diverged:

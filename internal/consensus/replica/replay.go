@@ -42,9 +42,9 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 			o.checked = checked
 		case !hadPacks && len(o.Packs) > 0: // They came meanwhile.
 		case errors.Is(err, ErrNoPack) && !o.committed && o.asker.Message != nil:
-			p.refuse(o.takeAsker(), pb.Why_NEED_PACKS)
+			p.replica.refuse(o.takeAsker(), pb.Why_NEED_PACKS)
 		case errors.Is(err, ErrNoPack) || errors.Is(err, errLacking):
-			p.needSnapshot = p.needSnapshot || o.committed && hadPacks
+			p.repair.needSnapshot = p.repair.needSnapshot || o.committed && hadPacks
 			p.acknowledge(o.takeAsker(), false)
 			p.discard(o)
 		default:
@@ -54,7 +54,7 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 	all := lanes(o.Entry)
 	left, failure := len(all), error(nil)
 	for _, lane := range all {
-		p.write(p.replayLane(o.Entry, lane, packs, checked), func(err error) {
+		p.replica.write(p.replayLane(o.Entry, lane, packs, checked), func(err error) {
 			if left, failure = left-1, cmp.Or(failure, err); left == 0 {
 				end(failure)
 			}

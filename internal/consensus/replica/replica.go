@@ -10,7 +10,7 @@
 //	read.go     positions and reads                     (rule 12)
 //	mend.go     catching up, and snapshots              (rules 13, 14)
 //	source.go   serving a peer that catches up          (rule 13)
-//	wrong.go    being outvoted or found damaged         (rules 7, 13)
+//	diverged.go  being outvoted or found damaged         (rules 7, 13)
 //
 // The rules are those of docs/protocol.md.
 package replica
@@ -81,7 +81,7 @@ func New(o Options) *Replica {
 	}
 	r.repairs = repair.NewQueue(o.Env, o.Gauge, func(name string) { r.repos[name].mend() })
 	for id, epoch := range o.Promises {
-		r.groups[id] = &group{Replica: r, id: id, promised: epoch, durable: epoch}
+		r.groups[id] = &group{replica: r, env: r.Env, id: id, promised: epoch, durable: epoch}
 	}
 	for _, name := range o.Unfinished {
 		r.repo(name).watch()
@@ -126,7 +126,7 @@ func (r *Replica) Receive(from protocol.Peer, m *pb.Message) {
 
 func (p *repo) receive(req request) {
 	if p.row == nil {
-		p.inbox = p.postpone(p.inbox, req)
+		p.inbox = p.replica.postpone(p.inbox, req)
 		return
 	}
 	switch body := req.Body.(type) {
@@ -137,11 +137,11 @@ func (p *repo) receive(req request) {
 	case *pb.Message_Pull:
 		p.servePull(req, body.Pull)
 	case *pb.Message_Publish:
-		if p.believes(req) {
+		if p.replica.believes(req) {
 			p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
 		}
 	case *pb.Message_Dissent:
-		if p.believes(req) {
+		if p.replica.believes(req) {
 			p.dissent(body.Dissent)
 		}
 	default:

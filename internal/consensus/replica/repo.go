@@ -29,9 +29,10 @@ const (
 
 // repo is one repository while it is in use.
 type repo struct {
-	*Replica
-	name  string
-	group *group
+	replica *Replica
+	env     protocol.Env
+	name    string
+	group   *group
 	// row is what the store holds, leaving out a write in progress. It is nil
 	// until it has been read, and requests wait in inbox. It is replaced, never changed.
 	row   *pb.Row
@@ -55,7 +56,7 @@ type repo struct {
 	pausedUntil time.Time
 	// changedAt is when row last changed, or the replica last asked about its recorded entry.
 	changedAt time.Time
-	mending
+	repair    repairState
 
 	usedAt time.Time
 	place  *list.Element // Nil once the repository is forgotten.
@@ -73,7 +74,7 @@ type waiter struct {
 func (r *Replica) repo(name string) *repo {
 	p := r.repos[name]
 	if p == nil {
-		p = &repo{Replica: r, name: name, group: r.group(r.Map.Group(name))}
+		p = &repo{replica: r, env: r.Env, name: name, group: r.group(r.Map.Group(name))}
 		p.place = r.recent.PushFront(p)
 		r.repos[name] = p
 		if p.group.loaded == nil {
@@ -91,27 +92,27 @@ func (r *Replica) repo(name string) *repo {
 
 // followLineage has the survivor of a reopened group forget the commits that were lost with the others.
 func (p *repo) followLineage() {
-	if lineage := p.Map.Config(p.group.id).GetLineage(); lineage != p.lineage {
+	if lineage := p.replica.Map.Config(p.group.id).GetLineage(); lineage != p.lineage {
 		p.lineage, p.known = lineage, nil
 		p.discardAll()
 	}
 }
 
 func (p *repo) load() {
-	work(p.Replica, func() (*pb.Row, error) { return p.Store.Row(p.name) }, func(row *pb.Row, err error) {
+	work(p.replica, func() (*pb.Row, error) { return p.replica.Store.Row(p.name) }, func(row *pb.Row, err error) {
 		if err == nil && !protocol.IsSealed(row.State) {
 			// The replica cannot say truthfully what it once acknowledged.
 			err = errors.New("the stored state of " + p.name + " does not match its id")
-			p.Damaged(err)
+			p.replica.Damaged(err)
 		}
 		switch {
 		case err != nil:
-			p.failed("load", "", err)
+			p.replica.failed("load", "", err)
 			p.evict()
 		case p.place != nil:
 			p.setRow(row)
 			p.heard(p.known)
-			p.resume(&p.inbox, p.receive)
+			p.replica.resume(&p.inbox, p.receive)
 			p.advance()
 		}
 	})
@@ -121,7 +122,7 @@ func (p *repo) published() uint64 { return p.row.GetState().GetPosition() }
 
 // setRow takes note of a finished write, and wakes those who waited for it.
 func (p *repo) setRow(row *pb.Row) {
-	p.row, p.changedAt = row, p.Env.Now()
+	p.row, p.changedAt = row, p.env.Now()
 	if row.Recorded != nil {
 		p.watch()
 	}
@@ -141,7 +142,7 @@ func (p *repo) release(reached bool, match func(waiter) bool) {
 		return true
 	})
 	for _, w := range ended {
-		p.heldBytes -= requestOverheadBytes
+		p.replica.heldBytes -= requestOverheadBytes
 		w.done(reached)
 	}
 }
@@ -150,12 +151,12 @@ func (p *repo) await(w waiter) {
 	switch {
 	case p.row != nil && !p.row.Diverged && p.published() >= w.position:
 		w.done(true)
-	case p.row.GetDiverged() || p.heldBytes >= maxHeldBytes:
+	case p.row.GetDiverged() || p.replica.heldBytes >= maxHeldBytes:
 		w.done(false)
 	default:
-		w.since = p.Env.Now()
+		w.since = p.env.Now()
 		p.waiters = append(p.waiters, w)
-		p.heldBytes += requestOverheadBytes
+		p.replica.heldBytes += requestOverheadBytes
 		p.watch()
 	}
 }
@@ -166,7 +167,7 @@ func (p *repo) awaitFor(req request, position uint64, serve func()) {
 		if reached {
 			serve()
 		} else {
-			p.abstain(req)
+			p.replica.abstain(req)
 		}
 	}})
 }
@@ -179,8 +180,8 @@ func (r *Replica) Await(name string, position uint64, done func(reached bool)) {
 
 // look runs fn on a view of the repository, away from the events.
 func look[T any](p *repo, fn func(View) (T, error), done func(T, error)) {
-	work(p.Replica, func() (value T, err error) {
-		view, err := p.Store.View(p.name)
+	work(p.replica, func() (value T, err error) {
+		view, err := p.replica.Store.View(p.name)
 		if err != nil {
 			return value, err
 		}
@@ -200,8 +201,8 @@ func (r *Replica) failed(step, repo string, err error) {
 }
 
 func (p *repo) watch() {
-	p.watched[p.name] = p
-	p.sweepLater()
+	p.replica.watched[p.name] = p
+	p.replica.sweepLater()
 }
 
 func (r *Replica) sweepLater() {
@@ -234,7 +235,7 @@ func (p *repo) sweep(now time.Time) bool {
 	lingers := p.row.Recorded != nil && p.group.member()
 	if lingers && !p.busy && now.Sub(p.changedAt) > lingerFor {
 		p.changedAt = now
-		p.Advance(p.name, p.published()+1)
+		p.replica.Advance(p.name, p.published()+1)
 	}
 	p.advance()
 	return lingers || len(p.waiters)+len(p.runs)+len(p.offers) > 0 || now.Before(p.pausedUntil)
@@ -267,15 +268,15 @@ func (p *repo) evict() {
 	if p.place == nil {
 		return
 	}
-	p.recent.Remove(p.place)
+	p.replica.recent.Remove(p.place)
 	p.place = nil
 	if delete(p.group.loaded, p.name); len(p.group.loaded) == 0 {
 		p.group.loaded = nil // An idle group costs no memory.
 	}
-	delete(p.repos, p.name)
-	delete(p.watched, p.name)
-	p.repairs.Remove(p.name)
-	p.resume(&p.inbox, p.abstain)
+	delete(p.replica.repos, p.name)
+	delete(p.replica.watched, p.name)
+	p.replica.repairs.Remove(p.name)
+	p.replica.resume(&p.inbox, p.replica.abstain)
 	p.release(false, func(waiter) bool { return true })
 	p.discardAll()
 }

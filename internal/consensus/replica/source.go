@@ -12,23 +12,23 @@ const maxPulledEntries = 512
 // servePull sends a peer the entries that it lacks. They prove themselves, and
 // the peer runs each one, so even a diverged replica cannot pass on its fault.
 func (p *repo) servePull(req request, pull *pb.Pull) {
-	if p.believes(req) {
+	if p.replica.believes(req) {
 		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
 	}
 	send := func() {
-		if !pull.Urgent && p.pulls >= p.Gauge.Budget(p.Env.Now()) {
-			p.refuse(req, pb.Why_BUSY)
+		if !pull.Urgent && p.replica.pulls >= p.replica.Gauge.Budget(p.env.Now()) {
+			p.replica.refuse(req, pb.Why_BUSY)
 			return
 		}
-		p.pulls++
+		p.replica.pulls++
 		look(p, func(v View) (*pb.Pulled, error) { return parcelsAfter(v, pull.After) }, func(pulled *pb.Pulled, err error) {
-			switch p.pulls--; {
+			switch p.replica.pulls--; {
 			case errors.Is(err, ErrTrimmed) || errors.Is(err, ErrNoPack):
-				p.refuse(req, pb.Why_TRIMMED)
+				p.replica.refuse(req, pb.Why_TRIMMED)
 			case err != nil:
-				p.abstain(req)
+				p.replica.abstain(req)
 			default:
-				p.answer(req, &pb.Message_Pulled{Pulled: pulled})
+				p.replica.answer(req, &pb.Message_Pulled{Pulled: pulled})
 			}
 		})
 	}
@@ -36,7 +36,7 @@ func (p *repo) servePull(req request, pull *pb.Pull) {
 	case p.published() > pull.After:
 		send()
 	case p.stale() || p.known.GetPosition() <= pull.After:
-		p.abstain(req)
+		p.replica.abstain(req)
 	default:
 		p.awaitFor(req, pull.After+1, send)
 	}

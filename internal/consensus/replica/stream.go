@@ -43,9 +43,9 @@ func (p *repo) offer(req request, parcel *pb.Parcel) {
 	if e.Position <= p.published() {
 		p.acknowledge(req, bytes.Equal(e.Id, p.row.State.Id))
 	} else if o := p.accept(parcel); o == nil {
-		p.abstain(req)
+		p.replica.abstain(req)
 	} else {
-		o.asker, o.at = req, p.wantedAt
+		o.asker, o.at = req, p.repair.wantedAt
 	}
 }
 
@@ -54,9 +54,9 @@ func (p *repo) acknowledge(req request, held bool) {
 		return
 	}
 	if held {
-		p.answer(req, protocol.Yes)
+		p.replica.answer(req, protocol.Yes)
 	} else {
-		p.abstain(req)
+		p.replica.abstain(req)
 	}
 }
 
@@ -67,20 +67,20 @@ func (p *repo) accept(parcel *pb.Parcel) *offer {
 	if o != nil && bytes.Equal(o.Entry.Id, e.Id) {
 		if len(parcel.Packs) > 0 && len(o.Packs) == 0 {
 			size := parcel.SizeVT()
-			o.Parcel, o.bytes, p.heldBytes = parcel, o.bytes+size, p.heldBytes+size
+			o.Parcel, o.bytes, p.replica.heldBytes = parcel, o.bytes+size, p.replica.heldBytes+size
 		}
 		return o
 	}
-	if e.Position <= p.published() || o != nil && o.committed || p.heldBytes >= maxHeldBytes && e.Position > p.published()+1 {
+	if e.Position <= p.published() || o != nil && o.committed || p.replica.heldBytes >= maxHeldBytes && e.Position > p.published()+1 {
 		return nil
 	}
 	p.discard(o)
-	o = &offer{Parcel: parcel, bytes: parcel.SizeVT() + requestOverheadBytes, at: p.Env.Now()}
+	o = &offer{Parcel: parcel, bytes: parcel.SizeVT() + requestOverheadBytes, at: p.env.Now()}
 	if p.offers == nil {
 		p.offers = map[uint64]*offer{}
 	}
 	p.offers[e.Position] = o
-	p.heldBytes += o.bytes
+	p.replica.heldBytes += o.bytes
 	p.watch()
 	o.committed = e.Position == p.known.GetPosition() && bytes.Equal(e.Id, p.known.Id)
 	return o
@@ -89,7 +89,7 @@ func (p *repo) accept(parcel *pb.Parcel) *offer {
 func (p *repo) discard(o *offer) {
 	if o != nil && p.offers[o.Entry.Position] == o {
 		delete(p.offers, o.Entry.Position)
-		p.heldBytes -= o.bytes
+		p.replica.heldBytes -= o.bytes
 	}
 }
 
@@ -114,7 +114,7 @@ func (p *repo) expireOffers(now time.Time) {
 func (p *repo) learn(position uint64, id []byte, source string) {
 	commit := &pb.Publish{Position: position, Id: id}
 	if position > p.known.GetPosition() {
-		p.wantedSince = time.Time{}
+		p.repair.wantedSince = time.Time{}
 	}
 	if position > p.known.GetPosition() || position == p.known.GetPosition() && id != nil {
 		p.known, p.knownAt = commit, p.usedAt
@@ -163,12 +163,12 @@ func (p *repo) advance() {
 func (p *repo) step() {
 	o := p.offers[p.published()+1]
 	switch {
-	case p.unflagged:
+	case p.repair.unflagged:
 		p.flag()
 	case o == nil || p.row.Diverged || !o.committed && o.asker.Message == nil:
 	case !o.committed && protocol.CompareEpochs(o.asker.Epoch, p.group.promised) < 0:
 		// Checked at the last moment: a new coordinator that has been answered must not miss a record.
-		p.refuse(o.takeAsker(), pb.Why_OUTDATED)
+		p.replica.refuse(o.takeAsker(), pb.Why_OUTDATED)
 	case !o.committed && protocol.CompareEpochs(p.row.Recorded.GetEpoch(), o.asker.Epoch) == 0:
 		p.acknowledge(o.takeAsker(), bytes.Equal(p.row.Recorded.Entry.Id, o.Entry.Id))
 	case !p.ran(o):
@@ -185,7 +185,7 @@ func (o *offer) takeAsker() (req request) {
 }
 
 // exclusively runs the repository's one write, replay or copy.
-func (p *repo) exclusively(fn func() error, done func(error)) { p.write(fn, p.occupy(done)) }
+func (p *repo) exclusively(fn func() error, done func(error)) { p.replica.write(fn, p.occupy(done)) }
 
 // occupy makes the repository busy until the function that it returns is called.
 func (p *repo) occupy(done func(error)) func(error) {
@@ -220,7 +220,7 @@ func (p *repo) record(o *offer) {
 		if next, err = follow(state, next, recorded.Entry); err != nil {
 			return err
 		}
-		return p.Store.Record(p.name, recorded, checked)
+		return p.replica.Store.Record(p.name, recorded, checked)
 	}, func(err error) {
 		p.group.recording--
 		if err != nil {
@@ -229,9 +229,9 @@ func (p *repo) record(o *offer) {
 		}
 		o.next = next
 		p.setRow(&pb.Row{State: state, Recorded: recorded, Diverged: p.row.Diverged})
-		p.Gauge.Observe(p.changedAt, p.changedAt.Sub(since))
+		p.replica.Gauge.Observe(p.changedAt, p.changedAt.Sub(since))
 		if o.asker.Message != nil && protocol.CompareEpochs(o.asker.Epoch, recorded.Epoch) == 0 {
-			p.answer(o.takeAsker(), protocol.Yes)
+			p.replica.answer(o.takeAsker(), protocol.Yes)
 		}
 	})
 }
@@ -242,7 +242,7 @@ func (p *repo) publish(o *offer) {
 		if next, err = follow(state, next, e); err != nil {
 			return err
 		}
-		return p.Store.Publish(p.name, next, e, checked)
+		return p.replica.Store.Publish(p.name, next, e, checked)
 	}, func(err error) {
 		if err != nil {
 			p.entryFailed("publish", o, err)
@@ -272,15 +272,15 @@ func (p *repo) entryFailed(step string, o *offer, err error) {
 	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, git.ErrDamaged):
 		p.markDiverged(err.Error())
 	case !errors.Is(err, errMarkedDiverged):
-		p.failed(step, p.name, err)
+		p.replica.failed(step, p.name, err)
 		p.pause(failurePause)
 	}
 	p.acknowledge(o.takeAsker(), false)
 }
 
 func (p *repo) pause(d time.Duration) {
-	p.pausedUntil = p.Env.Now().Add(d)
+	p.pausedUntil = p.env.Now().Add(d)
 	p.watch()
 }
 
-func (p *repo) paused() bool { return !p.pausedUntil.IsZero() && p.Env.Now().Before(p.pausedUntil) }
+func (p *repo) paused() bool { return !p.pausedUntil.IsZero() && p.env.Now().Before(p.pausedUntil) }

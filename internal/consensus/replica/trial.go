@@ -22,7 +22,7 @@ type trial struct {
 }
 
 func (p *repo) trial(pushes []*pb.Push) *trial {
-	t := &trial{store: p.Store, peers: p.Peers, repo: p.name, pushes: pushes}
+	t := &trial{store: p.replica.Store, peers: p.replica.Peers, repo: p.name, pushes: pushes}
 	if slices.ContainsFunc(pushes, func(push *pb.Push) bool { return push.Pack.GetStaged() }) {
 		t.others = p.others()
 	}
@@ -83,7 +83,7 @@ func (p *repo) trialFailed(err error) {
 	case errors.Is(err, git.ErrDamaged):
 		p.markDiverged(err.Error())
 	case err != nil && !errors.Is(err, errTouched) && !errors.Is(err, errMarkedDiverged) && !errors.Is(err, ErrNoPack):
-		p.failed("run", p.name, err)
+		p.replica.failed("run", p.name, err)
 	}
 }
 

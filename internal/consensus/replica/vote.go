@@ -34,16 +34,16 @@ type run struct {
 func (p *repo) vote(req request, asked *pb.Run) {
 	p.learn(asked.Position, asked.Id, req.from.Node)
 	p.want()
-	p.Gauge.Pushed(p.wantedAt)
+	p.replica.Gauge.Pushed(p.repair.wantedAt)
 	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil {
 		same.asker = req
 		return
 	}
-	if p.heldBytes >= maxHeldBytes || p.runBytes >= maxWaitingRunBytes && asked.Position > p.published()+1 {
-		p.abstain(req)
+	if p.replica.heldBytes >= maxHeldBytes || p.runBytes >= maxWaitingRunBytes && asked.Position > p.published()+1 {
+		p.replica.abstain(req)
 		return
 	}
-	n := &run{Run: asked, asker: req, bytes: req.bytes(), at: p.wantedAt}
+	n := &run{Run: asked, asker: req, bytes: req.bytes(), at: p.repair.wantedAt}
 	if p.runs == nil {
 		p.runs = map[string]*run{}
 	}
@@ -60,7 +60,7 @@ func (p *repo) vote(req request, asked *pb.Run) {
 			p.start(n)
 		} else {
 			p.dropRun(n)
-			p.abstain(n.asker)
+			p.replica.abstain(n.asker)
 		}
 	}})
 }
@@ -68,23 +68,23 @@ func (p *repo) vote(req request, asked *pb.Run) {
 func (p *repo) start(n *run) {
 	n.started = true
 	t := p.trial(n.Pushes)
-	if n.ObjectSource != "" && n.ObjectSource != p.Self {
+	if n.ObjectSource != "" && n.ObjectSource != p.replica.Self {
 		t.objectSources = []string{n.ObjectSource}
 	}
-	work(p.Replica, func() ([]verdict, error) {
+	work(p.replica, func() ([]verdict, error) {
 		return t.run(func(v View) ([][]byte, error) { return n.Packs, untouchedSince(v, n.Position, n.Pushes) })
 	}, func(verdicts []verdict, err error) {
 		defer p.advance()
 		if err != nil {
 			p.dropRun(n)
 			if p.trialFailed(err); errors.Is(err, ErrNoPack) {
-				p.refuse(n.asker, pb.Why_NEED_PACKS)
+				p.replica.refuse(n.asker, pb.Why_NEED_PACKS)
 			} else {
-				p.abstain(n.asker)
+				p.replica.abstain(n.asker)
 			}
 			return
 		}
-		p.answer(n.asker, &pb.Message_Vote{Vote: voteOf(verdicts)})
+		p.replica.answer(n.asker, &pb.Message_Vote{Vote: voteOf(verdicts)})
 		p.keep(n, verdicts)
 	})
 }
@@ -133,7 +133,7 @@ func (p *repo) keep(n *run, verdicts []verdict) {
 		p.dropRun(n)
 		return
 	}
-	n.verdicts, n.at = verdicts, p.Env.Now()
+	n.verdicts, n.at = verdicts, p.env.Now()
 	n.bytes += size
 	p.holdRun(size)
 }
@@ -150,7 +150,7 @@ func (p *repo) dropRun(n *run) {
 
 func (p *repo) holdRun(bytes int) {
 	p.runBytes += bytes
-	p.heldBytes += bytes
+	p.replica.heldBytes += bytes
 }
 
 func (p *repo) expireRuns(now time.Time) {
