@@ -454,7 +454,7 @@ components:
       required: [url]
       properties:
         url: {type: string, description: Empty turns it off.}
-        secret: {type: string, writeOnly: true, description: Needed whenever the URL changes.}
+        secret: {type: string, description: Needed whenever the URL changes. Only a description with secrets=true shows it.}
     Ref:
       type: object
       additionalProperties: false

@@ -1,0 +1,187 @@
+// Package upgrade_test starts this build on what released versions wrote. testdata/write.sh makes an archive for each.
+package upgrade_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// release is an unpacked archive.
+type release struct {
+	*testing.T
+	dir string
+}
+
+func unpack(t *testing.T, archive, dir string) release {
+	out, err := exec.Command("tar", "--extract", "--xz", "--no-same-owner", "--file", archive, "--directory", dir).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	return release{t, dir}
+}
+
+func read[T any](r release, name string) (value T) {
+	text, err := os.ReadFile(filepath.Join(r.dir, name))
+	require.NoError(r, err)
+	require.NoError(r, json.Unmarshal(text, &value))
+	return value
+}
+
+func eachRelease(t *testing.T, test func(t *testing.T, archive string)) {
+	archives, err := filepath.Glob("testdata/*.tar.xz")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) { test(t, archive) })
+	}
+}
+
+// start runs the archive's cluster on free ports, with new certificates.
+func start(t *testing.T, archive string) (*harness.Cluster, release) {
+	const writtenPort = 23400
+	c := harness.Prepare(t)
+	r := unpack(t, archive, filepath.Dir(c.Dir))
+	files, err := filepath.Glob(filepath.Join(c.Dir, "config", "*", "config.toml"))
+	require.NoError(t, err)
+	for _, file := range append(files, filepath.Join(c.Dir, "plan.json")) {
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		moved := regexp.MustCompile(`\b234\d\d\b`).ReplaceAllStringFunc(string(text), func(old string) string {
+			port, _ := strconv.Atoi(old)
+			return strconv.Itoa(port - writtenPort + c.Port)
+		})
+		require.NoError(t, os.WriteFile(file, []byte(moved), 0o600))
+	}
+	c.Quorate("renew")
+	c.Up()
+	return c, r
+}
+
+// requireCovers requires that got has all of want. An object may have gained fields.
+func requireCovers(t *testing.T, want, got any, where string) {
+	switch want := want.(type) {
+	case map[string]any:
+		require.IsType(t, want, got, where)
+		for key, value := range want {
+			requireCovers(t, value, got.(map[string]any)[key], where+"."+key)
+		}
+	case []any:
+		require.Len(t, got, len(want), where)
+		for i, value := range want {
+			requireCovers(t, value, got.([]any)[i], fmt.Sprintf("%s[%d]", where, i))
+		}
+	default:
+		require.Equal(t, want, got, where)
+	}
+}
+
+// requireWhole clones a repository, and requires sound objects and these references.
+func requireWhole(t *testing.T, c *harness.Cluster, name string, want []types.Ref) {
+	work, mirror := gittest.New(t, git.SHA1), t.TempDir()
+	work.Git("clone", "--mirror", c.Remote(0, name), mirror)
+	work.Git("-C", mirror, "fsck", "--strict", "--full")
+	var lines []string
+	for _, ref := range want {
+		lines = append(lines, ref.ID+" "+ref.Ref)
+	}
+	require.Equal(t, strings.Join(lines, "\n"), work.Git("-C", mirror, "for-each-ref", "--format=%(objectname) %(refname)"), name)
+}
+
+func (r release) requireRepositories(c *harness.Cluster) {
+	answers := read[map[string]json.RawMessage](r, "answers.json")
+	for _, name := range []string{"team/app", "wide", "empty"} {
+		var page types.RefPage
+		require.NoError(r, json.Unmarshal(answers["repos/"+name+"/-/refs"], &page))
+		requireWhole(r.T, c, name, page.Refs)
+	}
+}
+
+func TestAReleasedClusterOpensWhole(t *testing.T) {
+	t.Parallel()
+	eachRelease(t, func(t *testing.T, archive string) {
+		c, r := start(t, archive)
+		admin := c.REST(c.Token, 0)
+		c.Quorate("status", "--wait=1m")
+		for path, want := range read[map[string]any](r, "answers.json") {
+			requireCovers(t, want, harness.Decode[any](admin.Call("GET "+path, "").Is(http.StatusOK)), path)
+		}
+		r.requireRepositories(c)
+		c.Quorate("verify")
+		quarantined, err := filepath.Glob(filepath.Join(c.Dir, "node?", "aside", "*"))
+		require.NoError(t, err)
+		require.Empty(t, quarantined, "a node distrusted its data, or judged an old entry differently")
+
+		tokens := read[map[string]string](r, "tokens.json")
+		c.REST(tokens["writer"], 0).Call("GET tokens/self", "").Is(http.StatusOK, `"subject":"writer"`)
+		c.REST(tokens["writer"], 0).Call("GET repos/wide", "").Is(http.StatusForbidden)
+		c.REST(tokens["rotated"], 0).Call("GET signing-keys", "").Is(http.StatusOK)
+		c.REST(tokens["revoked"], 0).Call("GET tokens/self", "").Is(http.StatusUnauthorized, "revoked")
+
+		work := gittest.New(t, git.SHA1)
+		work.Git("pull", c.Remote(0, "team/app"), "main")
+		work.Commit("after the upgrade", "new", "1")
+		work.Git("push", c.RemoteAs(tokens["writer"], 0, "team/app"), "HEAD:refs/land/main")
+		_, err = work.Try(nil, "push", "--force", c.Remote(0, "team/app"), "HEAD~2:main")
+		require.ErrorContains(t, err, "protected")
+
+		keyed := read[struct {
+			Request string
+			Answer  types.Written
+		}](r, "keyed.json")
+		again := admin.Call("POST repos/team/app/-/refs", keyed.Request, "Idempotency-Key", "once")
+		// A key lasts a day, and the generation is the time at which the archive was written.
+		if age := time.Since(time.UnixMilli(int64(c.Show("team/app").Generation))); age < 23*time.Hour || again.Status == http.StatusOK {
+			require.Equal(t, keyed.Answer, harness.Decode[types.Written](again.Is(http.StatusOK)))
+		} else {
+			again.Is(http.StatusConflict)
+		}
+
+		c.Quorate("repo", "undelete", "gone")
+		requireWhole(t, c, "gone", read[[]types.Ref](r, "gone.json"))
+		c.Try("repo", "undelete", "purged").Fails(t, "no such repository")
+
+		// The old backup is built on, and whatever was migrated opens again.
+		c.Quorate("backup", filepath.Join(r.dir, "backup"))
+		bundles, err := filepath.Glob(filepath.Join(r.dir, "backup", "team", "app.git", "*.bundle"))
+		require.NoError(t, err)
+		require.Len(t, bundles, 3)
+		c.Kill("node1", "node2", "node3", "control1")
+		c.Up()
+		c.Quorate("status", "--wait=1m")
+		c.Quorate("verify")
+	})
+}
+
+func TestAReleasedBackupRestoresWhole(t *testing.T) {
+	t.Parallel()
+	eachRelease(t, func(t *testing.T, archive string) {
+		c, r := harness.Start(t, "--gateways=1"), unpack(t, archive, t.TempDir())
+		c.Quorate("restore", filepath.Join(r.dir, "backup"))
+		require.Equal(t, "empty\nteam/app\nwide", c.Quorate("repo", "list"))
+		r.requireRepositories(c)
+		for path, want := range read[map[string]map[string]any](r, "answers.json") {
+			if strings.Contains(path, "/-/description") {
+				got := harness.Decode[map[string]any](c.REST(c.Token, 0).Call("GET "+path, "").Is(http.StatusOK))
+				requireCovers(t, want["settings"], got["settings"], path)
+			}
+		}
+		c.Quorate("restore", filepath.Join(r.dir, "backup"), "--deleted")
+		requireWhole(t, c, "gone", read[[]types.Ref](r, "gone.json"))
+	})
+}
