@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -104,7 +102,7 @@ func (p *peer) dialAfter(pause time.Duration) {
 	})
 }
 
-// complain logs a failure to dial, once for each cause.
+// complain logs a failure to connect, once for each cause. It needs mu.
 func (p *peer) complain(err error) {
 	cause := err
 	for errors.Unwrap(cause) != nil {
@@ -170,18 +168,31 @@ func (t *Transport) handshake(c *conn, next func(auth.Identity) error) (err erro
 	return next(who)
 }
 
+// versionError says that two processes have no wire version in common.
+type versionError struct {
+	peer         string
+	theirs, mine protocol.Versions
+}
+
+func (e *versionError) Error() string {
+	return fmt.Sprintf("%s speaks wire %v and this process speaks %v: upgrade the older of the two", e.peer, e.theirs, e.mine)
+}
+
 // greet exchanges hellos.
 func (c *conn) greet() error {
 	c.peer.mu.Lock()
-	mine := hello{Version: protocol.WireVersion, Session: c.peer.session}
+	mine := hello{versions: c.peer.t.opts.Versions, session: c.peer.session}
 	c.peer.mu.Unlock()
-	var theirs hello
-	if err := cmp.Or(binary.Write(c.tls, order, mine), binary.Read(c.tls, order, &theirs)); err != nil {
+	if err := mine.write(c.tls); err != nil {
 		return err
 	}
-	if theirs.Version != mine.Version {
-		return fmt.Errorf("%s speaks wire version %d, and this process %d", c.peer.name, theirs.Version, mine.Version)
+	theirs, err := readHello(c.tls)
+	if err != nil {
+		return err
 	}
-	c.session, c.wake = theirs.Session, make(chan struct{}, 1)
+	if !mine.versions.Overlaps(theirs.versions) {
+		return &versionError{peer: c.peer.name, theirs: theirs.versions, mine: mine.versions}
+	}
+	c.session, c.wake = theirs.session, make(chan struct{}, 1)
 	return nil
 }

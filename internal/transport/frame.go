@@ -17,10 +17,24 @@ import (
 // and its messages, each after its length. Numbers are little-endian.
 var order = binary.LittleEndian
 
-// hello opens a connection. Its layout is the same in every wire version.
+// hello opens a connection. Its layout is the same in every wire version, but version 1 ends before the oldest.
 type hello struct {
-	Version uint64
-	Session uint64
+	versions protocol.Versions
+	session  uint64
+}
+
+func (h hello) write(w io.Writer) error {
+	return binary.Write(w, order, [...]uint64{h.versions.Newest, h.session, h.versions.Oldest})
+}
+
+func readHello(r io.Reader) (hello, error) {
+	var start [2]uint64
+	err := binary.Read(r, order, &start)
+	h := hello{versions: protocol.Versions{Oldest: start[0], Newest: start[0]}, session: start[1]}
+	if err == nil && h.versions.Newest > 1 {
+		err = binary.Read(r, order, &h.versions.Oldest)
+	}
+	return h, err
 }
 
 const (

@@ -48,7 +48,13 @@ func (t *Transport) accept(raw net.Conn, config *tls.Config, bulk *handover) {
 		}
 		return c.greet()
 	})
+	_, incompatible := errors.AsType[*versionError](err)
 	switch {
+	case incompatible:
+		refused.Inc()
+		c.peer.mu.Lock()
+		defer c.peer.mu.Unlock()
+		c.peer.complain(err)
 	case err != nil:
 		// The other side knows whom it meant to reach, and logs that.
 		t.opts.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)

@@ -36,7 +36,9 @@ type Options struct {
 	Changed func(node string, up bool)
 	// Heard, if set, is given a node's watermark before the messages that came with it.
 	Heard func(node string, watermark *pb.Watermark)
-	Log   *slog.Logger
+	// Versions is protocol.WireVersions unless set.
+	Versions protocol.Versions
+	Log      *slog.Logger
 }
 
 // Transport is one process's connections to the others.
@@ -65,6 +67,7 @@ type Transport struct {
 // New returns a transport that is not serving and has no connections yet.
 func New(opts Options) *Transport {
 	opts.Log = cmp.Or(opts.Log, slog.Default())
+	opts.Versions = cmp.Or(opts.Versions, protocol.WireVersions())
 	t := &Transport{opts: opts, started: time.Now(), rouse: make(chan struct{}, 1), news: make(chan struct{}, 1)}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.self = t.peer(opts.Name)

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -152,29 +153,63 @@ func (n *network) dialRaw(node, application string) *tls.Conn {
 
 func TestBadInputEndsTheConnection(t *testing.T) {
 	batch := func(message ...byte) []byte { return append((&header{messages: 1}).append(nil), message...) }
-	for name, input := range map[string]struct {
-		version uint64
-		batch   []byte
-	}{
-		"another wire version": {protocol.WireVersion + 1, nil},
-		"a huge length":        {protocol.WireVersion, batch(0xff, 0xff, 0xff, 0x7f)},
-		"a malformed message":  {protocol.WireVersion, batch(1, 0, 0, 0, 0xff)},
+	for name, input := range map[string][]byte{
+		"a huge length":       batch(0xff, 0xff, 0xff, 0x7f),
+		"a malformed message": batch(1, 0, 0, 0, 0xff),
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			node := n.start("node", auth.Node)
 			c := n.dialRaw("node", alpn)
-			require.NoError(t, binary.Write(c, order, hello{Version: input.version}))
-			_, err := c.Write(input.batch)
+			require.NoError(t, hello{versions: protocol.WireVersions()}.write(c))
+			_, err := c.Write(input)
 			require.NoError(t, err)
-			answer, err := io.ReadAll(c)
+			_, err = io.ReadAll(c)
 			require.NoError(t, err)
-			if input.batch == nil {
-				require.Len(t, answer, binary.Size(hello{}), "nothing follows the hello")
-			}
 			require.Empty(t, node.inbox)
 		})
 	}
+}
+
+// logTo has a process write its log to lines.
+func logTo(lines chan<- string) func(*Options) {
+	return func(o *Options) { o.Log = slog.New(slog.NewTextHandler(lineWriter(lines), nil)) }
+}
+
+type lineWriter chan<- string
+
+func (w lineWriter) Write(line []byte) (int, error) {
+	w <- string(line)
+	return len(line), nil
+}
+
+func TestVersionOneIsRefusedWithAdvice(t *testing.T) {
+	n, log := newNetwork(t), make(chan string, 100)
+	n.start("node", auth.Node, logTo(log))
+	c := n.dialRaw("node", alpn)
+	require.NoError(t, binary.Write(c, order, [2]uint64{1, 77}))
+	_, err := readHello(c)
+	require.NoError(t, err)
+	rest, _ := io.ReadAll(c)
+	require.Empty(t, rest, "nothing follows the hello")
+	require.Contains(t, <-log, "gateway speaks wire version 1 and this process speaks version 2: upgrade the older")
+}
+
+func TestProcessesTalkOnlyIfTheirVersionsOverlap(t *testing.T) {
+	speaks := func(oldest, newest uint64) func(*Options) {
+		return func(o *Options) { o.Versions = protocol.Versions{Oldest: oldest, Newest: newest} }
+	}
+	n, log := newNetwork(t), make(chan string, 100)
+	a := n.start("a", auth.Node, speaks(2, 2), logTo(log))
+	n.start("c", auth.Node, speaks(3, 4))
+	a.Send("c", numbered(1))
+	a.awaitFailedDial("c")
+	require.Contains(t, <-log, "c speaks wire versions 3 to 4 and this process speaks version 2")
+
+	b := n.start("b", auth.Node, speaks(2, 3))
+	b.awaitUp("a")
+	b.awaitUp("c")
+	require.Zero(t, a.UpFor("c"))
 }
 
 func TestBulkStreamsShareThePort(t *testing.T) {

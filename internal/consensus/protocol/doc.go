@@ -5,8 +5,6 @@ package protocol
 import "time"
 
 const (
-	// WireVersion is checked when two processes connect.
-	WireVersion = 1
 	// RulesVersion is the newest version of the checking rules that this build can run.
 	RulesVersion = 1
 	// MaxInlinePackBytes is the largest pack that travels with its submission.

@@ -66,6 +66,9 @@ func (p *repo) read(req request, read *pb.Read) {
 func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
 	unchanged := read.GetRefs() != nil && protocol.Exists(p.row.State) && read.GetRefs().Have == p.published()
 	switch {
+	case !protocol.IsSupportedRead(read):
+		done(nil, pb.Why_UNSUPPORTED)
+		return
 	case read.What == nil || unchanged:
 		done(&pb.Reading{State: p.row.State, Delta: unchanged}, pb.Why_WHY_NONE)
 		return

@@ -80,6 +80,10 @@ func (s *Set) Receive(from protocol.Peer, m *pb.Message) {
 		s.relay(from, relay)
 		return
 	}
+	if !protocol.IsSupported(m) {
+		s.refuse(from.Node, m, protocol.Unsupported(m))
+		return
+	}
 	switch m.To {
 	case pb.Role_COORDINATOR:
 		s.CoordinatorLoop.Do(func() { s.Coordinator.Receive(from, m) })
@@ -92,6 +96,13 @@ func (s *Set) Receive(from protocol.Peer, m *pb.Message) {
 	}
 }
 
+// refuse sends the refusal of m, unless nobody waits for an answer. A refusal is never refused, or two nodes could go on for ever.
+func (s *Set) refuse(to string, m, refusal *pb.Message) {
+	if m.Id != 0 && m.GetRefusal() == nil {
+		s.ClientLoop.Do(func() { s.ClientLoop.Send(to, refusal) })
+	}
+}
+
 // relay carries messages between a client and a coordinator whose link is cut.
 // Without it, two gateways with different bad links would depose each other's coordinators.
 func (s *Set) relay(from protocol.Peer, relay *pb.Relay) {
@@ -100,6 +111,9 @@ func (s *Set) relay(from protocol.Peer, relay *pb.Relay) {
 	case inner.GetFrom() != pb.Role_CLIENT && inner.GetTo() != pb.Role_CLIENT:
 	case !relay.Forwarded:
 		s.ClientLoop.Do(func() { s.ClientLoop.Send(relay.Peer, protocol.Relayed(inner, from.Node, true)) })
+	case inner == nil:
+	case !protocol.IsSupported(inner):
+		s.refuse(from.Node, inner, protocol.Relayed(protocol.Unsupported(inner), relay.Peer, false))
 	case inner.GetTo() == pb.Role_CLIENT:
 		s.ClientLoop.Do(func() { s.Client.Receive(protocol.Peer{Node: relay.Peer}, inner) })
 	case inner.GetTo() == pb.Role_COORDINATOR:

@@ -45,6 +45,9 @@ func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
 	if relay := m.GetRelay(); relay != nil {
 		from, m = protocol.Peer{Node: relay.Peer}, relay.Message
 	}
+	if !protocol.IsSupported(m) { // Clients get only answers, and this one is as good as lost.
+		return
+	}
 	c.cluster.Learn(m.GetRefusal().GetConfig())
 	if m.Epoch != nil {
 		c.group(m.Group).note(m.Epoch)

@@ -203,3 +203,14 @@ func TestOtherNodesComingAndGoingRepeatNoProbe(t *testing.T) {
 	s.Changed("a", false)
 	require.Greater(t, len(s.sent), 2)
 }
+
+func TestAReadThatNoReplicaKnowsFailsAtOnce(t *testing.T) {
+	s := newStage(1)
+	var failure error
+	s.Read(Place{Repo: "r", Nodes: []string{"a", "b", "c"}}, &pb.Read{}, func(_ *pb.Reading, err error) { failure = err })
+	for i := range 3 {
+		require.NoError(t, failure)
+		s.Receive(protocol.Peer{Node: s.sent[i].to, Disk: 1}, protocol.Unsupported(s.sent[i].Message))
+	}
+	require.ErrorIs(t, failure, ErrUnsupported)
+}

@@ -28,8 +28,11 @@ type reading struct {
 	done     func(*pb.Reading, error)
 	deadline time.Time
 	hedge    time.Duration
-	// left lists the nodes not yet asked in this round, and trimmed those that lack the history.
-	left, trimmed []string
+	// left lists the nodes not yet asked in this round.
+	left []string
+	// unable lists the nodes that can never serve the read, and why is the last one's reason.
+	unable []string
+	why    error
 }
 
 // Read has a replica at the place's position or later serve read.
@@ -66,15 +69,18 @@ func (r *reading) next() {
 }
 
 func (r *reading) heard(from protocol.Peer, m *pb.Message) {
-	if m.GetRefusal().GetWhy() == pb.Why_TRIMMED {
-		r.trimmed = append(r.trimmed, from.Node)
+	switch m.GetRefusal().GetWhy() {
+	case pb.Why_TRIMMED:
+		r.unable, r.why = append(r.unable, from.Node), ErrTrimmed
+	case pb.Why_UNSUPPORTED:
+		r.unable, r.why = append(r.unable, from.Node), ErrUnsupported
 	}
-	mayHaveIt := func(node string) bool { return r.env.UpFor(node) > 0 && !slices.Contains(r.trimmed, node) }
+	mayHaveIt := func(node string) bool { return r.env.UpFor(node) > 0 && !slices.Contains(r.unable, node) }
 	switch {
 	case m.GetReading() != nil && protocol.Believes(r.cluster.Config(r.request.Group), from, m.Epoch):
 		r.end(m.GetReading(), nil)
-	case len(r.trimmed) > 0 && !slices.ContainsFunc(protocol.NodesOf(r.cluster.Config(r.request.Group)), mayHaveIt):
-		r.end(nil, ErrTrimmed)
+	case r.why != nil && !slices.ContainsFunc(protocol.NodesOf(r.cluster.Config(r.request.Group)), mayHaveIt):
+		r.end(nil, r.why)
 	case len(r.left) > 0:
 		r.next()
 	}

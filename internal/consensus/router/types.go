@@ -107,6 +107,8 @@ var (
 	ErrNoAnswer = errors.New("the node is not answering")
 	// ErrNoQuorum says that no replica could be proven current in time.
 	ErrNoQuorum = errors.New("no quorum: a majority of this repository's replicas is not answering")
+	// ErrUnsupported says that every replica that is up runs a version that is too old for the read.
+	ErrUnsupported = errors.New("unsupported: the repository's nodes must be upgraded first")
 	// ErrTrimmed says that no replica has the entries asked for any more.
 	ErrTrimmed = errors.New("history does not reach that position")
 )

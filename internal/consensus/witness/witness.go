@@ -67,6 +67,10 @@ func (w *Witness) Heard(node string, watermark *pb.Watermark) {
 // Receive handles a message addressed to the witness. A node answers these
 // even while it is examining its own disk, or all could wait for each other.
 func (w *Witness) Receive(from protocol.Peer, m *pb.Message) {
+	if !protocol.IsSupported(m) {
+		w.env.Send(from.Node, protocol.Unsupported(m))
+		return
+	}
 	recall := m.GetRecall()
 	if recall == nil {
 		w.calls.Deliver(from, m)

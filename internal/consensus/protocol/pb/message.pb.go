@@ -102,6 +102,8 @@ const (
 	Why_LOYAL Why = 9
 	// The push's time ran out before a majority agreed.
 	Why_EXPIRED Why = 10
+	// The receiver's version does not know this kind of request. It did nothing.
+	Why_UNSUPPORTED Why = 30
 )
 
 // Enum value maps for Why.
@@ -118,6 +120,7 @@ var (
 		8:  "TRIMMED",
 		9:  "LOYAL",
 		10: "EXPIRED",
+		30: "UNSUPPORTED",
 	}
 	Why_value = map[string]int32{
 		"WHY_NONE":        0,
@@ -131,6 +134,7 @@ var (
 		"TRIMMED":         8,
 		"LOYAL":           9,
 		"EXPIRED":         10,
+		"UNSUPPORTED":     30,
 	}
 )
 
@@ -3236,7 +3240,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aREPLICA\x10\x02\x12\n" +
 	"\n" +
 	"\x06REPAIR\x10\x03\x12\v\n" +
-	"\aWITNESS\x10\x04*\xa0\x01\n" +
+	"\aWITNESS\x10\x04*\xb1\x01\n" +
 	"\x03Why\x12\f\n" +
 	"\bWHY_NONE\x10\x00\x12\f\n" +
 	"\bOUTDATED\x10\x01\x12\x13\n" +
@@ -3250,7 +3254,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aTRIMMED\x10\b\x12\t\n" +
 	"\x05LOYAL\x10\t\x12\v\n" +
 	"\aEXPIRED\x10\n" +
-	"B(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
+	"\x12\x0f\n" +
+	"\vUNSUPPORTED\x10\x1eB(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
 
 var (
 	file_internal_consensus_protocol_pb_message_proto_rawDescOnce sync.Once
