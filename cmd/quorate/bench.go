@@ -5,13 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"runtime/debug"
+	"slices"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/auth"
 	"quorate/internal/dev/bench"
 	"quorate/internal/dev/bench/baseline"
 	"quorate/internal/dev/bench/history"
 	"quorate/internal/dev/bench/report"
+	"quorate/internal/provision"
 )
 
 type benchCommand struct {
@@ -21,6 +28,7 @@ type benchCommand struct {
 	Contend  contendCommand  `cmd:"" help:"Many clients in one repository, a branch each."`
 	Check    checkCommand    `cmd:"" help:"Check a saved history again."`
 	Merge    mergeCommand    `cmd:"" help:"Add up the JSON reports of generators that ran together."`
+	Delay    delayCommand    `cmd:"" help:"Forward connections late, to put a network between processes of one machine."`
 	Baseline baselineCommand `cmd:"" hidden:"" help:"Serve stock Git, for --stock."`
 }
 
@@ -52,7 +60,9 @@ func (c *contendCommand) Run(ctx context.Context) error  { return c.drive(ctx, &
 type loadFlags struct {
 	Options bench.Options `embed:""`
 	clusterFlags
-	Timeline bool `help:"Print a row for each second."`
+	Timeline    bool  `help:"Print a row for each second."`
+	NodePIDs    []int `name:"node-pids" placeholder:"PID" help:"Report the cost of these nodes, beside those that up started."`
+	GatewayPIDs []int `name:"gateway-pids" placeholder:"PID" help:"The same for gateways."`
 
 	Stock     bool   `group:"Baseline" help:"Start one unreplicated stock Git, and drive that instead."`
 	StockGit  string `group:"Baseline" default:"git" help:"Its binary."`
@@ -86,7 +96,7 @@ func (f *loadFlags) target() (target bench.Target, stop func() error, err error)
 		if err != nil {
 			return target, nil, err
 		}
-		return bench.Target{URLs: cluster.URLs, Token: cluster.Token, Roots: roots}, func() error { return nil }, nil
+		return bench.Target{URLs: cluster.URLs, Token: cluster.Token, Roots: roots, Servers: f.servers(cluster)}, func() error { return nil }, nil
 	}
 	self, err := os.Executable()
 	if err != nil {
@@ -94,6 +104,35 @@ func (f *loadFlags) target() (target bench.Target, stop func() error, err error)
 	}
 	address, stop, err := baseline.Start([]string{self, "bench", "baseline", "--git=" + f.StockGit, "--parent=" + f.StockDir}, f.StockCPUs)
 	return bench.Target{URLs: []string{address.URL}, Token: address.Token, Baseline: address.Version}, stop, err
+}
+
+func (f *loadFlags) servers(cluster *provision.Cluster) (servers []bench.Server) {
+	for _, p := range cluster.Processes {
+		if p.Role != auth.Control {
+			servers = append(servers, bench.Server{PID: p.PID, Node: p.Role == auth.Node})
+		}
+	}
+	for i, pid := range slices.Concat(f.NodePIDs, f.GatewayPIDs) {
+		servers = append(servers, bench.Server{PID: pid, Node: i < len(f.NodePIDs)})
+	}
+	return servers
+}
+
+type delayCommand struct {
+	RoundTrip time.Duration     `default:"20ms" help:"What it adds to a request and its answer."`
+	Routes    map[string]string `arg:"" help:"Each is LISTEN=TARGET, such as 127.0.0.1:7511=127.0.0.1:7411."`
+}
+
+func (c *delayCommand) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for from, to := range c.Routes {
+		listener, err := net.Listen("tcp", from)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return bench.Delay(ctx, listener, to, c.RoundTrip) })
+	}
+	return group.Wait()
 }
 
 func printReport(result *report.Report, asJSON, timeline bool) error {

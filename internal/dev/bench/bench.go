@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,16 +30,19 @@ import (
 
 // Options are the settings that all workloads share.
 type Options struct {
-	Duration time.Duration `default:"10s" help:"How long to measure."`
-	Warmup   time.Duration `default:"2s" help:"Load before that, which is checked but not measured."`
-	Timeout  time.Duration `default:"10s" help:"When a client gives up, and what a failure is charged."`
-	Reads    int           `default:"5" help:"Listings and incremental fetches for each push."`
-	Seed     uint64        `default:"1" help:"Fixes the arrivals, repositories, kinds and sizes."`
-	Prefix   string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own, or their own --part."`
-	Window   report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
-	Nodes    []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
-	StartAt  int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`
-	Record   string        `type:"path" placeholder:"FILE" help:"Save the history, for 'bench check'."`
+	Duration  time.Duration `default:"10s" help:"How long to measure."`
+	Warmup    time.Duration `default:"2s" help:"Load before that, which is checked but not measured."`
+	Timeout   time.Duration `default:"10s" help:"When a client gives up, and what a failure is charged."`
+	Reads     int           `default:"5" help:"Listings and incremental fetches for each push."`
+	Seed      uint64        `default:"1" help:"Fixes the arrivals, repositories, kinds and sizes."`
+	Prefix    string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own, or their own --part."`
+	Connect   string        `enum:"none,pushes,all" default:"none" help:"Which commands open a connection of their own and get a 401 first, as Git does without a proxy: ${enum}."`
+	Every     time.Duration `placeholder:"1m" help:"Report each period of this length apart."`
+	Window    report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
+	Nodes     []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
+	StartAt   int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`
+	SetUpOnly bool          `help:"Make the repositories, and stop."`
+	Record    string        `type:"path" placeholder:"FILE" help:"Save the history, for 'bench check'."`
 }
 
 // Validate reports a setting that makes no sense.
@@ -46,8 +50,8 @@ func (o *Options) Validate() error {
 	switch {
 	case o.Duration <= 0 || o.Timeout <= 0:
 		return errors.New("--duration and --timeout must be positive")
-	case o.Warmup < 0 || o.Reads < 0:
-		return errors.New("--warmup and --reads cannot be negative")
+	case o.Warmup < 0 || o.Reads < 0 || o.Every < 0:
+		return errors.New("--warmup, --reads and --every cannot be negative")
 	case o.Window.To > o.Duration:
 		return errors.New("--window must end within --duration")
 	}
@@ -62,6 +66,8 @@ type Target struct {
 	Roots *x509.CertPool
 	// Baseline is the version of stock Git, if that is the server.
 	Baseline string
+	// Servers are the processes whose cost is reported, if they run on this machine.
+	Servers []Server
 	// Progress, unless nil, is told as each phase begins.
 	Progress func(phase string)
 	// Failed, unless nil, is told of each failure that the report counts, from any goroutine.
@@ -87,7 +93,8 @@ type run struct {
 	enough   <-chan struct{}
 	failed   func(text string, began, ended time.Time)
 	// id goes into all content, so that a seed that is used again still pushes new objects.
-	id string
+	id     string
+	labels atomic.Uint64
 	// zero is the end of the warm-up, from which all times count.
 	zero    time.Time
 	samples report.Samples
@@ -97,6 +104,7 @@ type run struct {
 }
 
 // Run drives a workload and checks its history. A broken promise is in the report, not an error.
+// With SetUpOnly there is no report.
 func Run(ctx context.Context, target Target, options Options, workload Workload) (*report.Report, error) {
 	if err := errors.Join(options.Validate(), workload.Validate()); err != nil {
 		return nil, err
@@ -120,6 +128,9 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if err != nil {
 		return nil, fmt.Errorf("setting up: %w", err)
 	}
+	if options.SetUpOnly {
+		return nil, nil
+	}
 	if options.StartAt != 0 && !sleepUntil(ctx, time.Unix(options.StartAt, 0)) && ctx.Err() == nil {
 		return nil, errors.New("the set-up ended after --start-at")
 	}
@@ -127,7 +138,9 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	began, cpuBefore := time.Now(), cpuTime()
 	r.zero = began.Add(options.Warmup)
 	defer time.AfterFunc(options.Warmup, func() { progress("measuring") }).Stop()
+	stopObserving := r.observe(ctx, target.Servers)
 	workload.drive(ctx, r)
+	observed := stopObserving()
 	cores := (cpuTime() - cpuBefore).Seconds() / time.Since(began).Seconds()
 
 	progress("checking")
@@ -142,7 +155,10 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if err != nil {
 		return nil, err
 	}
-	result := r.samples.Tally(report.Breakdown{Duration: options.Duration, Timeout: options.Timeout, Window: options.Window, Touched: touched})
+	result := r.samples.Tally(report.Breakdown{
+		Duration: options.Duration, Timeout: options.Timeout, Every: options.Every, Window: options.Window, Touched: touched, Readings: observed.readings,
+	})
+	result.RoundTripMs = observed.roundTripMs
 	result.Workload, result.Repos, result.Server = name, repos, cmp.Or(target.Baseline, "quorate")
 	result.Start, result.Cores, result.Check = r.zero, cores, record.Check()
 	if result.Rows[0].Pushes.WaitMs.Count == 0 {
@@ -206,7 +222,7 @@ func (r *run) cutShort(ctx context.Context) bool {
 func (r *run) rng(stream int) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, uint64(stream))) }
 
 // label returns text that no other change has.
-func (r *run) label(rng *rand.Rand) string { return r.id + "-" + strconv.FormatUint(rng.Uint64(), 36) }
+func (r *run) label() string { return r.id + "-" + strconv.FormatUint(r.labels.Add(1), 36) }
 
 // closedLoop runs clients that each take one step after another. A step reports whether the
 // server answered; a client that got no answer pauses, rather than spin on a dead server.
@@ -226,10 +242,15 @@ func (r *run) closedLoop(ctx context.Context, clients int, newClient func(client
 
 // parallel calls each for 0 to n-1, until one fails.
 func (r *run) parallel(ctx context.Context, n int, each func(ctx context.Context, i int) error) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	if group.SetLimit(256); r.baseline {
-		group.SetLimit(32)
+	if r.baseline {
+		return r.parallelUpTo(ctx, 32, n, each)
 	}
+	return r.parallelUpTo(ctx, 256, n, each)
+}
+
+func (r *run) parallelUpTo(ctx context.Context, limit, n int, each func(ctx context.Context, i int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
 	for i := 0; i < n && groupCtx.Err() == nil; i++ {
 		group.Go(func() error { return each(groupCtx, i) })
 	}

@@ -78,6 +78,9 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		_, _ = io.WriteString(w, `{"replicas": [{"node": "holds-`+name+`"}]}`)
 		return
 	}
+	if req.URL.Query().Get("service") == "git-upload-pack" {
+		return
+	}
 	name, service, _ := strings.Cut(req.URL.Path, ".git/")
 	found, ok := f.repos.Load(name)
 	if !ok {

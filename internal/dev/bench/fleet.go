@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +14,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/dev/bench/history"
 	"quorate/internal/dev/bench/smart"
 )
 
 // maxInFlight bounds an open loop, and so its connections. Beyond it work starts late, and is charged for that.
 const maxInFlight = 8192
+
+// maxAgedAtOnce bounds the histories that the set-up pushes at one time.
+const maxAgedAtOnce = 48
 
 // Fleet is uneven traffic over many repositories.
 type Fleet struct {
@@ -27,6 +32,11 @@ type Fleet struct {
 	Zipf    float64 `default:"1" help:"How uneven the repositories' shares are; 0 is even."`
 	Writers int     `default:"64" help:"The most pushes in flight to one repository, each to its own branch. Others wait, and are charged for it."`
 	InTurn  bool    `help:"Take the repositories one after another, so as to touch them all."`
+	Twice   bool    `help:"Push twice to each repository, one push at a time, and report first and second pushes apart."`
+	Narrow  bool    `help:"List and advertise only main and the writers' references."`
+	Aged    int     `help:"Give this many of the busiest repositories a past: up to 100,000 commits, 30,000 references and 21,600 files. The rest have two commits."`
+	Commits int     `help:"Give each of those this many commits, and one size of tree, instead."`
+	Refs    int     `help:"With --commits: and this many references."`
 	Reuse   bool    `help:"Skip the set-up: an earlier run made these repositories."`
 	Part    Part    `placeholder:"3/12" help:"Take this part of the repositories, and their share of --rate. Other generators take the rest."`
 
@@ -63,6 +73,7 @@ type fleetSlot struct {
 
 type fleetRepo struct {
 	*repository
+	view  *history.View
 	turns chan struct{}
 
 	mu      sync.Mutex
@@ -76,6 +87,9 @@ func (f *Fleet) Validate() error {
 	if f.Repos < 1 || f.Clients < 1 || f.Writers < 1 || f.Rate < 0 || f.Zipf < 0 {
 		return errors.New("--repos, --clients and --writers must be positive, and --rate and --zipf cannot be negative")
 	}
+	if f.Aged < 0 || f.Commits < 0 || f.Refs < 0 || f.Commits > 0 && f.Aged == 0 || f.Refs > 0 && f.Commits == 0 {
+		return errors.New("--refs needs --commits, which needs --aged, and none can be negative")
+	}
 	if f.Part.others >= f.Repos {
 		return errors.New("--part needs a repository for each part")
 	}
@@ -83,6 +97,18 @@ func (f *Fleet) Validate() error {
 }
 
 func (f *Fleet) name(r *run, i int) string { return r.Prefix + "r" + strconv.Itoa(f.Part.rank(i)) }
+
+// age returns the past of this part's repository i, if it has one.
+func (f *Fleet) age(i int) (a age, aged bool) {
+	switch rank := f.Part.rank(i); {
+	case rank >= f.Aged:
+		return age{}, false
+	case f.Commits > 0:
+		return age{commits: f.Commits, refs: f.Refs, tree: middlingTree}, true
+	default:
+		return ageOf(rank), true
+	}
+}
 
 func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err error) {
 	var sum float64
@@ -95,25 +121,56 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 	}
 	f.opened = make([]fleetSlot, len(f.shares))
 	r.Seed += uint64(f.Part.index) << 32 // Or the parts' arrivals would come in step.
-	if f.Reuse {
-		last := f.name(r, len(f.opened)-1)
-		first := firstChange(last, smallShape)
-		err = r.persist(ctx, func(s *smart.Session) error {
-			listing, err := s.List(last, nil)
-			if err == nil && listing.Value(mainRef) != first.Commit.ID {
-				err = errors.New("this build did not set it up")
-			}
-			if err != nil {
-				return fmt.Errorf("%s: %w", last, err)
-			}
-			return nil
-		})
-	} else {
-		err = r.parallel(ctx, len(f.opened), func(ctx context.Context, i int) error {
-			return r.create(ctx, f.name(r, i), "{}", firstChange(f.name(r, i), smallShape))
-		})
+	// Trees are made now, or the first pushes would be charged for them.
+	var aged []int
+	for i := 0; i < len(f.opened) && f.Part.rank(i) < f.Aged; i++ {
+		a, _ := f.age(i)
+		a.tree()
+		aged = append(aged, i)
 	}
-	return "fleet", r.Prefix + "r*", err
+	if f.Reuse {
+		return "fleet", r.Prefix + "r*", f.checkSetUp(ctx, r)
+	}
+	return "fleet", r.Prefix + "r*", f.create(ctx, r, aged)
+}
+
+func (f *Fleet) create(ctx context.Context, r *run, aged []int) error {
+	// The longest histories begin first, so that they do not end alone.
+	commits := func(i int) int { a, _ := f.age(i); return a.commits }
+	slices.SortStableFunc(aged, func(i, j int) int { return cmp.Compare(commits(j), commits(i)) })
+	err := r.parallelUpTo(ctx, maxAgedAtOnce, len(aged), func(ctx context.Context, i int) error {
+		a, _ := f.age(aged[i])
+		if err := r.createAged(ctx, f.name(r, aged[i]), a); err != nil {
+			return fmt.Errorf("%s: %w", f.name(r, aged[i]), err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.parallel(ctx, len(f.opened)-len(aged), func(ctx context.Context, i int) error {
+		name := f.name(r, len(aged)+i)
+		return r.create(ctx, name, "{}", firstChange(name, smallShape))
+	})
+}
+
+// checkSetUp looks at the last repository, unless it is aged. Those must stay cold, and are checked as they are used.
+func (f *Fleet) checkSetUp(ctx context.Context, r *run) error {
+	if _, aged := f.age(len(f.opened) - 1); aged {
+		return nil
+	}
+	last := f.name(r, len(f.opened)-1)
+	first := firstChange(last, smallShape)
+	return r.persist(ctx, func(s *smart.Session) error {
+		listing, err := s.List(last, nil)
+		if err == nil && listing.Value(mainRef) != first.Commit.ID {
+			err = errors.New("this build did not set it up")
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", last, err)
+		}
+		return nil
+	})
 }
 
 func (f *Fleet) pick(r *run, rng *rand.Rand) *fleetRepo {
@@ -121,18 +178,32 @@ func (f *Fleet) pick(r *run, rng *rand.Rand) *fleetRepo {
 	if f.InTurn {
 		i = int(f.picks.Add(1)) % len(f.opened)
 	}
+	return f.open(r, i)
+}
+
+func (f *Fleet) open(r *run, i int) *fleetRepo {
 	slot := &f.opened[i]
 	slot.once.Do(func() {
+		var repo *repository
 		name := f.name(r, i)
-		slot.repo = &fleetRepo{repository: r.open(name, firstChange(name, smallShape)), turns: make(chan struct{}, f.Writers)}
-		slot.repo.mainStays = true
+		if a, aged := f.age(i); aged {
+			repo = r.open(name, nil)
+			repo.tree = a.tree()
+		} else {
+			repo = r.open(name, firstChange(name, smallShape))
+		}
+		repo.mainStays = true
+		slot.repo = &fleetRepo{repository: repo, view: repo.all, turns: make(chan struct{}, f.Writers)}
+		if f.Narrow {
+			slot.repo.view = r.narrow(repo, mainRef, "refs/heads/work/", "refs/tags/work/")
+		}
 	})
 	return slot.repo
 }
 
 func (f *Fleet) push(r *run, rng *rand.Rand, due time.Duration) smart.Outcome {
 	repo := f.pick(r, rng)
-	o := r.operation(due, repo.repository, repo.all)
+	o := r.operation(due, repo.repository, repo.view)
 	w := repo.takeWriter()
 	defer repo.giveBack(w)
 	return w.push(o, rng)
@@ -140,7 +211,7 @@ func (f *Fleet) push(r *run, rng *rand.Rand, due time.Duration) smart.Outcome {
 
 func (f *Fleet) read(r *run, rng *rand.Rand, due time.Duration) {
 	repo := f.pick(r, rng)
-	r.operation(due, repo.repository, repo.all).read(rng)
+	r.operation(due, repo.repository, repo.view).read(rng)
 }
 
 func (repo *fleetRepo) takeWriter() *writer {
@@ -164,6 +235,10 @@ func (repo *fleetRepo) giveBack(w *writer) {
 }
 
 func (f *Fleet) drive(ctx context.Context, r *run) {
+	if f.Twice {
+		f.pushTwice(ctx, r)
+		return
+	}
 	if f.Rate > 0 {
 		f.openLoop(ctx, r)
 		return
@@ -177,6 +252,20 @@ func (f *Fleet) drive(ctx context.Context, r *run) {
 			return outcome == smart.Acknowledged
 		}
 	})
+}
+
+// pushTwice gives both pushes to a repository the same draws, so that they differ only in coming first.
+func (f *Fleet) pushTwice(ctx context.Context, r *run) {
+	sleepUntil(ctx, r.zero)
+	for i := 0; i < len(f.opened) && !r.over(ctx); i++ {
+		repo := f.open(r, i)
+		for number, group := range []string{"first", "second"} {
+			time.Sleep(retryPause) // What the last push left for the servers to do is not this one's cost.
+			o := r.operation(r.now(), repo.repository, repo.view)
+			o.sample.Group = group
+			newWriter(number).push(o, r.rng(i))
+		}
+	}
 }
 
 // openLoop starts pushes and reads at the times of a Poisson process, whatever became of earlier ones.

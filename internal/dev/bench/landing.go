@@ -52,7 +52,7 @@ func (m *Monorepo) land(ctx context.Context, r *run, view *history.View) {
 			if !written[slot].IsZero() && base.File(file) != written[slot] {
 				return false // The mirror lacks this bot's last change to the file, which would conflict.
 			}
-			label := r.label(rng)
+			label := r.label()
 			change := base.Edit(rng, file, content.PackBytes(rng), label)
 			main.pushed.Store(label, change)
 			outcome := r.operation(r.now(), m.repo, view).push(func(smart.Listing) proposal {
@@ -83,7 +83,7 @@ func (m *mirror) follow(s *smart.Session) error {
 	if want == have.ID || m.astray {
 		return nil
 	}
-	pack, err := s.Fetch(m.repo.name, want, have.ID, "filter tree:0")
+	pack, err := s.Fetch(m.repo.name, want, []content.ID{have.ID}, "filter tree:0")
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"time"
 
-	"quorate/internal/dev/bench/baseline"
 	"quorate/internal/dev/bench/content"
 	"quorate/internal/dev/bench/history"
 	"quorate/internal/dev/bench/smart"
@@ -73,13 +71,7 @@ func (r *run) addRefs(ctx context.Context, repo *repository, count int) error {
 			return err
 		}
 	}
-	if !r.baseline {
-		return nil
-	}
-	return r.persist(ctx, func(s *smart.Session) error {
-		_, err := s.Call(http.MethodPost, "repos/"+repo.name+baseline.TidyPath, "")
-		return err
-	})
+	return r.tidy(ctx, repo.name)
 }
 
 func (m *Monorepo) drive(ctx context.Context, r *run) {

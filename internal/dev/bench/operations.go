@@ -41,6 +41,9 @@ func (o *operation) begin() *smart.Session {
 	if time.Until(deadline) < o.Timeout/4 {
 		deadline = o.zero.Add(o.sample.Due)
 	}
+	if o.Connect == "all" || o.Connect == "pushes" && !o.sample.Read {
+		return o.client.Connect(deadline)
+	}
 	return o.client.Begin(deadline)
 }
 
@@ -83,7 +86,11 @@ func (o *operation) push(propose func(smart.Listing) proposal) smart.Outcome {
 	defer s.End()
 	get := history.Span{Call: o.now()}
 	listing, err := s.Advertise(o.repo.name, o.view.Prefixes)
-	if get.Return = o.now(); err != nil {
+	get.Return = o.now()
+	if err == nil {
+		err = o.repo.learn(listing)
+	}
+	if err != nil {
 		o.finish(get.Return, smart.Refused, err.Error())
 		return smart.Refused
 	}
@@ -116,27 +123,30 @@ func (o *operation) push(propose func(smart.Listing) proposal) smart.Outcome {
 // lostToStockGit matches how versions of stock Git report a reference that moved or was locked.
 var lostToStockGit = regexp.MustCompile(`atomic transaction failed|failed to update ref|cannot lock ref|incorrect old value|reference already exists`)
 
-// read lists the view's references, or fetches the repository's latest change.
+// read does what 'git ls-remote' does, or what 'git fetch' does when it lacks the repository's latest change.
 func (o *operation) read(rng *rand.Rand) {
+	o.sample.Read = true
 	s := o.begin()
 	defer s.End()
-	o.sample.Read = true
-	span := history.Span{Call: o.now()}
-	var listing smart.Listing
-	var err error
-	if rng.IntN(2) == 0 {
-		err = o.repo.fetch(s, o.repo.latest.Load())
-	} else {
-		listing, err = s.List(o.repo.name, o.view.Prefixes)
+	fetching, view := rng.IntN(2) == 0, o.view
+	if fetching && view == o.repo.all {
+		view = o.repo.fetched
 	}
-	if span.Return = o.now(); err != nil {
-		o.finish(span.Return, smart.Refused, err.Error())
+	span := history.Span{Call: o.now()}
+	listing, err := s.List(o.repo.name, view.Prefixes)
+	span.Return = o.now()
+	if err == nil {
+		defer view.Listed(span, listing)
+		err = o.repo.learn(listing)
+	}
+	if err == nil && fetching {
+		err = o.repo.fetch(s, o.repo.latest.Load())
+	}
+	if err != nil {
+		o.finish(o.now(), smart.Refused, err.Error())
 		return
 	}
-	o.finish(span.Return, smart.Acknowledged, "")
-	if listing != nil {
-		o.view.Listed(span, listing)
-	}
+	o.finish(o.now(), smart.Acknowledged, "")
 }
 
 // followUp makes the reads that go with an acknowledged push, and reports whether the push was answered.
@@ -149,5 +159,5 @@ func (r *run) followUp(outcome smart.Outcome, rng *rand.Rand, repo *repository, 
 
 // edit returns a new change on base, of a size drawn from the fleet's.
 func (r *run) edit(rng *rand.Rand, base *content.Commit, file int) *content.Change {
-	return base.Edit(rng, file, content.PackBytes(rng), r.label(rng))
+	return base.Edit(rng, file, content.PackBytes(rng), r.label())
 }

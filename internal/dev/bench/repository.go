@@ -5,13 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"quorate/internal/dev/bench/baseline"
 	"quorate/internal/dev/bench/content"
 	"quorate/internal/dev/bench/history"
 	"quorate/internal/dev/bench/smart"
@@ -32,24 +31,35 @@ type repository struct {
 	name    string
 	number  int32
 	history *history.Repo
-	// all takes the listings of every reference.
-	all *history.View
+	// all takes the listings of every reference, and fetched those that 'git fetch' asks for.
+	all, fetched *history.View
 	// first is what the set-up put on main, and latest the last change that was acknowledged.
 	first  *content.Change
 	latest atomic.Pointer[content.Change]
+	// tree is set if the repository is aged. Then first and latest are nil until learn has set them.
+	tree     *content.Tree
+	learning sync.Mutex
 	// mainStays says that the workload never moves main.
 	mainStays bool
 }
 
 // firstChange follows from the name alone, so a later run knows what an earlier one set up.
 func firstChange(name string, shape content.Shape) *content.Change {
-	return content.Root(shape, name).Edit(rand.New(rand.NewPCG(xxhash.Sum64String(name), 0)), 0, 1000, name+" begins")
+	return content.Root(shape, name).First(name)
+}
+
+// files returns how many files a writer may choose from.
+func (repo *repository) files() int {
+	if repo.tree != nil {
+		return repo.tree.Files()
+	}
+	return smallShape.Files()
 }
 
 // open begins the history of a repository.
 func (r *run) open(name string, first *content.Change) *repository {
 	repo := &repository{name: name, history: &history.Repo{Name: name}, first: first}
-	repo.all = repo.history.View()
+	repo.all, repo.fetched = repo.history.View(), repo.history.View("refs/heads/", "refs/tags/")
 	repo.latest.Store(first)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -91,17 +101,28 @@ func (r *run) create(ctx context.Context, name, settings string, first *content.
 	return nil
 }
 
-// establish creates references with the session's pack, unless an earlier try did.
-func establish(s *smart.Session, repo string, creates []smart.Update) error {
-	answer := s.Push(repo, creates)
+// establish updates references with the session's pack, unless an earlier try did.
+func establish(s *smart.Session, repo string, updates []smart.Update) error {
+	answer := s.Push(repo, updates)
 	if answer.Outcome == smart.Acknowledged {
 		return nil
 	}
-	listing, err := s.List(repo, []string{creates[0].Ref})
-	if err != nil || listing.Value(creates[0].Ref) != creates[0].New {
+	listing, err := s.List(repo, []string{updates[0].Ref})
+	if err != nil || listing.Value(updates[0].Ref) != updates[0].New {
 		return fmt.Errorf("a push was %s: %s", answer.Outcome, answer.Reason)
 	}
 	return nil
+}
+
+// tidy gives stock Git the upkeep that Quorate does by itself.
+func (r *run) tidy(ctx context.Context, name string) error {
+	if !r.baseline {
+		return nil
+	}
+	return r.persist(ctx, func(s *smart.Session) error {
+		_, err := s.Call(http.MethodPost, "repos/"+name+baseline.TidyPath, "")
+		return err
+	})
 }
 
 // createOwn makes and opens a repository for this run alone.
@@ -128,6 +149,10 @@ func (r *run) closeAll(ctx context.Context) error {
 				return err
 			}
 			repo.all.Closed(history.Span{Call: call, Return: r.now()}, listing)
+			if err := repo.learn(listing); err != nil {
+				repo.history.Breached(history.LostPush, "%v", err)
+				return nil
+			}
 			if now := listing.Value(mainRef); repo.mainStays && now != repo.first.Commit.ID {
 				repo.history.Breached(history.LostPush, "%s was set up at %s and is at %s", mainRef, repo.first.Commit.ID, now)
 			}
@@ -150,7 +175,7 @@ func (repo *repository) fetch(s *smart.Session, change *content.Change) error {
 		if known != nil {
 			arguments = []string{"thin-pack"}
 		}
-		pack, err := s.Fetch(repo.name, change.Commit.ID, change.Parent.ID, arguments...)
+		pack, err := s.Fetch(repo.name, change.Commit.ID, change.Parent.Haves(), arguments...)
 		if err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func (w *writer) push(o *operation, rng *rand.Rand) smart.Outcome {
 		case kind < deletePercent+rewindPercent+forcePercent:
 			base = w.last.Parent
 		}
-		w.last = o.edit(rng, base, rng.IntN(smallShape.Files()))
+		w.last = o.edit(rng, base, rng.IntN(o.repo.files()))
 		branch.New, tag.New = w.last.Commit.ID, w.last.Commit.ID
 		if rng.IntN(100) < multiPercent {
 			return proposal{updates: []smart.Update{branch, tag}, change: w.last}

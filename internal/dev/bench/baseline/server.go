@@ -53,6 +53,9 @@ func New(binary, dir, token string) (*Server, error) {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/healthz" {
+		return
+	}
 	if _, token, _ := r.BasicAuth(); token != s.token {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Git"`)
 		http.Error(w, "wrong token", http.StatusUnauthorized)

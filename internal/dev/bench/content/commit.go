@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"quorate/internal/git"
 )
 
@@ -22,23 +24,25 @@ func (s Shape) Files() int {
 	return files
 }
 
-func (s Shape) build(label string) *node {
+func (s Shape) build(label string, fill func() text) *node {
 	if len(s) == 0 {
-		return newFile(text{}, text{}, label)
+		return newFile(fill(), text{}, label)
 	}
 	children := make([]*node, s[0])
 	for i := range children {
-		children[i] = s[1:].build(label + "/" + strconv.Itoa(i))
+		children[i] = s[1:].build(label+"/"+strconv.Itoa(i), fill)
 	}
 	return newFolder(children)
 }
 
-// Commit is a commit with its tree. It keeps no history.
+// Commit is a commit with its tree. Of its history it keeps only a few ids.
 type Commit struct {
 	ID       ID
 	root     *node
 	data     []byte
 	unixTime int64
+	// ancestors are the nearest that are known, newest first.
+	ancestors []ID
 }
 
 // rootTime is fixed, so that a repository's first commit follows from its name.
@@ -59,11 +63,22 @@ func newCommit(root *node, parent ID, unixTime int64, message string) *Commit {
 
 // Root returns a first commit. Equal arguments give the same one.
 func Root(shape Shape, label string) *Commit {
-	return newCommit(shape.build(label), ID{}, rootTime, label)
+	return newCommit(shape.build(label, func() text { return text{} }), ID{}, rootTime, label)
 }
 
 // Child returns a commit on c that changes no file. Equal arguments give the same one.
 func (c *Commit) Child(label string) *Commit { return newCommit(c.root, c.ID, c.unixTime+1, label) }
+
+// Haves returns what Git would first offer to a server if c were its newest commit.
+func (c *Commit) Haves() []ID {
+	const firstHaves = 16
+	return append(append(make([]ID, 0, firstHaves), c.ID), c.ancestors[:min(len(c.ancestors), firstHaves-1)]...)
+}
+
+// First returns a change on c that follows from the label alone.
+func (c *Commit) First(label string) *Change {
+	return c.Edit(rand.New(rand.NewPCG(xxhash.Sum64String(label), 0)), 0, 1000, label+" begins")
+}
 
 // File returns the id of a file's content.
 func (c *Commit) File(file int) ID {
@@ -98,7 +113,10 @@ func (c *Commit) Edit(rng *rand.Rand, file, packBytes int, label string) *Change
 	if change.delta = len(kept.plain) > 0 && len(blocks.plain) == 0 && rng.IntN(4) > 0; change.delta {
 		head, tail = kept, short
 	}
-	change.Commit = newCommit(c.root.with(file, newFile(head, tail, label)), c.ID, c.unixTime+1, label)
+	edited := newFile(head, tail, label)
+	edited.version = path[len(path)-1].version + 1
+	change.Commit = newCommit(c.root.with(file, edited), c.ID, c.unixTime+1, label)
+	change.Commit.ancestors = c.Haves()
 	return change
 }
 

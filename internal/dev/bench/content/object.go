@@ -52,6 +52,8 @@ func length(parts []text) (n int) {
 // node is a file or a folder. It never changes.
 type node struct {
 	id ID
+	// version counts the changes that led to it.
+	version int
 	// A folder has children, and entries that are all of one length.
 	children []*node
 	entries  []byte
@@ -85,6 +87,15 @@ func (n *node) object() git.Object {
 	return git.Object{Kind: git.Blob, Data: slices.Concat(n.parts[0].plain, n.parts[1].plain, n.parts[2].plain)}
 }
 
+// all returns n and everything below it.
+func (n *node) all() []*node {
+	nodes := []*node{n}
+	for i := 0; i < len(nodes); i++ {
+		nodes = append(nodes, nodes[i].children...)
+	}
+	return nodes
+}
+
 // idOffset returns where a folder's entries hold the id of child i.
 func (n *node) idOffset(i int) int { return (i+1)*(len(n.entries)/len(n.children)) - len(ID{}) }
 
@@ -111,7 +122,7 @@ func (n *node) with(file int, replacement *node) *node {
 		return replacement
 	}
 	i, rest := n.step(file)
-	folder := &node{children: slices.Clone(n.children), entries: slices.Clone(n.entries)}
+	folder := &node{version: n.version + 1, children: slices.Clone(n.children), entries: slices.Clone(n.entries)}
 	folder.children[i] = n.children[i].with(rest, replacement)
 	copy(folder.entries[n.idOffset(i):], folder.children[i].id[:])
 	folder.id = hash(git.Tree, text{plain: folder.entries})

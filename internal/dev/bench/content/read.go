@@ -81,7 +81,7 @@ func (o Objects) base(id ID, known *Change) (git.Object, bool) {
 	if object := o[id]; object.Data != nil || known == nil {
 		return object, object.Data != nil
 	}
-	if id == known.Parent.ID {
+	if id == known.Parent.ID && known.Parent.data != nil {
 		return git.Object{Kind: git.Commit, Data: known.Parent.data}, true
 	}
 	for _, n := range known.Parent.root.path(known.File) {

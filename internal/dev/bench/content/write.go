@@ -3,6 +3,7 @@ package content
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -67,11 +68,7 @@ func (w *packWriter) finish() {
 
 // PackAll fills out with a pack that needs no other, given that c's parent is a first commit.
 func (c *Change) PackAll(out *bytes.Buffer) {
-	nodes := []*node{c.Parent.root}
-	for i := 0; i < len(nodes); i++ {
-		nodes = append(nodes, nodes[i].children...)
-	}
-	nodes = append(nodes, c.Commit.root.path(c.File)...)
+	nodes := append(c.Parent.root.all(), c.Commit.root.path(c.File)...)
 	w := newPackWriter(out, 2+len(nodes))
 	w.commit(c.Commit)
 	w.commit(c.Parent)
@@ -92,32 +89,37 @@ func PackCommits(out *bytes.Buffer, commits ...*Commit) {
 
 // Pack fills out with the thin pack that brings c to a server which has its parent.
 func (c *Change) Pack(out *bytes.Buffer) {
+	w := newPackWriter(out, 1+len(c.Commit.root.path(c.File)))
+	w.change(c, math.MaxInt)
+	w.finish()
+	c.sent = w.sent
+}
+
+// change adds the objects that c made. One version in maxDepth of a file or folder is whole.
+func (w *packWriter) change(c *Change, maxDepth int) {
 	before, after := c.Parent.root.path(c.File), c.Commit.root.path(c.File)
-	w := newPackWriter(out, 1+len(after))
 	w.commit(c.Commit)
 	file := c.File
 	for i, n := range after {
-		base := before[i]
+		base, asDelta := before[i], n.version%maxDepth != 0
 		switch {
 		case n.children != nil:
 			var child int
 			child, file = n.step(file)
-			if size := len(n.entries); size >= minDeltaTreeBytes {
+			if size := len(n.entries); asDelta && size >= minDeltaTreeBytes {
 				start := n.idOffset(child)
 				end := start + len(ID{})
 				w.delta(n, base, w.scratch.begin(size, size).keep(0, start).insert(n.entries[start:end]).keep(end, size-end))
 			} else {
 				w.whole(n)
 			}
-		case c.delta:
+		case asDelta && c.delta:
 			d := w.scratch.begin(length(base.parts[:]), length(n.parts[:]))
 			w.delta(n, base, d.keep(0, len(n.parts[0].plain)).insert(n.parts[1].plain).insert(n.parts[2].plain))
 		default:
 			w.whole(n)
 		}
 	}
-	w.finish()
-	c.sent = w.sent
 }
 
 // delta is written directly, since the generator knows what it changed.

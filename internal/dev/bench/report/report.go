@@ -24,6 +24,8 @@ type Sample struct {
 	// A read that succeeds counts as acknowledged, and one that fails as refused.
 	Outcome smart.Outcome
 	Read    bool
+	// Group, unless empty, names a row that the sample is in besides the others.
+	Group string
 }
 
 // Series sums up the pushes, or the reads, that were due in some period.
@@ -63,6 +65,8 @@ type Row struct {
 	Name   string `json:"name"`
 	Pushes Series `json:"pushes"`
 	Reads  Series `json:"reads"`
+	// Cost is set for whole periods, if the servers ran on this machine.
+	Cost *Cost `json:"cost,omitempty"`
 }
 
 func (r *Row) series(sample Sample) *Series {
@@ -82,9 +86,13 @@ type Report struct {
 	Start   time.Time `json:"start"`
 	Seconds float64   `json:"seconds"`
 	Rows    []Row     `json:"rows"`
+	// Periods has a row for each period of the length that was asked for.
+	Periods []Row `json:"periods,omitempty"`
 	// Timeline has a row for each second.
 	Timeline  []Row     `json:"timeline"`
 	PackBytes Histogram `json:"pack_bytes"`
+	// RoundTripMs is the wait for a request that a gateway answers by itself.
+	RoundTripMs Histogram `json:"round_trip_ms"`
 	// LateMs is the part of each wait that passed before the generator began on it.
 	LateMs Histogram `json:"generator_late_ms"`
 	Cores  float64   `json:"generator_cores"`
@@ -96,22 +104,24 @@ type Report struct {
 // Merge adds the report of a generator that ran beside r's with the same settings.
 func (r *Report) Merge(other *Report) error {
 	sameName := func(a, b Row) bool { return a.Name == b.Name }
-	if r.Workload != other.Workload || !slices.EqualFunc(r.Rows, other.Rows, sameName) || len(r.Timeline) != len(other.Timeline) {
+	if r.Workload != other.Workload || !slices.EqualFunc(r.Rows, other.Rows, sameName) || len(r.Timeline) != len(other.Timeline) || len(r.Periods) != len(other.Periods) {
 		return errors.New("the reports differ in workload, duration, window or nodes")
 	}
 	if r.Start.Sub(other.Start).Abs() > time.Second {
 		return errors.New("the runs began over a second apart, so their rates do not add up: use --start-at")
 	}
-	for _, pair := range [][2][]Row{{r.Rows, other.Rows}, {r.Timeline, other.Timeline}} {
+	for _, pair := range [][2][]Row{{r.Rows, other.Rows}, {r.Periods, other.Periods}, {r.Timeline, other.Timeline}} {
 		for i, row := range pair[1] {
 			pair[0][i].Pushes.merge(row.Pushes)
 			pair[0][i].Reads.merge(row.Reads)
+			pair[0][i].Cost = nil // Each generator divided it by its own pushes alone.
 		}
 	}
 	if !slices.Contains(strings.Fields(r.Repos), other.Repos) {
 		r.Repos += " " + other.Repos
 	}
 	r.PackBytes.merge(other.PackBytes)
+	r.RoundTripMs.merge(other.RoundTripMs)
 	r.LateMs.merge(other.LateMs)
 	r.Cores += other.Cores
 	if r.Errors == nil {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -37,6 +38,7 @@ const (
 type Samples struct {
 	mu     sync.Mutex
 	chunks [][]Sample
+	groups []string
 	errors map[string]int
 }
 
@@ -46,6 +48,9 @@ func (s *Samples) Add(sample Sample) {
 	defer s.mu.Unlock()
 	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1]) == chunkSamples {
 		s.chunks = append(s.chunks, make([]Sample, 0, chunkSamples))
+	}
+	if sample.Group != "" && !slices.Contains(s.groups, sample.Group) {
+		s.groups = append(s.groups, sample.Group)
 	}
 	last := &s.chunks[len(s.chunks)-1]
 	*last = append(*last, sample)
@@ -67,55 +72,108 @@ func (s *Samples) Explain(text string) {
 // Breakdown says which rows a report has.
 type Breakdown struct {
 	Duration, Timeout time.Duration
+	// Every, unless zero, is the length of the report's periods.
+	Every time.Duration
 	// Window, unless zero, gets a row, and so does the calm before it.
 	Window Window
 	// Touched, unless nil, picks the repositories that get rows of their own.
 	Touched func(repo int32) bool
+	// Readings has the servers' usage at each second, if that is known.
+	Readings []Reading
+}
+
+// selection is a row that is being filled.
+type selection struct {
+	row    Row
+	window Window
+	// only, unless nil, picks its samples.
+	only func(Sample) bool
+	// pushes and packBytes count what was acknowledged within the window.
+	pushes, packBytes float64
+}
+
+func (s *selection) add(sample Sample, timeout time.Duration) {
+	if s.only != nil && !s.only(sample) {
+		return
+	}
+	if s.window.holds(sample.Due) {
+		s.row.series(sample).add(sample, timeout)
+	}
+	if sample.Outcome == smart.Acknowledged && s.window.holds(sample.End) {
+		s.row.series(sample).PerSecond += 1 / (s.window.To - s.window.From).Seconds()
+		if !sample.Read {
+			s.pushes, s.packBytes = s.pushes+1, s.packBytes+float64(sample.PackBytes)
+		}
+	}
+}
+
+// series is selections that follow one another, each of one length.
+type series struct {
+	selections []*selection
+	length     time.Duration
+}
+
+func newSeries(duration, length time.Duration, name func(from time.Duration) string) series {
+	s := series{length: length}
+	for from := time.Duration(0); length > 0 && from < duration; from += length {
+		s.selections = append(s.selections, &selection{row: Row{Name: name(from)}, window: Window{from, from + length}})
+	}
+	return s
+}
+
+func (s series) add(sample Sample, timeout time.Duration) {
+	if s.length == 0 {
+		return
+	}
+	for _, i := range slices.Compact([]int{int(sample.Due / s.length), int(sample.End / s.length)}) {
+		if i >= 0 && i < len(s.selections) {
+			s.selections[i].add(sample, timeout)
+		}
+	}
+}
+
+func (b Breakdown) selections(groups []string) (selections []*selection) {
+	add := func(name string, w Window) {
+		selections = append(selections, &selection{row: Row{Name: name}, window: w})
+		if b.Touched != nil {
+			selections = append(selections, &selection{row: Row{Name: name + ", on nodes"}, window: w, only: func(s Sample) bool { return b.Touched(s.Repo) }})
+		}
+	}
+	add("all", Window{0, b.Duration})
+	if b.Window != (Window{}) {
+		add("calm", Window{0, b.Window.From})
+		add("window", b.Window)
+	}
+	for _, group := range groups {
+		selections = append(selections, &selection{row: Row{Name: group}, window: Window{0, b.Duration}, only: func(s Sample) bool { return s.Group == group }})
+	}
+	return selections
+}
+
+func rowsOf(selections []*selection, readings []Reading) (rows []Row) {
+	for _, s := range selections {
+		if s.only == nil {
+			s.row.Cost = costOf(readings, s.window, s.pushes, s.packBytes)
+		}
+		rows = append(rows, s.row)
+	}
+	return rows
 }
 
 // Tally works out the figures. Nothing may be added any more.
 func (s *Samples) Tally(b Breakdown) *Report {
-	type selection struct {
-		Window
-		touchedOnly bool
-	}
-	whole := Window{0, b.Duration}
 	r := &Report{Seconds: b.Duration.Seconds(), Errors: s.errors}
-	var selections []selection
-	addRows := func(name string, w Window) {
-		r.Rows, selections = append(r.Rows, Row{Name: name}), append(selections, selection{w, false})
-		if b.Touched != nil {
-			r.Rows, selections = append(r.Rows, Row{Name: name + ", on nodes"}), append(selections, selection{w, true})
-		}
-	}
-	addRows("all", whole)
-	if b.Window != (Window{}) {
-		addRows("calm", Window{0, b.Window.From})
-		addRows("window", b.Window)
-	}
-	for second := 0; time.Duration(second)*time.Second < b.Duration; second++ {
-		r.Timeline = append(r.Timeline, Row{Name: strconv.Itoa(second) + "s"})
-	}
-
+	selections := b.selections(slices.Sorted(slices.Values(s.groups)))
+	periods := newSeries(b.Duration, b.Every, func(from time.Duration) string { return "from " + from.String() })
+	timeline := newSeries(b.Duration, time.Second, func(from time.Duration) string { return strconv.Itoa(int(from/time.Second)) + "s" })
 	for _, chunk := range s.chunks {
 		for _, sample := range chunk {
-			succeeded := sample.Outcome == smart.Acknowledged
-			for i, selected := range selections {
-				if selected.touchedOnly && !b.Touched(sample.Repo) {
-					continue
-				}
-				if selected.holds(sample.Due) {
-					r.Rows[i].series(sample).add(sample, b.Timeout)
-				}
-				if succeeded && selected.holds(sample.End) {
-					r.Rows[i].series(sample).PerSecond += 1 / (selected.To - selected.From).Seconds()
-				}
+			for _, selected := range selections {
+				selected.add(sample, b.Timeout)
 			}
-			if succeeded && whole.holds(sample.End) {
-				r.Timeline[sample.End/time.Second].series(sample).PerSecond++
-			}
-			if whole.holds(sample.Due) {
-				r.Timeline[sample.Due/time.Second].series(sample).add(sample, b.Timeout)
+			periods.add(sample, b.Timeout)
+			timeline.add(sample, b.Timeout)
+			if sample.Due >= 0 && sample.Due < b.Duration {
 				r.LateMs.Add(milliseconds(sample.Late))
 				if sample.PackBytes > 0 {
 					r.PackBytes.Add(float64(sample.PackBytes))
@@ -123,5 +181,6 @@ func (s *Samples) Tally(b Breakdown) *Report {
 			}
 		}
 	}
+	r.Rows, r.Periods, r.Timeline = rowsOf(selections, b.Readings), rowsOf(periods.selections, b.Readings), rowsOf(timeline.selections, b.Readings)
 	return r
 }

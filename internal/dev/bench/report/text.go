@@ -15,17 +15,12 @@ import (
 // WriteText prints a short table, and last a line that sums it up.
 func (r *Report) WriteText(out io.Writer, timeline bool) {
 	fmt.Fprintf(out, "%s against %s for %.0f s, on %s\n", r.Workload, r.Server, r.Seconds, r.Repos)
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\tpushes/s\tp50 ms\tp99 ms\tmax ms\tlost\trefused\tunknown\treads/s\tp50 ms\tp99 ms\tmax ms\tfailed\t")
-	rows := r.Rows
+	rows := slices.Concat(r.Periods, r.Rows)
 	if timeline {
 		rows = slices.Concat(r.Timeline, rows)
 	}
-	for _, row := range rows {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\t%d\t\n",
-			row.Name, row.Pushes.cells(), row.Pushes.Lost, row.Pushes.Refused, row.Pushes.Unknown, row.Reads.cells(), row.Reads.Failed())
-	}
-	table.Flush()
+	writeTable(out, rows)
+	fmt.Fprintf(out, "bare round trip: p50 %.2f ms, p99 %.2f ms\n", r.RoundTripMs.Quantile(0.5), r.RoundTripMs.Quantile(0.99))
 	fmt.Fprintf(out, "packs: p50 %.0f B, p99 %.0f B, max %.0f B\n", r.PackBytes.Quantile(0.5), r.PackBytes.Quantile(0.99), r.PackBytes.Max)
 	fmt.Fprintf(out, "generator: %.1f cores; late by p99 %.2f ms, max %.2f ms\n", r.Cores, r.LateMs.Quantile(0.99), r.LateMs.Max)
 	for _, text := range slices.Sorted(maps.Keys(r.Errors)) {
@@ -40,6 +35,24 @@ func (r *Report) WriteText(out io.Writer, timeline bool) {
 		}
 	}
 	fmt.Fprintf(out, "result: %s; %d broken promises\n", strings.Join(parts, "; "), len(r.Check.Breaches))
+}
+
+func writeTable(out io.Writer, rows []Row) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	costs := slices.ContainsFunc(rows, func(row Row) bool { return row.Cost != nil })
+	fmt.Fprint(table, "\tpushes/s\tp50 ms\tp99 ms\tmax ms\tlost\trefused\tunknown\treads/s\tp50 ms\tp99 ms\tmax ms\tfailed\t")
+	if costs {
+		fmt.Fprint(table, costHeadings)
+	}
+	for _, row := range rows {
+		fmt.Fprintf(table, "\n%s\t%s\t%d\t%d\t%d\t%s\t%d\t",
+			row.Name, row.Pushes.cells(), row.Pushes.Lost, row.Pushes.Refused, row.Pushes.Unknown, row.Reads.cells(), row.Reads.Failed())
+		if costs {
+			fmt.Fprint(table, row.Cost.cells())
+		}
+	}
+	fmt.Fprintln(table)
+	table.Flush()
 }
 
 // WriteVerdict prints what the checker found.

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 )
 
 const (
@@ -29,6 +31,7 @@ const (
 	dialTimeout = 2 * time.Second
 	// maxGrowBytes bounds the memory that is taken on the word of a Content-Length.
 	maxGrowBytes = 64 << 20
+	agent        = "git/quorate-bench"
 )
 
 // Client spreads sessions over gateways. It is safe for concurrent use.
@@ -42,9 +45,9 @@ type gateway struct {
 	url     *url.URL
 	address string
 	roots   *x509.CertPool
-	// headers go with every request.
-	headers   string
-	deadUntil atomic.Int64
+	// headers go with every request, and credentials with all but the first on a new connection.
+	headers, credentials string
+	deadUntil            atomic.Int64
 
 	mu sync.Mutex
 	// idle never holds more than the most sessions that were open at once.
@@ -74,7 +77,8 @@ func New(urls []string, token string, roots *x509.CertPool) (*Client, error) {
 		if u.Port() == "" {
 			g.address = net.JoinHostPort(u.Hostname(), u.Scheme)
 		}
-		g.headers = "Host: " + u.Host + "\r\nUser-Agent: git/quorate-bench\r\nAuthorization: Basic " + credentials + "\r\n"
+		g.headers = "Host: " + u.Host + "\r\nUser-Agent: " + agent + "\r\nAccept-Encoding: deflate, gzip\r\n"
+		g.credentials = "Authorization: Basic " + credentials + "\r\n"
 		c.gateways = append(c.gateways, g)
 	}
 	return c, nil
@@ -98,9 +102,9 @@ func (c *Client) next() (g *gateway) {
 	return c.gateways[first%len(c.gateways)]
 }
 
-func (g *gateway) connect(deadline time.Time) (*connection, error) {
+func (g *gateway) connect(deadline time.Time, anew bool) (*connection, error) {
 	g.mu.Lock()
-	if n := len(g.idle) - 1; n >= 0 {
+	if n := len(g.idle) - 1; n >= 0 && !anew {
 		kept := g.idle[n]
 		g.idle = g.idle[:n]
 		g.mu.Unlock()
@@ -110,7 +114,8 @@ func (g *gateway) connect(deadline time.Time) (*connection, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline, Control: resetOnClose}
 	dial := dialer.Dial
 	if g.url.Scheme == "https" {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: g.roots}}).Dial
+		// X25519 is what Debian's Git offers first.
+		dial = (&tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: g.roots, CurvePreferences: []tls.CurveID{tls.X25519}}}).Dial
 	}
 	conn, err := dial("tcp", g.address)
 	if err != nil {
@@ -151,6 +156,10 @@ type Session struct {
 	client   *Client
 	deadline time.Time
 	conn     *connection
+	// anew says that the connection is this session's alone.
+	anew bool
+	// greeted is the repository whose capabilities have been asked for.
+	greeted string
 	// narrow is the header that the advertisement was asked with; the push repeats it.
 	narrow string
 	head   []byte
@@ -162,19 +171,29 @@ type Session struct {
 // Begin starts a session. What its methods return is valid until End, or until they are called again.
 func (c *Client) Begin(deadline time.Time) *Session {
 	s := c.sessions.Get().(*Session)
-	s.deadline, s.narrow = deadline, ""
+	s.deadline, s.narrow, s.greeted, s.anew = deadline, "", "", false
+	return s
+}
+
+// Connect starts a session that, like the git command, opens a connection of its own
+// and sends its token only once it has been asked for it.
+func (c *Client) Connect(deadline time.Time) *Session {
+	s := c.Begin(deadline)
+	s.anew = true
 	return s
 }
 
 // End gives back the session's connection and memory.
 func (s *Session) End() {
-	if s.conn != nil {
+	if s.conn != nil && s.anew {
+		s.conn.Close()
+	} else if s.conn != nil {
 		g := s.conn.gateway
 		g.mu.Lock()
 		g.idle = append(g.idle, s.conn)
 		g.mu.Unlock()
-		s.conn = nil
 	}
+	s.conn = nil
 	s.client.sessions.Put(s)
 }
 
@@ -188,10 +207,11 @@ func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %.200s", e.C
 
 // request is sent with the session's body, followed by pack.
 type request struct {
-	method  string
-	path    [3]string
-	headers string
-	pack    []byte
+	method    string
+	path      [3]string
+	headers   string
+	pack      []byte
+	anonymous bool
 }
 
 // errUnsent wraps a failure before any byte of a request left.
@@ -213,7 +233,7 @@ func (s *Session) once(r request, into *bytes.Buffer) (err error) {
 		return fmt.Errorf("%w: timed out", errUnsent)
 	}
 	if s.conn == nil {
-		if s.conn, err = s.client.next().connect(s.deadline); err != nil {
+		if s.conn, err = s.client.next().connect(s.deadline, s.anew); err != nil {
 			return fmt.Errorf("%w: %w", errUnsent, err)
 		}
 	}
@@ -243,6 +263,9 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 	for _, part := range [...]string{r.method, " ", g.url.Path, r.path[0], r.path[1], r.path[2], " HTTP/1.1\r\n", g.headers, r.headers} {
 		s.head = append(s.head, part...)
 	}
+	if !r.anonymous {
+		s.head = append(s.head, g.credentials...)
+	}
 	if r.method != http.MethodGet {
 		s.head = append(strconv.AppendInt(append(s.head, "Content-Length: "...), int64(len(s.body)+len(r.pack)), 10), "\r\n"...)
 	}
@@ -262,8 +285,44 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 	if size := int(min(response.ContentLength, maxGrowBytes)) + bytes.MinRead; size > into.Cap() {
 		*into = *bytes.NewBuffer(make([]byte, 0, size+size/16))
 	}
-	_, err = into.ReadFrom(response.Body)
+	err = readBody(response, into)
 	return status{response.StatusCode, response.Close || writeErr != nil}, err
+}
+
+var inflaters = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+func readBody(response *http.Response, into *bytes.Buffer) error {
+	if response.Header.Get("Content-Encoding") != "gzip" {
+		_, err := into.ReadFrom(response.Body)
+		return err
+	}
+	inflater := inflaters.Get().(*gzip.Reader)
+	defer inflaters.Put(inflater)
+	if err := inflater.Reset(response.Body); err != nil {
+		return err
+	}
+	_, err := into.ReadFrom(inflater)
+	return err
+}
+
+// discover makes the GET with which a Git command begins.
+func (s *Session) discover(repo, service, headers string, into *bytes.Buffer) error {
+	s.body = s.body[:0]
+	r := request{method: http.MethodGet, path: [3]string{"/", repo, ".git/info/refs?service=" + service}, headers: "Accept: */*\r\nPragma: no-cache\r\n" + headers}
+	r.anonymous = s.anew && s.conn == nil
+	err := s.repeatable(r, into)
+	var status *StatusError
+	if r.anonymous && errors.As(err, &status) && status.Code == http.StatusUnauthorized {
+		r.anonymous = false
+		return s.repeatable(r, into)
+	}
+	return err
+}
+
+// Ping makes one round trip to a gateway, which asks no other process.
+func (s *Session) Ping() error {
+	s.body = s.body[:0]
+	return s.once(request{method: http.MethodGet, path: [3]string{"/healthz"}, anonymous: true}, &s.answer)
 }
 
 // Call makes a request of the API, at a path below /api/v1/. It may be sent more than once.

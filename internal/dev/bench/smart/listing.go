@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 
 	"quorate/internal/dev/bench/content"
@@ -22,11 +21,14 @@ type Listing []byte
 
 // Advertise makes the GET that opens a push. With prefixes it asks for a narrow advertisement.
 func (s *Session) Advertise(repo string, prefixes []string) (Listing, error) {
-	s.body, s.narrow = s.body[:0], ""
+	s.narrow = ""
 	if prefixes != nil {
 		s.narrow = NarrowHeader + ": " + strings.Join(prefixes, ", ") + "\r\n"
 	}
-	return s.list(request{method: http.MethodGet, path: [3]string{"/", repo, ".git/info/refs?service=git-receive-pack"}, headers: s.narrow})
+	if err := s.discover(repo, "git-receive-pack", s.narrow, &s.listing); err != nil {
+		return nil, err
+	}
+	return s.listed()
 }
 
 // NarrowHeader names the prefixes that a client will push to.
@@ -34,18 +36,21 @@ const NarrowHeader = "Quorate-Prefixes"
 
 // List lists the references under prefixes, or all, by protocol 2.
 func (s *Session) List(repo string, prefixes []string) (Listing, error) {
-	r := s.command(repo, wire.CommandList, "peel", "symrefs")
+	r, err := s.command(repo, wire.CommandList, "peel", "symrefs", "unborn")
+	if err != nil {
+		return nil, err
+	}
 	for _, prefix := range prefixes {
 		s.body = wire.Append(s.body, "ref-prefix ", prefix, "\n")
 	}
 	s.body = append(s.body, wire.FlushPacket...)
-	return s.list(r)
-}
-
-func (s *Session) list(r request) (Listing, error) {
 	if err := s.repeatable(r, &s.listing); err != nil {
 		return nil, err
 	}
+	return s.listed()
+}
+
+func (s *Session) listed() (Listing, error) {
 	listing := s.listing.Bytes()
 	if text, _ := cutPacket(listing); bytes.HasPrefix(text, []byte("ERR ")) {
 		return nil, errors.New(string(bytes.TrimSpace(text)))

@@ -46,21 +46,30 @@ type Answer struct {
 	Reported bool
 }
 
+// postBufferBytes is Git's http.postBuffer. Before a request that it could not send again, Git sends an empty one.
+const postBufferBytes = 1 << 20
+
 // Push sends updates, with the session's Pack unless all are deletes. It sends them once.
 func (s *Session) Push(repo string, updates []Update) Answer {
 	r := request{
 		method:  http.MethodPost,
 		path:    [3]string{"/", repo, ".git/git-receive-pack"},
-		headers: "Content-Type: application/x-git-receive-pack-request\r\n" + s.narrow,
+		headers: "Content-Type: application/x-git-receive-pack-request\r\nAccept: application/x-git-receive-pack-result\r\n" + s.narrow,
+	}
+	if slices.ContainsFunc(updates, func(u Update) bool { return !u.New.IsZero() }) {
+		r.pack = s.Pack.Bytes()
+	}
+	if len(r.pack) > postBufferBytes {
+		s.body = append(s.body[:0], wire.FlushPacket...)
+		if err := s.once(request{method: r.method, path: r.path, headers: r.headers}, &s.answer); err != nil {
+			return Answer{Outcome: Refused, Reason: err.Error()}
+		}
 	}
 	s.body = s.body[:0]
-	capabilities := "\x00 report-status-v2 side-band-64k quiet atomic object-format=sha1"
+	capabilities := "\x00 report-status-v2 side-band-64k quiet atomic object-format=sha1 agent=" + agent
 	for _, u := range updates {
 		s.body = wire.AppendID(s.body, "", u.Old[:], " ", hex.EncodeToString(u.New[:]), " ", u.Ref, capabilities)
 		capabilities = ""
-		if !u.New.IsZero() {
-			r.pack = s.Pack.Bytes()
-		}
 	}
 	s.body = append(s.body, wire.FlushPacket...)
 
