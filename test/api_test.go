@@ -56,6 +56,9 @@ func TestAPI(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
 	for name, scenario := range map[string]func(*apiScenario){
+		"key-keeps-a-refusal":                  keyKeepsARefusal,
+		"key-outlives-a-wider-token":           keyOutlivesAWiderToken,
+		"deleting-nothing-is-no-event":         deletingNothingIsNoEvent,
 		"create-is-idempotent":                 createIsIdempotent,
 		"delete-ends-a-generation":             deleteEndsAGeneration,
 		"purge-is-final":                       purgeIsFinal,
@@ -139,6 +142,30 @@ func refsSwapAllOrNone(s *apiScenario) {
 	s.admin.Call(post, updates("refs/heads/new", "", s.b, "refs/heads/main", s.b, s.a)).Is(http.StatusOK)
 	s.as(s.repo, auth.Write, "ada").Call(post, updates("refs/heads/new", s.b, zeroID)).Is(http.StatusOK)
 	require.Equal(s, s.a+"\trefs/heads/main", s.work.Git("ls-remote", "--heads", "origin"))
+}
+
+func keyKeepsARefusal(s *apiScenario) {
+	post, back := "POST "+s.path+"/-/refs", updates("refs/heads/main", s.b, s.a)
+	s.admin.Call("PATCH "+s.path+"/-/settings", `{"read_only": true}`).Is(http.StatusOK)
+	denied := s.admin.Call(post, back, "Idempotency-Key", "k").Is(http.StatusForbidden)
+	s.admin.Call("PATCH "+s.path+"/-/settings", `{"read_only": false}`).Is(http.StatusOK)
+	s.admin.Call(post, back, "Idempotency-Key", "k").Is(http.StatusForbidden, denied.Body)
+	s.admin.Call(post, back, "Idempotency-Key", "another").Is(http.StatusOK)
+}
+
+func keyOutlivesAWiderToken(s *apiScenario) {
+	post := "POST " + s.path + "/-/refs"
+	for _, ref := range []string{"refs/heads/new", "refs/only-an-admin-makes-this"} {
+		first := s.as("*", auth.Admin, "ada").Call(post, updates(ref, zeroID, s.a), "Idempotency-Key", ref).Is(http.StatusOK)
+		s.as(s.repo, auth.Write, "ada").Call(post, updates(ref, zeroID, s.a), "Idempotency-Key", ref).Is(http.StatusOK, first.Body)
+	}
+}
+
+func deletingNothingIsNoEvent(s *apiScenario) {
+	s.admin.Call("POST "+s.path+"/-/refs", updates("refs/heads/never", zeroID, zeroID)).Is(http.StatusOK)
+	s.admin.Call("POST "+s.path+"/-/refs", updates("refs/heads/never", zeroID, zeroID, "refs/heads/new", zeroID, s.a)).Is(http.StatusOK)
+	events := s.admin.Call("GET "+s.path+"/-/events", "").Is(http.StatusOK, "refs/heads/new")
+	require.NotContains(s, events.Body, "refs/heads/never")
 }
 
 func repeatedKeyGetsTheFirstAnswer(s *apiScenario) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
@@ -133,10 +134,11 @@ func (s *Store) trim(name string) error {
 		}
 		var old []*pb.Entry
 		err = v.kept(0, func(stored *StoredEntry) bool {
-			if stored.Entry.TimeMs < cutoff {
-				old = append(old, stored.Entry)
+			if policy.KeptFromMs(stored.Entry) >= cutoff {
+				return false
 			}
-			return stored.Entry.TimeMs < cutoff && len(old) < trimBatch
+			old = append(old, stored.Entry)
+			return len(old) < trimBatch
 		})
 		v.Close()
 		if err != nil || len(old) == 0 {

@@ -36,7 +36,7 @@ func EventsOf(entry *pb.Entry, format pb.ObjectFormat, all bool) (events []Event
 			Position: entry.Position, Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
 			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
 		}
-		for _, u := range protocol.AppliedUpdates(v) {
+		for _, u := range protocol.Changes(v) {
 			event.Updates = append(event.Updates, Update{u.Ref, HexID(u.Old, size), new(HexID(u.New, size))})
 		}
 		audited := all && v.Outcome.Verdict == pb.Verdict_ACCEPTED && v.Push.Op != pb.Op_OP_DELIVERED

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -54,6 +55,10 @@ func (c *Coordinator) submit(req request) {
 	p := &push{
 		Push: s.Push, pack: s.Pack, asker: req, arrival: c.arrivals, bytes: size,
 		deadline: c.Env.Now().Add(time.Duration(s.TimeoutMs) * time.Millisecond),
+	}
+	if policy.NeedsSecondClock(p.Push) {
+		p.Push = p.CloneVT() // The sender may still hold the message.
+		p.ReceivedMs = c.Env.Now().UnixMilli()
 	}
 	r.pending[string(p.Id)] = p
 	r.pendingBytes += size

@@ -95,6 +95,14 @@ func AppliedUpdates(v *pb.Voted) []*pb.Update {
 	}
 }
 
+// Changes is AppliedUpdates without those that had nothing to do: the delete of
+// a reference that did not exist, and a landing of what had landed before.
+func Changes(v *pb.Voted) []*pb.Update {
+	return slices.DeleteFunc(slices.Clone(AppliedUpdates(v)), func(u *pb.Update) bool {
+		return bytes.Equal(u.Old, u.New) && (len(u.New) == 0 || v.Outcome.Landed != nil)
+	})
+}
+
 // JoinsEntry reports whether the push belongs in an entry: it was accepted, or its
 // key obliges the repository to remember the rejection.
 func JoinsEntry(v *pb.Voted) bool {
@@ -189,5 +197,6 @@ func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
 	return &pb.Push{
 		Id: id, Op: p.Op, Pusher: p.Pusher, TimeMs: cmp.Or(p.TimeMs, at.UnixMilli()), Generation: p.Generation,
 		Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key, Meta: p.Meta, OldSettings: p.OldSettings,
+		ReceivedMs: p.ReceivedMs, Rejected: p.Rejected, ExpiryQuorum: p.ExpiryQuorum,
 	}
 }

@@ -4,7 +4,7 @@
 //
 //	promise.go  which epoch the replica obeys           (rules 1, 2, 15)
 //	vote.go     a run, and the vote on it               (rule 6)
-//	judge.go    what a run decides
+//	evaluate.go what a run decides
 //	stream.go   entries, recorded and published in order (rules 8, 9)
 //	replay.go   entries whose runs it missed
 //	read.go     positions and reads                     (rule 12)

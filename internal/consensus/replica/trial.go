@@ -11,7 +11,7 @@ import (
 
 var errMarkedDiverged = errors.New("the replica is marked wrong")
 
-// trial runs pushes away from the events, and fetches from other nodes what it lacks to judge them.
+// trial runs pushes away from the events, and fetches from other nodes what it lacks to decide them.
 type trial struct {
 	store  Store
 	peers  Peers
@@ -29,7 +29,7 @@ func (p *repo) trial(pushes []*pb.Push) *trial {
 	return t
 }
 
-// run judges the pushes. Prepare vets the view, and returns the inline packs.
+// run decides the pushes. Prepare vets the view, and returns the inline packs.
 func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 	// Each round but the last brings something that a push lacked. A pack may
 	// lack a thin base first, and only then be seen to lack more.
@@ -65,7 +65,7 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 	if err != nil {
 		return nil, 0, err
 	}
-	verdicts, err = judgeAll(view, t.repo, t.pushes, packs)
+	verdicts, err = evaluate(view, t.repo, t.pushes, packs)
 	return verdicts, view.Row().State.GetMeta().GetStorageId(), err
 }
 

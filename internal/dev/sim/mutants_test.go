@@ -35,7 +35,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 8 records without exactly n", "consensus/replica/stream.go", "} else if o := p.accept(parcel); o == nil {", `} else if e.Position > p.published()+1 {
 		p.replica.write(func() error { return p.replica.Store.Sync() }, func(error) { p.acknowledge(req, true) })
 	} else if o := p.accept(parcel); o == nil {`},
-	{"rule 6 does not check the objects", "consensus/replica/judge.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
+	{"rule 6 does not check the objects", "consensus/policy/refs.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
 	{"rule 8 records without the objects", "consensus/replica/replay.go", "return errLacking", "continue"},
 	{"rule 9 needs no witness", "consensus/coordinator/entry.go", "from.Node == e.repo.coordinator.Self && len(e.repo.term.nodes) > 1", "false"},
 	{"rule 10 rejects later arrivals", "consensus/coordinator/ballot.go", "p.arrival > b.before", "false"},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/bulk"
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
@@ -46,12 +47,18 @@ func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push) route
 // write is the one way to change a repository.
 func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) {
 	defer func(start time.Time) { svc.record(w, answer, time.Since(start)) }(time.Now())
+	w.push.Rules = svc.rules(nil)
 	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
-		w.push.Rules = svc.rules(nil)
 		return svc.Repos.Cluster.Push(w.repo, w.push, nil)
 	}
-	if rejection := svc.validate(w.push); rejection != nil {
+	if rejection := svc.checkLimits(w.push); rejection != nil {
 		return decided(rejection, 0)
+	}
+	if rejection := policy.CheckNames(w.push); rejection != nil {
+		return svc.reject(w, rejection, nil)
+	}
+	if landing := policy.AsLanding(w.push); landing != nil {
+		w.push.Op, w.push.Updates = pb.Op_OP_LAND, []*pb.Update{landing}
 	}
 	return svc.update(ctx, w)
 }
@@ -70,17 +77,19 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 		if err != nil {
 			return failed(err)
 		}
-		rejection := w.check(view)
-		if w.push.Key != "" && protocol.Exists(view.State) && (rejection != nil || preReceive(view) != nil) {
+		if rejection := w.check(view); rejection != nil {
+			return svc.reject(w, rejection, view.State)
+		}
+		if w.push.Key != "" && preReceive(view) != nil {
 			// An earlier push with this key has the last word. Meant for no generation, w can only learn its answer.
 			if answer, final := svc.submit(w, &pb.Meta{Generation: math.MaxUint64}); final {
 				return answer
 			}
 		}
-		if rejection != nil {
-			return decided(rejection, view.State.Position)
-		}
-		if err := svc.approve(ctx, w, view); err != nil {
+		err = svc.approve(ctx, w, view)
+		if declined, ok := errors.AsType[*git.Rejection](err); ok {
+			return svc.reject(w, reject(declined.Verdict, "", declined.Reason), view.State)
+		} else if err != nil {
 			return failed(err)
 		}
 		if err := svc.stage(ctx, w, place); errors.Is(err, bulk.ErrUnavailable) && svc.stranded(w) {
@@ -93,6 +102,17 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 		}
 	}
 	return failed(errors.New("busy: the repository's settings or members keep changing, try again shortly"))
+}
+
+// reject answers a push that the gateway has turned down, at state unless that is nil. One with
+// a key goes to the replicas all the same: they give the key's first answer, or remember this one.
+func (svc *Service) reject(w *write, rejection *pb.Outcome, state *pb.State) router.Answer {
+	if w.push.Key == "" {
+		return decided(rejection, state.GetPosition())
+	}
+	push := svc.submission(w)
+	push.Generation, push.Pack, push.Rejected = state.GetMeta().GetGeneration(), nil, rejection
+	return svc.Repos.Cluster.Push(w.repo, push, nil)
 }
 
 // submit has the replicas vote on w. The answer is not final if meta, by which

@@ -86,7 +86,8 @@ func (n *node) reportMoved(ctx context.Context, configs []*pb.Config) {
 	}
 }
 
-// expireTombstones purges the repositories whose time to be brought back has passed.
+// expireTombstones asks to purge the repositories whose time to be brought back has
+// passed by this node's clock. It happens once a majority of their replicas have asked.
 func (n *node) expireTombstones(ctx context.Context, cluster router.Cluster) {
 	before := time.Now().Add(-n.cfg.History.Duration)
 	names, err := n.store.Tombstones(before)
@@ -94,9 +95,14 @@ func (n *node) expireTombstones(ctx context.Context, cluster router.Cluster) {
 		n.log.Error("could not list tombstones", "error", err)
 	}
 	for _, name := range names {
-		if index, _ := n.turn(name); index == 0 && ctx.Err() == nil {
-			cluster.Push(name, &pb.Push{Op: pb.Op_OP_EXPIRE, Pusher: n.cfg.Name, Meta: &pb.Meta{DeletedMs: before.UnixMilli()}}, nil)
+		if ctx.Err() != nil {
+			return
 		}
+		_, replicas := n.turn(name)
+		cluster.Push(name, &pb.Push{
+			Op: pb.Op_OP_EXPIRE, Pusher: n.cfg.Name, Rules: &pb.Rules{Version: n.control.Rules()},
+			Meta: &pb.Meta{DeletedMs: before.UnixMilli()}, ExpiryQuorum: uint32(replicas/2 + 1),
+		}, nil)
 	}
 }
 

@@ -92,7 +92,8 @@ const (
 	Op_OP_CONFIGURE Op = 8
 	// Raise the delivered position to meta's.
 	Op_OP_DELIVERED Op = 9
-	// Purge, but only a repository deleted at or before meta's deleted_ms.
+	// Purge, but only a repository deleted at or before meta's deleted_ms, and
+	// only once expiry_quorum pushers have asked.
 	Op_OP_EXPIRE Op = 10
 )
 
@@ -627,14 +628,18 @@ type Settings struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Landing bool                   `protobuf:"varint,1,opt,name=landing,proto3" json:"landing,omitempty"`
 	// Prefixes that Git pushers neither see nor write. The API may write them.
-	Hidden        []string      `protobuf:"bytes,2,rep,name=hidden,proto3" json:"hidden,omitempty"`
-	Protections   []*Protection `protobuf:"bytes,3,rep,name=protections,proto3" json:"protections,omitempty"`
-	ReadOnly      bool          `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	Blocked       bool          `protobuf:"varint,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	PreReceive    *Webhook      `protobuf:"bytes,6,opt,name=pre_receive,json=preReceive,proto3" json:"pre_receive,omitempty"`
-	PostReceive   *Webhook      `protobuf:"bytes,7,opt,name=post_receive,json=postReceive,proto3" json:"post_receive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hidden      []string      `protobuf:"bytes,2,rep,name=hidden,proto3" json:"hidden,omitempty"`
+	Protections []*Protection `protobuf:"bytes,3,rep,name=protections,proto3" json:"protections,omitempty"`
+	ReadOnly    bool          `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Blocked     bool          `protobuf:"varint,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	PreReceive  *Webhook      `protobuf:"bytes,6,opt,name=pre_receive,json=preReceive,proto3" json:"pre_receive,omitempty"`
+	PostReceive *Webhook      `protobuf:"bytes,7,opt,name=post_receive,json=postReceive,proto3" json:"post_receive,omitempty"`
+	// A landing merges no lines: a file that both sides changed is a conflict.
+	LandingStrict bool `protobuf:"varint,20,opt,name=landing_strict,json=landingStrict,proto3" json:"landing_strict,omitempty"`
+	// Signed commits and merges land under a merge commit, which keeps their ids.
+	LandingMergeCommits bool `protobuf:"varint,21,opt,name=landing_merge_commits,json=landingMergeCommits,proto3" json:"landing_merge_commits,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -716,6 +721,20 @@ func (x *Settings) GetPostReceive() *Webhook {
 	return nil
 }
 
+func (x *Settings) GetLandingStrict() bool {
+	if x != nil {
+		return x.LandingStrict
+	}
+	return false
+}
+
+func (x *Settings) GetLandingMergeCommits() bool {
+	if x != nil {
+		return x.LandingMergeCommits
+	}
+	return false
+}
+
 // Meta is all that a repository is besides its references and objects.
 type Meta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -733,7 +752,9 @@ type Meta struct {
 	// When it rises, each replica destroys its unreachable objects at once.
 	PurgedMs int64 `protobuf:"varint,7,opt,name=purged_ms,json=purgedMs,proto3" json:"purged_ms,omitempty"`
 	// Events up to this position have reached the post-receive webhook.
-	Delivered     uint64 `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Delivered uint64 `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// In a tombstone, the nodes by whose clocks its time is up.
+	ExpiredBy     []string `protobuf:"bytes,20,rep,name=expired_by,json=expiredBy,proto3" json:"expired_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +843,13 @@ func (x *Meta) GetDelivered() uint64 {
 		return x.Delivered
 	}
 	return 0
+}
+
+func (x *Meta) GetExpiredBy() []string {
+	if x != nil {
+		return x.ExpiredBy
+	}
+	return nil
 }
 
 // State is a repository at one position. It proves itself: see State.Sealed.
@@ -1096,7 +1124,7 @@ func (x *Pack) GetStaged() bool {
 	return false
 }
 
-// Rules fixes how a push is checked, so that every replica judges it alike
+// Rules fixes how a push is checked, so that every replica decides alike
 // whatever its own version and configuration. A zero limit is the default.
 type Rules struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1198,7 +1226,12 @@ type Push struct {
 	Key  string `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
 	Meta *Meta  `protobuf:"bytes,10,opt,name=meta,proto3" json:"meta,omitempty"`
 	// If set, OP_CONFIGURE is stale unless these are the present settings.
-	OldSettings   *Settings `protobuf:"bytes,11,opt,name=old_settings,json=oldSettings,proto3" json:"old_settings,omitempty"`
+	OldSettings *Settings `protobuf:"bytes,11,opt,name=old_settings,json=oldSettings,proto3" json:"old_settings,omitempty"`
+	// The coordinator's clock, where the push starts or ends a lifetime: see policy.NeedsSecondClock.
+	ReceivedMs int64 `protobuf:"varint,20,opt,name=received_ms,json=receivedMs,proto3" json:"received_ms,omitempty"`
+	// The gateway has rejected this keyed push already. The replicas only look up or remember its key.
+	Rejected      *Outcome `protobuf:"bytes,21,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	ExpiryQuorum  uint32   `protobuf:"varint,22,opt,name=expiry_quorum,json=expiryQuorum,proto3" json:"expiry_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1341,27 @@ func (x *Push) GetOldSettings() *Settings {
 		return x.OldSettings
 	}
 	return nil
+}
+
+func (x *Push) GetReceivedMs() int64 {
+	if x != nil {
+		return x.ReceivedMs
+	}
+	return 0
+}
+
+func (x *Push) GetRejected() *Outcome {
+	if x != nil {
+		return x.Rejected
+	}
+	return nil
+}
+
+func (x *Push) GetExpiryQuorum() uint32 {
+	if x != nil {
+		return x.ExpiryQuorum
+	}
+	return 0
 }
 
 // Outcome is what a replica saw and decided when it ran a push.
@@ -1780,7 +1834,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\apushers\x18\x04 \x03(\tR\apushers\"3\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xad\x02\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x88\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\alanding\x18\x01 \x01(\bR\alanding\x12\x16\n" +
 	"\x06hidden\x18\x02 \x03(\tR\x06hidden\x12>\n" +
@@ -1789,7 +1843,9 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12:\n" +
 	"\vpre_receive\x18\x06 \x01(\v2\x19.quorate.protocol.WebhookR\n" +
 	"preReceive\x12<\n" +
-	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\"\xa3\x02\n" +
+	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\x12%\n" +
+	"\x0elanding_strict\x18\x14 \x01(\bR\rlandingStrict\x122\n" +
+	"\x15landing_merge_commits\x18\x15 \x01(\bR\x13landingMergeCommits\"\xc2\x02\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1802,7 +1858,9 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x126\n" +
 	"\bsettings\x18\x06 \x01(\v2\x1a.quorate.protocol.SettingsR\bsettings\x12\x1b\n" +
 	"\tpurged_ms\x18\a \x01(\x03R\bpurgedMs\x12\x1c\n" +
-	"\tdelivered\x18\b \x01(\x04R\tdelivered\"\x9f\x01\n" +
+	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x1d\n" +
+	"\n" +
+	"expired_by\x18\x14 \x03(\tR\texpiredBy\"\x9f\x01\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -1829,7 +1887,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"maxObjects\x12&\n" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
-	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\"\x99\x03\n" +
+	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\"\x96\x04\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -1844,7 +1902,11 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x03key\x18\t \x01(\tR\x03key\x12*\n" +
 	"\x04meta\x18\n" +
 	" \x01(\v2\x16.quorate.protocol.MetaR\x04meta\x12=\n" +
-	"\fold_settings\x18\v \x01(\v2\x1a.quorate.protocol.SettingsR\voldSettings\"\xf4\x02\n" +
+	"\fold_settings\x18\v \x01(\v2\x1a.quorate.protocol.SettingsR\voldSettings\x12\x1f\n" +
+	"\vreceived_ms\x18\x14 \x01(\x03R\n" +
+	"receivedMs\x125\n" +
+	"\brejected\x18\x15 \x01(\v2\x19.quorate.protocol.OutcomeR\brejected\x12#\n" +
+	"\rexpiry_quorum\x18\x16 \x01(\rR\fexpiryQuorum\"\xf4\x02\n" +
 	"\aOutcome\x123\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
@@ -1966,27 +2028,28 @@ var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	15, // 11: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
 	10, // 12: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
 	9,  // 13: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	2,  // 14: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	12, // 15: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	12, // 16: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	13, // 17: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	10, // 18: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	17, // 19: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	16, // 20: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	17, // 21: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	18, // 22: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	5,  // 23: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	19, // 24: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	11, // 25: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	20, // 26: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	11, // 27: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	12, // 28: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	19, // 29: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	17, // 14: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	2,  // 15: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	12, // 16: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	12, // 17: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	13, // 18: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	10, // 19: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	17, // 20: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	16, // 21: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	17, // 22: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	18, // 23: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	5,  // 24: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	19, // 25: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	11, // 26: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	20, // 27: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	11, // 28: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	12, // 29: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	19, // 30: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }

@@ -161,6 +161,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.Blocked = m.Blocked
 	r.PreReceive = m.PreReceive.CloneVT()
 	r.PostReceive = m.PostReceive.CloneVT()
+	r.LandingStrict = m.LandingStrict
+	r.LandingMergeCommits = m.LandingMergeCommits
 	if rhs := m.Hidden; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -197,6 +199,11 @@ func (m *Meta) CloneVT() *Meta {
 	r.Settings = m.Settings.CloneVT()
 	r.PurgedMs = m.PurgedMs
 	r.Delivered = m.Delivered
+	if rhs := m.ExpiredBy; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ExpiredBy = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -355,6 +362,9 @@ func (m *Push) CloneVT() *Push {
 	r.Key = m.Key
 	r.Meta = m.Meta.CloneVT()
 	r.OldSettings = m.OldSettings.CloneVT()
+	r.ReceivedMs = m.ReceivedMs
+	r.Rejected = m.Rejected.CloneVT()
+	r.ExpiryQuorum = m.ExpiryQuorum
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -783,6 +793,12 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if !this.PostReceive.EqualVT(that.PostReceive) {
 		return false
 	}
+	if this.LandingStrict != that.LandingStrict {
+		return false
+	}
+	if this.LandingMergeCommits != that.LandingMergeCommits {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -822,6 +838,15 @@ func (this *Meta) EqualVT(that *Meta) bool {
 	}
 	if this.Delivered != that.Delivered {
 		return false
+	}
+	if len(this.ExpiredBy) != len(that.ExpiredBy) {
+		return false
+	}
+	for i, vx := range this.ExpiredBy {
+		vy := that.ExpiredBy[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1027,6 +1052,15 @@ func (this *Push) EqualVT(that *Push) bool {
 		return false
 	}
 	if !this.OldSettings.EqualVT(that.OldSettings) {
+		return false
+	}
+	if this.ReceivedMs != that.ReceivedMs {
+		return false
+	}
+	if !this.Rejected.EqualVT(that.Rejected) {
+		return false
+	}
+	if this.ExpiryQuorum != that.ExpiryQuorum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1649,6 +1683,30 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LandingMergeCommits {
+		i--
+		if m.LandingMergeCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.LandingStrict {
+		i--
+		if m.LandingStrict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PostReceive != nil {
 		size, err := m.PostReceive.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1752,6 +1810,17 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExpiredBy) > 0 {
+		for iNdEx := len(m.ExpiredBy) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExpiredBy[iNdEx])
+			copy(dAtA[i:], m.ExpiredBy[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpiredBy[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.Delivered != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delivered))
@@ -2132,6 +2201,32 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryQuorum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryQuorum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Rejected != nil {
+		size, err := m.Rejected.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.ReceivedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OldSettings != nil {
 		size, err := m.OldSettings.MarshalToSizedBufferVT(dAtA[:i])
@@ -2823,6 +2918,12 @@ func (m *Settings) SizeVT() (n int) {
 		l = m.PostReceive.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LandingStrict {
+		n += 3
+	}
+	if m.LandingMergeCommits {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2858,6 +2959,12 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.Delivered != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Delivered))
+	}
+	if len(m.ExpiredBy) > 0 {
+		for _, s := range m.ExpiredBy {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3035,6 +3142,16 @@ func (m *Push) SizeVT() (n int) {
 	if m.OldSettings != nil {
 		l = m.OldSettings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReceivedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceivedMs))
+	}
+	if m.Rejected != nil {
+		l = m.Rejected.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiryQuorum != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryQuorum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4232,6 +4349,46 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LandingStrict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LandingStrict = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LandingMergeCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LandingMergeCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4465,6 +4622,38 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiredBy = append(m.ExpiredBy, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5667,6 +5856,80 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedMs", wireType)
+			}
+			m.ReceivedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejected", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Rejected == nil {
+				m.Rejected = &Outcome{}
+			}
+			if err := m.Rejected.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryQuorum", wireType)
+			}
+			m.ExpiryQuorum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryQuorum |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,8 @@
-package replica
+package policy
 
 import (
+	"slices"
+
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -9,8 +11,8 @@ func appliesToTombstone(op pb.Op) bool {
 	return op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE
 }
 
-// administer decides a push that is about the repository as a whole.
-func administer(state *pb.State, push *pb.Push) *pb.Outcome {
+// Administer decides a push that is about the repository as a whole, and that Permit has passed.
+func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	meta, asked := state.GetMeta().CloneVT(), push.Meta
 	// Taken from the time, so that a repository restored into another cluster does not repeat one.
 	nextGeneration := max(meta.GetGeneration()+1, uint64(max(push.TimeMs, 0)))
@@ -26,11 +28,13 @@ func administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	case meta.GetStorageId() == 0:
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
 	case op == pb.Op_OP_DELETE:
-		meta.DeletedMs = now
+		meta.DeletedMs = max(now, latestMs(push))
 	case op == pb.Op_OP_UNDELETE:
-		meta.Generation, meta.DeletedMs = nextGeneration, 0
+		meta.Generation, meta.DeletedMs, meta.ExpiredBy = nextGeneration, 0, nil
 	case op == pb.Op_OP_EXPIRE && meta.DeletedMs > asked.GetDeletedMs():
 		return reject(pb.Verdict_DENIED, "", "the repository was deleted too recently")
+	case op == pb.Op_OP_EXPIRE && !Version1(push) && len(expiredBy(meta, push)) < int(push.ExpiryQuorum):
+		meta.ExpiredBy = expiredBy(meta, push)
 	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
 		meta = &pb.Meta{Generation: meta.Generation, DeletedMs: now}
 	case op == pb.Op_OP_PRUNE:
@@ -48,4 +52,13 @@ func administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		return reject(pb.Verdict_INVALID, "", "unknown operation %d", op)
 	}
 	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}
+}
+
+// expiredBy returns the nodes that have asked for a tombstone's end, this push's included.
+// It takes a majority of them, so that one wrong clock destroys nothing.
+func expiredBy(meta *pb.Meta, push *pb.Push) []string {
+	if slices.Contains(meta.ExpiredBy, push.Pusher) {
+		return meta.ExpiredBy
+	}
+	return append(slices.Clip(meta.ExpiredBy), push.Pusher)
 }

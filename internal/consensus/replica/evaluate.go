@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/consensus/policy"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+// verdict is the replica's own decision on one push.
+type verdict struct {
+	*pb.Voted
+	// checked holds an accepted push's objects, if it has to do with any.
+	checked Checked
+	// missing lists what was lacking, if that is the verdict.
+	missing [][]byte
+}
+
+// lackingPack says that a push's pack is not on this node.
+type lackingPack struct{ push *pb.Push }
+
+func (*lackingPack) Error() string { return ErrNoPack.Error() }
+func (*lackingPack) Unwrap() error { return ErrNoPack }
+
+// evaluator decides pushes one after another. What it decides depends only on
+// them and on the repository's logical content, so sound replicas agree.
+type evaluator struct {
+	view  View
+	state *pb.State
+	meta  *pb.Meta
+	// landed holds the branches that earlier landings moved, and earlier their objects.
+	landed  map[string][]byte
+	earlier Checked
+}
+
+func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte) ([]verdict, error) {
+	e := evaluator{view: view, state: view.Row().State, meta: view.Row().State.GetMeta()}
+	verdicts := make([]verdict, len(pushes))
+	if len(pushes) > 1 {
+		view.Expect(pushes, packs)
+	}
+	for i, push := range pushes {
+		v := &verdicts[i]
+		outcome, err := e.decide(push, packs[i], v)
+		var rejection *git.Rejection
+		var missing *git.Missing
+		switch {
+		case errors.As(err, &rejection):
+			outcome = &pb.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}
+		case errors.As(err, &missing):
+			outcome, v.missing = &pb.Outcome{Verdict: pb.Verdict_MISSING_OBJECT, Reason: missing.Error()}, missing.IDs
+		case errors.Is(err, ErrNoPack):
+			return nil, &lackingPack{push}
+		case err != nil:
+			return nil, err
+		}
+		if outcome.Verdict != pb.Verdict_ACCEPTED {
+			v.checked = nil
+		} else if outcome.Landed != nil {
+			if e.landed == nil {
+				e.landed = map[string][]byte{}
+			}
+			e.landed[outcome.Landed.Ref], e.earlier = outcome.Landed.New, v.checked
+		}
+		v.Voted = &pb.Voted{Push: push, Outcome: outcome, Vote: protocol.VoteOn(repo, e.meta.GetGeneration(), push, outcome)}
+	}
+	return verdicts, nil
+}
+
+// decide checks the cheap things first: a push that has lost costs no look at its pack.
+func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome, error) {
+	if push.Rules.GetVersion() > protocol.RulesVersion {
+		return nil, fmt.Errorf("this node does not know version %d of the checking rules", push.Rules.Version)
+	}
+	if o, err := e.repeated(push); o != nil || err != nil {
+		return o, err
+	}
+	if o := policy.Permit(e.state, push); o != nil {
+		return o, nil
+	}
+	if !protocol.ChangesRefs(push) {
+		return policy.Administer(e.state, push), nil
+	}
+	if push.Op != pb.Op_OP_LAND {
+		if o, err := policy.Compare(e.view.Ref, push); o != nil || err != nil {
+			return o, err
+		}
+		if o, err := policy.CheckClashes(e.view, push); o != nil || err != nil {
+			return o, err
+		}
+	}
+	if !slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return len(u.New) > 0 }) && push.Pack == nil {
+		return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, nil
+	}
+	if protocol.IsInline(push.Pack) && !protocol.DescribesPack(push.Pack, pack) {
+		return nil, ErrNoPack
+	}
+	if push.Op == pb.Op_OP_LAND {
+		return e.land(push, pack, v)
+	}
+	var err error
+	if v.checked, err = e.view.Check(push, pack, nil); err != nil {
+		return nil, err
+	}
+	return policy.CheckTargets(e.meta.Settings, push, v.checked)
+}
+
+// repeated returns the first outcome of a push whose key has been used.
+func (e *evaluator) repeated(push *pb.Push) (*pb.Outcome, error) {
+	if push.Key == "" || !protocol.Exists(e.state) {
+		return nil, nil
+	}
+	first, position, err := e.view.Keyed(push.Key)
+	if err != nil {
+		return nil, err
+	}
+	return policy.Repeat(e.state, push, first, position), nil
+}
+
+// land replays a push on its branch, as earlier landings of the chain left it.
+func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome, err error) {
+	u := push.Updates[0]
+	tip, chained := e.landed[u.Ref]
+	if !chained {
+		if tip, err = e.view.Ref(u.Ref); err != nil {
+			return nil, err
+		}
+	}
+	if tip == nil {
+		return &pb.Outcome{Verdict: pb.Verdict_CONFLICT, Ref: u.Ref, Reason: "there is no such branch to land on"}, nil
+	}
+	if v.checked, err = e.view.Check(push, pack, e.earlier); err != nil {
+		return nil, err
+	}
+	if isCommit, _, err := v.checked.Target(u.New); err != nil || !isCommit {
+		return &pb.Outcome{Verdict: pb.Verdict_INVALID, Ref: u.Ref, Reason: "only a commit can land"}, err
+	}
+	landed, err := v.checked.Land(tip)
+	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Landed: &pb.Update{Ref: u.Ref, Old: tip, New: landed}}, err
+}
