@@ -85,7 +85,7 @@ func (s *service) verify(ctx context.Context, repo string) (state *pb.State, err
 // trusted returns an error if a row shows that its repository cannot be served.
 func trusted(row *pb.Row) error {
 	if row.GetDiverged() {
-		return errors.New("the replica is wrong, and awaits repair")
+		return errors.New("the replica has diverged, and awaits repair")
 	}
 	if !protocol.IsSealed(row.GetState()) {
 		return fmt.Errorf("%w: its state does not match its id", git.ErrDamaged)

@@ -91,7 +91,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if err := c.addHistory(position, id, snapshot.Entries); err != nil {
 			return err
 		}
-		if state.Position == old.State.Position {
+		if bytes.Equal(state.Id, old.State.Id) {
 			c.setRow(&pb.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
 		} else {
 			c.setRow(&pb.Row{State: state}, nil, nil)

@@ -27,7 +27,7 @@ func ChangesRefs(p *pb.Push) bool {
 // NeedsOf lists the push's queues, each once. Every push shares the repository,
 // named "", and a/b shares a, so that it conflicts with a but not with a/c.
 func NeedsOf(p *pb.Push) []Need {
-	needs := append(make([]Need, 0, 2+len(p.Updates)), Need{Shared: true})
+	needs := append(make([]Need, 0, 1+2*len(p.Updates)), Need{Shared: true})
 	switch {
 	case p.Op == pb.Op_OP_DELIVERED:
 		return append(needs, Need{Name: "delivered"})
@@ -58,7 +58,7 @@ func NeedsOf(p *pb.Push) []Need {
 }
 
 // Folders yields the prefixes of ref that could be references themselves:
-// refs/heads/a for refs/heads/a/b. As in Git, refs/heads could not.
+// refs/heads and refs/heads/a for refs/heads/a/b. A name of two parts counts, as refs/stash is one.
 func Folders(ref string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		slashes := 0
@@ -66,7 +66,8 @@ func Folders(ref string) iter.Seq[string] {
 			if ref[i] != '/' {
 				continue
 			}
-			if slashes++; slashes > 2 && !yield(ref[:i]) {
+			slashes++
+			if slashes > 1 && !yield(ref[:i]) {
 				return
 			}
 		}

@@ -30,8 +30,6 @@ const (
 
 // repairState is the state of a repository's repair.
 type repairState struct {
-	// unflagged is set while row.Diverged has yet to be written.
-	unflagged bool
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
 	pulling      bool
@@ -41,7 +39,6 @@ type repairState struct {
 	unhelpful string
 	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
 	wantedAt, wantedSince time.Time
-	checkedAt             time.Time
 }
 
 func (p *repo) want() {
@@ -230,7 +227,7 @@ func tooFarBehind(pulled *pb.Pulled) bool {
 var errUnsound = errors.New("the snapshot does not match its digest, or is behind")
 
 func (p *repo) snapshot(source string, sources int) {
-	mine := p.row
+	mine := p.yielding(source)
 	var state *pb.State
 	p.exclusively(func() error {
 		snapshot, err := p.replica.Peers.Snapshot(source, p.name, mine)
@@ -240,16 +237,22 @@ func (p *repo) snapshot(source string, sources int) {
 		if state = snapshot.State; !protocol.IsSealed(state) || !protocol.MatchesDigest(state, snapshot.Refs) || state.GetPosition() < mine.State.GetPosition() {
 			return errUnsound
 		}
+		if contradicts(snapshot, mine.State) {
+			return errForked
+		}
 		return p.replica.Store.Install(p.name, snapshot)
 	}, func(err error) {
 		if p.repair.needSnapshot = false; err != nil {
 			p.replica.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
 			p.fruitless(source, sources)
+			if errors.Is(err, errForked) {
+				p.contradicted()
+			}
 			return
 		}
 		repairs.WithLabelValues("snapshot").Inc()
 		// Damage found during the copy of a replica that was merely behind has not been mended.
-		row := &pb.Row{State: state, Diverged: p.repair.unflagged}
+		row := &pb.Row{State: state, Diverged: p.doubt.unflagged}
 		if state.GetPosition() == mine.State.GetPosition() {
 			row.Recorded = mine.Recorded
 			p.fruitless(source, sources)
@@ -259,9 +262,7 @@ func (p *repo) snapshot(source string, sources int) {
 		if mine.Diverged {
 			p.replica.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
 			p.repair.attempts, p.pausedUntil = 0, time.Time{}
-			for _, o := range p.offers {
-				o.checked, o.next = nil, nil
-			}
+			p.foundSound(state)
 		}
 		p.setRow(row)
 		p.expireOffers(p.changedAt)

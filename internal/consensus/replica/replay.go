@@ -8,19 +8,20 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// maxLanes bounds the pushes of one entry that are replayed at once.
-const maxLanes = 8
+// maxReplayWorkers bounds the pushes of one entry that are replayed at once.
+const maxReplayWorkers = 8
 
 var (
 	errOutvoted = errors.New("this replica's run of an entry differs from the majority's")
-	errLacking  = errors.New("no peer lent the objects that an entry needs")
+	errLacking  = errors.New("no peer has the objects that an entry needs")
 )
 
 // ran reports whether the replica's own runs gave the entry's votes. If it has yet to run them, it does.
 func (p *repo) ran(o *offer) bool {
 	if o.checked == nil {
 		packs, checked, running := p.recall(o.Entry)
-		if o.checked = checked; checked == nil && !running {
+		o.checked = checked
+		if checked == nil && !running {
 			p.replay(o, packs)
 		}
 	}
@@ -51,51 +52,67 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 			p.entryFailed("run", o, err)
 		}
 	})
-	all := lanes(o.Entry)
+	all := shares(o.Entry)
 	left, failure := len(all), error(nil)
-	for _, lane := range all {
-		p.replica.write(p.replayLane(o.Entry, lane, packs, checked), func(err error) {
-			if left, failure = left-1, cmp.Or(failure, err); left == 0 {
+	for _, share := range all {
+		p.replica.write(p.replayShare(o.Entry, share, packs, checked), func(err error) {
+			left, failure = left-1, cmp.Or(failure, err)
+			if left == 0 {
 				end(failure)
 			}
 		})
 	}
 }
 
-// lanes deals the indexes of an entry's pushes into at least one list. Each
+// shares deals the indexes of an entry's pushes into at least one list. Each
 // can be run apart from the others: only landings build on each other.
-func lanes(e *pb.Entry) [][]int {
-	all := make([][]int, max(1, min(maxLanes, len(e.Pushes))))
+func shares(e *pb.Entry) [][]int {
+	all := make([][]int, max(1, min(maxReplayWorkers, len(e.Pushes))))
 	for i, won := range e.Pushes {
-		lane := i % len(all)
+		share := i % len(all)
 		if won.Push.Op == pb.Op_OP_LAND {
-			lane = 0
+			share = 0
 		}
 		// A rejection that is kept for its key changes nothing, and nobody keeps its pack.
 		if won.Outcome.Verdict == pb.Verdict_ACCEPTED {
-			all[lane] = append(all[lane], i)
+			all[share] = append(all[share], i)
 		}
 	}
 	return all
 }
 
-// replayLane returns the work of running some of an entry's pushes, which fills in their items of checked.
-func (p *repo) replayLane(e *pb.Entry, lane []int, packs [][]byte, checked []Checked) func() error {
+// replayShare returns the work of running some of an entry's pushes, which fills in their items of checked.
+//
+// A run that differs from the majority's casts doubt on the replica. If it
+// still differs once the replica has been found sound, the majority's outcome
+// stands, or one such entry would stop every replica for good. That needs the
+// references to hold the expected values, and a landing to make the same commits.
+func (p *repo) replayShare(e *pb.Entry, share []int, packs [][]byte, checked []Checked) func() error {
 	part := &pb.Entry{Position: e.Position}
 	var pushes []*pb.Push
 	var have [][]byte
-	for _, i := range lane {
+	for _, i := range share {
 		part.Pushes, pushes, have = append(part.Pushes, e.Pushes[i]), append(pushes, e.Pushes[i].Push), append(have, packs[i])
 	}
 	t := p.trial(pushes)
 	t.objectSources = p.others()
+	sound := p.doubt.soundFor == e.Position
 	return func() error {
 		verdicts, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, part, have) })
 		for i, v := range verdicts {
-			if checked[lane[i]] = v.checked; v.missing != nil {
+			won := part.Pushes[i]
+			checked[share[i]] = v.checked
+			switch {
+			case v.missing != nil:
 				return errLacking
-			} else if !bytes.Equal(v.Vote, part.Pushes[i].Vote) {
+			case bytes.Equal(v.Vote, won.Vote):
+			case !sound || v.Outcome.Verdict == pb.Verdict_STALE || !v.Outcome.Landed.EqualVT(won.Outcome.Landed):
 				return errOutvoted
+			case v.Outcome.Verdict != pb.Verdict_ACCEPTED:
+				checked[share[i]], err = t.objectsOf(e.Position, won, have[i])
+				if err != nil {
+					return err
+				}
 			}
 		}
 		return err

@@ -11,6 +11,7 @@
 //	mend.go     catching up, and snapshots              (rules 13, 14)
 //	source.go   serving a peer that catches up          (rule 13)
 //	diverged.go  being outvoted or found damaged         (rules 7, 13)
+//	fork.go     a history that differs from a peer's    (rule 13)
 //
 // The rules are those of docs/protocol.md.
 package replica
@@ -71,6 +72,8 @@ type Replica struct {
 	heldBytes int
 	// reads and pulls count those being served.
 	reads, pulls int
+	// selfChecks counts the diverged repositories that are being verified.
+	selfChecks int
 }
 
 // New returns a replica, which starts to finish what its store left unfinished.
@@ -104,7 +107,7 @@ func (r *Replica) Receive(from protocol.Peer, m *pb.Message) {
 		r.disks[from.Node] = from.Disk
 	}
 	switch m.Body.(type) {
-	case *pb.Message_Pulled, *pb.Message_Refusal:
+	case *pb.Message_Attested, *pb.Message_Pulled, *pb.Message_Refusal:
 		if r.believes(req) {
 			r.calls.Deliver(from, m)
 		}
@@ -140,6 +143,8 @@ func (p *repo) receive(req request) {
 		if p.replica.believes(req) {
 			p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
 		}
+	case *pb.Message_Attest:
+		p.attest(req, body.Attest)
 	case *pb.Message_Dissent:
 		if p.replica.believes(req) {
 			p.dissent(body.Dissent)

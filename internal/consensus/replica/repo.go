@@ -56,6 +56,7 @@ type repo struct {
 	pausedUntil time.Time
 	// changedAt is when row last changed, or the replica last asked about its recorded entry.
 	changedAt time.Time
+	doubt     doubt
 	repair    repairState
 
 	usedAt time.Time
@@ -111,6 +112,9 @@ func (p *repo) load() {
 			p.evict()
 		case p.place != nil:
 			p.setRow(row)
+			if row.Diverged {
+				p.checkSelfAfter(selfCheckAfter)
+			}
 			p.heard(p.known)
 			p.replica.resume(&p.inbox, p.receive)
 			p.advance()

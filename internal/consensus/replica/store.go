@@ -30,10 +30,14 @@ type Store interface {
 	Publish(repo string, state *pb.State, entry *pb.Entry, checked []Checked) error
 	// Install durably replaces the published state, whose objects Peers.Snapshot
 	// has brought, and clears the diverged flag. What a diverged replica held is set
-	// aside. The recorded entry stays only if the position does.
+	// aside. The recorded entry stays only if the state does. Only a diverged replica's position may fall.
 	Install(repo string, snapshot *pb.Snapshot) error
 	// MarkDiverged durably sets the diverged flag.
 	MarkDiverged(repo string) error
+	// Verify checks the published state against its digest, and every object that it reaches, diverged or not.
+	Verify(repo string) error
+	// ClearDiverged durably clears the diverged flag.
+	ClearDiverged(repo string) error
 	// Sync is an empty durable write.
 	Sync() error
 	// Drop durably destroys every repository of a group. The promise stays.

@@ -127,7 +127,7 @@ func (p *repo) learn(position uint64, id []byte, source string) {
 	}
 }
 
-// heard watermarks as committed the entry with that id, and so those before it.
+// heard marks as committed the entry with that id, and so those before it.
 func (p *repo) heard(commit *pb.Publish) {
 	position, id := commit.GetPosition(), commit.GetId()
 	for ; position > p.published() && id != nil; position-- {
@@ -145,7 +145,7 @@ func (p *repo) heard(commit *pb.Publish) {
 		o.committed, id = true, o.Entry.Parent
 	}
 	if position == p.published() && id != nil && !bytes.Equal(id, p.row.State.GetId()) {
-		p.markDiverged(errDiverged.Error())
+		p.contradicted()
 	}
 }
 
@@ -163,7 +163,7 @@ func (p *repo) advance() {
 func (p *repo) step() {
 	o := p.offers[p.published()+1]
 	switch {
-	case p.repair.unflagged:
+	case p.doubt.unflagged:
 		p.flag()
 	case o == nil || p.row.Diverged || !o.committed && o.asker.Message == nil:
 	case !o.committed && protocol.CompareEpochs(o.asker.Epoch, p.group.promised) < 0:
@@ -171,6 +171,9 @@ func (p *repo) step() {
 		p.replica.refuse(o.takeAsker(), pb.Why_OUTDATED)
 	case !o.committed && protocol.CompareEpochs(p.row.Recorded.GetEpoch(), o.asker.Epoch) == 0:
 		p.acknowledge(o.takeAsker(), bytes.Equal(p.row.Recorded.Entry.Id, o.Entry.Id))
+	case !bytes.Equal(o.Entry.Parent, p.row.State.GetId()):
+		p.acknowledge(o.takeAsker(), false)
+		p.contradicted()
 	case !p.ran(o):
 	case o.committed:
 		p.publish(o)

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/git"
 )
 
-var errMarkedDiverged = errors.New("the replica is marked wrong")
+var errMarkedDiverged = errors.New("the replica has diverged")
 
 // trial runs pushes away from the events, and fetches from other nodes what it lacks to decide them.
 type trial struct {
@@ -100,4 +100,24 @@ func packsOf(v View, e *pb.Entry, have [][]byte) ([][]byte, error) {
 		}
 	}
 	return packs, nil
+}
+
+// objectsOf checks only the objects of a push that a majority has accepted.
+func (t *trial) objectsOf(position uint64, won *pb.Voted, pack []byte) (Checked, error) {
+	view, err := t.store.View(t.repo)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	packs, err := packsOf(view, &pb.Entry{Position: position, Pushes: []*pb.Voted{won}}, [][]byte{pack})
+	if err != nil {
+		return nil, err
+	}
+	checked, err := view.Check(won.Push, packs[0], nil)
+	for _, u := range won.Push.Updates {
+		if err == nil && len(u.New) > 0 {
+			_, _, err = checked.Target(u.New)
+		}
+	}
+	return checked, err
 }

@@ -100,6 +100,8 @@ type disk struct {
 	heard *pb.Watermark
 	// everDamaged marks the repositories that may rightly be called diverged here.
 	everDamaged [maxRepos]bool
+	// verified marks those that have passed a full check.
+	verified [maxRepos]bool
 }
 
 func newDisk(m *machine) *disk {
@@ -287,6 +289,9 @@ func (d *disk) Install(name string, snapshot *pb.Snapshot) error {
 	return d.writeRepo("install", name, true, func(r *repo, s *stored) error {
 		state, before := snapshot.State, s.position()
 		switch {
+		case before > r.head().Position || !bytes.Equal(s.row.State.GetId(), r.versions[before].Id): // It held a fork.
+			s.setState(state)
+			s.entries, before = nil, 0
 		case state.GetPosition() < before:
 			d.failf("contract: %s lowers its position of %s", d.name, name)
 		case state.GetPosition() > before:
@@ -308,12 +313,12 @@ func (d *disk) Install(name string, snapshot *pb.Snapshot) error {
 }
 
 func (d *disk) MarkDiverged(name string) error {
-	return d.writeRepo("mark wrong", name, true, func(r *repo, s *stored) error {
+	return d.writeRepo("mark diverged", name, true, func(r *repo, s *stored) error {
 		if !d.everDamaged[r.index] {
-			d.failf("a sound replica was marked wrong: %s on %s", name, d.name)
+			d.failf("a sound replica was marked diverged: %s on %s", name, d.name)
 		}
 		s.row = &pb.Row{State: s.row.State, Recorded: s.row.Recorded, Diverged: true}
-		d.counts["replicas marked wrong"]++
+		d.counts["replicas marked diverged"]++
 		return nil
 	})
 }

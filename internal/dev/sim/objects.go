@@ -149,7 +149,7 @@ func (o *objects) unpack(pack []byte) (s objectSet) {
 }
 
 // refNames lists, in order, the only references that there are.
-var refNames = [...]string{"refs/heads/a", "refs/heads/a/b", "refs/heads/a/c", "refs/heads/main", "refs/heads/x", "refs/heads/y"}
+var refNames = [...]string{"refs/a", "refs/a/b", "refs/a/c", "refs/heads/main", "refs/heads/x", "refs/heads/y"}
 
 // Indexes of refNames.
 const (

@@ -44,6 +44,10 @@ func TestScenarios(t *testing.T) {
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
 		{"an entry whose only pack is lost does not block its repository", (*scene).lostOrphan},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
+		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
+		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},
+		{"a replica with a longer history of its own overwrites nobody", (*scene).longerFork},
+		{"nor does one that suspected replicas must take a snapshot from", (*scene).forkAmongSuspects},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			s := newScene(t)

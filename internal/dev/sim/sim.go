@@ -21,6 +21,7 @@
 //	control.go   configurations and moves
 //	workload.go  what clients ask
 //	faults.go    what goes wrong
+//	alarms.go    suspicions of sound replicas
 //	ledger.go    what has committed, checked against a plain model
 //	answers.go   whether clients were told the truth
 //	heal.go      convergence, progress and leaks
@@ -82,6 +83,7 @@ type world struct {
 	ops  map[string]*op
 	open []*op
 	faults
+	alarms
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

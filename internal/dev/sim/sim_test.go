@@ -46,7 +46,7 @@ func TestSeeds(t *testing.T) {
 	for _, what := range []string{
 		"pushes ACCEPTED", "pushes STALE", "pushes NAME_CLASH", "pushes CONFLICT", "pushes MISSING_OBJECT",
 		"pushes refused", "pushes unknown", "reads", "landings", "snapshots",
-		"objects borrowed", "packs copied", "replicas marked wrong", "moves finished", "moves abandoned",
+		"objects borrowed", "packs copied", "replicas marked diverged", "suspicions cleared", "moves finished", "moves abandoned",
 		"old disks noticed", "old disks that nobody could notice", "ops that had to succeed after a fault",
 	} {
 		require.True(t, total[what] > 0 || *seedCount < fixedSeeds, "no seed reached: %s", what)

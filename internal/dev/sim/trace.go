@@ -54,7 +54,7 @@ func messageText(m *pb.Message) string {
 	if subject == "" {
 		subject = fmt.Sprintf("group %d", m.Group)
 	}
-	kind := strings.TrimPrefix(fmt.Sprintf("%T", m.Body), "*protocol.Message_")
+	kind := strings.TrimPrefix(fmt.Sprintf("%T", m.Body), "*pb.Message_")
 	return fmt.Sprintf("#%03x %s %s %s %s", m.Id&0xfff, subject, epochText(m.Epoch), kind, bodyText(m))
 }
 

@@ -64,7 +64,12 @@ type view struct {
 func (v view) Row() *pb.Row { return v.row }
 func (view) Close()         {}
 
-func (v view) Ref(name string) ([]byte, error) { return v.refs[refIndex(name)].ID(), nil }
+func (v view) Ref(name string) ([]byte, error) {
+	if i := refIndex(name); i >= 0 {
+		return v.refs[i].ID(), nil
+	}
+	return nil, nil
+}
 
 func (v view) Refs(prefix string, each func(*pb.Ref) bool) error {
 	for _, ref := range v.refs.list() {
@@ -193,7 +198,7 @@ func (c *checked) need(object *commit) error {
 }
 
 func (c *checked) Target(id []byte) (isCommit bool, peeled []byte, err error) {
-	return true, nil, c.need(c.w.objects.find(id))
+	return c.w.misjudging == 0, nil, c.need(c.w.objects.find(id))
 }
 
 func (c *checked) Reaches(tip, ancestor []byte) (bool, error) {

@@ -210,6 +210,8 @@ type Message struct {
 	//	*Message_Relay
 	//	*Message_Survey
 	//	*Message_Surveyed
+	//	*Message_Attest
+	//	*Message_Attested
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -582,6 +584,24 @@ func (x *Message) GetSurveyed() *Surveyed {
 	return nil
 }
 
+func (x *Message) GetAttest() *Publish {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Attest); ok {
+			return x.Attest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAttested() *Publish {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Attested); ok {
+			return x.Attested
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -714,6 +734,16 @@ type Message_Surveyed struct {
 	Surveyed *Surveyed `protobuf:"bytes,38,opt,name=surveyed,proto3,oneof"`
 }
 
+type Message_Attest struct {
+	// Attest names the asker's last entry. Attested names the entry in the
+	// answerer's history at that position, or its own last if that is earlier.
+	Attest *Publish `protobuf:"bytes,60,opt,name=attest,proto3,oneof"`
+}
+
+type Message_Attested struct {
+	Attested *Publish `protobuf:"bytes,61,opt,name=attested,proto3,oneof"`
+}
+
 func (*Message_Refusal) isMessage_Body() {}
 
 func (*Message_Done) isMessage_Body() {}
@@ -777,6 +807,10 @@ func (*Message_Relay) isMessage_Body() {}
 func (*Message_Survey) isMessage_Body() {}
 
 func (*Message_Surveyed) isMessage_Body() {}
+
+func (*Message_Attest) isMessage_Body() {}
+
+func (*Message_Attested) isMessage_Body() {}
 
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3051,7 +3085,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xc9\x0e\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xb7\x0f\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -3091,7 +3125,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\twatermark\x18# \x01(\v2\x1b.quorate.protocol.WatermarkH\x00R\twatermark\x12/\n" +
 	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relay\x122\n" +
 	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
-	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyedB\x06\n" +
+	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x123\n" +
+	"\x06attest\x18< \x01(\v2\x19.quorate.protocol.PublishH\x00R\x06attest\x127\n" +
+	"\battested\x18= \x01(\v2\x19.quorate.protocol.PublishH\x00R\battestedB\x06\n" +
 	"\x04body\"|\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
@@ -3362,42 +3398,44 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	41, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
 	38, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
 	39, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	1,  // 35: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	45, // 36: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14, // 37: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	21, // 38: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	46, // 39: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	47, // 40: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	46, // 41: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	48, // 42: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	49, // 43: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 44: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 45: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	16, // 46: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	18, // 47: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	19, // 48: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 49: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	17, // 50: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
-	50, // 51: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	51, // 52: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	49, // 53: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 54: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	20, // 55: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	45, // 56: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	43, // 57: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	45, // 58: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	52, // 59: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	32, // 60: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 61: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 62: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 63: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	42, // 64: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	2,  // 65: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	13, // 35: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
+	13, // 36: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
+	1,  // 37: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	45, // 38: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14, // 39: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	21, // 40: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	46, // 41: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	47, // 42: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	46, // 43: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	48, // 44: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	49, // 45: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 46: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 47: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	16, // 48: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	18, // 49: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	19, // 50: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 51: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	17, // 52: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
+	50, // 53: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	51, // 54: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	49, // 55: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 56: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	20, // 57: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	45, // 58: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	43, // 59: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	45, // 60: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	52, // 61: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	32, // 62: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 63: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 64: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 65: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	42, // 66: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	2,  // 67: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -3439,6 +3477,8 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Relay)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Surveyed)(nil),
+		(*Message_Attest)(nil),
+		(*Message_Attested)(nil),
 	}
 	file_internal_consensus_protocol_pb_message_proto_msgTypes[12].OneofWrappers = []any{
 		(*Read_Refs)(nil),
