@@ -249,7 +249,7 @@ func (c *repoEvents) Run(s *session) error {
 	for all.Position == 0 || all.Next < all.Position {
 		page, err := s.Events(s.ctx, c.Name, all.Next, true)
 		if e, ok := errors.AsType[*types.Error](err); ok && e.Resume != nil {
-			return fmt.Errorf("events up to position %d are no longer kept: give --after %[1]d", *e.Resume)
+			return fmt.Errorf("%w; give --after %d", err, *e.Resume)
 		} else if err != nil {
 			return err
 		}

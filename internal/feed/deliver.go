@@ -57,8 +57,8 @@ type Delivery struct {
 
 // progress is what one turn leaves for the next.
 type progress struct {
-	// sent is the position that the webhook has taken from this node, in lineage.
-	sent, lineage uint64
+	// sent is the position that the webhook has taken from this node.
+	sent protocol.Position
 	// saved is the cursor as this node last published it, and savedAt when that was first seen.
 	saved    uint64
 	savedAt  time.Time
@@ -102,34 +102,34 @@ func (d *deliverer) advance(b *backlog) (wait time.Duration, err error) {
 	if err != nil || !protocol.HasUndelivered(state) {
 		return maxRetry, err // This node will hear when it catches up.
 	}
-	if place.Lineage != b.lineage {
-		b.sent, b.lineage = 0, place.Lineage
-	}
-	if b.sent = max(b.sent, state.Meta.Delivered); b.sent < state.Position {
+	delivered, end := place.At(state.Meta.Delivered), place.At(state.Position)
+	b.sent = max(b.sent, delivered)
+	if b.sent < end {
 		err = d.send(b, state, place)
 	}
-	if wait = saveGap - time.Since(b.savedAt); wait <= 0 && b.sent > state.Meta.Delivered {
+	if wait = saveGap - time.Since(b.savedAt); wait <= 0 && b.sent > delivered {
 		// If this fails, a later turn finds the cursor behind and tries again.
 		d.cluster.Push(b.repo, &pb.Push{
-			Op: pb.Op_OP_DELIVERED, Generation: state.Meta.Generation, Meta: &pb.Meta{Delivered: b.sent},
+			Op: pb.Op_OP_DELIVERED, Generation: state.Meta.Generation, Meta: &pb.Meta{Delivered: b.sent.Index()},
 		}, nil)
 		wait = saveGap
 	}
-	if b.sent < state.Position {
+	if b.sent < end {
 		wait = 0
 	}
 	return wait, err
 }
 
 func (d *deliverer) send(b *backlog, state *pb.State, place router.Place) error {
-	delivery, through, err := d.gather(state, place, b.sent)
+	delivery, through, err := d.gather(state, place, b.sent.Index())
 	if err == nil && (len(delivery.Events) > 0 || delivery.LostThrough > 0) {
 		err = d.post(hookOf(state), delivery)
 	}
 	if err != nil {
 		return err
 	}
-	if b.sent = through; delivery.LostThrough > 0 {
+	b.sent = place.At(through)
+	if delivery.LostThrough > 0 {
 		gaps.Inc()
 		d.log.Error("events left history before the post-receive webhook took them", "repo", b.repo, "through", through)
 	}
@@ -141,11 +141,12 @@ func (d *deliverer) gather(state *pb.State, place router.Place, after uint64) (_
 	delivery := Delivery{Repository: place.Repo, Generation: state.Meta.Generation, Events: []types.Event{}}
 	entries, err := router.Entries(d.ctx, d.cluster, place, after, min(maxUpdates, state.Position-after))
 	if errors.Is(err, router.ErrTrimmed) {
-		delivery.LostThrough, err = router.LastTrimmed(d.ctx, d.cluster, place, after)
-		return delivery, delivery.LostThrough, err
+		through, err = router.LastTrimmed(d.ctx, d.cluster, place, after)
+		delivery.LostThrough = uint64(place.At(through))
+		return delivery, through, err
 	}
 	for updates := 0; len(entries) > 0 && updates < maxUpdates; entries = entries[1:] {
-		for _, event := range types.EventsOf(entries[0], state.Meta.Format, false) {
+		for _, event := range types.EventsOf(entries[0], place.Lineage, state.Meta.Format, false) {
 			delivery.Events, updates = append(delivery.Events, event), updates+len(event.Updates)
 		}
 		through = entries[0].Position

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
 )
@@ -24,6 +25,8 @@ type forge struct {
 	t     *testing.T
 	work  *gittest.Repo
 	names []string
+	// lostAt is repo0's position after the pushes that leaveBehind keeps from node1.
+	lostAt uint64
 }
 
 func newForge(t *testing.T, flags ...string) *forge {
@@ -104,6 +107,7 @@ func (f *forge) leaveBehind() (ahead string) {
 	f.Kill("node1")
 	f.push()
 	f.push()
+	f.lostAt = f.Show("repo0").Position
 	f.Pause("node2", "node3")
 	f.TryUp("--timeout=1ms")
 	f.Pause("node1")
@@ -156,6 +160,25 @@ func TestANodeThatSleptThroughAReopeningRejoinsWithoutItsOwnHistory(t *testing.T
 	f.reopenOnNode1()
 	f.Up()
 	f.requireWhole()
+}
+
+func TestNoPositionIsUsedAgainAfterAReopening(t *testing.T) {
+	f := newForge(t)
+	f.leaveBehind()
+	f.reopenOnNode1("node2", "node3")
+	f.push()
+	f.push()
+	_, err := f.API.Events(t.Context(), "repo0", f.lostAt, false)
+	var gone *types.Error
+	require.ErrorAs(t, err, &gone, "a reader that saw the lost pushes would miss those that took their place")
+	require.Equal(t, f.Show("repo0").Position, *gone.Resume)
+
+	f.push()
+	page, err := f.API.Events(t.Context(), "repo0", *gone.Resume, false)
+	require.NoError(t, err)
+	require.Len(t, page.Events, 1)
+	require.Equal(t, page.Next, page.Events[0].Position)
+	require.Greater(t, page.Next, f.lostAt)
 }
 
 func TestADiskFromBeforeAReopeningIsNoHeadStart(t *testing.T) {

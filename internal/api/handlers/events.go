@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/router"
 )
 
@@ -16,7 +17,7 @@ const pageUpdates = 10_000
 var errCursor = problem(http.StatusGone, "the cursor is not of this repository's present generation: start again from 0")
 
 func (s *Server) events(c *call) error {
-	after, afterErr := c.number("after")
+	cursor, afterErr := c.number("after")
 	generation, generationErr := c.number("generation")
 	all, allErr := c.flag("all")
 	limit, err := c.limit(types.MaxPage)
@@ -27,23 +28,28 @@ func (s *Server) events(c *call) error {
 	if err != nil {
 		return err
 	}
+	after := protocol.Position(cursor).Index()
 	switch err := c.readable(state); {
 	case err != nil:
 		return err
+	case cursor != 0 && protocol.Position(cursor).Lineage() != place.Lineage:
+		e := problem(http.StatusGone, "the repository was reopened from one replica, and pushes may be lost: list the references, and resume from there")
+		e.Resume = new(uint64(place.At(state.Position)))
+		return e
 	case c.query("generation") != "" && generation != state.Meta.Generation, after != 0 && after < state.Born:
 		return errCursor
 	case after > state.Position:
-		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", state.Position)
+		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", place.At(state.Position))
 	}
 
 	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
-	page := types.EventPage{Generation: state.Meta.Generation, Position: state.Position, Events: []types.Event{}, Next: max(after, state.Born-1)}
-	updates := 0
-	room := func() bool { return page.Next < state.Position && len(page.Events) < limit && updates < pageUpdates }
+	page := types.EventPage{Generation: state.Meta.Generation, Position: uint64(place.At(state.Position)), Events: []types.Event{}}
+	next, updates := max(after, state.Born-1), 0
+	room := func() bool { return next < state.Position && len(page.Events) < limit && updates < pageUpdates }
 	for room() {
-		entries, err := router.Entries(c.Context(), s.Cluster, place, page.Next, min(uint64(limit), state.Position-page.Next))
+		entries, err := router.Entries(c.Context(), s.Cluster, place, next, min(uint64(limit), state.Position-next))
 		if errors.Is(err, router.ErrTrimmed) {
-			return s.trimmed(c.Context(), place, page.Next)
+			return s.trimmed(c.Context(), place, next)
 		} else if err != nil {
 			return err
 		}
@@ -51,12 +57,13 @@ func (s *Server) events(c *call) error {
 			if !room() {
 				break
 			}
-			for _, event := range types.EventsOf(entry, state.Meta.Format, all) {
+			for _, event := range types.EventsOf(entry, place.Lineage, state.Meta.Format, all) {
 				page.Events, updates = append(page.Events, event), updates+len(event.Updates)
 			}
-			page.Next = entry.Position
+			next = entry.Position
 		}
 	}
+	page.Next = uint64(place.At(next))
 	return reply(c, http.StatusOK, page)
 }
 
@@ -66,7 +73,7 @@ func (s *Server) trimmed(ctx context.Context, place router.Place, gone uint64) e
 	if err != nil {
 		return err
 	}
-	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", last)
-	e.Resume = &last
+	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", place.At(last))
+	e.Resume = new(uint64(place.At(last)))
 	return e
 }

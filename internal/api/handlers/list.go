@@ -57,7 +57,7 @@ func (s *Server) listRepos(c *call) error {
 	}
 	for i, state := range states {
 		if state.GetPosition() > 0 && protocol.Exists(state) != deleted {
-			page.Repos = append(page.Repos, summarize(names[i], state))
+			page.Repos = append(page.Repos, s.summarize(names[i], state))
 		}
 	}
 	return reply(c, http.StatusOK, page)

@@ -46,7 +46,7 @@ func (s *Server) listRefs(c *call) error {
 	if err := c.readable(state); err != nil {
 		return err
 	}
-	page := types.RefPage{Generation: state.Meta.Generation, Position: state.Position, Refs: []types.Ref{}}
+	page := types.RefPage{Generation: state.Meta.Generation, Position: s.position(c.repo, state.Position), Refs: []types.Ref{}}
 	if len(refs) > limit {
 		refs, page.Next = refs[:limit], refs[limit-1].Name
 	}

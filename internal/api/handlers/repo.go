@@ -27,11 +27,16 @@ const (
 	publishLag = 250 * time.Millisecond
 )
 
-func summarize(name string, state *pb.State) types.Summary {
+// position returns what clients are told of an entry's number.
+func (s *Server) position(repo string, index uint64) uint64 {
+	return uint64(s.Map.Position(repo, index))
+}
+
+func (s *Server) summarize(name string, state *pb.State) types.Summary {
 	meta := state.GetMeta()
 	summary := types.Summary{
 		Name: name, Generation: meta.GetGeneration(), Head: meta.GetHead(),
-		Position: state.GetPosition(), ObjectFormat: git.Format(meta.GetFormat()).String(),
+		Position: s.position(name, state.GetPosition()), ObjectFormat: git.Format(meta.GetFormat()).String(),
 	}
 	if meta.GetDeletedMs() != 0 {
 		summary.Deleted = time.UnixMilli(meta.DeletedMs).UTC()
@@ -75,7 +80,7 @@ func (s *Server) create(c *call) error {
 		return err
 	}
 	c.tag(state)
-	return reply(c, status, summarize(c.repo, state))
+	return reply(c, status, s.summarize(c.repo, state))
 }
 
 // head returns the full name of a branch, which may be given in full.
@@ -122,10 +127,10 @@ func (s *Server) show(c *call) error {
 		if doubt != nil && r.State.GetPosition() > state.GetPosition() {
 			state = r.State
 		}
-		replica := describe(r.Node, r.State)
+		replica := s.describe(c.repo, r.Node, r.State)
 		if r.Down {
 			replica.State = types.Down
-		} else if r.Stale || replica.Position < least {
+		} else if r.Stale || r.State.GetPosition() < least {
 			replica.State = types.Stale
 		}
 		repo.Replicas = append(repo.Replicas, replica)
@@ -134,13 +139,13 @@ func (s *Server) show(c *call) error {
 		return doubt
 	}
 	slices.SortFunc(repo.Replicas, func(a, b types.Replica) int { return strings.Compare(a.Node, b.Node) })
-	repo.Summary = summarize(c.repo, state)
+	repo.Summary = s.summarize(c.repo, state)
 	c.tag(state)
 	return reply(c, http.StatusOK, repo)
 }
 
-func describe(node string, state *pb.State) types.Replica {
-	return types.Replica{Node: node, State: types.Current, Position: state.GetPosition(), Digest: hex.EncodeToString(state.GetDigest())}
+func (s *Server) describe(repo, node string, state *pb.State) types.Replica {
+	return types.Replica{Node: node, State: types.Current, Position: s.position(repo, state.GetPosition()), Digest: hex.EncodeToString(state.GetDigest())}
 }
 
 // inspect gives replicas that think themselves current a moment to reach position.

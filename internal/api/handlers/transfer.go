@@ -24,7 +24,7 @@ func (s *Server) description(c *call) error {
 	if !protocol.Exists(state) {
 		return errNoRepo
 	}
-	d := types.Description{Summary: summarize(c.repo, state), Version: hex.EncodeToString(state.Id), Settings: describeSettings(state.Meta)}
+	d := types.Description{Summary: s.summarize(c.repo, state), Version: hex.EncodeToString(state.Id), Settings: describeSettings(state.Meta)}
 	if settings := state.Meta.Settings; secrets {
 		d.Settings.PreReceive.Secret, d.Settings.PostReceive.Secret = settings.GetPreReceive().GetSecret(), settings.GetPostReceive().GetSecret()
 	}

@@ -131,7 +131,7 @@ func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 // compare judges what a node found in itself by what was committed when the verification began.
 func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place router.Place, committed *pb.State) types.Finding {
 	finding := func(state, fault string) types.Finding {
-		f := types.Finding{Replica: describe(node, found.State), Fault: fault}
+		f := types.Finding{Replica: s.describe(place.Repo, node, found.State), Fault: fault}
 		f.State = state
 		return f
 	}
@@ -140,13 +140,13 @@ func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, 
 	case found.Fault != "":
 		return finding(types.Damaged, found.Fault)
 	case position < committed.Position:
-		return finding(types.Stale, fmt.Sprintf("it is behind position %d", committed.Position))
+		return finding(types.Stale, fmt.Sprintf("it is behind position %d", place.At(committed.Position)))
 	case position > committed.Position:
 		// Pushes went on meanwhile. Another replica's history says what this one should hold.
 		place.Position, place.Nodes = position, slices.DeleteFunc(slices.Clone(place.Nodes), func(n string) bool { return n == node && len(place.Nodes) > 1 })
 		entries, err := router.Entries(ctx, s.Cluster, place, position-1, 1)
 		if err != nil {
-			return finding(types.Stale, fmt.Sprintf("no other replica confirms position %d: %v", position, err))
+			return finding(types.Stale, fmt.Sprintf("no other replica confirms position %d: %v", place.At(position), err))
 		}
 		id = entries[0].Id
 	}

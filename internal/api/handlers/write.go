@@ -38,7 +38,7 @@ func (s *Server) write(c *call, push *pb.Push) (types.Written, error) {
 	if err != nil {
 		return types.Written{}, err
 	}
-	return types.Written{Position: answer.Position}, rejection(push, answer.Outcome)
+	return types.Written{Position: s.position(c.repo, answer.Position)}, rejection(push, answer.Outcome)
 }
 
 // rejection returns nil for an outcome that is ACCEPTED.

@@ -29,11 +29,11 @@ type EventPage struct {
 }
 
 // EventsOf returns the events of an entry: those that changed references or, with all, every one.
-func EventsOf(entry *pb.Entry, format pb.ObjectFormat, all bool) (events []Event) {
+func EventsOf(entry *pb.Entry, lineage uint64, format pb.ObjectFormat, all bool) (events []Event) {
 	size := git.Format(format).Size()
 	for _, v := range entry.Pushes {
 		event := Event{
-			Position: entry.Position, Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
+			Position: uint64(protocol.PositionIn(lineage, entry.Position)), Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
 			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
 		}
 		for _, u := range protocol.Changes(v) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -60,6 +61,11 @@ type Place struct {
 	// Nodes lists the group's nodes, those known to be at Position first.
 	Nodes []string
 	Early Early
+}
+
+// At returns the position of the entry with a number, in the place's lineage.
+func (place Place) At(index uint64) protocol.Position {
+	return protocol.PositionIn(place.Lineage, index)
 }
 
 // Early is a read that was served while the place was being located, perhaps at too low a position.
