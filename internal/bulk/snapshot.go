@@ -17,7 +17,10 @@ const (
 )
 
 func soundSnapshot(view *store.View) (*pb.Snapshot, error) {
-	snapshot := view.Snapshot()
+	snapshot, err := view.Snapshot()
+	if err != nil {
+		return nil, err
+	}
 	if !protocol.MatchesDigest(snapshot.State, snapshot.Refs) {
 		return nil, fmt.Errorf("%w: its references do not match their digest", git.ErrDamaged)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"container/list"
+	"quorate/internal/store/db"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,7 @@ import (
 // repo is a repository in memory. While it is pinned there is no other for its name.
 type repo struct {
 	name string
-	keys contents
+	keys db.Contents
 	// head is nil until it is loaded.
 	head    atomic.Pointer[head]
 	loading sync.Mutex
@@ -56,7 +57,7 @@ func (s *Store) pin(name string) (*repo, error) {
 	c.mu.Lock()
 	r := c.byName[name]
 	if r == nil {
-		r = &repo{name: name, keys: s.contentsOf(name)}
+		r = &repo{name: name, keys: db.ContentsOf(s.group(name), name)}
 		c.byName[name], r.element = r, c.order.PushFront(r)
 	} else {
 		c.order.MoveToFront(r.element)

@@ -1,11 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/store/db"
+	"quorate/internal/store/refs"
 )
 
 // durability says whether a write waits for the disk.
@@ -23,15 +24,17 @@ type change struct {
 	s     *Store
 	r     *repo
 	was   *head
-	batch batch
+	batch db.Batch
 
+	// refChange changes head.refs.
+	refChange refs.Change
 	// entry is the one that it publishes, if any.
-	entry *StoredEntry
+	entry *db.StoredEntry
 	// added is a new list of recent objects.
 	added []recent
 	// made and retired are the packs that it lists and unlists.
 	made, retired []packFile
-	purge         *StoredPurge
+	purge         *db.StoredPurge
 }
 
 // update makes one change to a repository.
@@ -41,18 +44,19 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 		return err
 	}
 	defer r.unpin()
-	b := s.db.newBatch()
-	defer b.close()
+	b := s.db.NewBatch()
+	defer b.Close()
 	r.writing.Lock()
 	defer r.writing.Unlock()
 
 	c := s.begin(r, b)
+	defer c.refChange.Cancel()
 	var end uint64
 	if err = build(c); err == nil {
 		if how == durably {
-			end, err = s.log.Commit("", b.bytes())
+			end, err = s.log.Commit("", b.Bytes())
 		} else {
-			end, err = s.log.Append(name, b.bytes())
+			end, err = s.log.Append(name, b.Bytes())
 		}
 	}
 	if err == nil {
@@ -66,9 +70,11 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 }
 
 // begin starts a change. The caller holds r.writing.
-func (s *Store) begin(r *repo, b batch) *change {
+func (s *Store) begin(r *repo, b db.Batch) *change {
 	was := r.head.Load()
-	return &change{head: *was, s: s, r: r, was: was, batch: b}
+	c := &change{head: *was, s: s, r: r, was: was, batch: b}
+	c.refChange = c.refs.Change(b)
+	return c
 }
 
 // show makes the change visible, once the log has it up to end.
@@ -79,6 +85,10 @@ func (c *change) show(end uint64) {
 	}
 	if c.entry != nil {
 		c.remember(c.entry, end, s.log.Applied().Address)
+	}
+	c.refChange.Keep()
+	if end <= s.log.Applied().Address {
+		c.refs.Applied()
 	}
 	r.written.Store(end)
 	next := c.head // A copy, which lets go of the change and the heads before it.
@@ -102,10 +112,10 @@ func (c *change) show(end uint64) {
 // setRow sets the row. Packs and checks belong to its recorded entry.
 func (c *change) setRow(row *pb.Row, packs []uint64, checks []*checked) {
 	if !c.listed {
-		c.batch.set(namedKey(nameKeys, c.r.name), nil)
+		c.batch.Set(db.NamedKey(db.NameKeys, c.r.name), nil)
 	}
 	c.row, c.listed, c.recordedPacks, c.recordedChecks = row, true, packs, checks
-	c.batch.put(c.s.rowKey(c.r.name), &StoredRow{Row: row, Packs: packs})
+	c.batch.Put(c.s.rowKey(c.r.name), &db.StoredRow{Row: row, Packs: packs})
 }
 
 // ensureListed gives the repository a row, so that Drop and the scrub find it.
@@ -119,42 +129,11 @@ func (c *change) markDiverged() {
 	c.setRow(&pb.Row{State: c.row.State, Recorded: c.row.Recorded, Diverged: true}, c.recordedPacks, c.recordedChecks)
 }
 
-// setRef sets a reference, or deletes one that has no id.
-func (c *change) setRef(ref *pb.Ref) {
-	if c.refs == c.was.refs {
-		c.refs = c.refs.Clone()
-	}
-	if len(ref.Id) == 0 {
-		c.refs.Delete(ref)
-		c.batch.delete(c.r.keys.ref(ref.Name))
-		return
-	}
-	c.refs.ReplaceOrInsert(ref)
-	c.batch.set(c.r.keys.ref(ref.Name), append(slices.Clip(ref.Id), ref.Peeled...))
-}
-
-// setRefs replaces all the references, and writes only those that differ.
-func (c *change) setRefs(refs []*pb.Ref) {
-	doomed := map[string]bool{}
-	for _, ref := range c.allRefs() {
-		doomed[ref.Name] = true
-	}
-	for _, ref := range refs {
-		delete(doomed, ref.Name)
-		if old, _ := c.refs.Get(ref); !bytes.Equal(old.GetId(), ref.Id) || !bytes.Equal(old.GetPeeled(), ref.Peeled) {
-			c.setRef(ref)
-		}
-	}
-	for name := range doomed {
-		c.setRef(&pb.Ref{Name: name})
-	}
-}
-
-func (c *change) putEntry(stored *StoredEntry) {
-	c.batch.put(c.r.keys.numbered(entryPart, stored.Entry.Position), stored)
+func (c *change) putEntry(stored *db.StoredEntry) {
+	c.batch.Put(c.r.keys.Numbered(db.EntryPart, stored.Entry.Position), stored)
 	for _, v := range stored.Entry.Pushes {
 		if key := v.Push.GetKey(); key != "" {
-			c.batch.set(c.r.keys.keyed(key, stored.Entry.Position), nil)
+			c.batch.Set(c.r.keys.Keyed(key, stored.Entry.Position), nil)
 		}
 	}
 }
@@ -173,11 +152,11 @@ func (c *change) replacePacks(doomed func(packFile) bool, made ...packFile) {
 		return
 	}
 	c.packs, c.made = slices.Concat(kept, made), append(c.made, made...)
-	var stored StoredPacks
+	var stored db.StoredPacks
 	for _, p := range c.packs {
 		stored.Packs = append(stored.Packs, p.StoredPack)
 	}
-	c.batch.put(c.r.keys.part(packsPart, 0), &stored)
+	c.batch.Put(c.r.keys.Part(db.PacksPart, 0), &stored)
 }
 
 func (c *change) addPack(p packFile) { c.replacePacks(among(nil), p) }
@@ -193,13 +172,13 @@ func (c *change) addRecents(objects []recent) {
 	if c.added = objects; len(objects) == 0 {
 		return
 	}
-	c.batch.set(c.r.keys.numbered(recentPart, c.recents.next), appendRecents(make([]byte, 0, 64*len(objects)), objects))
+	c.batch.Set(c.r.keys.Numbered(db.RecentPart, c.recents.next), appendRecents(make([]byte, 0, 64*len(objects)), objects))
 	var live int64
 	for i := range objects {
 		zone := objects[i].address / c.s.options.zoneBytes
 		live += objects[i].liveBytes()
 		if i+1 == len(objects) || objects[i+1].address/c.s.options.zoneBytes != zone {
-			c.batch.add(liveKey(zone), live)
+			c.batch.Add(db.LiveKey(zone), live)
 			live = 0
 		}
 	}
@@ -213,10 +192,10 @@ func (c *change) dropRecents(before uint64) {
 	}
 	// Range deletions slow every read until they are flushed, so small repositories make none.
 	if before-first > 64 {
-		c.batch.deleteRange(c.r.keys.numbered(recentPart, first), c.r.keys.numbered(recentPart, before))
+		c.batch.DeleteRange(c.r.keys.Numbered(db.RecentPart, first), c.r.keys.Numbered(db.RecentPart, before))
 	} else {
 		for list := first; list < before; list++ {
-			c.batch.delete(c.r.keys.numbered(recentPart, list))
+			c.batch.Delete(c.r.keys.Numbered(db.RecentPart, list))
 		}
 	}
 	objects, next, freed := c.recents.objects, c.recents.next, map[uint64]int64{}
@@ -227,7 +206,7 @@ func (c *change) dropRecents(before uint64) {
 	c.recents.next = next
 	c.recents.insert(objects)
 	for zone, bytes := range freed {
-		c.batch.add(liveKey(zone), -bytes)
+		c.batch.Add(db.LiveKey(zone), -bytes)
 	}
 }
 
@@ -239,24 +218,24 @@ func (c *change) dropObjects(keptStorageId uint64) {
 }
 
 // purgeNow notes that destruction is due, of what came before this change.
-func (c *change) purgeNow(purge *StoredPurge) {
+func (c *change) purgeNow(purge *db.StoredPurge) {
 	purge.Before, purge.TimeMs = c.s.log.End(), time.Now().UnixMilli()
 	c.setPurge(purge)
 }
 
-func (c *change) setPurge(purge *StoredPurge) {
+func (c *change) setPurge(purge *db.StoredPurge) {
 	c.purge = purge
-	c.batch.put(namedKey(purgeKeys, c.r.name), purge)
+	c.batch.Put(db.NamedKey(db.PurgeKeys, c.r.name), purge)
 }
 
 // adopt does what a change of meta demands of references and objects.
 func (c *change) adopt(meta *pb.Meta) {
 	if meta.GetStorageId() != c.storageId() && c.storageId() != 0 {
-		c.setRefs(nil)
+		c.refChange.Clear()
 		c.dropObjects(meta.GetStorageId())
-		c.purgeNow(&StoredPurge{})
+		c.purgeNow(&db.StoredPurge{})
 	}
 	if meta.GetPurgedMs() > c.meta().GetPurgedMs() {
-		c.purgeNow(&StoredPurge{Prune: true})
+		c.purgeNow(&db.StoredPurge{Prune: true})
 	}
 }

@@ -49,7 +49,11 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := renamePacks(out, v.h.format()); err != nil {
 		return Exported{}, err
 	}
-	return Exported{row.State.Position, v.h.refs.Len(), row.Recorded != nil, row.Diverged}, syncTree(out)
+	all, err := v.h.refs.All()
+	if err != nil {
+		return Exported{}, err
+	}
+	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, syncTree(out)
 }
 
 // renamePacks names each pack by its checksum, as Git does. Git's upkeep never removes one with a shorter name.

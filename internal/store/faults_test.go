@@ -105,7 +105,7 @@ func TestPowerLossKeepsEveryRecordAndNeverLowersTheMark(t *testing.T) {
 	}
 	for seed := range uint64(len(repos) * len(tips)) {
 		if <-crash; seed%16 == 0 {
-			require.NoError(t, n.db.flush(t.Context()))
+			require.NoError(t, n.db.Flush(t.Context()))
 		}
 		watermark, least := n.Watermark(), make([]uint64, len(repos))
 		for i := range repos {
@@ -169,7 +169,7 @@ func TestTheDatabaseWaitsOutAFullDisk(t *testing.T) {
 	})
 	disk.fault.Store(&full)
 	flushed := make(chan error)
-	go func() { flushed <- n.db.flush(t.Context()) }()
+	go func() { flushed <- n.db.Flush(t.Context()) }()
 	require.Eventually(t, refused.Load, timeout, time.Millisecond)
 	require.ErrorIs(t, n.Sync(), syscall.ENOSPC)
 	require.Equal(t, []uint64{1, 2}, positions(t, n.view(demo), 0))
@@ -266,7 +266,7 @@ func TestADatabaseThatSilentlyGoesBackIsReplayedOrFoundDamaged(t *testing.T) {
 		for _, cleaned := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", cleaned ", cleaned), func(t *testing.T) {
 				n, client := started(t, Options{zoneBytes: 1 << 10})
-				require.NoError(t, n.db.flush(t.Context()))
+				require.NoError(t, n.db.Flush(t.Context()))
 				tip := n.grow(demo, client, 5)
 				require.NoError(t, n.Close())
 				damage(n)
@@ -311,7 +311,7 @@ func (n *node) copyFrom(source *node) {
 	snapshot := snapshotOf(n.t, v, n.row(demo).State.Position)
 	var data strings.Builder
 	mine := n.view(demo).h
-	require.NoError(n.t, v.WritePack(n.t.Context(), &data, v.h.tips(), mine.held(mine.tips())))
+	require.NoError(n.t, v.WritePack(n.t.Context(), &data, must(v.h.tips()), mine.held(must(mine.tips()))))
 	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.storageId(), v.h.meta().Format, strings.NewReader(data.String())))
 	require.NoError(n.t, n.Install(demo, snapshot))
 }
@@ -405,7 +405,7 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 	require.NoError(t, n.Start(7))
 	n.create("dropped", git.SHA1)
 	require.NotEqual(t, n.group(demo), n.group("dropped"))
-	require.NoError(t, n.db.flush(t.Context())) // What follows is only in the log.
+	require.NoError(t, n.db.Flush(t.Context())) // What follows is only in the log.
 	require.NoError(t, n.Drop(n.group("dropped")))
 	require.NoError(t, n.Promise(1, epoch))
 	tip := n.grow(demo, client, 2)

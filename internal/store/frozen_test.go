@@ -98,7 +98,7 @@ func (n *node) describeRepo(out io.Writer, name string) {
 	row := v.Row()
 	fmt.Fprintf(out, "\n%s: group %d exists %t wrong %t purging %t packs %d recent %d\n",
 		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purgeOf(name) != nil, len(v.h.packs), len(v.h.recents.objects))
-	for _, ref := range v.h.allRefs() {
+	for _, ref := range snapshotOf(n.t, v, 0).Refs {
 		fmt.Fprintf(out, "ref %s %x^%x\n", ref.Name, ref.Id, ref.Peeled)
 	}
 	var state *pb.State

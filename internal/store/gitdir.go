@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/stock"
 )
 
@@ -89,14 +90,15 @@ func (v *View) layOut(dir string, place func(from, to string) error) error {
 }
 
 func (v *View) writeRefs(file io.Writer) error {
-	w := bufio.NewWriterSize(file, min(64<<10, 128*(1+v.h.refs.Len())))
+	w := bufio.NewWriterSize(file, 16<<10)
 	_, _ = w.WriteString("# pack-refs with: peeled fully-peeled sorted \n") // Flush returns the first error.
-	for _, ref := range v.h.allRefs() {
+	err := v.Refs("", func(ref *pb.Ref) bool {
 		line := append(append(append(hex.AppendEncode(w.AvailableBuffer(), ref.Id), ' '), ref.Name...), '\n')
 		if len(ref.Peeled) > 0 {
 			line = append(hex.AppendEncode(append(line, '^'), ref.Peeled), '\n')
 		}
 		_, _ = w.Write(line)
-	}
-	return w.Flush()
+		return true
+	})
+	return errors.Join(err, w.Flush())
 }

@@ -2,13 +2,12 @@ package store
 
 import (
 	"errors"
-	"slices"
-
-	"github.com/google/btree"
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
+	"quorate/internal/store/refs"
 )
 
 // head is a repository after one write. Nothing in it changes.
@@ -21,7 +20,7 @@ type head struct {
 	// recordedChecks is what Record was given; nil if that was before the head was loaded.
 	recordedChecks []*checked
 
-	refs *btree.BTreeG[*pb.Ref]
+	refs refs.Set
 	// newest holds the last published entries: those that the database lacks,
 	// and those that readers are likely to ask for. Updates counts theirs.
 	newest  []loggedEntry
@@ -35,7 +34,7 @@ type head struct {
 }
 
 type loggedEntry struct {
-	*StoredEntry
+	*db.StoredEntry
 	// end is the log address after the write that published it.
 	end     uint64
 	updates int
@@ -48,7 +47,7 @@ const (
 )
 
 // remember adds an entry to the newest, and forgets old ones that the log has applied.
-func (h *head) remember(stored *StoredEntry, end, applied uint64) {
+func (h *head) remember(stored *db.StoredEntry, end, applied uint64) {
 	logged := loggedEntry{stored, end, 1}
 	for _, v := range stored.Entry.Pushes {
 		logged.updates += len(v.Push.GetUpdates())
@@ -70,13 +69,6 @@ func (h *head) forget(old func(loggedEntry) bool) {
 	}
 }
 
-// noFreeList keeps the trees from sharing nodes, or each holding a list of its own.
-var noFreeList = btree.NewFreeListG[*pb.Ref](0)
-
-func newRefs() *btree.BTreeG[*pb.Ref] {
-	return btree.NewWithFreeListG(8, func(a, b *pb.Ref) bool { return a.Name < b.Name }, noFreeList)
-}
-
 func emptyRow() *pb.Row { return &pb.Row{State: &pb.State{}} }
 
 func (h *head) meta() *pb.Meta     { return h.row.State.GetMeta() }
@@ -85,63 +77,51 @@ func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
 
 // weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.
 func (h *head) weight() int {
-	weight := 2<<10 + 220*h.refs.Len() + 170*len(h.recents.objects) + 600*h.updates
+	weight := 2<<10 + h.refs.MemoryBytes() + 170*len(h.recents.objects) + 600*h.updates
 	for _, p := range h.packs {
 		weight += 16<<10 + pack.FilterBytes(p.Objects)
 	}
 	return weight
 }
 
-func (h *head) allRefs() []*pb.Ref {
-	refs := make([]*pb.Ref, 0, h.refs.Len())
-	h.refs.Ascend(func(ref *pb.Ref) bool {
-		refs = append(refs, ref)
+// tips returns the references' values.
+func (h *head) tips() (ids [][]byte, err error) {
+	err = h.refs.Each("", "", func(ref *pb.Ref) bool {
+		ids = append(ids, ref.Id)
 		return true
 	})
-	return refs
+	return ids, err
 }
 
-// tips returns the references' values.
-func (h *head) tips() (ids [][]byte) {
-	for _, ref := range h.allRefs() {
-		ids = append(ids, ref.Id)
-	}
-	return ids
-}
-
-func (s *Store) loadRow(name string) (stored *StoredRow, found bool, err error) {
-	stored = &StoredRow{Row: emptyRow()}
-	found, err = s.db.get(s.rowKey(name), stored)
+func (s *Store) loadRow(name string) (stored *db.StoredRow, found bool, err error) {
+	stored = &db.StoredRow{Row: emptyRow()}
+	found, err = s.db.Get(s.rowKey(name), stored)
 	return stored, found, err
 }
 
-// loadHead reads every reference, as the advertisement before a push does anyway.
+// loadHead reads a bounded amount, however large the repository is.
 func (s *Store) loadHead(r *repo) (*head, error) {
 	headLoads.Inc()
 	stored, found, err := s.loadRow(r.name)
 	h := &head{
 		row: stored.Row, listed: found, recordedPacks: stored.Packs,
-		refs: newRefs(), recents: newRecents(0), era: s.eras.Load(),
+		refs: refs.New(s.db, r.keys), recents: newRecents(0), era: s.eras.Load(),
 	}
 	if err != nil {
 		return nil, err
 	}
-	return h, s.db.between(r.keys, r.keys.part(entryPart, 0), func(key, value []byte) error {
-		switch rest := key[len(r.keys)+1:]; key[len(r.keys)] {
-		case packsPart:
+	return h, s.db.Between(r.keys, r.keys.Part(db.EntryPart, 0), func(key, value []byte) error {
+		switch key[len(r.keys)] {
+		case db.PacksPart:
 			return s.loadPacks(r, h, value)
-		case recentPart:
+		case db.RecentPart:
 			objects, ok := parseRecents(value)
 			if !ok {
-				return s.db.damaged(errors.New("a list of recent objects is malformed"))
+				return s.db.Damaged(errors.New("a list of recent objects is malformed"))
 			}
-			h.recents.add(numberOfKey(key), objects)
-		default:
-			ref := &pb.Ref{Name: string(rest), Id: slices.Clone(value)}
-			if size := h.format().Size(); len(value) > size {
-				ref.Id, ref.Peeled = ref.Id[:size:size], ref.Id[size:]
-			}
-			h.refs.ReplaceOrInsert(ref)
+			h.recents.add(db.NumberOfKey(key), objects)
+		case db.RefPart:
+			return h.refs.Load(key, value)
 		}
 		return nil
 	})

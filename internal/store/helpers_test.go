@@ -216,7 +216,8 @@ func started(t *testing.T, options Options) (*node, *gittest.Repo) {
 
 // snapshotOf returns a view's snapshot with the entries past after.
 func snapshotOf(t testing.TB, v *View, after uint64) *pb.Snapshot {
-	snapshot := v.Snapshot()
+	snapshot, err := v.Snapshot()
+	require.NoError(t, err)
 	require.NoError(t, v.History(after, func(page []*pb.Entry) error {
 		snapshot.Entries = append(snapshot.Entries, page...)
 		return nil
@@ -285,4 +286,11 @@ func middle(data []byte) int { return len(data) / 2 }
 
 func at(needle string) func([]byte) int {
 	return func(data []byte) int { return bytes.Index(data, []byte(needle)) }
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
 
@@ -16,20 +17,20 @@ import (
 const trimBatch = 4096
 
 // kept calls each, until it returns false, for the entries past after that are still kept.
-func (v *View) kept(after uint64, each func(*StoredEntry) bool) error {
+func (v *View) kept(after uint64, each func(*db.StoredEntry) bool) error {
 	inMemory := v.h.row.State.Position + 1 - uint64(len(v.h.newest))
 	if after >= v.h.row.State.Position {
 		return nil
 	}
 	more := true
 	if keys := v.r.keys; after+1 < inMemory {
-		err := v.s.db.between(keys.numbered(entryPart, after+1), keys.numbered(entryPart, inMemory), func(_, value []byte) error {
-			var stored StoredEntry
-			if err := v.s.db.decode(value, &stored); err != nil {
+		err := v.s.db.Between(keys.Numbered(db.EntryPart, after+1), keys.Numbered(db.EntryPart, inMemory), func(_, value []byte) error {
+			var stored db.StoredEntry
+			if err := v.s.db.Decode(value, &stored); err != nil {
 				return err
 			}
 			if more = each(&stored); !more {
-				return errStop
+				return db.ErrStop
 			}
 			return nil
 		})
@@ -46,7 +47,7 @@ func (v *View) kept(after uint64, each func(*StoredEntry) bool) error {
 // Entries implements replica.View.
 func (v *View) Entries(after uint64, each func(*pb.Entry) bool) error {
 	stopped := false
-	err := v.kept(after, func(stored *StoredEntry) bool {
+	err := v.kept(after, func(stored *db.StoredEntry) bool {
 		if stored.Entry.Position != after+1 {
 			return false
 		}
@@ -60,8 +61,8 @@ func (v *View) Entries(after uint64, each func(*pb.Entry) bool) error {
 }
 
 // entry returns the published entry at a position, or nil.
-func (v *View) entry(position uint64) (found *StoredEntry, err error) {
-	err = v.kept(position-1, func(stored *StoredEntry) bool {
+func (v *View) entry(position uint64) (found *db.StoredEntry, err error) {
+	err = v.kept(position-1, func(stored *db.StoredEntry) bool {
 		if stored.Entry.Position == position {
 			found = stored
 		}
@@ -78,8 +79,8 @@ func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
 		}
 	}
 	var position uint64
-	err := v.s.db.between(v.r.keys.keyed(key, 0), v.r.keys.keyed(key, v.h.row.State.Position+1), func(found, _ []byte) error {
-		position = numberOfKey(found)
+	err := v.s.db.Between(v.r.keys.Keyed(key, 0), v.r.keys.Keyed(key, v.h.row.State.Position+1), func(found, _ []byte) error {
+		position = db.NumberOfKey(found)
 		return nil
 	})
 	if err != nil || position == 0 {
@@ -133,7 +134,7 @@ func (s *Store) trim(name string) error {
 			return err
 		}
 		var old []*pb.Entry
-		err = v.kept(0, func(stored *StoredEntry) bool {
+		err = v.kept(0, func(stored *db.StoredEntry) bool {
 			if policy.KeptFromMs(stored.Entry) >= cutoff {
 				return false
 			}
@@ -155,11 +156,11 @@ func (s *Store) trim(name string) error {
 
 func (c *change) trim(old []*pb.Entry) error {
 	keys, last := c.r.keys, old[len(old)-1].Position
-	c.batch.deleteRange(keys.numbered(entryPart, old[0].Position), keys.numbered(entryPart, last+1))
+	c.batch.DeleteRange(keys.Numbered(db.EntryPart, old[0].Position), keys.Numbered(db.EntryPart, last+1))
 	for _, entry := range old {
 		for _, v := range entry.Pushes {
 			if v.Push.Key != "" {
-				c.batch.delete(keys.keyed(v.Push.Key, entry.Position))
+				c.batch.Delete(keys.Keyed(v.Push.Key, entry.Position))
 			}
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/store/db"
+	"quorate/internal/store/refs"
 	"quorate/internal/wake"
 )
 
@@ -35,7 +37,7 @@ type keeper struct {
 
 	mu      sync.Mutex
 	retired []retiredPack
-	purges  map[string]*StoredPurge
+	purges  map[string]*db.StoredPurge
 }
 
 // retiredPack is deleted once the write that unlisted it is durable, and a while has passed.
@@ -50,7 +52,7 @@ func (k *keeper) init() {
 	k.merges.init("merge")
 	k.repacks.init("repack")
 	k.stuck = map[uint64]time.Time{}
-	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*StoredPurge{}
+	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*db.StoredPurge{}
 }
 
 // queue holds each repository that waits for one chore once, in order.
@@ -152,7 +154,7 @@ func (s *Store) run(chore, repo string, work func() error) time.Duration {
 	err := work()
 	took := time.Since(began)
 	choreSeconds.WithLabelValues(chore).Add(took.Seconds())
-	if err == nil || s.ctx.Err() != nil || errors.Is(err, errOvertaken) || errors.Is(err, errOutdated) {
+	if err == nil || s.ctx.Err() != nil || errors.Is(err, errOvertaken) || errors.Is(err, errOutdated) || errors.Is(err, refs.ErrReplaced) {
 		return took
 	}
 	choreFailures.WithLabelValues(chore).Inc()

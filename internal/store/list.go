@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/store/db"
 )
 
 // Row implements replica.Store. Its State is never nil.
@@ -22,10 +23,10 @@ func (s *Store) Row(repo string) (*pb.Row, error) {
 
 // scanRows reads the rows under a prefix as the database has them.
 func (s *Store) scanRows(prefix []byte, each func(name string, row *pb.Row)) error {
-	nameAt := len(groupKey(rowKeys, 0))
-	return s.db.between(prefix, prefixEnd(prefix), func(key, value []byte) error {
-		stored := StoredRow{Row: emptyRow()}
-		err := s.db.decode(value, &stored)
+	nameAt := len(db.GroupKey(db.RowKeys, 0))
+	return s.db.Between(prefix, db.PrefixEnd(prefix), func(key, value []byte) error {
+		stored := db.StoredRow{Row: emptyRow()}
+		err := s.db.Decode(value, &stored)
 		if err == nil {
 			each(string(key[nameAt:]), stored.Row)
 		}
@@ -37,7 +38,7 @@ func (s *Store) scanRows(prefix []byte, each func(name string, row *pb.Row)) err
 func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 	unapplied := s.log.Unapplied()
 	rows := map[string]*pb.Row{}
-	if err := s.scanRows(groupKey(rowKeys, group), func(name string, row *pb.Row) { rows[name] = row }); err != nil {
+	if err := s.scanRows(db.GroupKey(db.RowKeys, group), func(name string, row *pb.Row) { rows[name] = row }); err != nil {
 		return nil, err
 	}
 	for _, name := range unapplied {
@@ -66,15 +67,15 @@ func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 // whose names start with prefix and come after another. It leaves out a
 // repository of which nothing is durable yet.
 func (s *Store) Repos(prefix, after string, each func(name string, row *pb.Row) bool) error {
-	lower, upper := namedKey(nameKeys, max(prefix, after+"\x00")), prefixEnd(namedKey(nameKeys, prefix))
+	lower, upper := db.NamedKey(db.NameKeys, max(prefix, after+"\x00")), db.PrefixEnd(db.NamedKey(db.NameKeys, prefix))
 	if slices.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	return s.db.between(lower, upper, func(key, _ []byte) error {
+	return s.db.Between(lower, upper, func(key, _ []byte) error {
 		name := string(key[1:])
 		row, err := s.Row(name)
 		if err == nil && !each(name, row) {
-			return errStop
+			return db.ErrStop
 		}
 		return err
 	})
@@ -82,7 +83,7 @@ func (s *Store) Repos(prefix, after string, each func(name string, row *pb.Row) 
 
 // Tombstones lists the repositories that were deleted before a time and still have contents.
 func (s *Store) Tombstones(before time.Time) (names []string, err error) {
-	err = s.scanRows([]byte{rowKeys}, func(name string, row *pb.Row) {
+	err = s.scanRows([]byte{db.RowKeys}, func(name string, row *pb.Row) {
 		if meta := row.State.Meta; meta.GetStorageId() != 0 && meta.DeletedMs != 0 && meta.DeletedMs < before.UnixMilli() {
 			names = append(names, name)
 		}

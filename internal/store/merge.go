@@ -78,7 +78,7 @@ func (s *Store) mergePacks(r *repo, h *head, inputs []packFile) error {
 }
 
 func (s *Store) writeMerged(base string, r *repo, h *head, inputs []packFile) error {
-	v := &View{s: s, r: r, h: &head{row: h.row, refs: newRefs(), packs: inputs, recents: newRecents(0)}}
+	v := &View{s: s, r: r, h: &head{row: h.row, packs: inputs, recents: newRecents(0)}}
 	objects, bytes := v.h.size()
 	if err := s.space.admit(bytes); err != nil {
 		return err

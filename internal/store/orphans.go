@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
 
@@ -92,7 +93,7 @@ func (s *Store) purgeAmong(ctx context.Context, repos census, current func(strin
 			if c.listed { // It has just come, and its bytes in the log are in use.
 				return errOvertaken
 			}
-			c.purgeNow(&StoredPurge{})
+			c.purgeNow(&db.StoredPurge{})
 			return nil
 		})
 		if err == nil {
@@ -134,13 +135,13 @@ func (repos census) save(dir string) error {
 func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
 	repos, positions, unfinished := census{}, map[string]uint64{}, census{}
 	note := func(key, value []byte) {
-		var stored StoredRow
-		switch nameAt := len(groupKey(rowKeys, 0)); {
-		case len(key) > 1 && key[0] == purgeKeys:
+		var stored db.StoredRow
+		switch nameAt := len(db.GroupKey(db.RowKeys, 0)); {
+		case len(key) > 1 && key[0] == db.PurgeKeys:
 			unfinished[string(key[1:])] = purgeLevel{}
-		case len(key) > 1 && key[0] == nameKeys && positions[string(key[1:])] == 0:
+		case len(key) > 1 && key[0] == db.NameKeys && positions[string(key[1:])] == 0:
 			repos[string(key[1:])] = purgeLevel{}
-		case len(key) > nameAt && key[0] == rowKeys && stored.UnmarshalVT(value) == nil:
+		case len(key) > nameAt && key[0] == db.RowKeys && stored.UnmarshalVT(value) == nil:
 			if name, state := string(key[nameAt:]), stored.Row.GetState(); state.GetPosition() >= positions[name] {
 				repos[name], positions[name] = purgeLevel{state.GetMeta().GetStorageId(), state.GetMeta().GetPurgedMs()}, state.GetPosition()
 			}
@@ -172,14 +173,14 @@ func readTable(ctx context.Context, path string, each func(key, value []byte)) e
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	options := &pebble.Options{Merger: sumMerger}
+	options := &pebble.Options{Merger: db.SumMerger}
 	options.EnsureDefaults()
 	table, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
 	defer table.Close()
-	for _, kind := range []byte{purgeKeys, nameKeys, rowKeys} {
+	for _, kind := range []byte{db.PurgeKeys, db.NameKeys, db.RowKeys} {
 		it, failed := table.NewIter(sstable.NoTransforms, []byte{kind}, []byte{kind + 1}, sstable.AssertNoBlobHandles)
 		if failed != nil {
 			return failed

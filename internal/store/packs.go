@@ -14,6 +14,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
 )
 
 // A pack's files share a name. Only the first two are always there.
@@ -33,7 +34,7 @@ var errOutdated = errors.New("the repository was repacked during the read: try a
 
 // packFile is a pack in a repository's folder.
 type packFile struct {
-	*StoredPack
+	*db.StoredPack
 	// file is nil if the pack is missing or unreadable, and damage says why.
 	file   *pack.File
 	damage error
@@ -60,8 +61,8 @@ func asDamage(err error) error {
 func (s *Store) baseOf(r *repo, p packFile) string { return filepath.Join(s.folderOf(r.name), p.Name) }
 
 func (s *Store) loadPacks(r *repo, h *head, value []byte) error {
-	var stored StoredPacks
-	if err := s.db.decode(value, &stored); err != nil {
+	var stored db.StoredPacks
+	if err := s.db.Decode(value, &stored); err != nil {
 		return err
 	}
 	for _, one := range stored.Packs {
@@ -143,7 +144,7 @@ func writePack(base string, source *pack.Source, ids []git.ID) error {
 // it durable but not yet listed. The caller holds one of the repository's
 // locks until it is, which keeps a sweep away.
 func (s *Store) newPack(r *repo, storageId uint64, format git.Format, write func(base string) error) (p packFile, err error) {
-	p.StoredPack = &StoredPack{Name: "pack-" + uniqueName(), StorageId: storageId, Format: pb.ObjectFormat(format)}
+	p.StoredPack = &db.StoredPack{Name: "pack-" + uniqueName(), StorageId: storageId, Format: pb.ObjectFormat(format)}
 	base, folder := s.baseOf(r, p), s.folderOf(r.name)
 	defer func() {
 		if err != nil {

@@ -14,19 +14,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 	"quorate/internal/wake"
 )
 
 func (s *Store) loadPurges() error {
-	return s.db.scan([]byte{purgeKeys}, func(name, value []byte) error {
-		purge := &StoredPurge{}
+	return s.db.Scan([]byte{db.PurgeKeys}, func(name, value []byte) error {
+		purge := &db.StoredPurge{}
 		s.notePurge(string(name), purge)
-		return s.db.decode(value, purge)
+		return s.db.Decode(value, purge)
 	})
 }
 
-func (s *Store) notePurge(name string, purge *StoredPurge) {
+func (s *Store) notePurge(name string, purge *db.StoredPurge) {
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	s.keeper.purges[name] = purge
@@ -39,7 +40,7 @@ func (s *Store) countPurges() {
 	choresWaiting.WithLabelValues("purge").Set(float64(len(s.keeper.purges)))
 }
 
-func (s *Store) purgeOf(name string) *StoredPurge {
+func (s *Store) purgeOf(name string) *db.StoredPurge {
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	return s.keeper.purges[name]
@@ -56,7 +57,7 @@ func (s *Store) purge() error {
 	s.keeper.mu.Lock()
 	names := slices.Collect(maps.Keys(s.keeper.purges))
 	s.keeper.mu.Unlock()
-	due, before := map[string]*StoredPurge{}, map[string]uint64{}
+	due, before := map[string]*db.StoredPurge{}, map[string]uint64{}
 	for _, name := range names {
 		if purge := s.purgeOf(name); purge.Prune {
 			s.run("prune", name, func() error { return s.repack(name, purge) })
@@ -71,7 +72,7 @@ func (s *Store) purge() error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.purgeFiles(due), s.db.flush(s.ctx)); err != nil {
+	if err := errors.Join(s.purgeFiles(due), s.db.Flush(s.ctx)); err != nil {
 		return err
 	}
 	if err := wal.Erase(s.options.fs, s.path(logDir), before, s.pace); err != nil {
@@ -85,7 +86,7 @@ func (s *Store) purge() error {
 			if s.keeper.purges[name] == purge {
 				delete(s.keeper.purges, name)
 				s.countPurges()
-				c.batch.delete(namedKey(purgeKeys, name))
+				c.batch.Delete(db.NamedKey(db.PurgeKeys, name))
 			}
 			return nil
 		})
@@ -99,7 +100,7 @@ func (s *Store) purge() error {
 func (s *Store) pace() error { return s.yield(yieldStep) }
 
 // purgeFiles deletes the repositories' unlisted packs, staged packs and set-aside copies.
-func (s *Store) purgeFiles(due map[string]*StoredPurge) error {
+func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
 	doomed, destroyed := map[string]bool{}, map[string]uint64{}
 	for name, purge := range due {
 		if !purge.Moved {

@@ -62,7 +62,11 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 		return err
 	}
 	defer v.Close()
-	err = v.verifyObjects(ctx, v.h.held(v.h.tips()))
+	tips, err := v.h.tips()
+	if err != nil {
+		return err
+	}
+	err = v.verifyObjects(ctx, v.h.held(tips))
 	for _, p := range v.h.packs {
 		err = errors.Join(err, p.damage)
 	}

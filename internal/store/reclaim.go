@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
 
@@ -39,8 +40,8 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 		return nil
 	}
 	live := map[uint64]int64{}
-	err := s.db.scan([]byte{liveKeys}, func(zone, value []byte) error {
-		live[numberOfKey(zone)] = parseSum(value)
+	err := s.db.Scan([]byte{db.LiveKeys}, func(zone, value []byte) error {
+		live[db.NumberOfKey(zone)] = db.ParseSum(value)
 		return nil
 	})
 	if err != nil {
@@ -95,15 +96,15 @@ func (s *Store) removeZones(zones []wal.Zone, grace time.Duration) error {
 	if len(zones) == 0 {
 		return nil
 	}
-	b := s.db.newBatch()
-	defer b.close()
+	b := s.db.NewBatch()
+	defer b.Close()
 	for _, zone := range zones {
-		b.delete(liveKey(zone.Number))
+		b.Delete(db.LiveKey(zone.Number))
 	}
-	if _, err := s.log.Commit("", b.bytes()); err != nil {
+	if _, err := s.log.Commit("", b.Bytes()); err != nil {
 		return err
 	}
-	err := errors.Join(s.db.flush(s.ctx), s.sleep(grace))
+	err := errors.Join(s.db.Flush(s.ctx), s.sleep(grace))
 	for _, zone := range zones {
 		if err == nil {
 			err = s.log.Remove(zone)

@@ -15,6 +15,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/db"
 )
 
 const (
@@ -113,7 +114,7 @@ func (h *head) borrowing() bool {
 // neither a reference nor a kept entry reaches. Entries from before the last purge keep nothing.
 //
 // Pushes go on meanwhile. The result is used only if it has all that they rely on.
-func (s *Store) repack(name string, purge *StoredPurge) error {
+func (s *Store) repack(name string, purge *db.StoredPurge) error {
 	r, err := s.pin(name)
 	if err != nil {
 		return err
@@ -130,7 +131,7 @@ func (s *Store) repack(name string, purge *StoredPurge) error {
 }
 
 // completePrune replaces the packs of the view that beginPrune gave.
-func (s *Store) completePrune(v *View, purge *StoredPurge, folded uint64) error {
+func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) error {
 	r, name := v.r, v.r.name
 	var result []packFile
 	if len(v.h.packsOn(v.h.storageId())) > 0 {
@@ -158,7 +159,7 @@ func (s *Store) completePrune(v *View, purge *StoredPurge, folded uint64) error 
 			return errOvertaken
 		}
 		if purge != nil {
-			c.setPurge(&StoredPurge{Before: folded, TimeMs: purge.TimeMs})
+			c.setPurge(&db.StoredPurge{Before: folded, TimeMs: purge.TimeMs})
 		}
 		return c.follows(v.h)
 	})
@@ -221,7 +222,7 @@ func (v *View) writeReachable(base string) error {
 		name, err = v.packReachable(dir, filepath.Join(dir.Path, "new"), flags)
 	}
 	if err != nil {
-		return errors.Join(err, v.verifyObjects(ctx, v.h.tips())) // Which tells whether damage is the cause.
+		return errors.Join(err, v.verifyReachable(ctx)) // Which tells whether damage is the cause.
 	}
 	made := filepath.Join(dir.Path, "new-"+name)
 	if large {
@@ -290,7 +291,7 @@ func (v *View) writeNamed(file io.Writer) error {
 		return err
 	}
 	w := bufio.NewWriter(file)
-	err = v.kept(purged, func(stored *StoredEntry) bool {
+	err = v.kept(purged, func(stored *db.StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
 			for _, u := range protocol.AppliedUpdates(voted) {
 				if id := git.IDOf(u.Old); !id.IsZero() && v.h.holds(v.h.storageId(), id) {
@@ -308,7 +309,7 @@ func (v *View) lastPurge() (position uint64, err error) {
 	if v.h.meta().GetPurgedMs() == 0 {
 		return 0, nil
 	}
-	err = v.kept(0, func(stored *StoredEntry) bool {
+	err = v.kept(0, func(stored *db.StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
 			if voted.Push.Op == pb.Op_OP_PRUNE && voted.Outcome.Verdict == pb.Verdict_ACCEPTED {
 				position = stored.Entry.Position

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/store/db"
 )
 
 // scrubRest is how many times the length of a visit the scrub rests, at least.
@@ -13,8 +14,8 @@ const scrubRest = 20
 
 // scrubLoop visits every repository in turn. Its place is stored, so that restarts starve none.
 func (s *Store) scrubLoop() {
-	var place StoredScrub
-	if _, err := s.db.get([]byte{scrubKey}, &place); err != nil {
+	var place db.StoredScrub
+	if _, err := s.db.Get([]byte{db.ScrubKey}, &place); err != nil {
 		return
 	}
 	var took time.Duration
@@ -34,7 +35,7 @@ func (s *Store) scrubLoop() {
 	}
 }
 
-func (s *Store) scrubNext(place *StoredScrub) error {
+func (s *Store) scrubNext(place *db.StoredScrub) error {
 	next := ""
 	err := s.Repos("", place.After, func(name string, _ *pb.Row) bool {
 		next = name
@@ -47,10 +48,10 @@ func (s *Store) scrubNext(place *StoredScrub) error {
 		return s.expireQuarantine(time.Now().Add(-s.options.History))
 	}
 	s.run("visit", next, func() error { return s.scrub(next) })
-	b := s.db.newBatch()
-	defer b.close()
-	b.put([]byte{scrubKey}, place)
-	_, err = s.log.Append("", b.bytes())
+	b := s.db.NewBatch()
+	defer b.Close()
+	b.Put([]byte{db.ScrubKey}, place)
+	_, err = s.log.Append("", b.Bytes())
 	return err
 }
 

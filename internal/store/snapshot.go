@@ -7,14 +7,16 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
+	"quorate/internal/store/db"
 )
 
 // historyPageBytes of entries are read at a time. A busy repository keeps gigabytes.
 const historyPageBytes = 1 << 20
 
 // Snapshot returns the state and the references, with no entries.
-func (v *View) Snapshot() *pb.Snapshot {
-	return &pb.Snapshot{State: v.h.row.State, Refs: v.h.allRefs()}
+func (v *View) Snapshot() (*pb.Snapshot, error) {
+	all, err := v.h.refs.All()
+	return &pb.Snapshot{State: v.h.row.State, Refs: all}, err
 }
 
 // History calls each for pages of the entries past after that are still kept.
@@ -23,7 +25,7 @@ func (v *View) History(after uint64, each func([]*pb.Entry) error) error {
 	for {
 		var page []*pb.Entry
 		size := 0
-		err := v.kept(after, func(stored *StoredEntry) bool {
+		err := v.kept(after, func(stored *db.StoredEntry) bool {
 			page, size = append(page, stored.Entry), size+stored.Entry.SizeVT()
 			return size < historyPageBytes
 		})
@@ -80,10 +82,12 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		}
 		c.r.pruning.spoil()
 		if c.storageId() == 0 && destroyedAStorageId(state) && s.mayHaveQuarantined(repo) {
-			c.purgeNow(&StoredPurge{}) // That copy may have missed the purge.
+			c.purgeNow(&db.StoredPurge{}) // That copy may have missed the purge.
 		}
 		c.adopt(state.Meta)
-		c.setRefs(snapshot.Refs)
+		if err := c.refChange.Replace(snapshot.Refs); err != nil {
+			return err
+		}
 		position, id := state.Position, state.Id
 		if entries := snapshot.Entries; len(entries) > 0 {
 			position, id = entries[0].Position-1, entries[0].Parent
@@ -103,22 +107,22 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 // addHistory adds entries that follow the one with a position and an id. Those already here stay only if they lead up to it.
 func (c *change) addHistory(position uint64, id []byte, entries []*pb.Entry) error {
 	if state := c.row.State; !bytes.Equal(id, state.Id) {
-		var before StoredEntry
-		lower, upper, stale := c.r.keys.part(entryPart, 0), prefixEnd(c.r.keys), state.Position > 0
-		_, err := c.s.db.get(c.r.keys.numbered(entryPart, position), &before)
+		var before db.StoredEntry
+		lower, upper, stale := c.r.keys.Part(db.EntryPart, 0), db.PrefixEnd(c.r.keys), state.Position > 0
+		_, err := c.s.db.Get(c.r.keys.Numbered(db.EntryPart, position), &before)
 		if err == nil && !stale { // Spare the copy of an idle repository a range deletion.
-			err = c.s.db.between(lower, upper, func(_, _ []byte) error { stale = true; return errStop })
+			err = c.s.db.Between(lower, upper, func(_, _ []byte) error { stale = true; return db.ErrStop })
 		}
 		if err != nil {
 			return err
 		}
 		if added := position > state.Position && bytes.Equal(id, before.Entry.GetId()); stale && !added {
-			c.batch.deleteRange(lower, upper)
+			c.batch.DeleteRange(lower, upper)
 		}
 	}
 	c.newest, c.updates = nil, 0
 	for _, entry := range entries {
-		c.putEntry(&StoredEntry{Entry: entry})
+		c.putEntry(&db.StoredEntry{Entry: entry})
 	}
 	return nil
 }

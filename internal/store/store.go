@@ -27,12 +27,13 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
 
 var (
 	// ErrDiskDamaged is wrapped by an error which shows that the disk as a whole cannot be trusted.
-	ErrDiskDamaged = errors.New("the data folder is damaged")
+	ErrDiskDamaged = db.ErrDamaged
 	// ErrFull is wrapped by a write that was refused for lack of space.
 	ErrFull = errors.New("the disk is full")
 
@@ -46,7 +47,7 @@ type Store struct {
 	options Options
 	temp    string
 	lock    *pebble.Lock
-	db      *database
+	db      *db.DB
 	log     *wal.Log
 	space   space
 	repos   repoCache
@@ -101,7 +102,7 @@ func (s *Store) open() (err error) {
 	if err := s.checkStamp(); err != nil {
 		return err
 	}
-	if s.lock, err = lockFolder(s.options); err != nil {
+	if s.lock, err = db.Lock(s.options.fs, s.path(databaseDir)); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.makeFolders(), s.measureSpace()); err != nil {
@@ -114,15 +115,20 @@ func (s *Store) open() (err error) {
 	if s.options.readOnly {
 		s.space.refusal = errReadOnly
 	}
-	if s.db, err = openDatabase(s.options, s.lock); err != nil {
+	s.db, err = db.Open(db.Options{
+		FS: s.options.fs, Dir: s.path(databaseDir), Lock: s.lock, Log: s.options.Log, ReadOnly: s.options.readOnly, Damaged: s.options.Damaged,
+	})
+	if errors.Is(err, db.ErrAbsent) {
+		return fmt.Errorf("%w: there is no database yet, and no room for one", ErrFull)
+	} else if err != nil {
 		return err
 	}
-	from, err := s.db.point()
+	from, err := s.db.Point()
 	if err != nil {
 		return err
 	}
 	s.log, err = wal.Open(wal.Options{
-		FS: s.options.fs, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.apply, Synced: s.synced,
+		FS: s.options.fs, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
 		Refusal: s.space.refusal,
 	}, from)
 	if err != nil {
@@ -133,26 +139,26 @@ func (s *Store) open() (err error) {
 			return err
 		}
 	}
-	s.db.serving.Store(true)
+	s.db.Serve()
 	return nil
 }
 
 func (s *Store) loadNode() error {
 	boot := &pb.Watermark{}
-	if _, err := s.db.get([]byte{bootKey}, boot); err != nil {
+	if _, err := s.db.Get([]byte{db.BootKey}, boot); err != nil {
 		return err
 	}
 	s.boot.Store(boot)
-	return s.db.scan([]byte{promiseKeys}, func(group, value []byte) error {
+	return s.db.Scan([]byte{db.PromiseKeys}, func(group, value []byte) error {
 		epoch := &pb.Epoch{}
-		s.promises[groupOfKey(group)] = epoch
-		return s.db.decode(value, epoch)
+		s.promises[db.GroupOfKey(group)] = epoch
+		return s.db.Decode(value, epoch)
 	})
 }
 
 func (s *Store) loadRows() error {
 	s.digests = make([]atomic.Uint64, s.options.Groups)
-	return s.scanRows([]byte{rowKeys}, func(name string, row *pb.Row) {
+	return s.scanRows([]byte{db.RowKeys}, func(name string, row *pb.Row) {
 		s.account(name, nil, row.State)
 		if row.Recorded != nil || row.Diverged {
 			s.unfinished = append(s.unfinished, name)
@@ -175,6 +181,8 @@ func (s *Store) account(name string, from, to *pb.State) {
 
 func (s *Store) group(name string) uint32 { return protocol.GroupOf(name, s.options.Groups) }
 
+func (s *Store) rowKey(name string) []byte { return db.RowKey(s.group(name), name) }
+
 // Watermark says how far the disk has durably come. Disk is zero on an empty disk.
 func (s *Store) Watermark() *pb.Watermark {
 	boot := s.boot.Load()
@@ -192,7 +200,7 @@ func (s *Store) Start(disk uint64) error {
 		return nil
 	}
 	boot := &pb.Watermark{Disk: disk, Starts: s.boot.Load().Starts + 1}
-	if err := s.setDurably([]byte{bootKey}, boot); err != nil {
+	if err := s.setDurably([]byte{db.BootKey}, boot); err != nil {
 		return asFull(err)
 	}
 	s.boot.Store(boot)
@@ -204,7 +212,7 @@ func (s *Store) Start(disk uint64) error {
 
 // Promise implements replica.Store.
 func (s *Store) Promise(group uint32, epoch *pb.Epoch) error {
-	err := s.setDurably(groupKey(promiseKeys, group), epoch)
+	err := s.setDurably(db.GroupKey(db.PromiseKeys, group), epoch)
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -213,14 +221,14 @@ func (s *Store) Promise(group uint32, epoch *pb.Epoch) error {
 	return err
 }
 
-func (s *Store) setDurably(key []byte, value record) error {
+func (s *Store) setDurably(key []byte, value db.Record) error {
 	if err := s.space.admitSmall(); err != nil {
 		return err
 	}
-	b := s.db.newBatch()
-	defer b.close()
-	b.put(key, value)
-	_, err := s.log.Commit("", b.bytes())
+	b := s.db.NewBatch()
+	defer b.Close()
+	b.Put(key, value)
+	_, err := s.log.Commit("", b.Bytes())
 	return err
 }
 
@@ -259,7 +267,7 @@ func (s *Store) shutDown() (err error) {
 		s.deleteRetired(time.Now())
 	}
 	if s.db != nil {
-		err = errors.Join(err, s.db.close())
+		err = errors.Join(err, s.db.Close())
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())

@@ -28,10 +28,10 @@ func TestPushesAndTagsSurviveARestart(t *testing.T) {
 		tip := n.grow(demo, client, 3)
 		client.Git("tag", "--annotate", "--message=one", "v1")
 		n.run(demo, "refs/tags/v1", client.ID("v1"), client.Pack("v1", "^main")).commit()
-		before, watermark := n.view(demo).h.allRefs(), n.Watermark()
+		before, watermark := snapshotOf(t, n.view(demo), 0).Refs, n.Watermark()
 
 		n.restart()
-		require.Equal(t, before, n.view(demo).h.allRefs())
+		require.Equal(t, before, snapshotOf(t, n.view(demo), 0).Refs)
 		require.Equal(t, tip.Bytes(), before[1].Peeled)
 		require.Equal(t, watermark, n.Watermark())
 		require.True(t, epoch.EqualVT(n.Promises()[2]))

@@ -26,16 +26,32 @@ func (v *View) Verify(ctx context.Context) error {
 	if err := v.verifyRefs(); err != nil {
 		return err
 	}
-	return v.verifyObjects(ctx, v.h.tips())
+	return v.verifyReachable(ctx)
+}
+
+// verifyReachable is verifyObjects for what the references reach.
+func (v *View) verifyReachable(ctx context.Context) error {
+	tips, err := v.h.tips()
+	if err != nil {
+		return err
+	}
+	return v.verifyObjects(ctx, tips)
 }
 
 func (v *View) verifyRefs() error {
-	if state := v.h.row.State; !protocol.IsSealed(state) {
+	state := v.h.row.State
+	if !protocol.IsSealed(state) {
 		return fmt.Errorf("%w: its state does not match its entry id", git.ErrDamaged)
-	} else if !protocol.MatchesDigest(state, v.h.allRefs()) {
+	}
+	var digest protocol.Digest
+	err := v.Refs("", func(ref *pb.Ref) bool {
+		digest.Change(ref.Name, nil, ref.Id)
+		return true
+	})
+	if err == nil && digest != protocol.ParseDigest(state.GetDigest()) {
 		return fmt.Errorf("%w: its references do not match its digest", git.ErrDamaged)
 	}
-	return nil
+	return err
 }
 
 // verifyObjects checks the hashes of the published objects, and that all that tips reach is here.

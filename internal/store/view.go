@@ -56,16 +56,18 @@ func (v *View) Row() *pb.Row { return v.h.row }
 
 // Ref implements replica.View.
 func (v *View) Ref(name string) ([]byte, error) {
-	ref, _ := v.h.refs.Get(&pb.Ref{Name: name})
-	return ref.GetId(), nil
+	ref, err := v.h.refs.Get(name)
+	return ref.GetId(), err
 }
 
 // Refs implements replica.View.
 func (v *View) Refs(prefix string, each func(*pb.Ref) bool) error {
-	v.h.refs.AscendGreaterOrEqual(&pb.Ref{Name: prefix}, func(ref *pb.Ref) bool {
-		return strings.HasPrefix(ref.Name, prefix) && each(ref)
-	})
-	return nil
+	return v.h.refs.Each(prefix, "", each)
+}
+
+// RefsFrom implements replica.View.
+func (v *View) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
+	return v.h.refs.Each(prefix, from, each)
 }
 
 func (v *View) source() (*pack.Source, error) {

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
 
@@ -50,9 +51,11 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 		}
 		c.adopt(state.Meta)
 		for ref := range protocol.RefsSetBy(entry) {
-			c.setRef(ref)
+			if err := c.refChange.Set(ref); err != nil {
+				return err
+			}
 		}
-		c.entry = &StoredEntry{Entry: entry, Packs: packs}
+		c.entry = &db.StoredEntry{Entry: entry, Packs: packs}
 		c.putEntry(c.entry)
 		c.setRow(&pb.Row{State: state, Diverged: c.row.Diverged}, nil, nil)
 		return c.publishObjects(own)
@@ -208,8 +211,8 @@ func (s *Store) Drop(group uint32) error {
 	if err != nil {
 		return err
 	}
-	b := s.db.newBatch()
-	defer b.close()
+	b := s.db.NewBatch()
+	defer b.Close()
 	var changes []*change
 	for _, summary := range repos {
 		r, err := s.pin(summary.Repo)
@@ -220,18 +223,20 @@ func (s *Store) Drop(group uint32) error {
 		r.writing.Lock()
 		defer r.writing.Unlock()
 		c := s.begin(r, b)
+		defer c.refChange.Cancel()
 		c.dropObjects(0)
 		pending := s.purgeOf(r.name)
-		c.purgeNow(&StoredPurge{Moved: pending == nil || pending.Moved})
-		c.head = head{row: emptyRow(), refs: newRefs(), recents: newRecents(0), era: c.era}
-		b.delete(s.rowKey(r.name))
-		b.delete(namedKey(nameKeys, r.name))
+		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})
+		c.refChange.Clear()
+		c.head = head{row: emptyRow(), refs: c.refs, recents: newRecents(0), era: c.era}
+		b.Delete(s.rowKey(r.name))
+		b.Delete(db.NamedKey(db.NameKeys, r.name))
 		changes = append(changes, c)
 	}
 	if len(changes) > 0 {
-		b.deletePrefix(groupKey(contentKeys, group))
+		b.DeletePrefix(db.GroupKey(db.ContentKeys, group))
 	}
-	end, err := s.log.Commit("", b.bytes())
+	end, err := s.log.Commit("", b.Bytes())
 	if err == nil {
 		for _, c := range changes {
 			c.show(end)

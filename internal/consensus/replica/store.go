@@ -57,7 +57,10 @@ type View interface {
 	// Ref returns a reference's value, or nil.
 	Ref(name string) ([]byte, error)
 	// Refs calls each in order of name until it returns false.
+	// It costs as much as the references that it visits, however many others there are.
 	Refs(prefix string, each func(*pb.Ref) bool) error
+	// RefsFrom is Refs without the names that sort before from.
+	RefsFrom(prefix, from string, each func(*pb.Ref) bool) error
 	// Entries calls each for the published entries past after, in order, until
 	// it returns false. It returns ErrTrimmed if the first of them is gone.
 	Entries(after uint64, each func(*pb.Entry) bool) error

@@ -71,9 +71,11 @@ func (v view) Ref(name string) ([]byte, error) {
 	return nil, nil
 }
 
-func (v view) Refs(prefix string, each func(*pb.Ref) bool) error {
+func (v view) Refs(prefix string, each func(*pb.Ref) bool) error { return v.RefsFrom(prefix, "", each) }
+
+func (v view) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
 	for _, ref := range v.refs.list() {
-		if strings.HasPrefix(ref.Name, prefix) && !each(ref) {
+		if strings.HasPrefix(ref.Name, prefix) && ref.Name >= from && !each(ref) {
 			break
 		}
 	}

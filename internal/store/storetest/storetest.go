@@ -19,7 +19,10 @@ func SetRef(dataDir, repo, ref string, id []byte) error {
 		return err
 	}
 	defer v.Close()
-	snapshot := v.Snapshot()
+	snapshot, err := v.Snapshot()
+	if err != nil {
+		return err
+	}
 	snapshot.Refs = append(snapshot.Refs, &pb.Ref{Name: ref, Id: id})
 	if err := s.Install(repo, snapshot); err != nil {
 		return err

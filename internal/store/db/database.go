@@ -1,4 +1,10 @@
-package store
+// Package db is a node's Pebble database: its keys, its records and the way to read them.
+//
+// Invariants:
+//   - Only the log's committer writes, through Apply, and only what is synced.
+//     So the database may lag behind the writes that have returned.
+//   - It holds no object's content, so a purge need not rewrite it.
+package db
 
 import (
 	"context"
@@ -9,7 +15,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,7 +22,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/memory"
 	"quorate/internal/store/wal"
 )
 
@@ -29,18 +36,37 @@ const (
 	closeTimeout   = 5 * time.Second
 )
 
-// errStop ends a scan early, without an error.
-var errStop = errors.New("stop")
+var (
+	// ErrDamaged is wrapped by an error which shows that the disk as a whole cannot be trusted.
+	ErrDamaged = errors.New("the data folder is damaged")
+	// ErrAbsent says that a folder which is opened read-only has no database.
+	ErrAbsent = pebble.ErrDBDoesNotExist
+	// ErrStop ends a scan early, without an error.
+	ErrStop = errors.New("stop")
+)
 
-// record is a message that the database holds.
-type record interface {
+// Options configures a DB.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// Lock is from the function Lock.
+	Lock *pebble.Lock
+	Log  *slog.Logger
+	// ReadOnly keeps what Apply is given in memory.
+	ReadOnly bool
+	// Damaged is told, once, of damage that is found after Serve.
+	Damaged func(error)
+}
+
+// Record is a message that the database holds.
+type Record interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 }
 
-// database is Pebble without a log of its own. Only the committer writes to it.
-type database struct {
+// DB is Pebble without a log of its own. Only the committer writes to it.
+type DB struct {
 	pebble *pebble.DB
 	// reader is pebble, or an overlay if that is read-only.
 	reader pebble.Reader
@@ -74,32 +100,36 @@ func (o *overlay) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
 	return o.Batch.NewIter(options)
 }
 
-// lockFolder takes the database's lock, which stands for the whole data folder.
-func lockFolder(o Options) (*pebble.Lock, error) {
-	lock, err := pebble.LockDirectory(filepath.Join(o.Dir, databaseDir), o.fs)
+// Lock takes the lock of the database in dir, which stands for the whole data folder.
+func Lock(disk vfs.FS, dir string) (*pebble.Lock, error) {
+	lock, err := pebble.LockDirectory(dir, disk)
 	switch {
 	case err == nil:
 		return lock, nil
 	case errors.Is(err, syscall.EAGAIN), err.Error() == "lock held by current process":
 		return nil, fmt.Errorf("a running node has it open: %w", err)
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w: %w", ErrDiskDamaged, err)
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	default:
 		return nil, err
 	}
 }
 
-func openDatabase(o Options, lock *pebble.Lock) (*database, error) {
-	d := &database{report: o.Damaged}
+// Open opens or creates a database.
+func Open(o Options) (*DB, error) {
+	d := &DB{report: o.Damaged}
+	// Writes stop when this many memtables are full. The last one is seldom needed, so the share pays for the others.
+	const memtables = 4
 	options := &pebble.Options{
-		Lock: lock, ReadOnly: o.readOnly,
-		FS: o.fs, FormatMajorVersion: pebbleFormat, DisableWAL: true, Merger: sumMerger, Logger: pebbleLog{o.Log},
+		Lock: o.Lock, ReadOnly: o.ReadOnly,
+		FS: o.FS, FormatMajorVersion: pebbleFormat, DisableWAL: true, Merger: SumMerger, Logger: pebbleLog{o.Log},
 		// Memtables count against the cache.
-		CacheSize: 128 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
+		CacheSize:    memory.Database.Bytes() + memory.Memtables.Bytes(),
+		MemTableSize: uint64(memory.Memtables.Bytes() / (memtables - 1)), MemTableStopWritesThreshold: memtables,
 		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.damaged(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.Damaged(info.Details) },
 			BackgroundError: func(err error) {
 				o.Log.Warn("the database's background work failed", "error", err)
 				time.Sleep(100 * time.Millisecond) // Pebble tries again at once. It holds its mutex, which reads seldom need.
@@ -108,50 +138,58 @@ func openDatabase(o Options, lock *pebble.Lock) (*database, error) {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
-	d.pebble, err = pebble.Open(filepath.Join(o.Dir, databaseDir), options)
+	d.pebble, err = pebble.Open(o.Dir, options)
 	// Pebble does not mark all the ways in which its files can be wrong. What the system did not refuse is damage.
 	var refusal syscall.Errno
 	switch {
-	case err == nil && o.readOnly:
+	case err == nil && o.ReadOnly:
 		d.applying = d.pebble.NewIndexedBatch()
 		d.reader = &overlay{Batch: d.applying}
 		return d, nil
 	case err == nil:
 		d.reader, d.applying = d.pebble, d.pebble.NewBatch()
 		return d, nil
-	case errors.Is(err, pebble.ErrDBDoesNotExist):
-		return nil, fmt.Errorf("%w: there is no database yet, and no room for one", ErrFull)
-	case errors.As(err, &refusal) && !errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, ErrAbsent), errors.As(err, &refusal) && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	default:
-		return nil, d.damaged(err)
+		return nil, d.Damaged(err)
 	}
 }
 
-// damaged reports that the disk is unsound, and returns the error to pass on.
-func (d *database) damaged(cause error) error {
-	err := fmt.Errorf("%w: %w", ErrDiskDamaged, cause)
+// Serve says that the store has opened. From now on damage is also reported to Options.Damaged.
+func (d *DB) Serve() { d.serving.Store(true) }
+
+// Damaged reports that the disk is unsound, and returns the error to pass on.
+func (d *DB) Damaged(cause error) error {
+	err := fmt.Errorf("%w: %w", ErrDamaged, cause)
 	if d.serving.Swap(false) {
 		go d.report(err) // It may close the store.
 	}
 	return err
 }
 
-func (d *database) check(err error) error {
+func (d *DB) check(err error) error {
 	if err != nil && pebble.IsCorruptionError(err) {
-		return d.damaged(err)
+		return d.Damaged(err)
 	}
 	return err
 }
 
-func (d *database) decode(value []byte, into record) error {
+// Decode takes a value that is malformed for damage.
+func (d *DB) Decode(value []byte, into Record) error {
 	if err := into.UnmarshalVT(value); err != nil {
-		return d.damaged(err)
+		return d.Damaged(err)
 	}
 	return nil
 }
 
-func (d *database) get(key []byte, into record) (found bool, err error) {
+// Get reads one record.
+func (d *DB) Get(key []byte, into Record) (found bool, err error) {
+	return d.Value(key, func(value []byte) error { return d.Decode(value, into) })
+}
+
+// Value calls use with a key's value, if it has one. The bytes are valid only during the call.
+func (d *DB) Value(key []byte, use func(value []byte) error) (found bool, err error) {
 	if !d.inUse.TryRLock() {
 		return false, wal.ErrClosed
 	}
@@ -163,16 +201,16 @@ func (d *database) get(key []byte, into record) (found bool, err error) {
 		return false, d.check(err)
 	}
 	defer closer.Close()
-	return true, d.decode(value, into)
+	return true, use(value)
 }
 
-// scan calls each for every key with a prefix, without it.
-func (d *database) scan(prefix []byte, each func(rest, value []byte) error) error {
-	return d.between(prefix, prefixEnd(prefix), func(key, value []byte) error { return each(key[len(prefix):], value) })
+// Scan calls each for every key with a prefix, without it.
+func (d *DB) Scan(prefix []byte, each func(rest, value []byte) error) error {
+	return d.Between(prefix, PrefixEnd(prefix), func(key, value []byte) error { return each(key[len(prefix):], value) })
 }
 
-// between calls each for the keys from lower to before upper, from one snapshot.
-func (d *database) between(lower, upper []byte, each func(key, value []byte) error) error {
+// Between calls each for the keys from lower to before upper, from one snapshot.
+func (d *DB) Between(lower, upper []byte, each func(key, value []byte) error) error {
 	if !d.inUse.TryRLock() {
 		return wal.ErrClosed
 	}
@@ -187,17 +225,17 @@ func (d *database) between(lower, upper []byte, each func(key, value []byte) err
 			err = each(it.Key(), value)
 		}
 	}
-	if closing := it.Close(); err == nil || errors.Is(err, errStop) {
+	if closing := it.Close(); err == nil || errors.Is(err, ErrStop) {
 		err = closing
 	}
 	return d.check(err)
 }
 
-// point returns how much of the log the database has.
-func (d *database) point() (p wal.Point, err error) {
-	err = d.scan([]byte{pointKey}, func(_, value []byte) error {
+// Point returns how much of the log the database has.
+func (d *DB) Point() (p wal.Point, err error) {
+	err = d.Scan([]byte{PointKey}, func(_, value []byte) error {
 		if _, err := binary.Decode(value, binary.BigEndian, &p); err != nil {
-			return d.damaged(err)
+			return d.Damaged(err)
 		}
 		return nil
 	})
@@ -205,12 +243,13 @@ func (d *database) point() (p wal.Point, err error) {
 	return p, err
 }
 
-func (d *database) apply(batches [][]byte, to wal.Point) error {
+// Apply is wal.Options.Apply.
+func (d *DB) Apply(batches [][]byte, to wal.Point) error {
 	all := d.applying
 	var one pebble.Batch
 	for _, changes := range batches {
 		if err := errors.Join(one.SetRepr(changes), all.Apply(&one, nil)); err != nil {
-			return d.damaged(err)
+			return d.Damaged(err)
 		}
 	}
 	if all.Indexed() {
@@ -218,8 +257,8 @@ func (d *database) apply(batches [][]byte, to wal.Point) error {
 	}
 	defer all.Reset()
 	point := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, to.Address), to.Writes)
-	if err := errors.Join(all.Set([]byte{pointKey}, point, nil), all.Commit(pebble.NoSync)); err != nil {
-		return d.damaged(err)
+	if err := errors.Join(all.Set([]byte{PointKey}, point, nil), all.Commit(pebble.NoSync)); err != nil {
+		return d.Damaged(err)
 	}
 	if to.Address-d.flushedAt > maxReplayBytes {
 		d.flushedAt = to.Address
@@ -228,8 +267,8 @@ func (d *database) apply(batches [][]byte, to wal.Point) error {
 	return nil
 }
 
-// flush waits until the database's own files have all that is applied, so that a start will not replay it.
-func (d *database) flush(ctx context.Context) error {
+// Flush waits until the database's own files have all that is applied, so that a start will not replay it.
+func (d *DB) Flush(ctx context.Context) error {
 	flushed, err := d.pebble.AsyncFlush()
 	if err != nil {
 		return err
@@ -242,62 +281,15 @@ func (d *database) flush(ctx context.Context) error {
 	}
 }
 
-func (d *database) close() error {
+// Close waits for the reads in progress. Later ones fail.
+func (d *DB) Close() error {
 	d.inUse.Lock()
 	if d.serving.Load() {
 		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()
-		_ = d.flush(ctx) // It only shortens the next start.
+		_ = d.Flush(ctx) // It only shortens the next start.
 	}
 	return d.pebble.Close()
-}
-
-// batch is a set of changes on its way to the log. Pebble's methods for
-// building one fail only for an indexed batch.
-type batch struct{ pebble *pebble.Batch }
-
-func (d *database) newBatch() batch { return batch{d.pebble.NewBatch()} }
-
-func (b batch) set(key, value []byte)           { _ = b.pebble.Set(key, value, nil) }
-func (b batch) delete(key []byte)               { _ = b.pebble.Delete(key, nil) }
-func (b batch) deleteRange(lower, upper []byte) { _ = b.pebble.DeleteRange(lower, upper, nil) }
-func (b batch) deletePrefix(prefix []byte)      { b.deleteRange(prefix, prefixEnd(prefix)) }
-func (b batch) add(key []byte, n int64)         { _ = b.pebble.Merge(key, binary.AppendVarint(nil, n), nil) }
-func (b batch) bytes() []byte                   { return b.pebble.Repr() }
-func (b batch) close()                          { _ = b.pebble.Close() }
-
-func (b batch) put(key []byte, value record) {
-	op := b.pebble.SetDeferred(len(key), value.SizeVT())
-	copy(op.Key, key)
-	_, _ = value.MarshalToSizedBufferVT(op.Value) // Generated code fails only for foreign message types.
-	_ = op.Finish()
-}
-
-// sumMerger adds up what batch.add wrote.
-var sumMerger = &pebble.Merger{
-	Name: "quorate.sum",
-	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-		total := sum(parseSum(value))
-		return &total, nil
-	},
-}
-
-type sum int64
-
-func parseSum(value []byte) int64 {
-	n, _ := binary.Varint(value)
-	return n
-}
-
-func (s *sum) MergeNewer(value []byte) error { return s.MergeOlder(value) }
-
-func (s *sum) MergeOlder(value []byte) error {
-	*s += sum(parseSum(value))
-	return nil
-}
-
-func (s *sum) Finish(bool) ([]byte, io.Closer, error) {
-	return binary.AppendVarint(nil, int64(*s)), nil, nil
 }
 
 type pebbleLog struct{ *slog.Logger }

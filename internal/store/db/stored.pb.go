@@ -4,9 +4,9 @@
 // versions:
 // 	protoc-gen-go v1.36.12-devel
 // 	protoc        (unknown)
-// source: internal/store/stored.proto
+// source: internal/store/db/stored.proto
 
-package store
+package db
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -35,7 +35,7 @@ type StoredRow struct {
 
 func (x *StoredRow) Reset() {
 	*x = StoredRow{}
-	mi := &file_internal_store_stored_proto_msgTypes[0]
+	mi := &file_internal_store_db_stored_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *StoredRow) String() string {
 func (*StoredRow) ProtoMessage() {}
 
 func (x *StoredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_stored_proto_msgTypes[0]
+	mi := &file_internal_store_db_stored_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *StoredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRow.ProtoReflect.Descriptor instead.
 func (*StoredRow) Descriptor() ([]byte, []int) {
-	return file_internal_store_stored_proto_rawDescGZIP(), []int{0}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *StoredRow) GetRow() *pb.Row {
@@ -88,7 +88,7 @@ type StoredEntry struct {
 
 func (x *StoredEntry) Reset() {
 	*x = StoredEntry{}
-	mi := &file_internal_store_stored_proto_msgTypes[1]
+	mi := &file_internal_store_db_stored_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +100,7 @@ func (x *StoredEntry) String() string {
 func (*StoredEntry) ProtoMessage() {}
 
 func (x *StoredEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_stored_proto_msgTypes[1]
+	mi := &file_internal_store_db_stored_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +113,7 @@ func (x *StoredEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredEntry.ProtoReflect.Descriptor instead.
 func (*StoredEntry) Descriptor() ([]byte, []int) {
-	return file_internal_store_stored_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *StoredEntry) GetEntry() *pb.Entry {
@@ -150,7 +150,7 @@ type StoredPack struct {
 
 func (x *StoredPack) Reset() {
 	*x = StoredPack{}
-	mi := &file_internal_store_stored_proto_msgTypes[2]
+	mi := &file_internal_store_db_stored_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +162,7 @@ func (x *StoredPack) String() string {
 func (*StoredPack) ProtoMessage() {}
 
 func (x *StoredPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_stored_proto_msgTypes[2]
+	mi := &file_internal_store_db_stored_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +175,7 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
 func (*StoredPack) Descriptor() ([]byte, []int) {
-	return file_internal_store_stored_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredPack) GetName() string {
@@ -243,7 +243,7 @@ type StoredPacks struct {
 
 func (x *StoredPacks) Reset() {
 	*x = StoredPacks{}
-	mi := &file_internal_store_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +255,7 @@ func (x *StoredPacks) String() string {
 func (*StoredPacks) ProtoMessage() {}
 
 func (x *StoredPacks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +268,7 @@ func (x *StoredPacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPacks.ProtoReflect.Descriptor instead.
 func (*StoredPacks) Descriptor() ([]byte, []int) {
-	return file_internal_store_stored_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredPacks) GetPacks() []*StoredPack {
@@ -295,7 +295,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_internal_store_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +307,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +320,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_internal_store_stored_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredPurge) GetPrune() bool {
@@ -361,7 +361,7 @@ type StoredScrub struct {
 
 func (x *StoredScrub) Reset() {
 	*x = StoredScrub{}
-	mi := &file_internal_store_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +373,7 @@ func (x *StoredScrub) String() string {
 func (*StoredScrub) ProtoMessage() {}
 
 func (x *StoredScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +386,7 @@ func (x *StoredScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredScrub.ProtoReflect.Descriptor instead.
 func (*StoredScrub) Descriptor() ([]byte, []int) {
-	return file_internal_store_stored_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredScrub) GetAfter() string {
@@ -396,11 +396,11 @@ func (x *StoredScrub) GetAfter() string {
 	return ""
 }
 
-var File_internal_store_stored_proto protoreflect.FileDescriptor
+var File_internal_store_db_stored_proto protoreflect.FileDescriptor
 
-const file_internal_store_stored_proto_rawDesc = "" +
+const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/store/stored.proto\x12\rquorate.store\x1a*internal/consensus/protocol/pb/state.proto\"J\n" +
+	"\x1einternal/store/db/stored.proto\x12\x10quorate.store.db\x1a*internal/consensus/protocol/pb/state.proto\"J\n" +
 	"\tStoredRow\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.quorate.protocol.RowR\x03row\x12\x14\n" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
@@ -418,46 +418,46 @@ const file_internal_store_stored_proto_rawDesc = "" +
 	"\x06bitmap\x18\x06 \x01(\bR\x06bitmap\x12\x1f\n" +
 	"\vborrowed_ms\x18\a \x01(\x03R\n" +
 	"borrowedMs\x12\x16\n" +
-	"\x06merged\x18\b \x01(\bR\x06merged\">\n" +
-	"\vStoredPacks\x12/\n" +
-	"\x05packs\x18\x01 \x03(\v2\x19.quorate.store.StoredPackR\x05packs\"j\n" +
+	"\x06merged\x18\b \x01(\bR\x06merged\"A\n" +
+	"\vStoredPacks\x122\n" +
+	"\x05packs\x18\x01 \x03(\v2\x1c.quorate.store.db.StoredPackR\x05packs\"j\n" +
 	"\vStoredPurge\x12\x14\n" +
 	"\x05prune\x18\x01 \x01(\bR\x05prune\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\bR\x05moved\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"#\n" +
 	"\vStoredScrub\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05afterB\x18Z\x16quorate/internal/storeb\x06proto3"
+	"\x05after\x18\x01 \x01(\tR\x05afterB\x1bZ\x19quorate/internal/store/dbb\x06proto3"
 
 var (
-	file_internal_store_stored_proto_rawDescOnce sync.Once
-	file_internal_store_stored_proto_rawDescData []byte
+	file_internal_store_db_stored_proto_rawDescOnce sync.Once
+	file_internal_store_db_stored_proto_rawDescData []byte
 )
 
-func file_internal_store_stored_proto_rawDescGZIP() []byte {
-	file_internal_store_stored_proto_rawDescOnce.Do(func() {
-		file_internal_store_stored_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_store_stored_proto_rawDesc), len(file_internal_store_stored_proto_rawDesc)))
+func file_internal_store_db_stored_proto_rawDescGZIP() []byte {
+	file_internal_store_db_stored_proto_rawDescOnce.Do(func() {
+		file_internal_store_db_stored_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_store_db_stored_proto_rawDesc), len(file_internal_store_db_stored_proto_rawDesc)))
 	})
-	return file_internal_store_stored_proto_rawDescData
+	return file_internal_store_db_stored_proto_rawDescData
 }
 
-var file_internal_store_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
-var file_internal_store_stored_proto_goTypes = []any{
-	(*StoredRow)(nil),    // 0: quorate.store.StoredRow
-	(*StoredEntry)(nil),  // 1: quorate.store.StoredEntry
-	(*StoredPack)(nil),   // 2: quorate.store.StoredPack
-	(*StoredPacks)(nil),  // 3: quorate.store.StoredPacks
-	(*StoredPurge)(nil),  // 4: quorate.store.StoredPurge
-	(*StoredScrub)(nil),  // 5: quorate.store.StoredScrub
+var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_store_db_stored_proto_goTypes = []any{
+	(*StoredRow)(nil),    // 0: quorate.store.db.StoredRow
+	(*StoredEntry)(nil),  // 1: quorate.store.db.StoredEntry
+	(*StoredPack)(nil),   // 2: quorate.store.db.StoredPack
+	(*StoredPacks)(nil),  // 3: quorate.store.db.StoredPacks
+	(*StoredPurge)(nil),  // 4: quorate.store.db.StoredPurge
+	(*StoredScrub)(nil),  // 5: quorate.store.db.StoredScrub
 	(*pb.Row)(nil),       // 6: quorate.protocol.Row
 	(*pb.Entry)(nil),     // 7: quorate.protocol.Entry
 	(pb.ObjectFormat)(0), // 8: quorate.protocol.ObjectFormat
 }
-var file_internal_store_stored_proto_depIdxs = []int32{
-	6, // 0: quorate.store.StoredRow.row:type_name -> quorate.protocol.Row
-	7, // 1: quorate.store.StoredEntry.entry:type_name -> quorate.protocol.Entry
-	8, // 2: quorate.store.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
-	2, // 3: quorate.store.StoredPacks.packs:type_name -> quorate.store.StoredPack
+var file_internal_store_db_stored_proto_depIdxs = []int32{
+	6, // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
+	7, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
+	8, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
+	2, // 3: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -465,26 +465,26 @@ var file_internal_store_stored_proto_depIdxs = []int32{
 	0, // [0:4] is the sub-list for field type_name
 }
 
-func init() { file_internal_store_stored_proto_init() }
-func file_internal_store_stored_proto_init() {
-	if File_internal_store_stored_proto != nil {
+func init() { file_internal_store_db_stored_proto_init() }
+func file_internal_store_db_stored_proto_init() {
+	if File_internal_store_db_stored_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_stored_proto_rawDesc), len(file_internal_store_stored_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_db_stored_proto_rawDesc), len(file_internal_store_db_stored_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_store_stored_proto_goTypes,
-		DependencyIndexes: file_internal_store_stored_proto_depIdxs,
-		MessageInfos:      file_internal_store_stored_proto_msgTypes,
+		GoTypes:           file_internal_store_db_stored_proto_goTypes,
+		DependencyIndexes: file_internal_store_db_stored_proto_depIdxs,
+		MessageInfos:      file_internal_store_db_stored_proto_msgTypes,
 	}.Build()
-	File_internal_store_stored_proto = out.File
-	file_internal_store_stored_proto_goTypes = nil
-	file_internal_store_stored_proto_depIdxs = nil
+	File_internal_store_db_stored_proto = out.File
+	file_internal_store_db_stored_proto_goTypes = nil
+	file_internal_store_db_stored_proto_depIdxs = nil
 }

@@ -1,0 +1,86 @@
+package db
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+// The first byte of a key in the database. Numbers are big-endian.
+const (
+	PointKey    = 'a' // → how much of the log is applied
+	BootKey     = 'b' // → protocol.Watermark
+	ContentKeys = 'c' // group, length of name, name, then one of the parts below
+	PurgeKeys   = 'd' // name → StoredPurge
+	LiveKeys    = 'l' // zone → bytes of recent objects in it, a sum
+	NameKeys    = 'n' // name → nothing
+	PromiseKeys = 'p' // group → protocol.Epoch
+	RowKeys     = 'r' // group, name → StoredRow
+	ScrubKey    = 's' // → StoredScrub
+)
+
+// The parts of a repository's contents. One scan reads the first three, which make its head.
+const (
+	PacksPart  = 1 // → StoredPacks
+	RecentPart = 2 // number → where some recent objects are
+	RefPart    = 3 // name → id, and peeled id if any
+	EntryPart  = 4 // position → StoredEntry
+	KeyedPart  = 5 // hash of an idempotency key, position → nothing
+)
+
+// GroupKey returns the start of the keys of one kind for one group.
+func GroupKey(kind byte, group uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), kind), group)
+}
+
+// GroupOfKey reads the group that follows the first byte of a key.
+func GroupOfKey(rest []byte) uint32 { return binary.BigEndian.Uint32(rest) }
+
+// NamedKey returns the key of one kind for one repository.
+func NamedKey(kind byte, name string) []byte { return append([]byte{kind}, name...) }
+
+// LiveKey returns the key of the count of a zone's bytes in use.
+func LiveKey(zone uint64) []byte { return binary.BigEndian.AppendUint64([]byte{LiveKeys}, zone) }
+
+// RowKey returns the key of a repository's row.
+func RowKey(group uint32, name string) []byte { return append(GroupKey(RowKeys, group), name...) }
+
+// Contents is the start of every key of one repository's contents.
+type Contents []byte
+
+// ContentsOf returns the start of a repository's keys.
+func ContentsOf(group uint32, name string) Contents {
+	return append(binary.AppendUvarint(GroupKey(ContentKeys, group), uint64(len(name))), name...)
+}
+
+// Part returns the start of the keys of one part, with room for more bytes.
+func (c Contents) Part(part byte, room int) []byte {
+	return append(append(make([]byte, 0, len(c)+1+room), c...), part)
+}
+
+// Ref returns the key of a reference.
+func (c Contents) Ref(name string) []byte { return append(c.Part(RefPart, len(name)), name...) }
+
+// Numbered returns a key in a part whose keys are numbers.
+func (c Contents) Numbered(part byte, n uint64) []byte {
+	return binary.BigEndian.AppendUint64(c.Part(part, 8), n)
+}
+
+// Keyed returns the key which says that the entry at a position used an idempotency key.
+func (c Contents) Keyed(key string, position uint64) []byte {
+	sum := sha256.Sum256([]byte(key))
+	return binary.BigEndian.AppendUint64(append(c.Part(KeyedPart, len(sum)+8), sum[:]...), position)
+}
+
+// NumberOfKey returns the number that ends a key.
+func NumberOfKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// PrefixEnd returns the first key after all that start with prefix.
+func PrefixEnd(prefix []byte) []byte {
+	end := slices.Clone(prefix)
+	for end[len(end)-1] == 0xff { // The first byte never is.
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}

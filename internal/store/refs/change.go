@@ -1,0 +1,147 @@
+package refs
+
+import (
+	"bytes"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/store/db"
+)
+
+// Change turns a copy of the newest set into the next one, and fills the batch
+// that makes the database agree. A repository has one change at a time, which
+// ends with Keep or Cancel.
+type Change struct {
+	set   *Set
+	batch db.Batch
+	// was is the set as readers have it.
+	was Set
+	// undo is on the chain of was, once a large set is changed.
+	undo *undo
+	// touched has the names whose old values are in undo.
+	touched map[string]bool
+}
+
+// Change begins a change of s, which no reader may have yet.
+func (s *Set) Change(batch db.Batch) Change { return Change{set: s, batch: batch, was: *s} }
+
+// Keep says that the log has taken the batch.
+func (c *Change) Keep() {
+	if c.undo != nil && c.set.since == c.was.since {
+		c.set.since = c.undo
+	}
+	c.undo = nil
+}
+
+// Cancel says that the batch will never reach the database. After Keep it does nothing.
+func (c *Change) Cancel() {
+	if c.undo != nil {
+		c.was.since.next.Store(nil)
+	}
+}
+
+// link puts the change on the chain of the large set that it began with.
+func (c *Change) link() *undo {
+	if c.undo == nil {
+		c.undo, c.touched = &undo{}, map[string]bool{}
+		c.was.since.next.Store(c.undo)
+	}
+	return c.undo
+}
+
+// Set sets a reference, or deletes one that has no id.
+func (c *Change) Set(ref *pb.Ref) error {
+	s := c.set
+	if s.since != nil && !c.touched[ref.Name] {
+		old, err := c.stored(ref.Name)
+		if err != nil {
+			return err
+		}
+		change := c.link()
+		change.old.Store(&oldRef{old, change.old.Load()})
+		c.touched[ref.Name] = true
+	}
+	if s.tree == nil {
+		s.tree = newTree()
+	} else if s.tree == c.was.tree {
+		s.tree = s.tree.Clone()
+	}
+	if len(ref.Id) == 0 && s.since == nil {
+		s.tree.Delete(ref)
+	} else {
+		s.tree.ReplaceOrInsert(ref)
+	}
+	c.write(ref)
+	return nil
+}
+
+// stored returns a reference as it was before the change. It has no id if there was none.
+func (c *Change) stored(name string) (*pb.Ref, error) {
+	newest := c.was
+	newest.since = &undo{} // Nothing comes after it, and this spares a walk through the change itself.
+	ref, err := newest.Get(name)
+	if ref == nil {
+		ref = &pb.Ref{Name: name}
+	}
+	return ref, err
+}
+
+func (c *Change) write(ref *pb.Ref) {
+	if key := c.set.keys.Ref(ref.Name); len(ref.Id) == 0 {
+		c.batch.Delete(key)
+	} else {
+		c.batch.Set(key, append(slices.Clip(ref.Id), ref.Peeled...))
+	}
+}
+
+// Clear deletes every reference.
+func (c *Change) Clear() {
+	if c.set.since != nil {
+		c.batch.DeletePrefix(c.set.keys.Part(db.RefPart, 0))
+	} else {
+		c.set.ascend("", func(ref *pb.Ref) bool {
+			c.write(&pb.Ref{Name: ref.Name})
+			return true
+		})
+	}
+	c.restart()
+}
+
+// restart makes the set small and empty, and tells the readers of a large one that they cannot go on.
+func (c *Change) restart() {
+	if c.was.since != nil {
+		c.link().replaced.Store(true)
+	}
+	c.set.tree, c.set.since = nil, nil
+}
+
+// Replace replaces all the references, and writes only those that differ.
+func (c *Change) Replace(all []*pb.Ref) error {
+	tree := newTree()
+	for _, ref := range all {
+		if len(ref.Id) > 0 {
+			tree.ReplaceOrInsert(ref)
+		} else {
+			tree.Delete(ref)
+		}
+	}
+	differing := tree.Clone()
+	err := c.set.Each("", "", func(old *pb.Ref) bool {
+		if ref, stays := tree.Get(old); !stays {
+			c.write(&pb.Ref{Name: old.Name})
+		} else if bytes.Equal(ref.Id, old.Id) && bytes.Equal(ref.Peeled, old.Peeled) {
+			differing.Delete(old)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	differing.Ascend(func(ref *pb.Ref) bool {
+		c.write(ref)
+		return true
+	})
+	c.restart()
+	c.set.tree = tree // Applied lets go of a large one.
+	return nil
+}

@@ -1,0 +1,252 @@
+// Package refs keeps a repository's references, at a cost that follows the
+// ones that are read or changed.
+//
+// A Set is the references after one write, and never changes. A small one is
+// in memory whole. A large one reads the database, which may be behind it or
+// ahead of it, and corrects what it finds.
+//
+// Invariants of a large set:
+//   - Its tree has every change that the database may lack.
+//   - Before a later change can reach the database, the values that it replaces
+//     are on the set's undo chain. So a reader looks at the database first, and
+//     at the chain after that.
+package refs
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/store/db"
+)
+
+const (
+	// maxSmall is the most references that are kept in memory whole. It bounds the cost of loading a repository.
+	maxSmall = 256
+	// refBytes is roughly what a reference costs in memory.
+	refBytes = 220
+	// A scan reads pages that grow between these sizes, and holds no iterator while its caller works.
+	firstPage, lastPage = 8, 2048
+)
+
+// ErrReplaced says that all the references were replaced after the set was taken.
+var ErrReplaced = errors.New("the repository was replaced during the read: try again")
+
+// Set is safe for concurrent use. The zero Set is empty, and cannot be changed.
+type Set struct {
+	db   *db.DB
+	keys db.Contents
+	// tree holds all of a small set. In a large one, a reference without an id is deleted. It may be nil.
+	tree *btree.BTreeG[*pb.Ref]
+	// since is nil for a small set. For a large one it is the change that led to it.
+	since *undo
+}
+
+// undo is one change on a chain that runs forward in time, so only old readers keep it alive.
+type undo struct {
+	// old has the values before the change. Replaced stands for too many to list.
+	old      atomic.Pointer[oldRef]
+	replaced atomic.Bool
+	next     atomic.Pointer[undo]
+}
+
+// oldRef is a list, with the last addition first.
+type oldRef struct {
+	ref     *pb.Ref
+	earlier *oldRef
+}
+
+// noFreeList keeps the trees from sharing nodes, or each holding a list of its own.
+var noFreeList = btree.NewFreeListG[*pb.Ref](0)
+
+func newTree() *btree.BTreeG[*pb.Ref] {
+	return btree.NewWithFreeListG(8, func(a, b *pb.Ref) bool { return a.Name < b.Name }, noFreeList)
+}
+
+// New returns a set that is empty until Load has been given the stored references.
+func New(database *db.DB, keys db.Contents) Set { return Set{db: database, keys: keys} }
+
+// Load takes in a stored reference. It returns db.ErrStop once the set proves to be large.
+func (s *Set) Load(key, value []byte) error {
+	if s.tree == nil {
+		s.tree = newTree()
+	} else if s.tree.Len() == maxSmall {
+		s.tree, s.since = nil, &undo{}
+		return db.ErrStop
+	}
+	s.tree.ReplaceOrInsert(parse(string(key[len(s.keys)+1:]), value))
+	return nil
+}
+
+// parse reads a stored value: an id, and then the peeled id if there is one.
+func parse(name string, value []byte) *pb.Ref {
+	ref := &pb.Ref{Name: name, Id: slices.Clone(value)}
+	if size := len(value) / 2; size == git.SHA1.Size() || size == git.SHA256.Size() {
+		ref.Id, ref.Peeled = ref.Id[:size:size], ref.Id[size:]
+	}
+	return ref
+}
+
+// Applied says that the database has every change up to this set, which then needs less memory.
+func (s *Set) Applied() {
+	if s.since == nil && s.inMemory() > maxSmall {
+		s.since = &undo{}
+	}
+	if s.since != nil {
+		s.tree = nil
+	}
+}
+
+func (s *Set) inMemory() int {
+	if s.tree == nil {
+		return 0
+	}
+	return s.tree.Len()
+}
+
+// MemoryBytes estimates the memory held.
+func (s *Set) MemoryBytes() int { return refBytes * s.inMemory() }
+
+// Get returns a reference, or nil.
+func (s *Set) Get(name string) (*pb.Ref, error) {
+	if s.tree != nil {
+		if ref, found := s.tree.Get(&pb.Ref{Name: name}); found {
+			return existing(ref), nil
+		}
+	}
+	if s.since == nil {
+		return nil, nil
+	}
+	var ref *pb.Ref
+	_, err := s.db.Value(s.keys.Ref(name), func(value []byte) error {
+		ref = parse(name, value)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	undone, err := s.undone(func(other string) bool { return other == name })
+	if old, changed := undone[name]; changed {
+		ref = existing(old)
+	}
+	return ref, err
+}
+
+func existing(ref *pb.Ref) *pb.Ref {
+	if len(ref.Id) == 0 {
+		return nil
+	}
+	return ref
+}
+
+// undone returns this set's values of the wanted references that later changes have touched.
+func (s *Set) undone(wanted func(name string) bool) (map[string]*pb.Ref, error) {
+	var values map[string]*pb.Ref
+	for change := s.since.next.Load(); change != nil; change = change.next.Load() {
+		if change.replaced.Load() {
+			return nil, ErrReplaced
+		}
+		for old := change.old.Load(); old != nil; old = old.earlier {
+			if name := old.ref.Name; wanted(name) && values[name] == nil {
+				if values == nil {
+					values = map[string]*pb.Ref{}
+				}
+				values[name] = old.ref
+			}
+		}
+	}
+	return values, nil
+}
+
+// Each calls each, in order of name and until it returns false, for the
+// references that start with prefix and do not sort before from.
+func (s *Set) Each(prefix, from string, each func(*pb.Ref) bool) error {
+	if from = max(from, prefix); !strings.HasPrefix(from, prefix) {
+		return nil
+	}
+	if s.since == nil {
+		s.ascend(from, func(ref *pb.Ref) bool { return strings.HasPrefix(ref.Name, prefix) && each(ref) })
+		return nil
+	}
+	for size := firstPage; ; size = min(4*size, lastPage) {
+		page, next, err := s.page(prefix, from, size)
+		if err != nil {
+			return err
+		}
+		for _, ref := range page {
+			if !each(ref) {
+				return nil
+			}
+		}
+		if next == "" {
+			return nil
+		}
+		from = next
+	}
+}
+
+func (s *Set) ascend(from string, each func(*pb.Ref) bool) {
+	if s.tree != nil {
+		s.tree.AscendGreaterOrEqual(&pb.Ref{Name: from}, each)
+	}
+}
+
+// page reads about size references of a large set, and returns the name at which the rest begin, if there is any.
+func (s *Set) page(prefix, from string, size int) (page []*pb.Ref, next string, err error) {
+	err = s.db.Between(s.keys.Ref(from), db.PrefixEnd(s.keys.Ref(prefix)), func(key, value []byte) error {
+		name := string(key[len(s.keys)+1:])
+		if len(page) == size {
+			next = name
+			return db.ErrStop
+		}
+		page = append(page, parse(name, value))
+		return nil
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	inPage := func(name string) bool {
+		return name >= from && strings.HasPrefix(name, prefix) && (next == "" || name < next)
+	}
+	corrections, err := s.undone(inPage)
+	if err != nil {
+		return nil, "", err
+	}
+	s.ascend(from, func(ref *pb.Ref) bool {
+		if !inPage(ref.Name) {
+			return false
+		}
+		if corrections == nil {
+			corrections = map[string]*pb.Ref{}
+		}
+		corrections[ref.Name] = ref
+		return true
+	})
+	return corrected(page, corrections), next, nil
+}
+
+func corrected(page []*pb.Ref, corrections map[string]*pb.Ref) []*pb.Ref {
+	if len(corrections) == 0 {
+		return page
+	}
+	page = slices.DeleteFunc(page, func(ref *pb.Ref) bool { return corrections[ref.Name] != nil })
+	page = slices.AppendSeq(page, maps.Values(corrections))
+	page = slices.DeleteFunc(page, func(ref *pb.Ref) bool { return len(ref.Id) == 0 })
+	slices.SortFunc(page, func(a, b *pb.Ref) int { return strings.Compare(a.Name, b.Name) })
+	return page
+}
+
+// All returns every reference, in order of name.
+func (s *Set) All() (all []*pb.Ref, err error) {
+	err = s.Each("", "", func(ref *pb.Ref) bool {
+		all = append(all, ref)
+		return true
+	})
+	return all, err
+}
