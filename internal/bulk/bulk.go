@@ -6,7 +6,9 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -62,7 +64,7 @@ type Listed struct {
 
 var (
 	// ErrBusy says that the nodes have too much such work, and that a retry may succeed.
-	ErrBusy = errors.New("busy: too many transfers, try again shortly")
+	ErrBusy = fmt.Errorf("%w: too many transfers, try again shortly", admission.ErrBusy)
 	// ErrUnavailable says that too few replicas could do the work.
 	ErrUnavailable = errors.New("no quorum: too few of this repository's replicas are answering")
 	// ErrGeneration says that the repository was deleted or made anew.

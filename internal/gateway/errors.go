@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"quorate/internal/admission"
 	"quorate/internal/git/wire"
 )
 
@@ -13,8 +14,7 @@ var (
 	ErrNoRepository = errors.New("repository not found")
 	ErrBlocked      = errors.New("this repository is blocked")
 	ErrOverLimit    = errors.New("over the limit")
-	ErrBusy         = errors.New("busy: this gateway has too much to do, try again shortly")
-	ErrStopping     = errors.New("busy: this gateway is stopping, try again shortly")
+	ErrStopping     = fmt.Errorf("%w: this gateway is stopping, try again shortly", admission.ErrBusy)
 	ErrUnknown      = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all; fetch and look")
 )
 

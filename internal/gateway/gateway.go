@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -30,6 +31,9 @@ const (
 const (
 	// Agent is how the server names itself to clients.
 	Agent = "quorate"
+	// SessionBytes is what a session counts for, apart from what its client sends
+	// or fetches. So a bound on bytes is also one on sessions.
+	SessionBytes = 32 << 10
 	// GreetingTime is how long a stranger has to send its headers or finish its handshake.
 	GreetingTime = 30 * time.Second
 	// DrainTime is how long a refused client may go on sending.
@@ -73,7 +77,7 @@ type Session struct {
 	// SizeHint is the length of the input, or 0 if that is not known.
 	SizeHint int64
 	// Memory is what the session holds. The transport releases it.
-	Memory Reservation
+	Memory admission.Reservation
 	Conn
 }
 

@@ -3,6 +3,8 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"quorate/internal/admission"
 )
 
 var (
@@ -24,4 +26,9 @@ func CountSession(transport string, err error) {
 		result = "error"
 	}
 	sessions.WithLabelValues(transport, result).Inc()
+}
+
+// NewBudget returns a budget of limit bytes, whose use is reported under kind.
+func NewBudget(kind string, limit int64) *admission.Budget {
+	return admission.NewBudget(limit, heldBytes.WithLabelValues(kind), busyRefusals)
 }

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/admission"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -27,6 +29,9 @@ var backlog = promauto.NewGauge(prometheus.GaugeOpts{
 // Gauge follows the latency of live pushes, so that background work can yield
 // to them. One goroutine at a time observes, and any may read.
 type Gauge struct {
+	// Load is the node's signal for every class of work.
+	Load admission.Load
+
 	mean     atomic.Int64
 	observed atomic.Pointer[time.Time]
 	// pushedAt is when a push last came. Only the observer uses it.
@@ -35,6 +40,7 @@ type Gauge struct {
 
 // Observe takes in how long an entry took to record.
 func (g *Gauge) Observe(now time.Time, took time.Duration) {
+	g.Load.Observe(now, admission.Push, took)
 	g.observed.Store(&now)
 	mean := g.mean.Load()
 	g.mean.Store(mean + (int64(min(took, 10*calmLatency))-mean)/32)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/gateway"
@@ -132,7 +133,7 @@ func (c *httpConn) finish(err error) {
 		c.begin(0)
 	case c.begun:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
-	case c.route == &postFetch && (errors.Is(err, gateway.ErrBusy) || errors.Is(err, bulk.ErrBusy) || errors.Is(err, gateway.ErrOverLimit)):
+	case c.route == &postFetch && (errors.Is(err, admission.ErrBusy) || errors.Is(err, gateway.ErrOverLimit)):
 		// Git does not print the body of an error to a POST, and these say what to do.
 		_ = c.Answer(wire.AppendError(nil, err.Error()))
 	default:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"quorate/internal/admission"
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
@@ -66,7 +67,7 @@ type Handler struct {
 	Services gateway.Services
 	Access   *auth.Access
 	// Memory bounds what requests hold.
-	Memory *gateway.Budget
+	Memory *admission.Budget
 	// IdleTime is how long a client may keep a request waiting.
 	IdleTime time.Duration
 }

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
@@ -38,7 +39,7 @@ type Options struct {
 	Access   *auth.Access
 	HostKey  ssh.Signer
 	// Memory bounds what commands hold.
-	Memory *gateway.Budget
+	Memory *admission.Budget
 	// IdleTime is how long a client may keep a command waiting.
 	IdleTime time.Duration
 	Log      *slog.Logger

@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
 
+	"quorate/internal/admission"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -22,7 +24,7 @@ const (
 	spoolReadBytes = 256 << 10
 )
 
-var errSpool = errors.New("busy: this gateway cannot store a large pack now, try again shortly")
+var errSpool = fmt.Errorf("%w: this gateway cannot store a large pack now, try again shortly", admission.ErrBusy)
 
 // pack is a push's pack: none, inline, or in a spool.
 type pack struct {
@@ -71,7 +73,7 @@ func (p *pack) discard() {
 // spool is a file with no name, so nothing is left of it however the gateway ends.
 type spool struct {
 	*os.File
-	room gateway.Reservation
+	room admission.Reservation
 }
 
 func (s *spool) Close() error {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 
+	"quorate/internal/admission"
 	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
@@ -30,7 +31,7 @@ type Options struct {
 	Bulk       Stager
 	Map        *protocol.Map
 	// Spool bounds the packs that wait on disk.
-	Spool *gateway.Budget
+	Spool *admission.Budget
 	// Rules returns the newest version of the checking rules that every node has.
 	Rules func() uint32
 	// Activity tallies the pushes of the last few minutes.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
@@ -101,7 +103,7 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 			return answer
 		}
 	}
-	return failed(errors.New("busy: the repository's settings or members keep changing, try again shortly"))
+	return failed(fmt.Errorf("%w: the repository's settings or members keep changing, try again shortly", admission.ErrBusy))
 }
 
 // reject answers a push that the gateway has turned down, at state unless that is nil. One with

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 
+	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
@@ -42,7 +43,7 @@ type options struct {
 // parts is a gateway that listens nowhere yet.
 type parts struct {
 	options
-	memory, spool *gateway.Budget
+	memory, spool *admission.Budget
 	activity      activity.Tally
 	advertiser    *advertise.Service
 	pushes        *push.Service

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/config"
@@ -49,6 +50,8 @@ type process struct {
 	tls     *tls.Config
 	control *clustermap.Client
 	gauge   repair.Gauge
+	// queue shares the machine between repositories and classes of work.
+	queue *admission.Queue
 	// mapChanged gathers the groups that have a new configuration.
 	mapChanged *batch[uint32]
 	// firstDisk is the id under which the node joined a cluster that was not yet placed.
@@ -76,6 +79,8 @@ type node struct {
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, cfg *config.Node) (err error) {
 	p := &process{cfg: cfg, log: slog.Default(), mapChanged: newBatch[uint32]()}
+	p.queue = admission.NewQueue(&p.gauge.Load, admission.NodePolicies())
+	p.gauge.Load.ExportMetric()
 	if p.tls, err = auth.TLS(&cfg.Process); err != nil {
 		return err
 	}

@@ -1,0 +1,87 @@
+package admission
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+var errNoRoom = fmt.Errorf("%w: requests in progress have used up this server's room; try again shortly", ErrBusy)
+
+// Budget shares out a number of bytes, and never makes anybody wait. A repository
+// gets more only while it leaves as much free as its other requests hold, so
+// a storm on one takes half, and storms on many still leave room for the quiet.
+type Budget struct {
+	limit    int64
+	gauge    prometheus.Gauge
+	refusals prometheus.Counter
+
+	mu     sync.Mutex
+	used   int64
+	byRepo map[string]int64
+}
+
+// NewBudget returns a budget of limit bytes, which reports to those metrics.
+func NewBudget(limit int64, used prometheus.Gauge, refusals prometheus.Counter) *Budget {
+	return &Budget{limit: limit, gauge: used, refusals: refusals, byRepo: map[string]int64{}}
+}
+
+// For returns an empty reservation for a request of repo.
+func (b *Budget) For(repo string) Reservation { return Reservation{budget: b, repo: repo} }
+
+// Used returns how many bytes are reserved.
+func (b *Budget) Used() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
+// Reservation is one request's share of a Budget.
+type Reservation struct {
+	budget *Budget
+	repo   string
+	bytes  int64
+}
+
+// Take adds to the reservation, or returns ErrBusy.
+func (r *Reservation) Take(bytes int64) error {
+	if !r.takeWithin(bytes, r.budget.limit) {
+		r.budget.refusals.Inc()
+		return errNoRoom
+	}
+	return nil
+}
+
+// TakeSpare adds to the reservation only if the budget is mostly free. It is for what could do without.
+func (r *Reservation) TakeSpare(bytes int64) bool { return r.takeWithin(bytes, r.budget.limit/4) }
+
+func (r *Reservation) takeWithin(bytes, limit int64) bool {
+	b := r.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if others := b.byRepo[r.repo] - r.bytes; b.used+bytes > min(limit, b.limit-others) {
+		return false
+	}
+	r.change(bytes)
+	return true
+}
+
+// Release gives back all that the reservation holds.
+func (r *Reservation) Release() {
+	r.budget.mu.Lock()
+	defer r.budget.mu.Unlock()
+	r.change(-r.bytes)
+}
+
+func (r *Reservation) change(bytes int64) {
+	b := r.budget
+	r.bytes += bytes
+	b.used += bytes
+	if held := b.byRepo[r.repo] + bytes; held > 0 {
+		b.byRepo[r.repo] = held
+	} else {
+		delete(b.byRepo, r.repo)
+	}
+	b.gauge.Set(float64(b.used))
+}

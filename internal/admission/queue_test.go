@@ -1,0 +1,239 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// These tests run on synctest's clock, so their times are exact on any machine.
+
+func queueOf(p Policy) *Queue {
+	return NewQueue(&Load{}, Policies{Live: p, Pack: p, Repair: p, Upkeep: p})
+}
+
+// order queues works behind a held turn, and returns them as they are served.
+func order(t *testing.T, q *Queue, first Work, works ...Work) (served []Work) {
+	turn, err := q.Acquire(t.Context(), first)
+	require.NoError(t, err)
+	var all sync.WaitGroup
+	for _, w := range works {
+		all.Go(func() {
+			_ = q.Do(t.Context(), w, func() error { served = append(served, w); return nil })
+		})
+		time.Sleep(time.Microsecond)
+	}
+	turn.Release()
+	all.Wait()
+	time.Sleep(reviewGap)
+	return served
+}
+
+func TestTurnsGoByRepositoryThenBySubject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bot, ada := Work{Class: Read, Repo: "storm", Subject: "bot"}, Work{Class: Read, Repo: "storm", Subject: "ada"}
+		push, quiet := Work{Class: Push, Repo: "storm", Subject: "bot"}, Work{Class: Read, Repo: "quiet"}
+		served := order(t, queueOf(Policy{Least: 1, Most: 1, MaxWaiting: 10}), bot, bot, bot, bot, ada, push, quiet)
+		require.Equal(t, []Work{quiet, push, bot, ada, bot, bot}, served)
+	})
+}
+
+func TestPushesDoNotStarveTheirRepositorysReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		push, read := Work{Class: Push}, Work{Class: Read}
+		served := order(t, queueOf(Policy{Least: 1, Most: 1, MaxWaiting: 30}), push, append(slices.Repeat([]Work{push}, 20), read)...)
+		require.Equal(t, begunInARow, slices.Index(served, read))
+	})
+}
+
+func TestAFullQueueRefusesTheLongestLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storm, quiet := Work{Class: Pack, Repo: "storm"}, Work{Class: Pack, Repo: "quiet"}
+		served := order(t, queueOf(Policy{Least: 1, Most: 1, MaxWaiting: 3}), storm, storm, storm, storm, storm, quiet)
+		require.Equal(t, []Work{quiet, storm, storm}, served)
+	})
+}
+
+func TestStormsLeaveAQuarterOfTheTurns(t *testing.T) {
+	q, taken := queueOf(Policy{Least: 8, Most: 8}), 0
+	for i := range 20 {
+		if q.TryAcquire(Work{Class: Pack, Repo: fmt.Sprint("storm", i%2)}) != nil {
+			taken++
+		}
+	}
+	require.Equal(t, 6, taken)
+	require.NotNil(t, q.TryAcquire(Work{Class: Pack, Repo: "quiet"}))
+	require.NotNil(t, q.TryAcquire(Work{Class: Repair, Repo: "storm0"}), "each class has its own turns")
+}
+
+func TestAWaiterThatLeavesHoldsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, w := queueOf(Policy{Least: 1, Most: 1, MaxWaiting: 1, MaxWait: time.Minute}), Work{Class: Pack}
+		first := q.TryAcquire(w)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := q.Acquire(ctx, w)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		_, err = q.Acquire(t.Context(), w)
+		require.ErrorIs(t, err, ErrBusy)
+		first.Release()
+		first.Release()
+		require.NotNil(t, q.TryAcquire(w))
+		require.Nil(t, q.TryAcquire(w))
+		time.Sleep(reviewGap)
+	})
+}
+
+func TestLongWorkRestsOnlyWhileLiveWorkIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(&Load{}, NodePolicies())
+		turn := q.TryAcquire(Work{Class: Upkeep})
+		rest := func(live time.Duration) time.Duration {
+			for range 200 {
+				time.Sleep(time.Millisecond)
+				q.Load().Observe(time.Now(), Push, live)
+			}
+			began := time.Now()
+			require.NoError(t, turn.Yield(t.Context()))
+			return time.Since(began)
+		}
+		require.Zero(t, rest(20*time.Millisecond), "a slow disk has its own calm")
+		require.Equal(t, maxRestRatio*200*time.Millisecond, rest(200*time.Millisecond))
+		require.Zero(t, rest(20*time.Millisecond))
+	})
+}
+
+// model is a gateway's queue before a cluster that serves in order of arrival.
+type model struct {
+	queue *Queue
+	cores chan struct{}
+	// route is the time of a request that is not spent in the cluster.
+	route   atomic.Int64
+	clients sync.WaitGroup
+}
+
+const (
+	modelCores    = 16
+	modelWork     = 4 * time.Millisecond
+	modelCapacity = modelCores * int(time.Second/modelWork)
+)
+
+// tally is how one kind of client fared.
+type tally struct {
+	mu             sync.Mutex
+	waits, refused []time.Duration
+}
+
+func p99(waits []time.Duration) time.Duration {
+	slices.Sort(waits)
+	return waits[len(waits)*99/100]
+}
+
+func runModel(t *testing.T, test func(*testing.T, *model)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{queue: NewQueue(&Load{}, GatewayPolicies(8192, 5*time.Second)), cores: make(chan struct{}, modelCores)}
+		m.route.Store(int64(time.Millisecond))
+		m.offer(100, time.Second, m.serve, "warm-up")
+		m.clients.Wait()
+		test(t, m)
+		time.Sleep(reviewGap)
+	})
+}
+
+func (m *model) serve(turn *Turn) {
+	m.cores <- struct{}{}
+	time.Sleep(modelWork)
+	<-m.cores
+	time.Sleep(time.Duration(m.route.Load()))
+	turn.Observe()
+}
+
+// offer sends requests at a steady rate, to each of repos in turn.
+func (m *model) offer(rate int, length time.Duration, serve func(*Turn), repos ...string) *tally {
+	result := &tally{}
+	m.clients.Go(func() {
+		for i := range rate * int(length/time.Second) {
+			time.Sleep(time.Second / time.Duration(rate))
+			m.clients.Go(func() {
+				began, list := time.Now(), &result.refused
+				if turn, err := m.queue.Acquire(context.Background(), Work{Class: Read, Repo: repos[i%len(repos)]}); err == nil {
+					serve(turn)
+					turn.Release()
+					list = &result.waits
+				}
+				result.mu.Lock()
+				defer result.mu.Unlock()
+				*list = append(*list, time.Since(began))
+			})
+		}
+	})
+	return result
+}
+
+func names(prefix string, n int) (all []string) {
+	for i := range n {
+		all = append(all, fmt.Sprint(prefix, i))
+	}
+	return all
+}
+
+func TestAQuietRepositoryIsServedAtThreeTimesCapacity(t *testing.T) {
+	for _, storms := range []int{1, 2, 40} {
+		t.Run(fmt.Sprint(storms, " storms"), func(t *testing.T) {
+			runModel(t, func(t *testing.T, m *model) {
+				storm := m.offer(3*modelCapacity, 8*time.Second, m.serve, names("storm", storms)...)
+				m.offer(100, 4*time.Second, m.serve, names("early", 100)...)
+				time.Sleep(4 * time.Second)
+				quiet := m.offer(100, 4*time.Second, m.serve, names("quiet", 100)...)
+				m.clients.Wait()
+				require.Empty(t, quiet.refused)
+				require.Less(t, p99(quiet.waits), 2*(modelWork+time.Millisecond))
+				require.Greater(t, len(storm.waits), 7*modelCapacity, "the cluster stays busy")
+				require.Less(t, median(storm.refused), 10*time.Millisecond, "refusals are prompt")
+			})
+		})
+	}
+}
+
+func TestABurstThatCanWaitIsNotRefused(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.offer(100, 3*time.Second, m.serve, names("quiet", 100)...)
+		burst := m.offer(2*modelCapacity, time.Second, m.serve, "storm")
+		m.clients.Wait()
+		require.Empty(t, burst.refused)
+	})
+}
+
+func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		const route = 100 * time.Millisecond
+		m.route.Store(int64(route))
+		early := m.offer(modelCapacity/2, 4*time.Second, m.serve, names("r", 2000)...)
+		time.Sleep(4 * time.Second)
+		late := m.offer(modelCapacity/2, 2*time.Second, m.serve, names("r", 2000)...)
+		m.clients.Wait()
+		require.Empty(t, early.refused)
+		require.Less(t, p99(late.waits), route+2*modelWork)
+	})
+}
+
+func TestWorkThatIsStuckGivesUpItsTurn(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.offer(2*modelCapacity, 4*time.Second, m.serve, "storm")
+		m.offer(100, time.Second, m.serve, names("early", 100)...)
+		time.Sleep(time.Second)
+		m.offer(200, 3*time.Second, func(*Turn) { time.Sleep(3 * time.Second) }, names("lost", 600)...)
+		quiet := m.offer(100, 3*time.Second, m.serve, names("quiet", 100)...)
+		m.clients.Wait()
+		require.Empty(t, quiet.refused)
+		require.Less(t, p99(quiet.waits), minLapse)
+	})
+}
