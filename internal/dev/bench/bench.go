@@ -88,6 +88,7 @@ type Workload interface {
 // run is what the clients of one run share.
 type run struct {
 	Options
+	target   Target
 	baseline bool
 	client   *smart.Client
 	enough   <-chan struct{}
@@ -98,6 +99,9 @@ type run struct {
 	// zero is the end of the warm-up, from which all times count.
 	zero    time.Time
 	samples report.Samples
+	crowds  []report.Crowd
+	// folders are removed when the run ends.
+	folders []string
 
 	mu    sync.Mutex
 	repos []*repository
@@ -121,7 +125,13 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if err := protocol.ValidRepoName(options.Prefix + "r"); err != nil {
 		return nil, fmt.Errorf("--prefix: %w", err)
 	}
-	r := &run{Options: options, baseline: target.Baseline != "", client: client, enough: target.Enough, failed: target.Failed, id: strconv.FormatInt(time.Now().UnixMicro(), 36)}
+	r := &run{Options: options, target: target, baseline: target.Baseline != "", client: client, enough: target.Enough, failed: target.Failed, id: strconv.FormatInt(time.Now().UnixMicro(), 36)}
+
+	defer func() {
+		for _, folder := range r.folders {
+			_ = os.RemoveAll(folder)
+		}
+	}()
 
 	progress("setting up")
 	name, repos, err := workload.setUp(ctx, r)
@@ -158,7 +168,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	result := r.samples.Tally(report.Breakdown{
 		Duration: options.Duration, Timeout: options.Timeout, Every: options.Every, Window: options.Window, Touched: touched, Readings: observed.readings,
 	})
-	result.RoundTripMs = observed.roundTripMs
+	result.RoundTripMs, result.Crowds = observed.roundTripMs, r.crowds
 	result.Workload, result.Repos, result.Server = name, repos, cmp.Or(target.Baseline, "quorate")
 	result.Start, result.Cores, result.Check = r.zero, cores, record.Check()
 	if result.Rows[0].Pushes.WaitMs.Count == 0 {

@@ -10,10 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stretchr/testify/assert"
 	"quorate/internal/dev/bench/baseline"
 	"quorate/internal/dev/bench/content"
 	"quorate/internal/dev/bench/history"
 	"quorate/internal/dev/bench/report"
+	"quorate/internal/dev/bench/smart"
 )
 
 var brief = Options{Duration: 200 * time.Millisecond, Timeout: time.Minute, Reads: 2, Prefix: "t/"}
@@ -38,20 +40,59 @@ func openFleet() *Fleet { return &Fleet{Repos: 3, Rate: 3000, Clients: 1, Zipf: 
 
 func rounds(pair bool) *Race { return &Race{Racers: 12, Rounds: 5, Pair: pair} }
 
-func TestSoundServersKeepEveryPromise(t *testing.T) {
-	stockGit := func(t *testing.T) Target {
-		server, err := baseline.New("git", t.TempDir(), "token")
-		require.NoError(t, err)
-		target := serve(t, server)
-		target.Baseline = "git"
-		return target
+func stockGit(t *testing.T) Target {
+	server, err := baseline.New("git", t.TempDir(), "token")
+	require.NoError(t, err)
+	target := serve(t, server)
+	target.Baseline = "git"
+	return target
+}
+
+// Stock Git checks each push, so a bot that had built on anything but what it fetched would be refused.
+func TestBotsBuildOnWhatTheyFetch(t *testing.T) {
+	for name, git := range map[string]bool{"in process": false, "git": true} {
+		t.Run(name, func(t *testing.T) {
+			target, enough := stockGit(t), make(chan struct{})
+			workload, options := &Monorepo{Bots: 3, Engineers: 2, Gap: 100 * time.Millisecond, Refs: 20, Shape: content.Shape{6, 2, 3}, Git: git}, brief
+			target.Enough, options.Warmup, options.Duration = enough, 0, time.Hour
+			target.Progress = func(phase string) {
+				if phase == "measuring" {
+					go closeAfterCommits(t, target, workload.repo.name, 12, enough)
+				}
+			}
+			result := drive(t, target, options, workload)
+			require.Empty(t, result.Check.Breaches)
+			require.Empty(t, result.Errors)
+			require.Equal(t, "bots", result.Crowds[0].Name)
+			require.Equal(t, 3, result.Crowds[0].Clients)
+			require.Positive(t, result.Crowds[0].TimeToLandMs.Count)
+		})
 	}
+}
+
+// closeAfterCommits closes done once it has seen main at that many values.
+func closeAfterCommits(t *testing.T, target Target, repo string, commits int, done chan struct{}) {
+	defer close(done)
+	client, err := smart.New(target.URLs, target.Token, nil)
+	assert.NoError(t, err)
+	defer client.Close()
+	s := client.Begin(time.Now().Add(time.Minute))
+	defer s.End()
+	for seen := map[content.ID]bool{}; len(seen) < commits; time.Sleep(retryPause) {
+		listing, err := s.List(repo, []string{mainRef})
+		if !assert.NoError(t, err) {
+			return
+		}
+		seen[listing.Value(mainRef)] = true
+	}
+}
+
+func TestSoundServersKeepEveryPromise(t *testing.T) {
 	for server, start := range map[string]func(*testing.T) Target{"stock": stockGit, "fake": func(t *testing.T) Target { return serve(t, &fake{}) }} {
 		for name, workload := range map[string]Workload{
 			"open fleet":   &Fleet{Repos: 3, Rate: 100, Clients: 1, Zipf: 1, Writers: 4},
 			"closed fleet": &Fleet{Repos: 3, Clients: 4, Zipf: 1, Writers: 2},
 			"race":         rounds(true),
-			"monorepo":     &Monorepo{Bots: 3, Refs: 20, Shape: content.Shape{6, 2, 3}},
 			"contend":      &Contend{Clients: 3, Refs: 20},
 		} {
 			t.Run(server+"/"+name, func(t *testing.T) {

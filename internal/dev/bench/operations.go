@@ -20,10 +20,12 @@ type operation struct {
 	// view takes its listing, and says how narrow that is.
 	view   *history.View
 	sample report.Sample
+	// token, unless empty, is used in place of the run's.
+	token string
 }
 
 func (r *run) operation(due time.Duration, repo *repository, view *history.View) *operation {
-	return &operation{r, repo, view, report.Sample{Due: due, Late: r.now() - due, Repo: repo.number}}
+	return &operation{run: r, repo: repo, view: view, sample: report.Sample{Due: due, Late: r.now() - due, Repo: repo.number}}
 }
 
 // narrow returns a view of those prefixes. Stock Git has no narrow advertisements.
@@ -41,10 +43,13 @@ func (o *operation) begin() *smart.Session {
 	if time.Until(deadline) < o.Timeout/4 {
 		deadline = o.zero.Add(o.sample.Due)
 	}
+	begin := o.client.Begin
 	if o.Connect == "all" || o.Connect == "pushes" && !o.sample.Read {
-		return o.client.Connect(deadline)
+		begin = o.client.Connect
 	}
-	return o.client.Begin(deadline)
+	s := begin(deadline)
+	s.Token = o.token
+	return s
 }
 
 // particulars matches the ids, addresses and counts that would make each error's text unique.
@@ -64,6 +69,7 @@ func (o *operation) finish(end time.Duration, outcome smart.Outcome, reason stri
 
 // proposal is what a client decides to push, once it has the advertisement.
 type proposal struct {
+	// updates is empty if the advertisement shows that the client has lost.
 	updates []smart.Update
 	// change is nil if the server has all the objects.
 	change *content.Change
@@ -95,6 +101,11 @@ func (o *operation) push(propose func(smart.Listing) proposal) smart.Outcome {
 		return smart.Refused
 	}
 	p := propose(listing)
+	if len(p.updates) == 0 {
+		o.finish(get.Return, smart.Lost, "")
+		o.view.Listed(get, listing)
+		return smart.Lost
+	}
 	o.sample.PackBytes = p.pack(&s.Pack)
 
 	post := history.Push{Span: history.Span{Call: o.now()}, Updates: p.updates}

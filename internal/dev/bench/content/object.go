@@ -80,6 +80,9 @@ func newFolder(children []*node) *node {
 	return folder
 }
 
+// hasContent is false for a file of which a Clone kept only the id.
+func (n *node) hasContent() bool { return n.children != nil || n.parts[2].plain != nil }
+
 func (n *node) object() git.Object {
 	if n.children != nil {
 		return git.Object{Kind: git.Tree, Data: n.entries}

@@ -45,47 +45,65 @@ var inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 // replaced. And an entry that is byte for byte what was pushed is not inflated
 // again: its object has no Data.
 func ReadPack(data []byte, known *Change) (Objects, error) {
-	objects, byOffset := Objects{}, map[int]git.Object{}
+	objects := Objects{}
 	entries, err := readEntries(data, known, objects)
 	if err != nil {
 		return nil, err
 	}
+	unresolved, err := objects.resolve(entries, known.base)
+	if err == nil && unresolved > 0 {
+		err = ErrThin
+	}
+	return objects, err
+}
+
+// resolve adds the entries to o, and counts the deltas whose bases are neither there nor held by the reader.
+func (o Objects) resolve(entries []packEntry, held func(ID) (git.Object, bool)) (unresolved int, err error) {
+	byOffset := make(map[int]git.Object, len(entries))
 	for len(entries) > 0 {
 		waiting := entries[:0]
 		for _, e := range entries {
 			if e.Kind >= offsetDelta {
 				base, found := byOffset[e.baseOffset]
 				if e.Kind == idDelta {
-					base, found = objects.base(e.baseID, known)
+					base, found = o.base(e.baseID, held)
 				}
 				if !found {
 					waiting = append(waiting, e)
 					continue
 				}
 				if e.Data, err = packfile.PatchDelta(base.Data, e.Data); err != nil {
-					return nil, fmt.Errorf("delta at %d: %w", e.offset, err)
+					return 0, fmt.Errorf("delta at %d: %w", e.offset, err)
 				}
 				e.Kind = base.Kind
 			}
-			objects[hash(e.Kind, text{plain: e.Data})], byOffset[e.offset] = e.Object, e.Object
+			o[hash(e.Kind, text{plain: e.Data})], byOffset[e.offset] = e.Object, e.Object
 		}
 		if len(waiting) == len(entries) {
-			return nil, ErrThin
+			break
 		}
 		entries = waiting
 	}
-	return objects, nil
+	return len(entries), nil
 }
 
-func (o Objects) base(id ID, known *Change) (git.Object, bool) {
-	if object := o[id]; object.Data != nil || known == nil {
-		return object, object.Data != nil
+func (o Objects) base(id ID, held func(ID) (git.Object, bool)) (git.Object, bool) {
+	if object := o[id]; object.Data != nil {
+		return object, true
 	}
-	if id == known.Parent.ID && known.Parent.data != nil {
-		return git.Object{Kind: git.Commit, Data: known.Parent.data}, true
+	return held(id)
+}
+
+// base returns an object that c replaced. A nil change replaced nothing.
+func (c *Change) base(id ID) (git.Object, bool) {
+	if c == nil {
+		return git.Object{}, false
 	}
-	for _, n := range known.Parent.root.path(known.File) {
-		if n.id == id {
+	if id == c.Parent.ID {
+		return git.Object{Kind: git.Commit, Data: c.Parent.data}, true
+	}
+	for _, n := range c.Parent.root.path(c.File) {
+		if n.id == id && n.hasContent() {
 			return n.object(), true
 		}
 	}

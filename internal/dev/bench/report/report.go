@@ -88,6 +88,8 @@ type Report struct {
 	Rows    []Row     `json:"rows"`
 	// Periods has a row for each period of the length that was asked for.
 	Periods []Row `json:"periods,omitempty"`
+	// Crowds is set if clients raced for shared branches.
+	Crowds []Crowd `json:"crowds,omitempty"`
 	// Timeline has a row for each second.
 	Timeline  []Row     `json:"timeline"`
 	PackBytes Histogram `json:"pack_bytes"`
@@ -120,6 +122,7 @@ func (r *Report) Merge(other *Report) error {
 	if !slices.Contains(strings.Fields(r.Repos), other.Repos) {
 		r.Repos += " " + other.Repos
 	}
+	r.mergeCrowds(other.Crowds)
 	r.PackBytes.merge(other.PackBytes)
 	r.RoundTripMs.merge(other.RoundTripMs)
 	r.LateMs.merge(other.LateMs)

@@ -20,6 +20,9 @@ func (r *Report) WriteText(out io.Writer, timeline bool) {
 		rows = slices.Concat(r.Timeline, rows)
 	}
 	writeTable(out, rows)
+	for _, crowd := range r.Crowds {
+		crowd.writeText(out)
+	}
 	fmt.Fprintf(out, "bare round trip: p50 %.2f ms, p99 %.2f ms\n", r.RoundTripMs.Quantile(0.5), r.RoundTripMs.Quantile(0.99))
 	fmt.Fprintf(out, "packs: p50 %.0f B, p99 %.0f B, max %.0f B\n", r.PackBytes.Quantile(0.5), r.PackBytes.Quantile(0.99), r.PackBytes.Max)
 	fmt.Fprintf(out, "generator: %.1f cores; late by p99 %.2f ms, max %.2f ms\n", r.Cores, r.LateMs.Quantile(0.99), r.LateMs.Max)

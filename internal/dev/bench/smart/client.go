@@ -67,7 +67,6 @@ func New(urls []string, token string, roots *x509.CertPool) (*Client, error) {
 	}
 	c := &Client{}
 	c.sessions.New = func() any { return &Session{client: c} }
-	credentials := base64.StdEncoding.EncodeToString([]byte("bench:" + token))
 	for _, text := range urls {
 		u, err := url.Parse(strings.TrimSuffix(text, "/"))
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
@@ -78,10 +77,15 @@ func New(urls []string, token string, roots *x509.CertPool) (*Client, error) {
 			g.address = net.JoinHostPort(u.Hostname(), u.Scheme)
 		}
 		g.headers = "Host: " + u.Host + "\r\nUser-Agent: " + agent + "\r\nAccept-Encoding: deflate, gzip\r\n"
-		g.credentials = "Authorization: Basic " + credentials + "\r\n"
+		g.credentials = Authorization(token) + "\r\n"
 		c.gateways = append(c.gateways, g)
 	}
 	return c, nil
+}
+
+// Authorization returns the header that presents a token.
+func Authorization(token string) string {
+	return "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte("bench:"+token))
 }
 
 // Close drops the connections that no session holds.
@@ -152,6 +156,8 @@ func (g *gateway) dropIdle() {
 type Session struct {
 	// Pack is room in which the caller may build a pack.
 	Pack bytes.Buffer
+	// Token, unless empty, is sent in place of the client's.
+	Token string
 
 	client   *Client
 	deadline time.Time
@@ -171,7 +177,7 @@ type Session struct {
 // Begin starts a session. What its methods return is valid until End, or until they are called again.
 func (c *Client) Begin(deadline time.Time) *Session {
 	s := c.sessions.Get().(*Session)
-	s.deadline, s.narrow, s.greeted, s.anew = deadline, "", "", false
+	s.deadline, s.narrow, s.greeted, s.anew, s.Token = deadline, "", "", false, ""
 	return s
 }
 
@@ -263,7 +269,9 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 	for _, part := range [...]string{r.method, " ", g.url.Path, r.path[0], r.path[1], r.path[2], " HTTP/1.1\r\n", g.headers, r.headers} {
 		s.head = append(s.head, part...)
 	}
-	if !r.anonymous {
+	if !r.anonymous && s.Token != "" {
+		s.head = append(append(s.head, Authorization(s.Token)...), "\r\n"...)
+	} else if !r.anonymous {
 		s.head = append(s.head, g.credentials...)
 	}
 	if r.method != http.MethodGet {
