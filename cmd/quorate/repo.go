@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
@@ -25,11 +26,20 @@ type repoCommand struct {
 	Purge     repoPurge     `cmd:"" help:"Delete a repository and destroy its contents, for good."`
 	Prune     repoPrune     `cmd:"" help:"Destroy a repository's unreachable objects, for good."`
 	Settings  repoSettings  `cmd:"" help:"Show a repository's settings, after changing those given."`
-	Protect   repoProtect   `cmd:"" help:"Restrict the references that match a pattern."`
+	Protect   repoProtect   `cmd:"" help:"Restrict the references that match a pattern. Earlier restrictions stay."`
 	Unprotect repoUnprotect `cmd:"" help:"Remove the rule with a pattern."`
 	Refs      repoRefs      `cmd:"" help:"List a repository's references."`
 	Update    repoUpdate    `cmd:"" help:"Compare and swap a reference, as to undo a forced push."`
 	Events    repoEvents    `cmd:"" help:"Show who changed what."`
+}
+
+// refName is an argument that holds references' names, which need not be UTF-8.
+type refName string
+
+func (n *refName) Decode(ctx *kong.DecodeContext) error {
+	token, err := ctx.Scan.PopValue("name")
+	*n = refName(types.EscapeRef(token.String()))
+	return err
 }
 
 type repoName struct {
@@ -45,13 +55,13 @@ func (n *repoName) Validate() error {
 
 type repoCreate struct {
 	repoName
-	DefaultBranch string `default:"main" help:"The branch that HEAD points to."`
-	ObjectFormat  string `default:"sha1" enum:"sha1,sha256" help:"sha1 or sha256."`
-	Landing       bool   `help:"Let the server land pushes on a branch that has moved."`
+	DefaultBranch refName `default:"main" help:"The branch that HEAD points to."`
+	ObjectFormat  string  `default:"sha1" enum:"sha1,sha256" help:"sha1 or sha256."`
+	Landing       bool    `help:"Let the server land pushes on a branch that has moved."`
 }
 
 func (c *repoCreate) Run(s *session) error {
-	repo, err := s.Create(s.ctx, c.Name, types.CreateRequest{DefaultBranch: c.DefaultBranch, ObjectFormat: c.ObjectFormat, Landing: c.Landing})
+	repo, err := s.Create(s.ctx, c.Name, types.CreateRequest{DefaultBranch: string(c.DefaultBranch), ObjectFormat: c.ObjectFormat, Landing: c.Landing})
 	if err != nil {
 		return err
 	}
@@ -133,22 +143,26 @@ func (c *repoPrune) Run(s *session) error {
 
 type repoSettings struct {
 	repoName
-	DefaultBranch *string `placeholder:"BRANCH" help:"The branch that HEAD points to."`
-	Landing       *bool   `negatable:"" help:"Let the server land pushes on a branch that has moved."`
-	ReadOnly      *bool   `negatable:"" help:"Refuse pushes."`
-	Blocked       *bool   `negatable:"" help:"Refuse pushes and reads."`
-	Hidden        *string `placeholder:"PREFIX,..." help:"Prefixes that pushers neither see nor write. Empty for none."`
-	PreReceive    *string `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
-	PostReceive   *string `placeholder:"URL" help:"The webhook that is told after each push, signed likewise. Empty for none."`
+	DefaultBranch *refName  `placeholder:"BRANCH" help:"The branch that HEAD points to."`
+	Landing       *bool     `negatable:"" help:"Let the server land pushes on a branch that has moved."`
+	ReadOnly      *bool     `negatable:"" help:"Refuse pushes."`
+	Blocked       *bool     `negatable:"" help:"Refuse pushes and reads."`
+	Hidden        []refName `sep:"none" placeholder:"PREFIX,..." help:"Prefixes that pushers neither see nor write. Empty for none."`
+	PreReceive    *string   `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
+	PostReceive   *string   `placeholder:"URL" help:"The webhook that is told after each push, signed likewise. Empty for none."`
 }
 
 func (c *repoSettings) Run(s *session) error {
 	patch := types.Settings{
-		DefaultBranch: c.DefaultBranch, Landing: c.Landing, ReadOnly: c.ReadOnly, Blocked: c.Blocked,
+		DefaultBranch: (*string)(c.DefaultBranch), Landing: c.Landing, ReadOnly: c.ReadOnly, Blocked: c.Blocked,
 		PreReceive: webhook(c.PreReceive), PostReceive: webhook(c.PostReceive),
 	}
 	if c.Hidden != nil {
-		patch.Hidden = new(slices.DeleteFunc(strings.Split(*c.Hidden, ","), func(prefix string) bool { return prefix == "" }))
+		hidden := []string{}
+		for _, list := range c.Hidden {
+			hidden = append(hidden, strings.FieldsFunc(string(list), func(c rune) bool { return c == ',' })...)
+		}
+		patch.Hidden = &hidden
 	}
 	if patch == (types.Settings{}) {
 		return s.printSettings(s.Settings(s.ctx, c.Name))
@@ -182,33 +196,33 @@ func (s *session) printSettings(settings types.Settings, err error) error {
 
 type repoPattern struct {
 	repoName
-	Pattern string `arg:"" help:"A reference's full name, in which * matches any run of characters."`
+	Pattern refName `arg:"" help:"A reference's full name, in which * matches any run of characters."`
 }
 
 type repoProtect struct {
 	repoPattern
 	NoForce  bool     `help:"Allow only fast-forwards."`
 	NoDelete bool     `help:"Forbid deletes."`
-	Pusher   []string `placeholder:"SUBJECT" help:"Allow only these pushers."`
+	Pusher   []string `placeholder:"SUBJECT" help:"Allow only these pushers, in place of any earlier list."`
 }
 
 func (c *repoProtect) Run(s *session) error {
-	return s.printSettings(s.Protect(s.ctx, c.Name, types.Protection{Pattern: c.Pattern, NoForce: c.NoForce, NoDelete: c.NoDelete, Pushers: c.Pusher}))
+	return s.printSettings(s.Protect(s.ctx, c.Name, types.Protection{Pattern: string(c.Pattern), NoForce: c.NoForce, NoDelete: c.NoDelete, Pushers: c.Pusher}))
 }
 
 type repoUnprotect struct{ repoPattern }
 
 func (c *repoUnprotect) Run(s *session) error {
-	return s.printSettings(s.Unprotect(s.ctx, c.Name, c.Pattern))
+	return s.printSettings(s.Unprotect(s.ctx, c.Name, string(c.Pattern)))
 }
 
 type repoRefs struct {
 	repoName
-	Prefix string `arg:"" optional:"" help:"List only references that start with this."`
+	Prefix refName `arg:"" optional:"" help:"List only references that start with this."`
 }
 
 func (c *repoRefs) Run(s *session) error {
-	refs, err := client.Collect(s.Refs(s.ctx, c.Name, c.Prefix))
+	refs, err := client.Collect(s.Refs(s.ctx, c.Name, string(c.Prefix)))
 	if err != nil {
 		return err
 	}
@@ -221,16 +235,16 @@ func (c *repoRefs) Run(s *session) error {
 
 type repoUpdate struct {
 	repoName
-	Ref string `arg:"" help:"The reference's full name."`
-	Old string `required:"" placeholder:"ID" help:"The value that it must hold. All zeros if it must not exist."`
-	New string `required:"" placeholder:"ID" help:"Its new value. All zeros to delete it."`
+	Ref refName `arg:"" help:"The reference's full name."`
+	Old string  `required:"" placeholder:"ID" help:"The value that it must hold. All zeros if it must not exist."`
+	New string  `required:"" placeholder:"ID" help:"Its new value. All zeros to delete it."`
 }
 
 func (c *repoUpdate) Run(s *session) error {
 	if c.New == "" {
 		return errors.New("--new is empty: to delete the reference, give all zeros")
 	}
-	written, err := s.UpdateRefs(s.ctx, c.Name, "", types.Update{Ref: c.Ref, Old: c.Old, New: &c.New})
+	written, err := s.UpdateRefs(s.ctx, c.Name, "", types.Update{Ref: string(c.Ref), Old: c.Old, New: &c.New})
 	if e, ok := errors.AsType[*types.Error](err); ok && len(e.Refs) > 0 {
 		return fmt.Errorf("%w: it holds %s", err, e.Refs[0].ID)
 	} else if err != nil {

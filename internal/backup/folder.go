@@ -169,7 +169,7 @@ func (f folder) putBundle(m manifest, format git.Format, all refs, needs []strin
 	for _, name := range all.names() {
 		header = fmt.Appendf(header, "%s %s\n", all[name], name)
 	}
-	if id := all[m.Head]; id != "" {
+	if id := all[types.UnescapeRef(m.Head)]; id != "" {
 		header = fmt.Appendf(header, "%s HEAD\n", id)
 	}
 	err := f.put(m.Name, func(file io.Writer) (string, error) {

@@ -97,7 +97,7 @@ func (i *importer) run(ctx context.Context, source string) error {
 }
 
 func (i *importer) adopt(there types.Summary) (err error) {
-	i.head = there.Head
+	i.head = types.UnescapeRef(there.Head)
 	i.format, err = parseFormat(there.ObjectFormat)
 	return err
 }
@@ -109,7 +109,7 @@ func (i *importer) mirror(ctx context.Context, from local) error {
 		return err
 	}
 	if i.head == "" {
-		created, err := i.Client.Create(ctx, i.name, types.CreateRequest{DefaultBranch: goal.head, ObjectFormat: goal.format.String()})
+		created, err := i.Client.Create(ctx, i.name, types.CreateRequest{DefaultBranch: types.EscapeRef(goal.head), ObjectFormat: goal.format.String()})
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (i *importer) mirror(ctx context.Context, from local) error {
 	}
 	// HEAD moves first, because its branch cannot be deleted.
 	if goal.head != "" && goal.head != i.head {
-		if _, err := i.Client.Configure(ctx, i.name, types.Settings{DefaultBranch: &goal.head}); err != nil {
+		if _, err := i.Client.Configure(ctx, i.name, types.Settings{DefaultBranch: new(types.EscapeRef(goal.head))}); err != nil {
 			return err
 		}
 		i.changed = true
@@ -180,7 +180,7 @@ func (i *importer) imported(ctx context.Context) (refs, error) {
 		for _, event := range page.Events {
 			for _, u := range event.Updates {
 				if strings.HasSuffix(event.Pusher, types.ImportSuffix) {
-					values[u.Ref] = *u.New
+					values[types.UnescapeRef(u.Ref)] = *u.New
 				}
 			}
 		}

@@ -60,6 +60,16 @@ type Listing struct {
 type Listed struct {
 	Repo  string
 	State *pb.State
+	// Changing says that an entry which may have been acknowledged is not in State yet, and may create or delete it.
+	Changing bool
+}
+
+// Page is part of a node's listing. A short one is the last.
+type Page struct {
+	Repos []Listed
+	// Disk is the node's disk, and Groups those of which it is a member, in order. Of other groups the page proves nothing.
+	Disk   uint64
+	Groups []uint32
 }
 
 var (

@@ -245,7 +245,7 @@ func (c *cluster) alterRef(n *node) {
 }
 
 func (c *cluster) requireSound(n *node) {
-	found, err := c.gateway.Verify(c.t.Context(), n.name, []string{repo})
+	found, err := c.gateway.Verify(c.t.Context(), n.name, []Source{{Repo: repo}})
 	require.NoError(c.t, err)
 	require.Empty(c.t, found[0].Fault)
 	require.Equal(c.t, c.row(c.a).State.Id, found[0].State.Id)

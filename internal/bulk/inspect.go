@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -23,9 +24,14 @@ const (
 )
 
 // Verify has node check some repositories, and returns a result for each, in their order.
-func (c *Client) Verify(ctx context.Context, node string, repos []string) (found []Verified, err error) {
+// It gives the node a moment to publish each one's least position.
+func (c *Client) Verify(ctx context.Context, node string, repos []Source) (found []Verified, err error) {
+	request := &bulkpb.VerifyRequest{}
+	for _, source := range repos {
+		request.Repos = append(request.Repos, &bulkpb.ReadRequest{Repo: source.Repo, Min: source.Min})
+	}
 	err = c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
-		stream, err := stub.Verify(ctx, &bulkpb.VerifyRequest{Repos: repos})
+		stream, err := stub.Verify(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -47,14 +53,22 @@ func (s *service) Verify(request *bulkpb.VerifyRequest, stream grpc.ServerStream
 	ctx, page := stream.Context(), &bulkpb.Repos{}
 	var group errgroup.Group
 	group.SetLimit(verifyWorkers)
-	for _, repo := range request.Repos {
+	lag, cancel := context.WithTimeout(ctx, awaitFor)
+	defer cancel()
+	for _, at := range request.Repos {
+		repo := at.Repo
 		r := &bulkpb.Repo{Name: repo}
 		page.Items = append(page.Items, r)
 		group.Go(func() error {
 			err := cmp.Or(ctx.Err(), protocol.ValidRepoName(repo))
+			if err == nil {
+				_ = s.Replica.Await(lag, repo, at.Min) // The caller sees the position of one that stays behind.
+				err = s.verifications.Acquire(ctx, 1)
+			}
 			if err != nil {
 				return err
 			}
+			defer s.verifications.Release(1)
 			if r.State, err = s.verify(ctx, repo); err != nil {
 				r.Fault = err.Error()
 			}
@@ -93,31 +107,39 @@ func trusted(row *pb.Row) error {
 	return nil
 }
 
-// ListRepos returns a page of node's repositories, in order of name. A short page is the last.
-func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (listed []Listed, err error) {
+// ListRepos returns a page of node's repositories, in order of name.
+func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (page Page, err error) {
 	if listing.Limit < 1 || listing.Limit > MaxListed {
-		return nil, fmt.Errorf("a listing's limit must be from 1 to %d", MaxListed)
+		return page, fmt.Errorf("a listing's limit must be from 1 to %d", MaxListed)
 	}
 	request := &bulkpb.ListRequest{Prefix: listing.Prefix, After: listing.After, Limit: uint32(listing.Limit), Deleted: listing.Deleted}
 	err = c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
-		page, err := stub.List(ctx, request)
-		for _, r := range page.GetItems() {
-			listed = append(listed, Listed{r.Name, r.State})
+		answer, err := stub.List(ctx, request)
+		page.Disk, page.Groups = answer.GetDisk(), answer.GetGroups()
+		for _, r := range answer.GetItems() {
+			page.Repos = append(page.Repos, Listed{Repo: r.Name, State: r.State, Changing: r.Changing})
 		}
 		return err
 	})
-	return listed, err
+	return page, err
 }
 
 func (s *service) List(ctx context.Context, request *bulkpb.ListRequest) (*bulkpb.Repos, error) {
-	page, limit := &bulkpb.Repos{}, int(min(request.Limit, MaxListed))
+	page, limit := &bulkpb.Repos{Disk: s.Store.Watermark().GetDisk()}, int(min(request.Limit, MaxListed))
 	err := s.Store.Repos(request.Prefix, request.After, func(name string, row *pb.Row) bool {
-		if request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
+		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })
+		if changing || request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
 			state := row.State.CloneVT()
-			state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
-			page.Items = append(page.Items, &bulkpb.Repo{Name: name, State: state})
+			if state.Meta != nil {
+				state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
+			}
+			page.Items = append(page.Items, &bulkpb.Repo{Name: name, State: state, Changing: changing})
 		}
 		return len(page.Items) < limit && ctx.Err() == nil
 	})
+	// Asked last, since a node drops a group's repositories only after it has left the group.
+	if s.Groups != nil {
+		page.Groups = s.Groups()
+	}
 	return page, errors.Join(err, ctx.Err())
 }

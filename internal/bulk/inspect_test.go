@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 )
 
@@ -22,7 +24,11 @@ func TestVerifyVisitsEveryRepositoryAndReportsTheUnsound(t *testing.T) {
 	}
 	require.NoError(t, c.a.store.Sync())
 	c.spoil(c.a)
-	found, err := c.gateway.Verify(t.Context(), "a", names)
+	var asked []Source
+	for _, name := range names {
+		asked = append(asked, Source{Repo: name})
+	}
+	found, err := c.gateway.Verify(t.Context(), "a", asked)
 	require.NoError(t, err)
 	var all, unsound []string
 	for _, v := range found {
@@ -48,7 +54,7 @@ func TestListRepos(t *testing.T) {
 	names := func(listing Listing) (names []string) {
 		listed, err := c.gateway.ListRepos(t.Context(), "a", listing)
 		require.NoError(t, err)
-		for _, l := range listed {
+		for _, l := range listed.Repos {
 			names = append(names, fmt.Sprint(l.Repo, "@", l.State.Position))
 		}
 		return names
@@ -61,7 +67,19 @@ func TestListRepos(t *testing.T) {
 	c.setMeta("q", configured, c.a)
 	listed, err := c.gateway.ListRepos(t.Context(), "a", Listing{Prefix: "q", Limit: 1})
 	require.NoError(t, err)
-	require.Nil(t, listed[0].State.Meta.Settings, "a page of them would not fit a message")
+	require.Nil(t, listed.Repos[0].State.Meta.Settings, "a page of them would not fit a message")
 	_, err = c.gateway.ListRepos(t.Context(), "a", Listing{})
 	require.ErrorContains(t, err, "limit")
+}
+
+func TestListHasACreateThatIsOnlyRecorded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	create := &pb.Voted{Push: &pb.Push{Op: pb.Op_OP_CREATE}, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: c.meta(1)}}
+	entry, _ := protocol.NextEntry(nil, []*pb.Voted{create}, 0)
+	require.NoError(t, c.a.store.Record("new", &pb.Recorded{Entry: entry}, []replica.Checked{nil}))
+	page, err := c.gateway.ListRepos(t.Context(), "a", Listing{Prefix: "new", Limit: 1})
+	require.NoError(t, err)
+	require.Len(t, page.Repos, 1)
+	require.True(t, page.Repos[0].Changing)
 }

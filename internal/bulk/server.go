@@ -39,6 +39,8 @@ const (
 type ServerOptions struct {
 	Store   *store.Store
 	Replica Replica
+	// Groups returns, in order, the groups of which the node's disk is a member.
+	Groups func() []uint32
 	// Busy reports that live latency is high, so that copies for repair slow down.
 	Busy func() bool
 	// Uploads is how many clones and large fetches are packed at once. The default is one a core, and at least 4.
@@ -59,7 +61,9 @@ type service struct {
 	bulkpb.UnimplementedBulkServer
 	ServerOptions
 
-	streams         *semaphore.Weighted
+	streams *semaphore.Weighted
+	// verifications keeps any number of requests from taking every core.
+	verifications   *semaphore.Weighted
 	stages, uploads *gate
 	budget          *budget
 	cache           *cache
@@ -87,6 +91,7 @@ func NewServer(opts ServerOptions) (*Server, error) {
 	s := &service{
 		ServerOptions: opts,
 		streams:       semaphore.NewWeighted(maxStreams),
+		verifications: semaphore.NewWeighted(int64(max(verifyWorkers, cores/2))),
 		stages:        newGate(cores, stageWait),
 		uploads:       newGate(cmp.Or(opts.Uploads, cores), uploadWait),
 		budget:        newBudget(opts.Busy),

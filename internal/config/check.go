@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quorate/internal/memory"
+	"quorate/internal/visible"
 )
 
 // A name is one label of a host name, because certificates carry it as one.
@@ -62,6 +63,8 @@ func (f *Node) check(c *checker) {
 	c.data(&f.Data, f.State)
 	c.endpoint(f.Listen, &f.Advertise)
 	c.require(f.Machine != "", "machine", "must be set, so that no two replicas of a repository share a machine")
+	c.label("zone", f.Zone)
+	c.label("machine", f.Machine)
 	c.require(f.Weight > 0 && !math.IsInf(f.Weight, 0), "weight", "must be a positive number")
 	c.require(f.Webhooks.Timeout.Duration > 0, "webhooks.timeout", "must be positive")
 	c.require(f.History.Duration >= 48*time.Hour, "history", "must be at least 48h, to outlast idempotency keys")
@@ -106,6 +109,12 @@ func (l *Limits) check(c *checker) {
 func Loopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
 	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// label checks a name that placement compares with other nodes'.
+func (c *checker) label(key, name string) {
+	err := visible.Check(name)
+	c.require(err == nil, key, fmt.Sprint(err))
 }
 
 // path resolves a required path against the folder of the file.

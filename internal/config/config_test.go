@@ -74,6 +74,7 @@ func TestMistakesNameTheirLineAndKey(t *testing.T) {
 		{config.DefaultNode(), "weight = 0", "q.toml:11: weight: must be a positive number"},
 		{config.DefaultNode(), "weight = nan", "q.toml:11: weight: must be a positive number"},
 		{config.DefaultNode(), "zone = east", "q.toml:11: "},
+		{config.DefaultNode(), "zone = 'east\u200b'", "q.toml:11: zone: has the invisible character U+200B"},
 		{config.DefaultNode(), `machine = "again"`, "q.toml:11: machine: "},
 		{config.DefaultNode(), "[log]\nlevel = 'loud'", "q.toml:12: log.level: "},
 		{config.DefaultNode(), "[log]\nformat = 'xml'", "q.toml:12: log.format: must be"},

@@ -15,6 +15,7 @@ import (
 	"strconv"
 
 	"quorate/internal/auth"
+	"quorate/internal/visible"
 )
 
 // DefaultPort is the first gateway's port, from which the others are counted.
@@ -88,6 +89,9 @@ var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 func (p *Plan) Grow(role auth.Role, machine Machine, count int) error {
 	if ip := net.ParseIP(machine.Host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(machine.Host) {
 		return fmt.Errorf("%q is not a machine's host name or address", machine.Host)
+	}
+	if err := visible.Check(machine.Zone); err != nil {
+		return fmt.Errorf("the zone %q %w", machine.Zone, err)
 	}
 	number, here, port := len(p.Of(role)), 0, p.Port+gatewayPorts
 	for _, q := range p.Processes {

@@ -62,9 +62,9 @@ func (c *Client) Configure(ctx context.Context, repo string, patch types.Setting
 	return fetch[types.Settings](ctx, c, http.MethodPatch, path(repo, "settings"), patch)
 }
 
-// Protect adds a rule, in place of any with its pattern.
+// Protect adds to the rule with that pattern, or makes one.
 func (c *Client) Protect(ctx context.Context, repo string, rule types.Protection) (types.Settings, error) {
-	return fetch[types.Settings](ctx, c, http.MethodPut, path(repo, "protections"), rule)
+	return fetch[types.Settings](ctx, c, http.MethodPatch, path(repo, "protections"), rule)
 }
 
 // Unprotect removes the rule with that pattern.

@@ -33,8 +33,8 @@ type Repos interface {
 
 // Nodes asks single nodes. It is a *bulk.Client.
 type Nodes interface {
-	ListRepos(ctx context.Context, node string, listing bulk.Listing) ([]bulk.Listed, error)
-	Verify(ctx context.Context, node string, repos []string) ([]bulk.Verified, error)
+	ListRepos(ctx context.Context, node string, listing bulk.Listing) (bulk.Page, error)
+	Verify(ctx context.Context, node string, repos []bulk.Source) ([]bulk.Verified, error)
 }
 
 // Options is what the API is built on.
@@ -78,7 +78,7 @@ func New(o Options) *Server {
 		repoPath + "/-/prune":       {"POST": {auth.Admin, s.perform(pb.Op_OP_PRUNE)}},
 		repoPath + "/-/settings":    {"GET": {auth.Admin, s.settings}, "PATCH": {auth.Admin, s.patchSettings}},
 		repoPath + "/-/description": {"GET": {auth.Admin, s.description}},
-		repoPath + "/-/protections": {"PUT": {auth.Admin, s.protect}, "DELETE": {auth.Admin, s.unprotect}},
+		repoPath + "/-/protections": {"PUT": {auth.Admin, s.protect}, "PATCH": {auth.Admin, s.tighten}, "DELETE": {auth.Admin, s.unprotect}},
 		repoPath + "/-/refs":        {"GET": {auth.Read, s.listRefs}, "POST": {auth.Write, s.updateRefs}},
 		repoPath + "/-/events":      {"GET": {auth.Read, s.events}},
 		repoPath + "/-/verify":      {"POST": {auth.Admin, s.verify}},

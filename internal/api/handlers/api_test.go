@@ -76,7 +76,11 @@ type world struct {
 	// hidden is how many of the newest entries Locate does not yet see.
 	hidden, trimmed uint64
 	fault           map[string]string
-	answer          router.Answer
+	// page, unless nil, alters a node's listing.
+	page func(node string, page *bulk.Page)
+	// slow nodes miss the deadline of a message.
+	slow   bool
+	answer router.Answer
 }
 
 func newWorld(t *testing.T, nodes int) *world {
@@ -123,25 +127,34 @@ func (w *world) Read(_ context.Context, place router.Place, read *pb.Read) (*pb.
 
 func (w *world) Inspect(_ context.Context, repo string) (inspection router.Inspection, _ error) {
 	for _, node := range w.nodes(repo) {
-		inspection.Replicas = append(inspection.Replicas, router.Replica{Node: node, Down: w.held[node] == nil, State: w.held[node][repo]})
+		inspection.Replicas = append(inspection.Replicas, router.Replica{Node: node, Down: w.held[node] == nil || w.slow, State: w.held[node][repo]})
 	}
 	return inspection, nil
 }
 
-func (w *world) ListRepos(_ context.Context, node string, l bulk.Listing) (page []bulk.Listed, _ error) {
+func (w *world) ListRepos(_ context.Context, node string, l bulk.Listing) (page bulk.Page, _ error) {
 	if w.held[node] == nil {
-		return nil, errors.New("down")
+		return page, errors.New("down")
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.held[node])) {
-		if state := w.held[node][name]; name > l.After && protocol.Exists(state) != l.Deleted && len(page) < l.Limit {
-			page = append(page, bulk.Listed{Repo: name, State: state})
+		if state := w.held[node][name]; name > l.After && protocol.Exists(state) != l.Deleted && len(page.Repos) < l.Limit {
+			page.Repos = append(page.Repos, bulk.Listed{Repo: name, State: state})
 		}
+	}
+	for group := range w.groups.Groups() {
+		if slices.Contains(protocol.NodesOf(w.groups.Config(group)), node) {
+			page.Groups = append(page.Groups, group)
+		}
+	}
+	if w.page != nil {
+		w.page(node, &page)
 	}
 	return page, nil
 }
 
-func (w *world) Verify(_ context.Context, node string, repos []string) (found []bulk.Verified, _ error) {
-	for _, repo := range repos {
+func (w *world) Verify(_ context.Context, node string, repos []bulk.Source) (found []bulk.Verified, _ error) {
+	for _, source := range repos {
+		repo := source.Repo
 		found = append(found, bulk.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node]})
 	}
 	return found, nil
@@ -190,7 +203,44 @@ func TestListIsNotMisledByAStaleReplica(t *testing.T) {
 	require.Equal(t, []string{"new"}, w.list(1))
 
 	delete(w.held, "node3")
-	require.Contains(t, ask[types.Error](w, "GET repos", "", http.StatusServiceUnavailable).Message, "only 1 of 3 nodes")
+	require.Contains(t, ask[types.Error](w, "GET repos", "", http.StatusServiceUnavailable).Message, "could be incomplete")
+}
+
+func TestListCountsOnlyDisksThatHoldTheGroup(t *testing.T) {
+	for _, replaced := range []func(*bulk.Page){
+		func(page *bulk.Page) { page.Disk = 2 },
+		func(page *bulk.Page) { page.Groups = nil },
+	} {
+		// Node2 missed the create, node1 is down, and node3 has lost its copy.
+		w := newWorld(t, 3)
+		w.put("a", newHistory(0))
+		delete(w.held, "node1")
+		clear(w.held["node2"])
+		clear(w.held["node3"])
+		w.page = func(node string, page *bulk.Page) {
+			if node == "node3" {
+				replaced(page)
+			}
+		}
+		ask[types.Error](w, "GET repos", "", http.StatusServiceUnavailable)
+	}
+}
+
+func TestListSettlesWhatIsOnlyRecorded(t *testing.T) {
+	w, gone := newWorld(t, 3), newHistory(0)
+	gone.add(&pb.Push{Op: pb.Op_OP_DELETE}, &pb.Meta{Generation: 1, StorageId: 1, DeletedMs: 1})
+	w.repos["gone"], w.repos["new"] = gone, newHistory(0)
+	w.page = func(_ string, page *bulk.Page) {
+		page.Repos = []bulk.Listed{{Repo: "gone", State: gone.states[1], Changing: true}, {Repo: "new", Changing: true}}
+	}
+	require.Equal(t, []string{"new"}, w.list(100))
+}
+
+func TestVerifyDoesNotCallABusyNodeDown(t *testing.T) {
+	w := newWorld(t, 3)
+	w.put("a", newHistory(1))
+	w.slow = true
+	require.True(t, ask[types.Verification](w, "POST repos/a/-/verify", "", http.StatusOK).OK)
 }
 
 func TestReaderWhoFellOffTheEndIsToldWhereToResume(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
@@ -34,6 +35,9 @@ type call struct {
 
 // admin reports whether the caller may see and write what settings keep from others.
 func (c *call) admin() bool { return c.token.Allows(c.repo, auth.Admin) }
+
+// transfer reports whether an admin is importing or restoring, and so copies names as they are.
+func (c *call) transfer() bool { return c.Header.Get(types.TransferHeader) != "" && c.admin() }
 
 func problem(status int, format string, args ...any) *types.Error {
 	return &types.Error{Status: status, Message: fmt.Sprintf(format, args...)}
@@ -100,6 +104,9 @@ func decode[T any](c *call) (body T, err error) {
 	_ = deadlines.SetReadDeadline(time.Time{})
 	if text = bytes.TrimSpace(text); len(text) == 0 {
 		return body, nil
+	}
+	if !utf8.Valid(text) { // The decoder would change such bytes without a word.
+		return body, invalid(`invalid body: it is not UTF-8; in a reference's name, write other bytes as \\xNN`)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()

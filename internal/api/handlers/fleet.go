@@ -20,10 +20,10 @@ func (s *Server) Admin() *planner.Admin {
 func (s *Server) heldBy(ctx context.Context, node string) (names []string) {
 	for listing := (bulk.Listing{Limit: types.MaxPage}); ; {
 		page, err := s.Bulk.ListRepos(ctx, node, listing)
-		for _, listed := range page {
+		for _, listed := range page.Repos {
 			names, listing.After = append(names, listed.Repo), listed.Repo
 		}
-		if err != nil || len(page) < listing.Limit {
+		if err != nil || len(page.Repos) < listing.Limit {
 			return names
 		}
 	}

@@ -63,8 +63,21 @@ func (s *Server) listRepos(c *call) error {
 	return reply(c, http.StatusOK, page)
 }
 
-// listings has, for each node that answered, the repositories that it listed.
-type listings map[string]map[string]*pb.State
+// listings has the page of each node that answered.
+type listings map[string]nodePage
+
+type nodePage struct {
+	bulk.Page
+	byName map[string]bulk.Listed
+}
+
+// speaksFor reports whether a member of a group has answered, and holds the group on the disk that the configuration names.
+// An empty disk, or a node that the group has left, lacks repositories that exist.
+func (l listings) speaksFor(group uint32, m *pb.Member) bool {
+	page := l[m.Node]
+	_, member := slices.BinarySearch(page.Groups, group)
+	return member && page.Disk == m.Disk
+}
 
 // gather asks every node, and succeeds if a majority of every group answers.
 // A node with a full page has told nothing past its last name: horizon is the least of those.
@@ -82,30 +95,31 @@ func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers list
 	listing.Limit = min(listing.Limit, 8+8*listing.Limit/max(len(nodes), 1))
 
 	type answer struct {
-		node  string
-		repos []bulk.Listed
-		err   error
+		node string
+		page bulk.Page
+		err  error
 	}
 	arrivals := make(chan answer, len(nodes))
 	for node := range nodes {
 		go func() {
-			repos, err := s.Bulk.ListRepos(ctx, node, listing)
-			arrivals <- answer{node, repos, err}
+			page, err := s.Bulk.ListRepos(ctx, node, listing)
+			arrivals <- answer{node, page, err}
 		}()
 	}
 	answers = listings{}
-	answered := func(m *pb.Member) bool { return answers[m.Node] != nil }
+	answered := func(m *pb.Member) bool { return answers.speaksFor(configs[0].GetGroup(), m) }
 	for range nodes {
 		a := <-arrivals
 		if a.err != nil {
 			continue
 		}
-		answers[a.node] = map[string]*pb.State{}
-		for _, listed := range a.repos {
-			answers[a.node][listed.Repo] = listed.State
+		repos, byName := a.page.Repos, map[string]bulk.Listed{}
+		for _, listed := range repos {
+			byName[listed.Repo] = listed
 		}
-		if n := len(a.repos); n >= listing.Limit && (horizon == "" || a.repos[n-1].Repo < horizon) {
-			horizon = a.repos[n-1].Repo
+		answers[a.node] = nodePage{a.page, byName}
+		if n := len(repos); n >= listing.Limit && (horizon == "" || repos[n-1].Repo < horizon) {
+			horizon = repos[n-1].Repo
 		}
 		if len(configs) > 0 {
 			for len(configs) > 0 && protocol.HasMajority(configs[0], answered) {
@@ -118,7 +132,7 @@ func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers list
 	}
 	if len(configs) > 0 {
 		return nil, "", problem(http.StatusServiceUnavailable,
-			"no quorum: only %d of %d nodes answered, so the list could be incomplete", len(answers), len(nodes))
+			"no quorum: too few members of group %d answered, so the list could be incomplete", configs[0].GetGroup())
 	}
 	return answers, horizon, nil
 }
@@ -126,8 +140,8 @@ func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers list
 // names returns, in order, every name that was listed and is not past the horizon.
 func (l listings) names(horizon string) []string {
 	names := map[string]bool{}
-	for _, repos := range l {
-		for name := range repos {
+	for _, page := range l {
+		for name := range page.byName {
 			if horizon == "" || name <= horizon {
 				names[name] = true
 			}
@@ -138,20 +152,23 @@ func (l listings) names(horizon string) []string {
 
 // settle returns the state of each name. Where a member that answered did not
 // list it, the member is either behind or ahead, and only a read can tell which.
+// So it is where a member has recorded an entry that may or may not be committed.
 func (s *Server) settle(ctx context.Context, answers listings, names []string) ([]*pb.State, error) {
 	states := make([]*pb.State, len(names))
 	var reads errgroup.Group
 	reads.SetLimit(listReads)
 	for i, name := range names {
-		agreed := true
-		for _, node := range protocol.NodesOf(s.Map.Config(s.Map.Group(name))) {
-			if repos := answers[node]; repos != nil && repos[name] == nil {
+		agreed, config := true, s.Map.Config(s.Map.Group(name))
+		for _, m := range slices.Concat(config.Members, config.Next) {
+			switch listed, found := answers[m.Node].byName[name]; {
+			case !answers.speaksFor(config.Group, m):
+			case !found || listed.Changing:
 				agreed = false
-			} else if repos[name].GetPosition() > states[i].GetPosition() {
-				states[i] = repos[name]
+			case listed.State.GetPosition() > states[i].GetPosition():
+				states[i] = listed.State
 			}
 		}
-		if !agreed {
+		if !agreed || states[i] == nil {
 			reads.Go(func() (err error) {
 				states[i], _, err = s.state(ctx, name)
 				return err

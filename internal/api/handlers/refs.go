@@ -4,17 +4,12 @@ import (
 	"encoding/hex"
 	"net/http"
 	"slices"
-	"strings"
-	"unicode/utf8"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 )
-
-// rawCursor marks a cursor in hexadecimal, for a name that JSON would alter. No name has a colon.
-const rawCursor = "hex:"
 
 // readable refuses to show the contents of a repository that is absent, or blocked to the caller.
 func (c *call) readable(state *pb.State) error {
@@ -32,14 +27,7 @@ func (s *Server) listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	after := c.query("after")
-	if digits, ok := strings.CutPrefix(after, rawCursor); ok {
-		name, err := hex.DecodeString(digits)
-		if after = string(name); err != nil {
-			return invalid("after is not the next of a page")
-		}
-	}
-	state, refs, err := s.Repos.Refs(c.Context(), c.repo, c.query("prefix"), after, limit+1)
+	state, refs, err := s.Repos.Refs(c.Context(), c.repo, types.UnescapeRef(c.query("prefix")), types.UnescapeRef(c.query("after")), limit+1)
 	if err != nil {
 		return err
 	}
@@ -48,13 +36,10 @@ func (s *Server) listRefs(c *call) error {
 	}
 	page := types.RefPage{Generation: state.Meta.Generation, Position: s.position(c.repo, state.Position), Refs: []types.Ref{}}
 	if len(refs) > limit {
-		refs, page.Next = refs[:limit], refs[limit-1].Name
-	}
-	if !utf8.ValidString(page.Next) {
-		page.Next = rawCursor + hex.EncodeToString([]byte(page.Next))
+		refs, page.Next = refs[:limit], types.EscapeRef(refs[limit-1].Name)
 	}
 	for _, ref := range refs {
-		page.Refs = append(page.Refs, types.Ref{Ref: ref.Name, ID: hex.EncodeToString(ref.Id), Peeled: hex.EncodeToString(ref.Peeled)})
+		page.Refs = append(page.Refs, types.Ref{Ref: types.EscapeRef(ref.Name), ID: hex.EncodeToString(ref.Id), Peeled: hex.EncodeToString(ref.Peeled)})
 	}
 	c.tag(state)
 	return reply(c, http.StatusOK, page)
@@ -88,6 +73,7 @@ func parseUpdates(updates []types.Update) (parsed []*pb.Update, err error) {
 		return nil, invalid("updates must name at least one reference")
 	}
 	for i, u := range updates {
+		u.Ref = types.UnescapeRef(u.Ref)
 		switch {
 		case !git.ValidRefName(u.Ref):
 			return nil, invalid("updates[%d].ref is not a reference's full name, such as refs/heads/main", i)

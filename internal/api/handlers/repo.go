@@ -15,6 +15,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/git"
+	"quorate/internal/visible"
 )
 
 const (
@@ -35,7 +36,7 @@ func (s *Server) position(repo string, index uint64) uint64 {
 func (s *Server) summarize(name string, state *pb.State) types.Summary {
 	meta := state.GetMeta()
 	summary := types.Summary{
-		Name: name, Generation: meta.GetGeneration(), Head: meta.GetHead(),
+		Name: name, Generation: meta.GetGeneration(), Head: types.EscapeRef(meta.GetHead()),
 		Position: s.position(name, state.GetPosition()), ObjectFormat: git.Format(meta.GetFormat()).String(),
 	}
 	if meta.GetDeletedMs() != 0 {
@@ -54,7 +55,7 @@ func (s *Server) create(c *call) error {
 		return err
 	}
 	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing}}
-	if meta.Head, err = head(cmp.Or(request.DefaultBranch, "main")); err != nil {
+	if meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main")); err != nil {
 		return err
 	}
 	switch request.ObjectFormat {
@@ -84,12 +85,24 @@ func (s *Server) create(c *call) error {
 }
 
 // head returns the full name of a branch, which may be given in full.
-func head(branch string) (string, error) {
-	short := strings.TrimPrefix(branch, branches)
+func (c *call) head(branch string) (string, error) {
+	name, err := c.refName("default_branch", branch)
+	if err != nil {
+		return "", err
+	}
+	short := strings.TrimPrefix(name, branches)
 	if !git.ValidRefName(branches+short) || short == "HEAD" || short[0] == '-' || len(short) > maxHeadBytes {
 		return "", invalid("default_branch is not a valid branch name")
 	}
 	return branches + short, nil
+}
+
+// refName reads part of a reference's name in a setting. With an invisible character it would not match what its author meant.
+func (c *call) refName(field, text string) (string, error) {
+	if err := visible.Check(text); err != nil && !c.transfer() {
+		return "", invalid(`%s %v: remove it or, if the reference has it too, write its bytes as \xNN`, field, err)
+	}
+	return types.UnescapeRef(text), nil
 }
 
 // tag gives the value that If-Match takes.

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/visible"
 )
 
 const (
@@ -24,12 +25,16 @@ func describeSettings(meta *pb.Meta) types.Settings {
 	s := cmp.Or(meta.Settings, &pb.Settings{})
 	protections := []types.Protection{}
 	for _, p := range s.Protections {
-		protections = append(protections, types.Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
+		protections = append(protections, types.Protection{Pattern: types.EscapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
+	}
+	hidden := []string{}
+	for _, prefix := range s.Hidden {
+		hidden = append(hidden, types.EscapeRef(prefix))
 	}
 	return types.Settings{
-		DefaultBranch: new(strings.TrimPrefix(meta.Head, branches)),
+		DefaultBranch: new(strings.TrimPrefix(types.EscapeRef(meta.Head), branches)),
 		Landing:       &s.Landing, ReadOnly: &s.ReadOnly, Blocked: &s.Blocked,
-		Hidden: new(append([]string{}, s.Hidden...)), Protections: &protections,
+		Hidden: &hidden, Protections: &protections,
 		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
 	}
 }
@@ -51,7 +56,7 @@ func (s *Server) patchSettings(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.configure(c, func(change *pb.Meta) error { return applyPatch(change, patch) })
+	return s.configure(c, func(change *pb.Meta) error { return c.applyPatch(change, patch) })
 }
 
 func (s *Server) protect(c *call) error {
@@ -59,12 +64,33 @@ func (s *Server) protect(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.configure(c, func(change *pb.Meta) error { return addProtection(change.Settings, rule) })
+	return s.configure(c, func(change *pb.Meta) error { return c.addProtection(change.Settings, rule) })
+}
+
+// tighten adds to the rule with a pattern. What the request leaves out stays as it is.
+func (s *Server) tighten(c *call) error {
+	more, err := decode[types.Protection](c)
+	if err != nil {
+		return err
+	}
+	return s.configure(c, func(change *pb.Meta) error {
+		rule := more
+		for _, old := range change.Settings.Protections {
+			if old.Pattern != types.UnescapeRef(rule.Pattern) {
+				continue
+			}
+			rule.NoForce, rule.NoDelete = rule.NoForce || old.NoForce, rule.NoDelete || old.NoDelete
+			if len(rule.Pushers) == 0 {
+				rule.Pushers = old.Pushers
+			}
+		}
+		return c.addProtection(change.Settings, rule)
+	})
 }
 
 func (s *Server) unprotect(c *call) error {
 	return s.configure(c, func(change *pb.Meta) error {
-		if !removeProtection(change.Settings, c.query("pattern")) {
+		if !removeProtection(change.Settings, types.UnescapeRef(c.query("pattern"))) {
 			return problem(http.StatusNotFound, "no protection rule has that pattern")
 		}
 		return nil
@@ -110,26 +136,33 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 	return problem(http.StatusServiceUnavailable, "busy: the settings keep changing")
 }
 
-func applyPatch(change *pb.Meta, patch types.Settings) (err error) {
+func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 	s := change.Settings
 	if patch.DefaultBranch != nil {
-		if change.Head, err = head(*patch.DefaultBranch); err != nil {
+		if change.Head, err = c.head(*patch.DefaultBranch); err != nil {
 			return err
 		}
 	}
 	s.Landing = *cmp.Or(patch.Landing, &s.Landing)
 	s.ReadOnly = *cmp.Or(patch.ReadOnly, &s.ReadOnly)
 	s.Blocked = *cmp.Or(patch.Blocked, &s.Blocked)
-	s.Hidden = *cmp.Or(patch.Hidden, &s.Hidden)
-	for i, prefix := range s.Hidden {
-		if !git.ValidRefName(prefix + "x") {
-			return invalid("hidden[%d] is not the start of a reference's name, such as refs/pull/", i)
+	if patch.Hidden != nil {
+		s.Hidden = nil
+		for i, text := range *patch.Hidden {
+			prefix, err := c.refName("hidden", text)
+			if err != nil {
+				return err
+			}
+			if !git.ValidRefName(prefix + "x") {
+				return invalid("hidden[%d] is not the start of a reference's name, such as refs/pull/", i)
+			}
+			s.Hidden = append(s.Hidden, prefix)
 		}
 	}
 	if patch.Protections != nil {
 		s.Protections = nil
 		for i, rule := range *patch.Protections {
-			if err := addProtection(s, rule); err != nil {
+			if err := c.addProtection(s, rule); err != nil {
 				return err
 			}
 			if len(s.Protections) != i+1 {
@@ -141,17 +174,26 @@ func applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 }
 
 // addProtection adds the rule, in place of any with its pattern.
-func addProtection(s *pb.Settings, p types.Protection) error {
+func (c *call) addProtection(s *pb.Settings, p types.Protection) error {
+	pattern, err := c.refName("pattern", p.Pattern)
+	if err != nil {
+		return err
+	}
+	for _, pusher := range p.Pushers {
+		if err := visible.Check(pusher); err != nil && !c.transfer() {
+			return invalid("the pusher %q %v", pusher, err)
+		}
+	}
 	switch {
-	case !git.ValidRefName(strings.ReplaceAll(p.Pattern, "*", "x")):
+	case !git.ValidRefName(strings.ReplaceAll(pattern, "*", "x")):
 		return invalid("a protection's pattern must be a reference's full name, with * for any run of characters, such as refs/heads/release/*")
 	case !p.NoForce && !p.NoDelete && len(p.Pushers) == 0:
 		return invalid("the rule for %s restricts nothing: set no_force, no_delete or pushers", p.Pattern)
 	case len(s.Protections) >= types.MaxPage:
 		return invalid("a repository has at most %d protection rules", types.MaxPage)
 	}
-	removeProtection(s, p.Pattern)
-	s.Protections = append(s.Protections, &pb.Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
+	removeProtection(s, pattern)
+	s.Protections = append(s.Protections, &pb.Protection{Pattern: pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
 	return nil
 }
 

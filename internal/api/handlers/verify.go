@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
@@ -64,29 +66,33 @@ type audit struct {
 // audit verifies repositories with one request to each of their nodes.
 func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	audits := make([]*audit, len(names))
-	var work sync.WaitGroup
+	var reads errgroup.Group
+	reads.SetLimit(listReads)
 	for i, name := range names {
 		audits[i] = &audit{Verification: types.Verification{Name: name, Replicas: []types.Finding{}}}
-		work.Go(func() { audits[i].err = s.begin(ctx, audits[i]) })
+		reads.Go(func() error {
+			audits[i].err = s.begin(ctx, audits[i])
+			return nil
+		})
 	}
-	work.Wait()
+	_ = reads.Wait() // Each audit has its own error.
 
 	type share struct {
-		names    []string
+		asked    []bulk.Source
 		audits   []*audit
 		findings []*types.Finding
 	}
 	shares := map[string]share{}
 	for _, a := range audits {
 		for i, f := range a.Replicas {
-			if old := shares[f.Node]; f.State != types.Down {
-				shares[f.Node] = share{append(old.names, a.Name), append(old.audits, a), append(old.findings, &a.Replicas[i])}
-			}
+			old := shares[f.Node]
+			shares[f.Node] = share{append(old.asked, bulk.Source{Repo: a.Name, Min: a.committed.Position}), append(old.audits, a), append(old.findings, &a.Replicas[i])}
 		}
 	}
+	var work sync.WaitGroup
 	for node, share := range shares {
 		work.Go(func() {
-			found, err := s.Bulk.Verify(ctx, node, share.names)
+			found, err := s.Bulk.Verify(ctx, node, share.asked)
 			for i, a := range share.audits {
 				if err != nil {
 					*share.findings[i] = types.Finding{Replica: types.Replica{Node: node, State: types.Down}, Fault: err.Error()}
@@ -105,7 +111,8 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	return audits
 }
 
-// begin finds what is committed, and lists the replicas. Those that answer have no state yet.
+// begin finds what is committed, and lists the replicas. They have no state yet: a node that is busy
+// is slow to answer a message, so only its own stream, which has keep-alives, can show that it is down.
 func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 	if a.committed, a.place, err = s.state(ctx, a.Name); err != nil {
 		return err
@@ -113,17 +120,8 @@ func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 	if a.committed.GetPosition() == 0 {
 		return errNoRepo
 	}
-	// This gives the last replica time to publish, and spares a wait for one that is silent.
-	inspection, err := s.inspect(ctx, a.Name, a.committed.Position)
-	if err != nil {
-		return err
-	}
-	for _, r := range inspection.Replicas {
-		f := types.Finding{Replica: types.Replica{Node: r.Node}}
-		if r.Down {
-			f.State, f.Fault = types.Down, "it does not answer"
-		}
-		a.Replicas = append(a.Replicas, f)
+	for _, node := range protocol.NodesOf(s.Map.Config(s.Map.Group(a.Name))) {
+		a.Replicas = append(a.Replicas, types.Finding{Replica: types.Replica{Node: node}})
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (s *Server) write(c *call, push *pb.Push) (types.Written, error) {
 func rejection(push *pb.Push, o *pb.Outcome) error {
 	reason := func(usual string) string {
 		if o.Ref != "" {
-			return o.Ref + ": " + cmp.Or(o.Reason, usual)
+			return types.EscapeRef(o.Ref + ": " + cmp.Or(o.Reason, usual))
 		}
 		return cmp.Or(o.Reason, usual)
 	}
@@ -59,7 +59,7 @@ func rejection(push *pb.Push, o *pb.Outcome) error {
 	case pb.Verdict_STALE:
 		e := problem(http.StatusConflict, "stale info: a reference did not hold the expected value")
 		for _, ref := range o.Seen {
-			e.Refs = append(e.Refs, types.Ref{Ref: ref.Name, ID: types.HexID(ref.Id, idBytes(push.Updates))})
+			e.Refs = append(e.Refs, types.Ref{Ref: types.EscapeRef(ref.Name), ID: types.HexID(ref.Id, idBytes(push.Updates))})
 		}
 		return e
 	case pb.Verdict_EXISTS:

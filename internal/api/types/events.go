@@ -37,7 +37,7 @@ func EventsOf(entry *pb.Entry, lineage uint64, format pb.ObjectFormat, all bool)
 			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
 		}
 		for _, u := range protocol.Changes(v) {
-			event.Updates = append(event.Updates, Update{u.Ref, HexID(u.Old, size), new(HexID(u.New, size))})
+			event.Updates = append(event.Updates, Update{EscapeRef(u.Ref), HexID(u.Old, size), new(HexID(u.New, size))})
 		}
 		audited := all && v.Outcome.Verdict == pb.Verdict_ACCEPTED && v.Push.Op != pb.Op_OP_DELIVERED
 		if len(event.Updates) > 0 || audited {

@@ -5,7 +5,8 @@ info:
   description: >
     Every request needs a token, as a bearer token or as the basic-auth password.
     x-scope is the scope that it needs: over the repository in the path or, if
-    there is none, over all repositories.
+    there is none, over all repositories. In a reference's name, in requests and
+    answers alike, a byte that is not part of valid UTF-8 is written as \xNN.
 servers:
   - url: /api/v1
 security:
@@ -103,6 +104,12 @@ paths:
     put:
       operationId: protect
       summary: Add a protection rule, in place of any with its pattern.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Protection"}}}}
+      responses: *settings
+    patch:
+      operationId: tighten
+      summary: Add to the rule with a pattern, or make one. What the body leaves out, or gives as false, stays as it is.
       x-scope: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Protection"}}}}
       responses: *settings

@@ -610,7 +610,7 @@ func (x *Milestones) GetPack() []byte {
 
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repos         []string               `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	Repos         []*ReadRequest         `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,7 +645,7 @@ func (*VerifyRequest) Descriptor() ([]byte, []int) {
 	return file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *VerifyRequest) GetRepos() []string {
+func (x *VerifyRequest) GetRepos() []*ReadRequest {
 	if x != nil {
 		return x.Repos
 	}
@@ -721,10 +721,12 @@ func (x *ListRequest) GetDeleted() bool {
 }
 
 type Repo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	State         *pb.State              `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Fault         string                 `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State *pb.State              `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Fault string                 `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	// An entry that is recorded but not published may create or delete it.
+	Changing      bool `protobuf:"varint,4,opt,name=changing,proto3" json:"changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,9 +782,19 @@ func (x *Repo) GetFault() string {
 	return ""
 }
 
+func (x *Repo) GetChanging() bool {
+	if x != nil {
+		return x.Changing
+	}
+	return false
+}
+
 type Repos struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*Repo                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*Repo                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// In a listing, the node's disk and the groups that the node's own map gives to that disk.
+	Disk          uint64   `protobuf:"varint,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +832,20 @@ func (*Repos) Descriptor() ([]byte, []int) {
 func (x *Repos) GetItems() []*Repo {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *Repos) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Repos) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -869,20 +895,23 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\n" +
 	"Milestones\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.quorate.bulk.MilestoneR\x05items\x12\x12\n" +
-	"\x04pack\x18\x02 \x01(\fR\x04pack\"%\n" +
-	"\rVerifyRequest\x12\x14\n" +
-	"\x05repos\x18\x01 \x03(\tR\x05repos\"k\n" +
+	"\x04pack\x18\x02 \x01(\fR\x04pack\"@\n" +
+	"\rVerifyRequest\x12/\n" +
+	"\x05repos\x18\x01 \x03(\v2\x19.quorate.bulk.ReadRequestR\x05repos\"k\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"_\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"{\n" +
 	"\x04Repo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\tR\x05fault\"1\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05fault\x12\x1a\n" +
+	"\bchanging\x18\x04 \x01(\bR\bchanging\"]\n" +
 	"\x05Repos\x12(\n" +
-	"\x05items\x18\x01 \x03(\v2\x12.quorate.bulk.RepoR\x05items2\xa7\x05\n" +
+	"\x05items\x18\x01 \x03(\v2\x12.quorate.bulk.RepoR\x05items\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups2\xa7\x05\n" +
 	"\x04Bulk\x120\n" +
 	"\x04Ping\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x124\n" +
 	"\bPingDisk\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x12;\n" +
@@ -938,35 +967,36 @@ var file_internal_bulk_bulkpb_bulk_proto_depIdxs = []int32{
 	4,  // 3: quorate.bulk.UploadRequest.at:type_name -> quorate.bulk.ReadRequest
 	16, // 4: quorate.bulk.CopyRequest.pack:type_name -> quorate.protocol.Pack
 	8,  // 5: quorate.bulk.Milestones.items:type_name -> quorate.bulk.Milestone
-	17, // 6: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
-	12, // 7: quorate.bulk.Repos.items:type_name -> quorate.bulk.Repo
-	0,  // 8: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
-	0,  // 9: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
-	2,  // 10: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
-	5,  // 11: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
-	4,  // 12: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
-	6,  // 13: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
-	4,  // 14: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
-	7,  // 15: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
-	7,  // 16: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
-	10, // 17: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
-	11, // 18: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
-	0,  // 19: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
-	0,  // 20: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
-	3,  // 21: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
-	1,  // 22: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
-	18, // 23: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
-	1,  // 24: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
-	18, // 25: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
-	9,  // 26: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
-	1,  // 27: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
-	13, // 28: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
-	13, // 29: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
-	19, // [19:30] is the sub-list for method output_type
-	8,  // [8:19] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 6: quorate.bulk.VerifyRequest.repos:type_name -> quorate.bulk.ReadRequest
+	17, // 7: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
+	12, // 8: quorate.bulk.Repos.items:type_name -> quorate.bulk.Repo
+	0,  // 9: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
+	0,  // 10: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
+	2,  // 11: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
+	5,  // 12: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
+	4,  // 13: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
+	6,  // 14: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
+	4,  // 15: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
+	7,  // 16: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
+	7,  // 17: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
+	10, // 18: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
+	11, // 19: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
+	0,  // 20: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
+	0,  // 21: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
+	3,  // 22: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
+	1,  // 23: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
+	18, // 24: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
+	1,  // 25: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
+	18, // 26: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
+	9,  // 27: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
+	1,  // 28: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
+	13, // 29: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
+	13, // 30: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_bulk_bulkpb_bulk_proto_init() }

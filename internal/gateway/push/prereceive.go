@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
@@ -79,7 +80,7 @@ func (w *write) question(view *refs.View) question {
 		return hex.EncodeToString(id)
 	}
 	for _, u := range w.push.Updates {
-		q.Updates = append(q.Updates, proposal{u.Ref, text(u.Old), text(u.New)})
+		q.Updates = append(q.Updates, proposal{types.EscapeRef(u.Ref), text(u.Old), text(u.New)})
 	}
 	return q
 }
