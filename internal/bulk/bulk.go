@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 // Replica is what a Server needs of its node's replica.
@@ -76,7 +77,7 @@ var (
 	// ErrBusy says that the nodes have too much such work, and that a retry may succeed.
 	ErrBusy = fmt.Errorf("%w: too many transfers, try again shortly", admission.ErrBusy)
 	// ErrUnavailable says that too few replicas could do the work.
-	ErrUnavailable = errors.New("no quorum: too few of this repository's replicas are answering")
+	ErrUnavailable = fmt.Errorf("%w: too few of this repository's replicas are answering", router.ErrNoQuorum)
 	// ErrGeneration says that the repository was deleted or made anew.
 	ErrGeneration = errors.New("repository was deleted or made anew")
 )

@@ -15,7 +15,7 @@ var (
 	ErrBlocked      = errors.New("this repository is blocked")
 	ErrOverLimit    = errors.New("over the limit")
 	ErrStopping     = fmt.Errorf("%w: this gateway is stopping, try again shortly", admission.ErrBusy)
-	ErrUnknown      = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all; fetch and look")
+	ErrUnknown      = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all, perhaps later; push again to settle it, as a fetch alone does not")
 )
 
 // OverLimit is the refusal that names a limit.

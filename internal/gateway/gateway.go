@@ -85,6 +85,8 @@ type Session struct {
 type Conn interface {
 	// A write is sent at once.
 	io.ReadWriter
+	// Begin promises the client an answer, unless one has begun. After it, an error can only cut the answer off.
+	Begin()
 	// Answer sends all, or the last part, of an answer.
 	Answer(data []byte) error
 	// List sends a listing as all of an answer.

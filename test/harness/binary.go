@@ -64,7 +64,9 @@ func awaitTurn() error {
 }
 
 func build() error {
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", Binary, "quorate/cmd/quorate").CombinedOutput(); err != nil {
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", Binary, "quorate/cmd/quorate")
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // As a release is built.
+	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, out)
 	}
 	return nil

@@ -27,7 +27,7 @@ func (b *Blocking) Push(repo string, push *pb.Push, pack []byte) Answer {
 		b.client.Push(repo, push, pack, func(a Answer) { done(a, nil) })
 	})
 	if err != nil {
-		return Answer{Status: Unknown, Reason: "no quorum: " + err.Error()}
+		return Answer{Status: Unknown, Err: err}
 	}
 	return answer
 }

@@ -228,7 +228,7 @@ func (p *probe) late() {
 	hopeless := (g.lost || p.stranded > maxStranded) && !reachable && !p.quorate && p.env.Now().Sub(p.began) >= probeGap
 	for ; len(p.waiting) > 0 && (hopeless || p.env.Now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
 		g.lost = !reachable
-		p.waiting[0].done(Place{}, ErrNoQuorum)
+		p.waiting[0].done(Place{}, errNoMajority)
 	}
 	switch {
 	case len(p.waiting) == 0:

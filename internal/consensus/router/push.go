@@ -3,8 +3,10 @@ package router
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/call"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -17,8 +19,6 @@ const (
 	resolveTimeout = 5 * time.Second
 	retryGap       = 2 * time.Millisecond
 	maxRetryGap    = 100 * time.Millisecond
-
-	noQuorum = "no quorum: a majority of the repository's replicas is not answering; try again later"
 )
 
 // pushing is one push from its first submission to its answer. At most one
@@ -62,7 +62,7 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 	}
 	c.Locate(repo, nil, func(place Place, err error) {
 		if err != nil {
-			p.refuse(noQuorum)
+			p.refuse(errNoMajority)
 			return
 		}
 		p.since, p.lineage = place.Position, place.Lineage
@@ -70,8 +70,8 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 	})
 }
 
-func (p *pushing) refuse(reason string) {
-	answer := Answer{Status: Refused, Reason: reason}
+func (p *pushing) refuse(reason error) {
+	answer := Answer{Status: Refused, Err: reason}
 	if p.last != nil {
 		answer.ID = p.last.id
 	}
@@ -92,7 +92,7 @@ func (p *pushing) attempt() {
 	p.lead(func(r *route) {
 		switch left := p.deadline.Sub(p.env.Now()); {
 		case left <= 0:
-			p.refuse(noQuorum)
+			p.refuse(errNoMajority)
 		case r == nil:
 			p.later(p.attempt)
 		default:
@@ -126,10 +126,10 @@ func (s *submission) heard(m *pb.Message) {
 		s.suspect()
 	case pb.Why_BUSY:
 		s.close()
-		s.refuse("busy: " + refusal.Detail + "; try again shortly")
+		s.refuse(fmt.Errorf("%w: %s; try again shortly", admission.ErrBusy, refusal.Detail))
 	case pb.Why_EXPIRED:
 		s.close()
-		s.refuse("no quorum: no majority of the repository's replicas agreed in time; try again later")
+		s.refuse(noQuorum("no majority of the repository's replicas agreed in time; try again later"))
 	default:
 		s.void()
 	}
@@ -155,9 +155,9 @@ func (s *submission) decided(r *pb.Result) {
 	s.done(answer)
 }
 
-func (s *submission) unknown(reason string) {
+func (s *submission) unknown(reason error) {
 	s.close()
-	s.done(Answer{Status: Unknown, ID: s.id, Reason: reason})
+	s.done(Answer{Status: Unknown, ID: s.id, Err: reason})
 }
 
 // suspect starts to ask what became of the submission. Its own answer may still come first.
@@ -174,7 +174,7 @@ func (s *submission) resolve() {
 		return
 	}
 	if s.env.Now().After(s.giveUpAt) {
-		s.unknown("no quorum: the replicas stopped answering while the push was in flight")
+		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
 		return
 	}
 	s.lead(func(r *route) {
@@ -202,7 +202,7 @@ func (s *submission) resolve() {
 func (s *submission) find(position uint64) {
 	config := s.cluster.Config(s.group.id)
 	if config.Lineage != s.lineage {
-		s.unknown("no quorum: the repository was reopened from a survivor while the push was in flight")
+		s.unknown(noQuorum("the repository was reopened from a survivor while the push was in flight"))
 		return
 	}
 	if position <= s.since {
@@ -214,7 +214,7 @@ func (s *submission) find(position uint64) {
 		switch {
 		case s.closed:
 		case errors.Is(err, ErrTrimmed):
-			s.unknown("no quorum: the replicas' history does not show whether the push applied")
+			s.unknown(noQuorum("the replicas' history does not show whether the push applied"))
 		case err != nil:
 			s.later(s.resolve)
 		case reading.Found != nil:

@@ -52,7 +52,7 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 
 func (r *reading) next() {
 	if r.env.Now().After(r.deadline) {
-		r.end(nil, ErrNoQuorum)
+		r.end(nil, errNoMajority)
 		return
 	}
 	if len(r.left) == 0 {
@@ -97,7 +97,7 @@ func (c *Client) Inspect(repo string, done func(Inspection, error)) {
 	config := c.cluster.Config(g.id)
 	nodes := protocol.NodesOf(config)
 	if len(nodes) == 0 {
-		done(Inspection{}, ErrNoQuorum)
+		done(Inspection{}, errNoMajority)
 		return
 	}
 	replicas, left := make([]Replica, len(nodes)), len(nodes)

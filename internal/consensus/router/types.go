@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -48,8 +49,8 @@ type Answer struct {
 	// key they are the first push's.
 	Outcome  *pb.Outcome
 	Position uint64
-	// Reason is set otherwise, and starts with "no quorum: " or "busy: ".
-	Reason string
+	// Err says why it was not. The cluster's reasons are ErrNoQuorum and admission.ErrBusy.
+	Err error
 }
 
 // Place says where a read may be served. Any state of the same lineage at
@@ -111,10 +112,13 @@ type Survey struct {
 var (
 	// ErrNoAnswer says that a node is down or silent.
 	ErrNoAnswer = errors.New("the node is not answering")
-	// ErrNoQuorum says that no replica could be proven current in time.
-	ErrNoQuorum = errors.New("no quorum: a majority of this repository's replicas is not answering")
+	// ErrNoQuorum is in every failure for want of a majority of a repository's replicas.
+	ErrNoQuorum   = errors.New("no quorum")
+	errNoMajority = noQuorum("a majority of this repository's replicas is not answering; try again later")
 	// ErrUnsupported says that every replica that is up runs a version that is too old for the read.
 	ErrUnsupported = errors.New("unsupported: the repository's nodes must be upgraded first")
 	// ErrTrimmed says that no replica has the entries asked for any more.
 	ErrTrimmed = errors.New("history does not reach that position")
 )
+
+func noQuorum(detail string) error { return fmt.Errorf("%w: %s", ErrNoQuorum, detail) }

@@ -19,12 +19,12 @@ func (o *op) checkAnswer(a router.Answer) {
 	o.w.tracef(o.gateway.name, "END %s %s %s", o.repo.name, o.name, answerText{&a})
 	switch {
 	case a.Status == router.Unknown:
-		o.failed("pushes unknown", a.Reason)
+		o.failed("pushes unknown", a.Err.Error())
 	case a.Status == router.Refused && o.entered != 0:
 		o.w.failf("promise 5: %s was refused, but is in entry %d", o.name, o.entered)
 	case a.Status == router.Refused:
 		o.excused = o.excused || o.stranded
-		o.failed("pushes refused", a.Reason)
+		o.failed("pushes refused", a.Err.Error())
 	case !o.truthful(a):
 		o.w.failf("promise 2: %s was told %s, which was true at no moment from position %d to %d", o.name, answerText{&a}, o.floor, o.head().Position)
 	case a.Outcome.Verdict == pb.Verdict_ACCEPTED:

@@ -336,7 +336,7 @@ func (s *scene) latecomer() {
 	s.wait(300 * time.Millisecond)
 	probes()
 	s.wait(time.Second)
-	require.NotEmpty(s.t, early.Reason)
+	require.NotEmpty(s.t, early.Err)
 	s.accepted(late)
 }
 
@@ -425,7 +425,7 @@ func (s *scene) pushX(gateway *machine, old *commit) *router.Answer {
 }
 
 func (s *scene) accepted(answer *router.Answer) {
-	require.Equal(s.t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict(), answer.Reason)
+	require.Equal(s.t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict(), answer.Err)
 }
 
 // takesPush demands that a push succeeds, once failure detectors have caught up.

@@ -184,7 +184,7 @@ func (a answerText) String() string {
 	case router.Decided:
 		return fmt.Sprintf("%s at %d", outcomeText{a.Outcome}, a.Position)
 	case router.Refused:
-		return "refused: " + a.Reason
+		return "refused: " + a.Err.Error()
 	}
-	return "unknown: " + a.Reason
+	return "unknown: " + a.Err.Error()
 }

@@ -32,7 +32,8 @@ type httpConn struct {
 	extended time.Time
 	// ended is set at the end of the body. A deadline after that would cancel the request.
 	ended bool
-	begun bool
+	// promised says that the status has been sent, and begun that the headers are set.
+	promised, begun bool
 }
 
 func (c *httpConn) controller() *http.ResponseController { return http.NewResponseController(c.w) }
@@ -56,8 +57,8 @@ func idleError(idle time.Duration) error {
 	return gateway.OverLimit("the client's silence, in seconds, is", "idle_time", int64(idle.Seconds()))
 }
 
-// begin sets the headers. A size below zero is not known.
-func (c *httpConn) begin(size int) {
+// setHeaders takes a size below zero for one that is not known.
+func (c *httpConn) setHeaders(size int) {
 	if c.begun {
 		return
 	}
@@ -66,6 +67,29 @@ func (c *httpConn) begin(size int) {
 	header["Content-Type"], header["Cache-Control"] = c.route.answerType, noCache
 	if size >= 0 {
 		header["Content-Length"] = []string{strconv.Itoa(size)}
+	}
+}
+
+// earlyStatus ends in a header's name. The status line that net/http sends later becomes that header's value.
+const earlyStatus = "HTTP/1.1 200 OK\r\nQuorate-Status: "
+
+// Begin is for Git's curl, which sends a request again if its connection breaks before a line of the answer.
+//
+// In HTTP/1.1 it sends the status alone. Whole headers would be passed on by a proxy
+// built on Go's httputil, which then closes the request's body, takes its own last
+// read of it for a failure, and drops the rest of the answer. Nor will a 1xx status do: nginx takes it for the answer.
+// In HTTP/2 the end of the body is sent, so the proxy has already made that read.
+func (c *httpConn) Begin() {
+	if c.begun || c.promised {
+		return
+	}
+	// A client that has gone is told nothing, so errors do not matter. Only proxies speak HTTP/1.0.
+	if c.r.ProtoMajor > 1 {
+		_, _ = c.Write(nil)
+	} else if peer := connectionOf(c.r); peer != nil && c.r.ProtoMinor > 0 {
+		c.promised = true
+		_ = peer.socket.SetWriteDeadline(time.Now().Add(c.idle))
+		_, _ = io.WriteString(peer.socket, earlyStatus)
 	}
 }
 
@@ -81,7 +105,7 @@ func (c *httpConn) send(data []byte) error {
 }
 
 func (c *httpConn) Write(p []byte) (int, error) {
-	c.begin(-1)
+	c.setHeaders(-1)
 	if err := c.send(p); err != nil {
 		return 0, err
 	}
@@ -91,7 +115,7 @@ func (c *httpConn) Write(p []byte) (int, error) {
 }
 
 func (c *httpConn) Answer(data []byte) error {
-	c.begin(len(data))
+	c.setHeaders(len(data))
 	return c.send(data)
 }
 
@@ -100,7 +124,7 @@ func (c *httpConn) List(listing *refs.Listing) error {
 		listing = listing.Gzip()
 		c.w.Header().Set("Content-Encoding", "gzip")
 	}
-	c.begin(listing.Size())
+	c.setHeaders(listing.Size())
 	return gateway.SendListing(listing, c.send)
 }
 
@@ -130,8 +154,8 @@ func (c *httpConn) Interrupt(message []byte) {
 func (c *httpConn) finish(err error) {
 	switch {
 	case err == nil:
-		c.begin(0)
-	case c.begun:
+		c.setHeaders(0)
+	case c.begun || c.promised:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
 	case c.route == &postFetch && (errors.Is(err, admission.ErrBusy) || errors.Is(err, gateway.ErrOverLimit)):
 		// Git does not print the body of an error to a POST, and these say what to do.

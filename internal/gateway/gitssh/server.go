@@ -253,6 +253,9 @@ func (c *sshConn) Read(p []byte) (int, error) {
 
 func (c *sshConn) Write(p []byte) (int, error) { return len(p), c.Answer(p) }
 
+// Begin has nothing to do, as no SSH client sends a request again.
+func (*sshConn) Begin() {}
+
 func (c *sshConn) Answer(data []byte) error {
 	for part := range slices.Chunk(data, gateway.WriteBytes) {
 		timer := c.watch()

@@ -19,8 +19,8 @@ type keepAlive struct {
 	mu      sync.Mutex
 	timer   *time.Timer
 	stopped bool
-	// unbegun is the session, until begin has started its answer.
-	unbegun *gateway.Session
+	// session is nil if the pusher takes no side band.
+	session *gateway.Session
 }
 
 func startKeepAlive(s *gateway.Session, p *wire.Push) *keepAlive {
@@ -30,16 +30,15 @@ func startKeepAlive(s *gateway.Session, p *wire.Push) *keepAlive {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !s.Stateful {
-		k.unbegun = s
-	}
+	k.session = s
 	var waited time.Duration
 	k.timer = time.AfterFunc(keepAliveInterval, func() {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		if waited += keepAliveInterval; k.stopped {
+		if k.stopped {
 			return
 		}
+		waited += keepAliveInterval
 		packet := emptyPacket
 		if !p.Quiet {
 			packet = wire.AppendBand(nil, wire.BandProgress, fmt.Appendf(nil, "Checking and replicating: %v\r", waited))
@@ -51,15 +50,13 @@ func startKeepAlive(s *gateway.Session, p *wire.Push) *keepAlive {
 	return k
 }
 
-// begin starts the answer before the push can apply. If a connection breaks
-// before the first byte, Git's curl sends the request again, and the pusher
-// would be told of the copy: that a push which applied was rejected.
+// begin starts the answer before the push can apply. Otherwise Git may send
+// the push again, and the pusher would be told only what became of the copy.
 func (k *keepAlive) begin() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.unbegun != nil {
-		_, _ = k.unbegun.Write(emptyPacket) // A pusher who has gone is told nothing.
-		k.unbegun = nil
+	if k.session != nil {
+		k.session.Begin()
 	}
 }
 
@@ -67,7 +64,8 @@ func (k *keepAlive) begin() {
 func (k *keepAlive) stop() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.stopped = true; k.timer != nil {
+	k.stopped = true
+	if k.timer != nil {
 		k.timer.Stop()
 	}
 }

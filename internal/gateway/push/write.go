@@ -130,6 +130,9 @@ func (svc *Service) submit(w *write, meta *pb.Meta) (answer router.Answer, final
 	case pb.Verdict_WRONG_GENERATION:
 		return answer, false
 	case pb.Verdict_STALE:
+		if push.Key == "" && len(atOwnValue(push.Updates, o)) > 0 && !mayBeResent(push.Updates, o) {
+			return answer, false // A coordinator may name only one stale reference. A current view shows them all.
+		}
 		return answer, o.Ref != "" || len(o.Seen) > 0
 	case pb.Verdict_INVALID:
 		if o.Ref == "" && protocol.IsInline(push.Pack) {
@@ -190,5 +193,5 @@ func failed(err error) router.Answer {
 	if gateway.ClientsFault(err) {
 		return decided(&pb.Outcome{Verdict: pb.Verdict_INVALID, Reason: err.Error()}, 0)
 	}
-	return router.Answer{Status: router.Refused, Reason: err.Error()}
+	return router.Answer{Status: router.Refused, Err: err}
 }

@@ -25,7 +25,6 @@ import (
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/git/wire"
 )
 
 const trunk = "refs/heads/main"
@@ -190,14 +189,14 @@ func TestAProbeAndAGzipBodyAreUnderstood(t *testing.T) {
 
 func TestRefusedAndUnknownAreToldApart(t *testing.T) {
 	r := newRig(t)
-	r.answer = &router.Answer{Status: router.Refused, Reason: "no quorum: sorry"}
+	r.answer = &router.Answer{Status: router.Refused, Err: fmt.Errorf("%w: sorry", router.ErrNoQuorum)}
 	require.Contains(t, r.push(smallPack, create(trunk)), "ng refs/heads/main no quorum: sorry\n")
-	r.answer = &router.Answer{Status: router.Unknown}
-	require.Regexp(t, "^"+wire.KeepAlive+"....\x03outcome unknown.*fetch and look\n$", r.push(smallPack, create(trunk)))
+	r.answer = &router.Answer{Status: router.Unknown, Err: router.ErrNoQuorum}
+	require.Regexp(t, "^....\x03outcome unknown.*push again.*\n$", r.push(smallPack, create(trunk)))
 
 	work := gittest.New(t, git.SHA1)
 	work.Commit("one")
-	_, err := work.Try(nil, "push", strings.Replace(r.server.URL, "://", "://git:"+r.token+"@", 1)+"/r.git", "main")
+	_, err := work.Try(nil, "push", r.gitURL(), "main")
 	require.ErrorContains(t, err, "remote: outcome unknown")
 	require.NotContains(t, err.Error(), "rejected")
 }
@@ -292,7 +291,7 @@ func (nowhere) WriteHeader(status int)           { panic(status) }
 func (nowhere) SetWriteDeadline(time.Time) error { return nil }
 
 func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
-	refused, unknown := &router.Answer{Status: router.Refused, Reason: "no quorum"}, &router.Answer{Status: router.Unknown}
+	refused, unknown := &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}, &router.Answer{Status: router.Unknown, Err: router.ErrNoQuorum}
 	for name, scenario := range map[string]struct {
 		moves   bool
 		staging error
@@ -321,19 +320,4 @@ func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
 			r.requireNothingHeld()
 		})
 	}
-}
-
-func TestTheAnswerBeginsBeforeThePushCanApply(t *testing.T) {
-	eachHTTP(t, func(*config.Gateway) {}, func(t *testing.T, r *rig) {
-		r.advertisement()
-		r.mu.Lock() // So the cluster takes no push.
-		defer r.mu.Unlock()
-		response, err := r.server.Client().Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
-		require.NoError(t, err)
-		defer response.Body.Close()
-		kind, first, err := wire.NewReader(response.Body).Next()
-		require.NoError(t, err)
-		require.Equal(t, wire.Data, kind)
-		require.Equal(t, []byte{byte(wire.BandData)}, first, "and not the progress of a push that has waited")
-	})
 }

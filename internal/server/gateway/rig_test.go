@@ -25,6 +25,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/githttp"
 	"quorate/internal/git/wire"
 )
 
@@ -41,6 +42,8 @@ type cluster struct {
 	answer *router.Answer
 	// onStage, if set, is called as a pack is staged, and says how that ends.
 	onStage func(*pb.Config) error
+	// onPush, if set, is called as a push arrives.
+	onPush func()
 	// large makes every fetch too large for a message.
 	large bool
 	reads int
@@ -94,6 +97,9 @@ func (*cluster) UploadPack(_ context.Context, _ bulk.Source, _ bulk.Upload, w io
 }
 
 func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
+	if c.onPush != nil {
+		c.onPush()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pushes = append(c.pushes, push)
@@ -104,6 +110,11 @@ func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
 		return decided(&pb.Outcome{Verdict: pb.Verdict_WRONG_GENERATION}, c.position)
 	case !push.OldSettings.EqualVT(c.meta.Settings):
 		return decided(&pb.Outcome{Verdict: pb.Verdict_STALE}, c.position)
+	}
+	for _, u := range push.Updates {
+		if now := c.refs[u.Ref]; !bytes.Equal(now, u.Old) {
+			return decided(&pb.Outcome{Verdict: pb.Verdict_STALE, Ref: u.Ref, Seen: []*pb.Ref{{Name: u.Ref, Id: now}}}, c.position)
+		}
 	}
 	for _, u := range push.Updates {
 		c.refs[u.Ref] = u.New
@@ -149,7 +160,9 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
 	})
 	g.Map.Learn(&pb.Config{Version: 1})
-	server := httptest.NewServer(g.http)
+	server := httptest.NewUnstartedServer(g.http)
+	server.Config.ConnContext = githttp.ConnContext
+	server.Start()
 	t.Cleanup(server.Close)
 	return &rig{c, t, g, server, admin.Secret, http.Header{}}
 }
@@ -239,4 +252,8 @@ func (r *rig) requireNothingHeld() {
 
 func decided(outcome *pb.Outcome, position uint64) router.Answer {
 	return router.Answer{Status: router.Decided, Outcome: outcome, Position: position}
+}
+
+func (r *rig) gitURL() string {
+	return strings.Replace(r.server.URL, "://", "://git:"+r.token+"@", 1) + "/r.git"
 }

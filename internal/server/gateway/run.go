@@ -22,6 +22,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/telemetry"
@@ -133,7 +134,7 @@ func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*ht
 		return nil, err
 	}
 	server := &http.Server{
-		Handler: handler, TLSConfig: https, MaxHeaderBytes: 64 << 10,
+		Handler: handler, ConnContext: githttp.ConnContext, TLSConfig: https, MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: gateway.GreetingTime, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"io"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"quorate/internal/config"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+
+	"github.com/stretchr/testify/require"
+)
+
+// lateBody is a request's body in a proxy that is short of processor time, and slow to look for the body's end.
+type lateBody struct {
+	io.ReadCloser
+	left int64
+	done chan struct{}
+}
+
+func (b *lateBody) Read(p []byte) (int, error) {
+	if b.left == 0 {
+		time.Sleep(100 * time.Millisecond)
+		defer close(b.done)
+		return b.ReadCloser.Read(p)
+	}
+	n, _ := b.ReadCloser.Read(p)
+	b.left -= int64(n)
+	return n, nil
+}
+
+// Such a proxy closes the body once it has passed on the answer's headers, and then takes its own last read for a failure.
+func TestAPushBehindASlowGoProxyIsReported(t *testing.T) {
+	r := newRig(t)
+	r.advertisement()
+	backend, err := url.Parse(r.server.URL)
+	require.NoError(t, err)
+	bodyRead := make(chan struct{})
+	r.server = httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(p *httputil.ProxyRequest) {
+		p.SetURL(backend)
+		p.Out.Body = &lateBody{p.Out.Body, p.Out.ContentLength, bodyRead}
+	}})
+	defer r.server.Close()
+	r.onPush = func() {
+		<-bodyRead
+		time.Sleep(50 * time.Millisecond)
+	}
+	require.Contains(t, r.push(packOf(1, 20<<10), create(trunk)), "ok refs/heads/main")
+}
+
+// Git's curl sends a request again if a connection that it has used before breaks with nothing answered.
+func TestGitDoesNotResendAPushThatMayHaveApplied(t *testing.T) {
+	eachHTTP(t, func(*config.Gateway) {}, func(t *testing.T, r *rig) {
+		var submitted atomic.Int32
+		r.onPush = func() {
+			if submitted.Add(1) == 1 {
+				time.Sleep(100 * time.Millisecond)
+				go r.server.CloseClientConnections()
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		work := gittest.New(t, git.SHA1)
+		work.Commit("one")
+		_, err := work.Try(nil, "-c", "http.sslVerify=false", "push", r.gitURL(), "main")
+		require.ErrorContains(t, err, "hung up unexpectedly")
+		require.NotContains(t, err.Error(), "rejected")
+		require.EqualValues(t, 1, submitted.Load())
+	})
+}
+
+func TestAPushThatIsSentTwiceIsToldNeitherOkNorStale(t *testing.T) {
+	const gone, tag = "refs/heads/gone", "refs/tags/v1"
+	for _, cached := range []bool{false, true} {
+		r := newRig(t)
+		r.set(trunk, id(2))
+		r.set(gone, id(2))
+		if cached { // The coordinator answers, and names only one reference.
+			r.advertisement()
+		}
+		updates := []*pb.Update{{Ref: trunk, Old: id(2), New: id(3)}, {Ref: gone, Old: id(2)}, create(tag)}
+		r.change(func(_ *pb.Meta, refs map[string][]byte) {
+			refs[trunk], refs[tag] = id(3), id(1)
+			delete(refs, gone)
+		})
+		report := r.push(smallPack, updates...)
+		for _, u := range updates {
+			require.Contains(t, report, "ng "+u.Ref+" already at your value: ")
+		}
+
+		r.set(tag, id(9))
+		report = r.push(smallPack, updates...)
+		require.Contains(t, report, "ng refs/heads/main already at your value: ", "the first send may have applied before the tag moved")
+		require.Contains(t, report, "ng refs/tags/v1 stale info: ")
+
+		report = r.push(smallPack, updates[0], create("refs/heads/new"))
+		require.Contains(t, report, "ng refs/heads/main stale info: ", "no earlier send has applied")
+		require.Contains(t, report, "ng refs/heads/new atomic push failed")
+	}
+}
