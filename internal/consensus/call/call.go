@@ -65,11 +65,12 @@ func (t *Table) Open(c *Call, wait time.Duration) uint64 {
 
 // Wait makes an open call fall due after wait, instead of whenever it would have.
 func (t *Table) Wait(c *Call, wait time.Duration) {
-	if t.open[c.id] != c {
+	if !t.IsOpen(c) {
 		return
 	}
 	now := t.env.Now()
-	if c.due = now.Add(wait); c.place == 0 {
+	c.due = now.Add(wait)
+	if c.place == 0 {
 		heap.Push(&t.byDue, c)
 	} else {
 		heap.Fix(&t.byDue, c.place-1)
@@ -84,6 +85,9 @@ func (t *Table) Hurry(c *Call, wait time.Duration) {
 		t.Wait(c, wait)
 	}
 }
+
+// IsOpen reports whether c has been opened and not closed.
+func (t *Table) IsOpen(c *Call) bool { return t.open[c.id] == c }
 
 // Close ends c. It may be closed already.
 func (t *Table) Close(c *Call) {

@@ -20,6 +20,8 @@ const (
 )
 
 // ballot is one vote of the replicas: on a push, or on a chain of landings.
+// Its pushes hold their turns throughout, so no entry that conflicts with them
+// is proposed meanwhile, and votes cast at different positions are comparable.
 type ballot struct {
 	repo   *repo
 	poll   poll
@@ -31,7 +33,7 @@ type ballot struct {
 	objectSource string
 	// packless lists the replicas that could not get a staged pack.
 	packless []protocol.Peer
-	// winner is set once a majority agrees.
+	// winner is set once a majority agrees, or the own replica's vote is proposed for another to confirm.
 	winner *pb.Vote
 }
 
@@ -49,7 +51,7 @@ func (r *repo) hold(first *push) {
 	b := &ballot{repo: r, pushes: r.chain(first), before: r.coordinator.arrivals}
 	pushes, packs := make([]*pb.Push, len(b.pushes)), make([][]byte, len(b.pushes))
 	for i, p := range b.pushes {
-		p.voting, pushes[i], packs[i] = true, p.Push, p.pack
+		p.stage, pushes[i], packs[i] = voting, p.Push, p.pack
 	}
 	b.poll = poll{repo: r.name, heard: b.heard, expired: b.expired, deadline: first.deadline}
 	b.poll.question = func(string) protocol.Body {
@@ -57,7 +59,11 @@ func (r *repo) hold(first *push) {
 			Position: r.state.Position, Id: r.state.Id, Pushes: pushes, Packs: packs, ObjectSource: b.objectSource,
 		}}
 	}
-	r.term.open(&b.poll)
+	if r.phase == presumed || r.isQuiet(first) {
+		b.askOwnFirst()
+	} else {
+		r.term.open(&b.poll)
+	}
 }
 
 // chain returns first and, if it is a landing, the landings that wait only for it.
@@ -95,6 +101,9 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
 		return false
 	}
+	if from.Node == b.repo.coordinator.Self && len(b.cast) == 0 && b.ownVoteCameFirst(vote.Vote) {
+		return true
+	}
 	b.cast = append(b.cast, vote)
 	if protocol.HasMajority(b.repo.term.config, func(member *pb.Member) bool {
 		return slices.ContainsFunc(b.cast, func(v castVote) bool { return v.by.Is(member) && bytes.Equal(v.Hash, vote.Hash) })
@@ -121,7 +130,7 @@ func (b *ballot) lacksPack(replica protocol.Peer) {
 	}
 }
 
-// split has replicas that disagree, with no majority yet, mend themselves and vote again.
+// split has replicas that disagree, with no majority yet, check themselves and vote again.
 func (b *ballot) split() {
 	objectsOnly := slices.ContainsFunc(b.cast, castVote.missesObjects)
 	for _, v := range b.cast {
@@ -154,7 +163,8 @@ func (b *ballot) decide(winner *pb.Vote) {
 	for _, v := range b.cast {
 		b.dissent(v)
 	}
-	if b.poll.awaited = nil; len(b.poll.inFlight) == 0 {
+	b.poll.awaited = nil
+	if len(b.poll.inFlight) == 0 {
 		b.poll.close()
 	}
 	b.poll.deadline = b.repo.env.Now().Add(lateVotesFor)
@@ -191,6 +201,9 @@ func (b *ballot) expired() {
 	}
 	for _, p := range b.pushes {
 		b.repo.finish(p, protocol.Refuse(pb.Why_EXPIRED, ""))
+	}
+	if b.repo.phase == presumed {
+		b.repo.settle()
 	}
 	b.repo.proceed()
 }

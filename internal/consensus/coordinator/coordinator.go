@@ -4,12 +4,13 @@
 //
 // A push walks through these files:
 //
-//	term.go   the node has claimed the group in an epoch   (rule 1)
-//	repo.go    and settled the repository                   (rule 2)
+//	term.go    the node has claimed the group in an epoch   (rule 1)
+//	settle.go  and settled the repository                   (rule 2)
 //	turns.go   the push waits for its references            (rule 5)
 //	ballot.go  the replicas run it and vote                 (rules 6, 7, 10)
 //	entry.go   a majority records it, and it is answered    (rules 8, 9)
 //
+// When nothing contends, oneround.go has the last three steps share one round trip (rule 18).
 // resolve.go tells what became of a push whose answer was lost (rule 11), and
 // move.go brings new members up to date (rule 15). The rules are those of
 // docs/protocol.md.
@@ -33,6 +34,8 @@ type Options struct {
 	// Moved reports, perhaps repeatedly, that the new members of a joint
 	// configuration hold everything durably. It must not block.
 	Moved func(*pb.Config)
+	// Holds reports whether the node's replica has any repository of a group. It must not block.
+	Holds func(group uint32) bool
 }
 
 // Coordinator coordinates some of a node's groups. Call it only from its Env's events.
@@ -50,13 +53,15 @@ type Coordinator struct {
 	// unadopted is the id of the last entry that too few replicas could record again, as when its only pack is damaged.
 	unadopted []byte
 	moves     moves
+	claims    claimQueue
+	pace      pace
 }
 
 // New returns a coordinator that leads nothing until it is asked to.
 func New(o Options) *Coordinator {
 	return &Coordinator{
 		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
-		moves: moves{joint: map[uint32]bool{}},
+		moves: moves{joint: map[uint32]bool{}}, pace: pace{late: map[string]bool{}},
 	}
 }
 
@@ -89,14 +94,18 @@ func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) 
 }
 
 // Changed tells the coordinator that a node came up or went down.
-func (c *Coordinator) Changed(node string, up bool) { c.calls.Changed(node, up) }
+func (c *Coordinator) Changed(node string, up bool) {
+	c.calls.Changed(node, up)
+	c.claimAheadLater()
+}
 
 // Idle reports whether no push awaits its answer.
 func (c *Coordinator) Idle() bool { return c.heldBytes == 0 }
 
 func (c *Coordinator) answer(req request, epoch *pb.Epoch, body protocol.Body) {
 	m := protocol.AnswerTo(req.Message, body)
-	if m.Epoch = epoch; req.via == "" {
+	m.Epoch = epoch
+	if req.via == "" {
 		c.Env.Send(req.from.Node, m)
 	} else {
 		c.Env.Send(req.via, protocol.Relayed(m, req.from.Node, false))

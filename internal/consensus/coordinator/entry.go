@@ -2,41 +2,61 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
+// An entry commits when a majority has recorded it in this epoch. A repository
+// has one entry in flight, and there is never a second for its epoch and
+// position: if it cannot commit, the term ends.
+
 // maxEntryBytes bounds an entry with its packs, beyond its first ballot.
 const maxEntryBytes = 8 << 20
 
-// proposal is the entry in flight. There is never a second for its epoch and
-// position: if it cannot commit, the term ends.
+// origin is what stands behind an entry.
+type origin int
+
+const (
+	// voted: a majority has voted for each of its pushes, in this epoch.
+	voted origin = iota
+	// unvoted: only the own replica has. The first acknowledgement makes it voted.
+	unvoted
+	// adopted: an earlier epoch left it recorded. Its pushes were submitted there.
+	adopted
+)
+
+// proposal is the entry in flight.
 type proposal struct {
 	repo   *repo
 	poll   poll
 	parcel *pb.Parcel
 	next   *pb.State
+	origin origin
+	// unsettled is set while an unvoted entry rests on a presumed state.
+	unsettled bool
 	// ballots is empty in an entry that was adopted or has no pushes.
 	ballots []*ballot
-	adopted bool
+	sentAt  time.Time
 
 	acked []protocol.Peer
 	// ownAck waits here until another node has heard of the write. Were the
 	// disk put back to before it, nobody could otherwise tell (rule 16).
 	ownAck []protocol.Peer
-	// asked lists the nodes that are being asked to witness it.
-	asked []string
-	// needPacks lists the nodes that missed a run.
-	needPacks []string
+	// witnesses lists the nodes that are being asked to hear of it.
+	witnesses []string
+	// needPacks lists the nodes that have not run the pushes, and disagreeing those that refused the entry while it was unvoted.
+	needPacks, disagreeing []string
 }
 
-// propose makes the accepted ballots, if any, the next entry.
-func (r *repo) propose() {
+// nextProposal makes the accepted ballots, if any, the next entry.
+func (r *repo) nextProposal() *proposal {
 	e := &proposal{repo: r, parcel: &pb.Parcel{}}
 	var votes []*pb.Voted
-	for size := 0; len(r.accepted) > 0 && size < maxEntryBytes; r.accepted[0], r.accepted = nil, r.accepted[1:] {
+	for size := 0; len(r.accepted) > 0 && size < maxEntryBytes; {
 		b := r.accepted[0]
+		r.accepted[0], r.accepted = nil, r.accepted[1:]
 		e.ballots = append(e.ballots, b)
 		for i, v := range b.votes() {
 			if protocol.JoinsEntry(v) {
@@ -46,54 +66,56 @@ func (r *repo) propose() {
 		}
 	}
 	e.parcel.Entry, e.next = protocol.NextEntry(r.state, votes, r.env.Now().UnixMilli())
-	e.record()
-}
-
-// adopt commits an entry that an earlier epoch left recorded.
-func (r *repo) adopt(published *pb.State, orphan *pb.Parcel) {
-	next, ok := protocol.ApplyEntry(published, orphan.Entry)
-	if !ok {
-		r.coordinator.Log.Error("a recorded entry does not follow from the published state", "repo", r.name, "position", next.Position)
-		r.term.end(pb.Why_NO_QUORUM)
-		return
-	}
-	(&proposal{repo: r, parcel: orphan, next: next, adopted: true}).record()
+	return e
 }
 
 func (e *proposal) record() {
-	e.repo.proposal = e
-	bare := &pb.Message_Record{Record: &pb.Record{Parcel: &pb.Parcel{Entry: e.parcel.Entry}}}
+	r := e.repo
+	r.proposal, e.sentAt = e, r.env.Now()
 	timeout := claimTimeout
 	for _, v := range e.parcel.Entry.Pushes {
 		timeout = max(timeout, protocol.TimeoutOf(v.Push))
 	}
-	e.poll = poll{repo: e.repo.name, heard: e.heard, deadline: e.repo.env.Now().Add(timeout)}
-	e.poll.expired = func() {
-		if e.adopted {
-			e.repo.coordinator.unadopted = e.parcel.Entry.Id
-		}
-		e.repo.term.end(pb.Why_NO_QUORUM)
+	e.poll = poll{repo: r.name, question: e.question, heard: e.heard, expired: e.expired, deadline: e.sentAt.Add(timeout)}
+	r.term.open(&e.poll)
+}
+
+func (e *proposal) question(node string) protocol.Body {
+	record := &pb.Record{Parcel: e.parcel, Unvoted: e.origin == unvoted, Unsettled: e.unsettled}
+	if e.origin != adopted && !slices.Contains(e.needPacks, node) {
+		record.Parcel = &pb.Parcel{Entry: e.parcel.Entry}
 	}
-	e.poll.question = func(node string) protocol.Body {
-		if e.adopted || slices.Contains(e.needPacks, node) {
-			return &pb.Message_Record{Record: &pb.Record{Parcel: e.parcel}}
-		}
-		return bare
+	return &pb.Message_Record{Record: record}
+}
+
+func (e *proposal) expired() {
+	if e.origin == adopted {
+		e.repo.coordinator.unadopted = e.parcel.Entry.Id
 	}
-	e.repo.term.open(&e.poll)
+	e.repo.term.end(pb.Why_NO_QUORUM)
 }
 
 func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
-	switch {
+	c := e.repo.coordinator
+	switch why := m.GetRefusal().GetWhy(); {
+	case why == pb.Why_DISAGREES && e.origin == unvoted:
+		e.disagreed(from.Node)
+		return true
 	case m.GetDone() == nil:
-		if m.GetRefusal().GetWhy() == pb.Why_NEED_PACKS && !slices.Contains(e.needPacks, from.Node) {
+		if why == pb.Why_NEED_PACKS && !slices.Contains(e.needPacks, from.Node) {
 			e.needPacks = append(e.needPacks, from.Node)
+			e.poll.ask(from.Node)
 		}
 		return false
-	case from.Node == e.repo.coordinator.Self && len(e.repo.term.nodes) > 1:
+	case from.Node == c.Self && len(e.repo.term.nodes) > 1:
 		e.ownAck = []protocol.Peer{from}
 	default:
 		e.acked = append(e.acked, from)
+		delete(c.pace.late, from.Node)
+		if e.origin == unvoted {
+			c.pace.observe(c.Env.Now().Sub(e.sentAt))
+			e.confirmed(from.Node)
+		}
 	}
 	e.tally()
 	return true
@@ -102,19 +124,20 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 // tally commits on a majority. It asks for a witness only when the own
 // acknowledgement would complete one, or will have to as a member is down.
 func (e *proposal) tally() {
-	down := func(node string) bool { return e.repo.env.UpFor(node) == 0 }
+	t := e.repo.term
+	down := func(node string) bool { return t.env.UpFor(node) == 0 }
 	switch {
-	case e.repo.proposal != e || e.repo.term.ended:
-	case protocol.IsQuorum(e.repo.term.config, e.acked):
+	case e.repo.proposal != e || t.ended:
+	case protocol.IsQuorum(t.config, e.acked):
 		e.commit()
 	case e.ownAck == nil:
-	case protocol.IsQuorum(e.repo.term.config, slices.Concat(e.acked, e.ownAck)):
+	case protocol.IsQuorum(t.config, slices.Concat(e.acked, e.ownAck)):
 		for _, p := range e.acked {
 			e.askWitness(p.Node)
 		}
-	case slices.ContainsFunc(e.repo.term.nodes, down):
-		for _, node := range e.repo.term.nodes {
-			if node != e.repo.coordinator.Self && !down(node) {
+	case slices.ContainsFunc(t.nodes, down):
+		for _, node := range t.nodes {
+			if node != t.coordinator.Self && !down(node) {
 				e.askWitness(node)
 			}
 		}
@@ -123,17 +146,17 @@ func (e *proposal) tally() {
 
 // askWitness counts the own acknowledgement once node has heard the disk's write count. Any message carries the count.
 func (e *proposal) askWitness(node string) {
-	if slices.Contains(e.asked, node) {
+	if slices.Contains(e.witnesses, node) {
 		return
 	}
-	e.asked = append(e.asked, node)
+	e.witnesses = append(e.witnesses, node)
 	recall := &pb.Message{
 		To: pb.Role_WITNESS, From: pb.Role_COORDINATOR,
 		Body: &pb.Message_Recall{Recall: &pb.Recall{Disk: e.ownAck[0].Disk}},
 	}
 	e.repo.coordinator.calls.Ask(node, recall, firstResend, func(answer *pb.Message) {
 		if answer == nil {
-			e.asked = without(e.asked, node)
+			e.witnesses = without(e.witnesses, node)
 			e.repo.env.After(firstRetry, e.tally)
 			return
 		}
@@ -143,17 +166,18 @@ func (e *proposal) askWitness(node string) {
 }
 
 func (e *proposal) commit() {
+	r := e.repo
 	e.poll.close()
-	e.repo.proposal, e.repo.state = nil, e.next
-	e.repo.fenced = e.repo.fenced || !e.adopted
+	r.proposal, r.phase, r.state = nil, settled, e.next
+	r.fenced = r.fenced || e.origin != adopted
 	entries.Inc()
-	e.repo.publish()
+	r.publish()
 	for _, b := range e.ballots {
 		b.conclude()
 	}
-	e.repo.proceed()
-	if !e.repo.term.ended {
-		e.repo.term.offerHome()
+	r.proceed()
+	if !r.term.ended {
+		r.term.offerHome()
 	}
 }
 

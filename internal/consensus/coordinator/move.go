@@ -13,23 +13,20 @@ const (
 	maxMovingGroups = 64
 	// maxSecuring bounds the repositories of one group that are being copied.
 	maxSecuring = 8
-	// maxRousing bounds the claims in progress for the sake of moves.
-	maxRousing = 128
+	// reviewGap spaces the attempts at moves that have not ended.
+	reviewGap = time.Second
 	// secureTimeout ends an attempt at a move. The replica goes on copying, and the next attempt finds it further.
 	secureTimeout = 15 * time.Second
-	tendGap       = time.Second
 )
 
 // moves is the coordinator's work on joint configurations.
 type moves struct {
 	// joint holds this node's groups that are moving.
 	joint map[uint32]bool
-	// toRouse lists the groups to look at in this pass over them.
-	toRouse []uint32
-	rousing int
-	tending bool
-	queued  []*term
-	running int
+	// reviewing is set while a review of them is due.
+	reviewing bool
+	queued    []*term
+	running   int
 }
 
 type moveState int
@@ -45,49 +42,43 @@ const (
 func (c *Coordinator) MapChanged(groups []uint32) {
 	for _, group := range groups {
 		config := c.Map.Config(group)
-		if c.current(group, nil); !protocol.IsJoint(config) || !slices.Contains(protocol.NodesOf(config), c.Self) {
+		c.current(group, nil) // A term in an older configuration ends.
+		if protocol.IsJoint(config) && slices.Contains(protocol.NodesOf(config), c.Self) {
+			c.moves.joint[group] = true
+			c.claims.moving = append(c.claims.moving, group)
+		} else {
 			delete(c.moves.joint, group)
-			continue
 		}
-		c.moves.joint[group] = true
-		c.moves.toRouse = append(c.moves.toRouse, group)
 	}
-	c.rouse()
+	c.claimQueued()
+	c.reviewMovesLater()
+	c.claimAheadLater()
 }
 
-// rouse sees to it that each moving group has a coordinator, even an idle
-// group. A term in a joint configuration then does the move.
-func (c *Coordinator) rouse() {
-	m := &c.moves
-	for ; len(m.toRouse) > 0 && m.rousing < maxRousing; m.toRouse = m.toRouse[1:] {
-		config := c.Map.Config(m.toRouse[0])
-		nodes := protocol.NodesOf(config)
-		first := slices.IndexFunc(nodes, func(node string) bool { return c.Env.UpFor(node) > 0 })
-		switch t := c.current(config.Group, nil); {
-		case !protocol.IsJoint(config):
-		case t != nil && t.move == moveDone:
-			c.Moved(config)
-		case t != nil && t.leading:
-			t.queueMove()
-		case t == nil && first >= 0 && nodes[first] == c.Self:
-			m.rousing++
-			c.calls.Ask(c.Self, leadRequest(config, nil, false), claimTimeout, func(answer *pb.Message) {
-				if answer.GetRefusal().GetWhy() == pb.Why_LOYAL {
-					c.Env.Send(answer.Epoch.GetNode(), leadRequest(config, answer.Epoch, false))
-				}
-				m.rousing--
-				c.rouse()
-			})
-		}
+// reviewMovesLater sees to it that each moving group has a coordinator, even an
+// idle group. A term in a joint configuration then does the move.
+func (c *Coordinator) reviewMovesLater() {
+	if c.moves.reviewing || len(c.moves.joint) == 0 {
+		return
 	}
-	if !m.tending && len(m.joint) > 0 {
-		m.tending = true
-		c.Env.After(tendGap, func() {
-			if m.tending = false; len(m.toRouse) == 0 {
-				m.toRouse = slices.Sorted(maps.Keys(m.joint))
-			}
-			c.rouse()
-		})
+	c.moves.reviewing = true
+	c.Env.After(reviewGap, func() {
+		c.moves.reviewing = false
+		if len(c.claims.moving) == 0 {
+			c.claims.moving = slices.Sorted(maps.Keys(c.moves.joint))
+		}
+		c.claimQueued()
+		c.reviewMovesLater()
+	})
+}
+
+// resumeMove starts the term's move again if it has stopped, or repeats that it is done.
+func (t *term) resumeMove() {
+	switch {
+	case t.move == moveDone:
+		t.coordinator.Moved(t.config)
+	case t.leading && protocol.IsJoint(t.config):
+		t.queueMove()
 	}
 }
 
@@ -101,7 +92,8 @@ func (t *term) queueMove() {
 func (c *Coordinator) startMoves() {
 	for m := &c.moves; len(m.queued) > 0 && m.running < maxMovingGroups; {
 		t := m.queued[0]
-		if m.queued = m.queued[1:]; !t.ended {
+		m.queued = m.queued[1:]
+		if !t.ended {
 			m.running++
 			t.move = moveRunning
 			t.listRepos()
@@ -122,7 +114,7 @@ func (t *term) leaveMove() {
 // promised this epoch, so any repository that they omit has nothing committed
 // in an earlier one, and never will.
 func (t *term) listRepos() {
-	var answered []protocol.Peer
+	var members []protocol.Peer
 	names := map[string]bool{}
 	p := t.termPoll(&pb.Message_List{List: &pb.List{}})
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
@@ -132,7 +124,8 @@ func (t *term) listRepos() {
 		for _, s := range m.GetListed().Repos {
 			names[s.Repo] = true
 		}
-		if answered = append(answered, from); protocol.IsQuorum(t.config, answered) {
+		members = append(members, from)
+		if protocol.IsQuorum(t.config, members) {
 			p.close()
 			(&copying{term: t, left: slices.Sorted(maps.Keys(names))}).more()
 		}
@@ -158,7 +151,8 @@ func (c *copying) more() {
 	if c.active > 0 || c.term.ended {
 		return
 	}
-	if c.term.leaveMove(); !c.failed {
+	c.term.leaveMove()
+	if !c.failed {
 		c.term.move = moveDone
 		c.term.coordinator.Moved(c.term.config)
 	}

@@ -31,6 +31,8 @@ type poll struct {
 	// expired is called, with the poll closed, if it is still open at deadline.
 	expired  func()
 	deadline time.Time
+	// hedge, if set, is called once: when its wait is over, or sooner if a member abstains, comes or goes.
+	hedge func()
 
 	awaited  []string
 	inFlight []string // The awaited nodes that have not abstained since they were asked.
@@ -43,8 +45,11 @@ func always(body protocol.Body) func(string) protocol.Body {
 	return func(string) protocol.Body { return body }
 }
 
-func (t *term) open(p *poll) {
-	p.term, p.Among, p.awaited = t, t.nodes, slices.Clone(t.nodes)
+func (t *term) open(p *poll) { t.openTo(p, t.nodes...) }
+
+// openTo starts a poll of only some members.
+func (t *term) openTo(p *poll, nodes ...string) {
+	p.term, p.Among, p.awaited = t, t.nodes, slices.Clone(nodes)
 	p.resend, p.retry = firstResend, firstRetry
 	p.resendAt = t.env.Now().Add(p.resend)
 	p.Answer, p.Late = p.receive, p.late
@@ -55,6 +60,12 @@ func (t *term) open(p *poll) {
 }
 
 func (p *poll) close() { p.term.coordinator.calls.Close(&p.Call) }
+
+// hedgeAfter has hedge called unless the poll closes first. It replaces any earlier hedge.
+func (p *poll) hedgeAfter(wait time.Duration, hedge func()) {
+	p.hedge = hedge
+	p.term.coordinator.calls.Hurry(&p.Call, wait)
+}
 
 func (p *poll) ask(node string) {
 	p.await(node)
@@ -111,6 +122,13 @@ func (p *poll) late() {
 		p.resend = min(2*p.resend, lastResend)
 		p.resendAt, p.inFlight = now.Add(p.resend), nil
 	}
+	if hedge := p.hedge; hedge != nil {
+		p.hedge = nil
+		hedge()
+		if !t.coordinator.calls.IsOpen(&p.Call) {
+			return
+		}
+	}
 	if p.resend > stuckAfter {
 		p.stepAside()
 	}
@@ -131,7 +149,8 @@ func (t *term) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
 		if m.GetDone() == nil {
 			return false
 		}
-		if agreed = append(agreed, from); enough(agreed) {
+		agreed = append(agreed, from)
+		if enough(agreed) {
 			p.close()
 			done()
 		}

@@ -27,13 +27,26 @@ type push struct {
 	arrival  uint64
 	deadline time.Time
 	bytes    int
+	// seenAt, if not nil, is the position at which its gateway has just seen a sound majority.
+	seenAt *uint64
 
 	// tickets are its places in the queues, and blocked counts those not yet granted.
 	tickets []ticket
 	blocked int
-	// voting is set once the push is in a ballot, and gone once it has left its queues.
-	voting, gone bool
+	stage   stage
 }
+
+// stage is how far a push has come.
+type stage int
+
+const (
+	// queued: it is in its queues, and in no ballot.
+	queued stage = iota
+	// voting: it is in one ballot, and keeps its turn until it is answered.
+	voting
+	// answered: it has left its queues.
+	answered
+)
 
 func (c *Coordinator) submit(req request) {
 	t := c.leading(req, req.Epoch)
@@ -53,7 +66,7 @@ func (c *Coordinator) submit(req request) {
 	}
 	c.arrivals++
 	p := &push{
-		Push: s.Push, pack: s.Pack, asker: req, arrival: c.arrivals, bytes: size,
+		Push: s.Push, pack: s.Pack, asker: req, arrival: c.arrivals, bytes: size, seenAt: s.SeenAt,
 		deadline: c.Env.Now().Add(time.Duration(s.TimeoutMs) * time.Millisecond),
 	}
 	if policy.NeedsSecondClock(p.Push) {

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"container/list"
 	"maps"
 	"slices"
@@ -26,8 +25,8 @@ type repo struct {
 	env         protocol.Env
 	term        *term
 	name        string
-	// state is the committed state, or nil until the repository is settled.
-	state *pb.State
+	phase       phase
+	state       *pb.State
 	// fenced is set once an entry made in this epoch has committed. Nothing
 	// that an earlier epoch left behind can commit after that.
 	fenced bool
@@ -54,7 +53,7 @@ type waiter struct {
 	asker request
 }
 
-// repo returns a repository of the group, and starts to settle it if it is new to the term.
+// repo returns a repository of the group.
 func (t *term) repo(name string) *repo {
 	r := t.repos[name]
 	if r == nil {
@@ -65,83 +64,18 @@ func (t *term) repo(name string) *repo {
 		r.place = t.coordinator.recent.PushFront(r)
 		t.repos[name] = r
 		t.coordinator.sweepLater()
-		r.settle()
 	}
 	t.coordinator.recent.MoveToFront(r.place)
 	r.usedAt = t.env.Now()
 	return r
 }
 
-// settle learns the committed state from a majority. An entry that any of
-// them has recorded past it may have committed, so it is recorded again first.
-func (r *repo) settle() {
-	var answered []protocol.Peer
-	var answers []*pb.Settled
-	p := r.term.termPoll(&pb.Message_Settle{Settle: &pb.Settle{}})
-	p.repo = r.name
-	p.heard = func(from protocol.Peer, m *pb.Message) bool {
-		settled := m.GetSettled()
-		if settled == nil || !protocol.IsSealed(settled.Row.State) {
-			return false
-		}
-		if r.shuns(from, settled.Row.Recorded.GetEntry()) {
-			return true
-		}
-		answered, answers = append(answered, from), append(answers, settled)
-		if protocol.IsQuorum(r.term.config, answered) {
-			p.close()
-			if published, orphan := newest(answers); orphan != nil {
-				r.adopt(published, orphan)
-			} else {
-				r.state = published
-				r.proceed()
-			}
-		}
-		return true
-	}
-	r.term.open(p)
-}
-
-// shuns reports whether to settle without a member, as its recorded entry could not be adopted last time.
-// Any majority will do. If every one has that entry, it may have committed, and the next attempt tries it again.
-func (r *repo) shuns(member protocol.Peer, recorded *pb.Entry) bool {
-	if recorded == nil || !bytes.Equal(recorded.Id, r.coordinator.unadopted) {
-		return false
-	}
-	r.coordinator.unadopted = nil
-	return protocol.HasMajority(r.term.config, func(m *pb.Member) bool { return !member.Is(m) && r.env.UpFor(m.Node) > 0 })
-}
-
-// newest returns the highest published state and, of the entries recorded
-// after it, the one with the highest epoch.
-func newest(answers []*pb.Settled) (published *pb.State, orphan *pb.Parcel) {
-	published = &pb.State{}
-	for _, a := range answers {
-		if a.Row.State.GetPosition() > published.Position {
-			published = a.Row.State
-		}
-	}
-	var best *pb.Recorded
-	for _, a := range answers {
-		if rec := a.Row.Recorded; rec.GetEntry().GetPosition() == published.Position+1 && protocol.CompareEpochs(rec.Epoch, best.GetEpoch()) > 0 {
-			best = rec
-		}
-	}
-	if best == nil {
-		return published, nil
-	}
-	orphan = &pb.Parcel{Entry: best.Entry}
-	for _, a := range answers {
-		if len(a.Packs) > 0 && bytes.Equal(a.Row.Recorded.Entry.Id, best.Entry.Id) {
-			orphan.Packs = a.Packs
-		}
-	}
-	return published, orphan
-}
-
 // proceed starts the ballots whose turn has come, and the next entry.
 func (r *repo) proceed() {
-	if r.term.ended || r.state == nil {
+	if r.phase == unsettled && !r.term.ended {
+		r.presumeOrSettle()
+	}
+	if r.phase != settled || r.term.ended {
 		return
 	}
 	for p := r.turns.next(); p != nil; p = r.turns.next() {
@@ -157,7 +91,7 @@ func (r *repo) proceed() {
 		}
 	}
 	if r.proposal == nil && len(r.accepted)+len(r.waiters) > 0 && r.term.sound() {
-		r.propose()
+		r.nextProposal().record()
 	}
 }
 
@@ -204,7 +138,7 @@ func (c *Coordinator) sweepLater() {
 			if now.Sub(r.usedAt) < idleFor && c.recent.Len() <= maxRecent {
 				break
 			}
-			if r.state == nil || r.proposal != nil || len(r.pending) > 0 {
+			if r.phase == settling || r.proposal != nil || len(r.pending) > 0 {
 				c.recent.MoveToFront(r.place)
 				continue
 			}

@@ -52,13 +52,14 @@ func (t *turns) join(p *push) {
 
 // leave takes a push out of its queues, whether or not its turn has come.
 func (t *turns) leave(p *push) {
-	p.gone = true
+	p.stage = answered
 	for i := range p.tickets {
 		q := p.tickets[i].queue
 		if p.tickets[i].granted {
 			q.holders--
 		}
-		if t.grant(q); q.holders == 0 {
+		t.grant(q)
+		if q.holders == 0 {
 			delete(t.queues, q.name)
 		}
 	}
@@ -67,14 +68,15 @@ func (t *turns) leave(p *push) {
 func (t *turns) grant(q *queue) {
 	for ; len(q.waiting) > 0; q.waiting = q.waiting[1:] {
 		head := q.waiting[0]
-		if head.push.gone {
+		if head.push.stage == answered {
 			continue
 		}
 		if q.holders > 0 && (q.alone || !head.shared) {
 			return
 		}
 		q.holders, q.alone, head.granted = q.holders+1, !head.shared, true
-		if head.push.blocked--; head.push.blocked == 0 {
+		head.push.blocked--
+		if head.push.blocked == 0 {
 			t.ready = append(t.ready, head.push)
 		}
 	}
@@ -85,7 +87,7 @@ func (t *turns) next() *push {
 	for len(t.ready) > 0 {
 		p := t.ready[0]
 		t.ready[0], t.ready = nil, t.ready[1:]
-		if !p.gone && !p.voting {
+		if p.stage == queued {
 			return p
 		}
 	}
@@ -100,9 +102,14 @@ func (t *turns) behind(ref string) iter.Seq[*push] {
 			return
 		}
 		for _, waiting := range slices.Clone(q.waiting) {
-			if !waiting.push.gone && !yield(waiting.push) {
+			if waiting.push.stage != answered && !yield(waiting.push) {
 				return
 			}
 		}
 	}
+}
+
+// again gives a push that has its turn to next once more.
+func (t *turns) again(p *push) {
+	p.stage, t.ready = queued, append(t.ready, p)
 }

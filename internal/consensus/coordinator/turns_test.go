@@ -35,11 +35,11 @@ func TestTurnComesWhenNoEarlierPushConflicts(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				for p := queues.next(); p != nil; p = queues.next() {
-					p.voting = true
+					p.stage = voting
 				}
 				earlier := protocol.Footprint{}
 				for _, p := range present {
-					require.Equal(t, !earlier.Conflicts(p.Push), p.voting)
+					require.Equal(t, !earlier.Conflicts(p.Push), p.stage == voting)
 					earlier.Add(p.Push)
 				}
 				require.Equal(t, len(present) == 0, len(queues.queues) == 0)

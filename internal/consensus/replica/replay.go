@@ -30,7 +30,10 @@ func (p *repo) ran(o *offer) bool {
 
 // replay runs an entry's pushes now, as the replica missed their ballots or has forgotten them.
 func (p *repo) replay(o *offer, packs [][]byte) {
-	replays.Inc()
+	unvoted := o.unvoted()
+	if !unvoted {
+		replays.Inc()
+	}
 	for i, pack := range o.Packs {
 		if len(pack) > 0 {
 			packs[i] = pack
@@ -44,6 +47,11 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 		case !hadPacks && len(o.Packs) > 0: // They came meanwhile.
 		case errors.Is(err, ErrNoPack) && !o.committed && o.asker.Message != nil:
 			p.replica.refuse(o.takeAsker(), pb.Why_NEED_PACKS)
+		case unvoted && (errors.Is(err, errOutvoted) || errors.Is(err, errLacking)):
+			// One vote against one blames nobody. If a majority has agreed meanwhile, the entry is run again.
+			if o.unvoted() {
+				p.acknowledge(o.takeAsker(), false)
+			}
 		case errors.Is(err, ErrNoPack) || errors.Is(err, errLacking):
 			p.repair.needSnapshot = p.repair.needSnapshot || o.committed && hadPacks
 			p.acknowledge(o.takeAsker(), false)
@@ -55,7 +63,7 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 	all := shares(o.Entry)
 	left, failure := len(all), error(nil)
 	for _, share := range all {
-		p.replica.write(p.replayShare(o.Entry, share, packs, checked), func(err error) {
+		p.replica.write(p.replayShare(o, share, packs, checked), func(err error) {
 			left, failure = left-1, cmp.Or(failure, err)
 			if left == 0 {
 				end(failure)
@@ -87,7 +95,8 @@ func shares(e *pb.Entry) [][]int {
 // still differs once the replica has been found sound, the majority's outcome
 // stands, or one such entry would stop every replica for good. That needs the
 // references to hold the expected values, and a landing to make the same commits.
-func (p *repo) replayShare(e *pb.Entry, share []int, packs [][]byte, checked []Checked) func() error {
+func (p *repo) replayShare(o *offer, share []int, packs [][]byte, checked []Checked) func() error {
+	e := o.Entry
 	part := &pb.Entry{Position: e.Position}
 	var pushes []*pb.Push
 	var have [][]byte
@@ -95,8 +104,10 @@ func (p *repo) replayShare(e *pb.Entry, share []int, packs [][]byte, checked []C
 		part.Pushes, pushes, have = append(part.Pushes, e.Pushes[i]), append(pushes, e.Pushes[i].Push), append(have, packs[i])
 	}
 	t := p.trial(pushes)
-	t.objectSources = p.others()
-	sound := p.doubt.soundFor == e.Position
+	sound := false
+	if !o.unvoted() { // Otherwise this run is the replica's vote, which owes nothing to another's.
+		t.objectSources, sound = p.others(), p.doubt.soundFor == e.Position
+	}
 	return func() error {
 		verdicts, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, part, have) })
 		for i, v := range verdicts {

@@ -40,22 +40,32 @@ func (p *repo) offer(req request, parcel *pb.Parcel) {
 	e := parcel.Entry
 	p.learn(e.Position-1, e.Parent, req.from.Node)
 	p.want()
+	p.replica.Gauge.Pushed(p.repair.wantedAt)
 	if e.Position <= p.published() {
 		p.acknowledge(req, bytes.Equal(e.Id, p.row.State.Id))
-	} else if o := p.accept(parcel); o == nil {
-		p.replica.abstain(req)
-	} else {
+		return
+	}
+	o := p.accept(parcel)
+	switch {
+	case o == nil:
+		p.acknowledge(req, false)
+	case !req.GetRecord().Unvoted || req.from.Node != p.replica.Self:
 		o.asker, o.at = req, p.repair.wantedAt
+	default: // This replica's vote is the only one so far. It keeps the entry to record or publish later.
 	}
 }
 
+// unvoted reports whether the entry is offered on one replica's vote, and may be wrong.
+func (o *offer) unvoted() bool { return !o.committed && o.asker.GetRecord().GetUnvoted() }
+
 func (p *repo) acknowledge(req request, held bool) {
-	if req.Message == nil {
-		return
-	}
-	if held {
+	switch {
+	case req.Message == nil:
+	case held:
 		p.replica.answer(req, protocol.Yes)
-	} else {
+	case req.GetRecord().Unvoted:
+		p.replica.refuse(req, pb.Why_DISAGREES)
+	default:
 		p.replica.abstain(req)
 	}
 }
@@ -171,6 +181,9 @@ func (p *repo) step() {
 		p.replica.refuse(o.takeAsker(), pb.Why_OUTDATED)
 	case !o.committed && protocol.CompareEpochs(p.row.Recorded.GetEpoch(), o.asker.Epoch) == 0:
 		p.acknowledge(o.takeAsker(), bytes.Equal(p.row.Recorded.Entry.Id, o.Entry.Id))
+	case !o.committed && o.asker.GetRecord().Unsettled && p.row.Recorded != nil:
+		// What it holds may have committed.
+		p.acknowledge(o.takeAsker(), false)
 	case !bytes.Equal(o.Entry.Parent, p.row.State.GetId()):
 		p.acknowledge(o.takeAsker(), false)
 		p.contradicted()

@@ -60,7 +60,10 @@ type Set struct {
 // Start starts the roles, once the node's disk has been examined.
 func Start(o Options) *Set {
 	s := &Set{Options: o, Client: router.New(o.ClientLoop, o.Map)}
-	s.Coordinator = coordinator.New(coordinator.Options{Env: o.CoordinatorLoop, Self: o.Self, Map: o.Map, Log: o.Log, Moved: o.Moved})
+	s.Coordinator = coordinator.New(coordinator.Options{
+		Env: o.CoordinatorLoop, Self: o.Self, Map: o.Map, Log: o.Log, Moved: o.Moved,
+		Holds: func(group uint32) bool { return o.Disk.GroupDigest(group) != 0 },
+	})
 	o.ReplicaLoop.Do(func() {
 		s.Replica = replica.New(replica.Options{
 			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, Gauge: o.Gauge,

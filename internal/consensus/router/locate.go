@@ -281,7 +281,10 @@ func (p *probe) found(position uint64) {
 		place.Nodes = slices.DeleteFunc(place.Nodes, p.unheard)
 	}
 	p.group(p.config.Group).lost = false
-	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage})
+	sound := protocol.HasMajority(p.config, func(m *pb.Member) bool {
+		return slices.ContainsFunc(p.standings, func(s standing) bool { return s.Is(m) && !s.stale && max(s.reach, s.published) >= position })
+	})
+	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage, sound})
 	p.end(place)
 }
 
@@ -294,7 +297,11 @@ func (p *probe) end(place Place) {
 	}
 }
 
-type knownPosition struct{ position, lineage uint64 }
+type knownPosition struct {
+	position, lineage uint64
+	// sound is set if a majority had reached the position, and was not stale.
+	sound bool
+}
 
 // recentPositions remembers located positions for between one and two times freshFor.
 type recentPositions struct {

@@ -32,6 +32,8 @@ type pushing struct {
 	// since is a position that was published before any submission was sent.
 	since   uint64
 	lineage uint64
+	// seenSound is set if a majority was sound and current there.
+	seenSound bool
 	// deadline is when the push stops being submitted.
 	deadline time.Time
 	pause    time.Duration
@@ -56,7 +58,7 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 	p := &pushing{group: c.group(c.cluster.Group(repo)), repo: repo, push: push, pack: pack, done: done, deadline: now.Add(protocol.TimeoutOf(push))}
 	p.lineage = c.cluster.Config(p.group.id).GetLineage()
 	if known, ok := c.located.get(now, repo); ok && known.lineage == p.lineage {
-		p.since = known.position
+		p.since, p.seenSound = known.position, known.sound
 		p.attempt()
 		return
 	}
@@ -65,7 +67,8 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 			p.refuse(errNoMajority)
 			return
 		}
-		p.since, p.lineage = place.Position, place.Lineage
+		known, _ := c.located.get(c.env.Now(), repo)
+		p.since, p.lineage, p.seenSound = place.Position, place.Lineage, known.sound
 		p.attempt()
 	})
 }
@@ -104,6 +107,11 @@ func (p *pushing) attempt() {
 func (p *pushing) submit(r *route, timeout time.Duration) {
 	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.env.Random()), p.env.Random())
 	s := &submission{pushing: p, id: id, epoch: r.epoch}
+	// A push that is submitted again takes two rounds, which find out why one did not do.
+	var seenAt *uint64
+	if p.last == nil && p.seenSound {
+		seenAt = &p.since
+	}
 	p.last = s
 	s.Node, s.Late = r.via, s.suspect
 	s.Answer = func(_ protocol.Peer, m *pb.Message) {
@@ -111,7 +119,7 @@ func (p *pushing) submit(r *route, timeout time.Duration) {
 		s.heard(m)
 	}
 	m := p.message(pb.Role_COORDINATOR, p.repo, &pb.Message_Submit{Submit: &pb.Submit{
-		Push: protocol.WithID(p.push, id, p.deadline.Add(-protocol.TimeoutOf(p.push))), Pack: p.pack, TimeoutMs: uint32(timeout.Milliseconds()),
+		Push: protocol.WithID(p.push, id, p.deadline.Add(-protocol.TimeoutOf(p.push))), Pack: p.pack, TimeoutMs: uint32(timeout.Milliseconds()), SeenAt: seenAt,
 	}})
 	m.Id = p.calls.Open(&s.Call, p.slowAfter(suspectAfter))
 	p.send(r, m)

@@ -21,8 +21,8 @@ var mutantSeeds = flag.Int("mutant-seeds", 200_000, "how many seeds a mutant may
 
 // A mutant removes one rule from the shipped code, by replacing text that occurs once in a file under internal.
 var mutants = []struct{ name, file, from, to string }{
-	{"rule 2 adopts nothing", "consensus/coordinator/repo.go", "orphan != nil {", "false {"},
-	{"rule 2 adopts any epoch's entry", "consensus/coordinator/repo.go", "protocol.CompareEpochs(rec.Epoch, best.GetEpoch()) > 0", "best == nil"},
+	{"rule 2 adopts nothing", "consensus/coordinator/settle.go", "orphan != nil {", "false {"},
+	{"rule 2 adopts any epoch's entry", "consensus/coordinator/settle.go", "protocol.CompareEpochs(rec.Epoch, best.GetEpoch()) > 0", "best == nil"},
 	{"rule 2 does not wait for records in progress", "consensus/replica/promise.go", "g.promising || g.recording > 0", "g.promising"},
 	{"rule 4 has no epoch in a submission", "consensus/coordinator/push.go", "protocol.CompareEpochs(req.Epoch, t.epoch) != 0 || ", ""},
 	{"rule 4 has a since that is too late", "consensus/router/push.go", "s.id, Since: s.since}", "s.id, Since: position - 1}"},
@@ -32,12 +32,15 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 6 votes from behind", "consensus/replica/vote.go", "p.learn(asked.Position, asked.Id, req.from.Node)",
 		"asked = &pb.Run{Position: min(asked.Position, p.published()), Pushes: asked.Pushes, Packs: asked.Packs}"},
 	{"rule 7 takes the first vote", "consensus/coordinator/ballot.go", "if protocol.HasMajority(b.repo.term.config, func", "if true || protocol.HasMajority(b.repo.term.config, func"},
-	{"rule 8 records without exactly n", "consensus/replica/stream.go", "} else if o := p.accept(parcel); o == nil {", `} else if e.Position > p.published()+1 {
-		p.replica.write(func() error { return p.replica.Store.Sync() }, func(error) { p.acknowledge(req, true) })
-	} else if o := p.accept(parcel); o == nil {`},
+	{"rule 8 records without exactly n", "consensus/replica/stream.go", "\to := p.accept(parcel)\n", `if e.Position > p.published()+1 {
+		p.replica.write(p.replica.Store.Sync, func(error) { p.acknowledge(req, true) })
+		return
+	}
+	o := p.accept(parcel)
+`},
 	{"rule 6 does not check the objects", "consensus/policy/refs.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
 	{"rule 8 records without the objects", "consensus/replica/replay.go", "return errLacking", "continue"},
-	{"rule 9 needs no witness", "consensus/coordinator/entry.go", "from.Node == e.repo.coordinator.Self && len(e.repo.term.nodes) > 1", "false"},
+	{"rule 9 needs no witness", "consensus/coordinator/entry.go", "from.Node == c.Self && len(e.repo.term.nodes) > 1", "false"},
 	{"rule 10 rejects later arrivals", "consensus/coordinator/ballot.go", "p.arrival > b.before", "false"},
 	{"rule 11 commits no entry of its own", "consensus/coordinator/resolve.go", "sameEpoch || r.fenced", "true"},
 	{"rule 11 bans nothing", "consensus/coordinator/resolve.go", "t.banned[string(asked.Id)] = true", ""},
@@ -60,6 +63,13 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 16 does not ask the peers", "consensus/witness/witness.go", "peers != Old && ", ""},
 	{"rule 16 does not ask control", "consensus/witness/witness.go", "!older(own, recorded) && ", ""},
 	{"rule 16 does not count writes", "consensus/witness/witness.go", " || own.GetWrites() < seen.GetWrites()", ""},
+	{"rule 18 has the own replica record on its own vote", "consensus/replica/stream.go", "!req.GetRecord().Unvoted || req.from.Node != p.replica.Self", "true"},
+	{"rule 18 records on another's vote", "consensus/replica/replay.go", "sound := false", "sound := false; if o.unvoted() { return func() error { v, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, part, have) }); for i := range v { checked[share[i]] = v[i].checked }; return err } }"},
+	{"rule 18 overwrites what is recorded", "consensus/replica/stream.go", "o.asker.GetRecord().Unsettled && p.row.Recorded != nil", "false"},
+	{"rule 18 presumes past a recorded entry", "consensus/coordinator/oneround.go", "row.Recorded != nil || ", ""},
+	{"rule 18 takes two of five for a majority", "consensus/coordinator/oneround.go", "len(r.term.config.Members) == 3 && !protocol.IsJoint(r.term.config)", "len(r.term.nodes) >= 3"},
+	{"rule 18 blames a replica on one vote", "consensus/replica/replay.go", "case unvoted && (", "case false && ("},
+	{"rule 18 takes one round again", "consensus/router/push.go", "p.last == nil && p.seenSound", "p.seenSound"},
 
 	// These bring back what the simulator found.
 	{"a vote after the data is gone", "consensus/replica/vote.go", "at < position {", "false {"},

@@ -13,6 +13,8 @@ const maxMachines = 9
 type network struct {
 	// encodes has messages go through their encoding, which turns some nils into empties and back.
 	encodes bool
+	// twoRounds takes from every submission what would let it take one round.
+	twoRounds bool
 	// cuts counts the faults that lose all that one machine sends to another.
 	cuts [maxMachines][maxMachines]int
 	// lies makes one machine believe that another is up, if positive, or down.
@@ -81,6 +83,10 @@ func (p *process) send(name string, m *pb.Message) {
 	if m.GetRecall() != nil {
 		p.recallID = m.Id
 	}
+	if submit := m.GetSubmit(); submit != nil && p.twoRounds {
+		submit.SeenAt = nil
+	}
+	p.countRounds(m)
 	p.tempt(p.machine, to, m)
 	delay, lost := p.route(to, m)
 	if lost {
@@ -106,6 +112,17 @@ func (p *process) send(name string, m *pb.Message) {
 		}
 	}
 	p.world.after(delay, arrive)
+}
+
+func (w *world) countRounds(m *pb.Message) {
+	switch {
+	case m.GetRecord().GetUnsettled():
+		w.counts["unsettled records"]++
+	case m.GetRecord().GetUnvoted():
+		w.counts["unvoted records"]++
+	case m.GetRefusal().GetWhy() == pb.Why_DISAGREES:
+		w.counts["records not confirmed"]++
+	}
 }
 
 func (p *process) route(to *machine, m *pb.Message) (delay time.Duration, lost bool) {

@@ -48,12 +48,18 @@ func TestScenarios(t *testing.T) {
 		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},
 		{"a replica with a longer history of its own overwrites nobody", (*scene).longerFork},
 		{"nor does one that suspected replicas must take a snapshot from", (*scene).forkAmongSuspects},
+		{"a damaged coordinator that crashes after its proposal commits nothing", (*scene).damagedProposer},
+		{"a coordinator that missed a commit does not overwrite it", (*scene).presumesTooMuch},
+		{"a quiet push takes one round, even the first after a restart", (*scene).quietPush},
 	} {
-		t.Run(scenario.name, func(t *testing.T) {
-			s := newScene(t)
-			scenario.play(s)
-			s.finish()
-		})
+		for _, rounds := range []string{"two rounds", "one round"} {
+			t.Run(scenario.name+", "+rounds, func(t *testing.T) {
+				s := newScene(t)
+				s.twoRounds = rounds == "two rounds"
+				scenario.play(s)
+				s.finish()
+			})
+		}
 	}
 }
 
@@ -284,6 +290,7 @@ func (s *scene) stalledSource() {
 
 func (s *scene) lostOrphan() {
 	s.create(s.a)
+	s.twoRounds = true // In one round, the coordinator's replica is never the only one to record.
 	s.jam(traffic{from: s.a, to: s.b, kind: records}, traffic{from: s.a, to: s.c, kind: records})
 	s.pushX(s.g1, nil)
 	s.wait(moment)

@@ -54,6 +54,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 	w.play(func() {
 		replicas := pick(w, 3, 3, 3, 5)
 		w.build(replicas, w.rng.IntN(3), 1+w.rng.IntN(maxGroups), 1+w.rng.IntN(maxRepos))
+		w.twoRounds = w.chance(0.2)
 		w.chooseFaults()
 		w.offerLoad(25 + w.rng.IntN(60))
 	})
@@ -67,6 +68,8 @@ type world struct {
 	counts  Counts
 	failure error
 	healed  bool
+	// quick has the check of a pack take no time.
+	quick bool
 
 	schedule
 	network

@@ -165,7 +165,7 @@ type checked struct {
 func (view) Expect([]*pb.Push, [][]byte) {}
 
 func (v view) Check(push *pb.Push, pack []byte, earlier replica.Checked) (_ replica.Checked, err error) {
-	if v.w.chance(0.3) { // Meanwhile the disk moves on.
+	if !v.w.quick && v.w.chance(0.3) { // Meanwhile the disk moves on.
 		v.w.sleep(v.w.between(50*time.Microsecond, 5*time.Millisecond))
 	}
 	if push.Pack.GetStaged() {

@@ -258,7 +258,7 @@ func (o *op) end() {
 
 func (r *repo) push(gateway *process, push *pb.Push, pack []byte, done func(router.Answer)) {
 	o := r.begin(gateway, push)
-	o.pack, push.Pusher = pack, o.name
+	o.pack, push.Pusher, push.Rules = pack, o.name, &pb.Rules{Version: protocol.RulesVersion}
 	r.w.tracef(gateway.name, "BEGIN %s %s %s", r.name, pushText{push}, pack)
 	if push.Pack.GetStaged() {
 		pack = nil

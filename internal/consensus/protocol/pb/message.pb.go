@@ -102,6 +102,8 @@ const (
 	Why_LOYAL Why = 9
 	// The push's time ran out before a majority agreed.
 	Why_EXPIRED Why = 10
+	// The replica does not confirm an unvoted or unsettled entry.
+	Why_DISAGREES Why = 11
 	// The receiver's version does not know this kind of request. It did nothing.
 	Why_UNSUPPORTED Why = 30
 )
@@ -120,6 +122,7 @@ var (
 		8:  "TRIMMED",
 		9:  "LOYAL",
 		10: "EXPIRED",
+		11: "DISAGREES",
 		30: "UNSUPPORTED",
 	}
 	Why_value = map[string]int32{
@@ -134,6 +137,7 @@ var (
 		"TRIMMED":         8,
 		"LOYAL":           9,
 		"EXPIRED":         10,
+		"DISAGREES":       11,
 		"UNSUPPORTED":     30,
 	}
 )
@@ -1047,7 +1051,10 @@ type Submit struct {
 	Push  *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
 	Pack  []byte                 `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
 	// How long the push may wait for its turn and its votes.
-	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Set in a push's first submission if a sound majority has just been seen at
+	// this position. The push may then take one round. Safety does not rest on it.
+	SeenAt        *uint64 `protobuf:"varint,4,opt,name=seen_at,json=seenAt,proto3,oneof" json:"seen_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1106,13 @@ func (x *Submit) GetPack() []byte {
 func (x *Submit) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Submit) GetSeenAt() uint64 {
+	if x != nil && x.SeenAt != nil {
+		return *x.SeenAt
 	}
 	return 0
 }
@@ -1341,8 +1355,14 @@ func (x *Parcel) GetPacks() [][]byte {
 }
 
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parcel        *Parcel                `protobuf:"bytes,1,opt,name=parcel,proto3" json:"parcel,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parcel *Parcel                `protobuf:"bytes,1,opt,name=parcel,proto3" json:"parcel,omitempty"`
+	// Only the coordinator's own replica has voted for the entry. Another records
+	// it if its own vote is the same, which makes a majority. The first records nothing yet.
+	Unvoted bool `protobuf:"varint,2,opt,name=unvoted,proto3" json:"unvoted,omitempty"`
+	// Only the coordinator's own replica has said that it holds nothing past the
+	// entry's parent. Another records the entry only if it holds nothing either.
+	Unsettled     bool `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1402,20 @@ func (x *Record) GetParcel() *Parcel {
 		return x.Parcel
 	}
 	return nil
+}
+
+func (x *Record) GetUnvoted() bool {
+	if x != nil {
+		return x.Unvoted
+	}
+	return false
+}
+
+func (x *Record) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
 }
 
 // Publish says that an entry is committed.
@@ -3143,12 +3177,15 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\brecorded\x18\x02 \x01(\bR\brecorded\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x123\n" +
-	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\"g\n" +
+	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\"\x91\x01\n" +
 	"\x06Submit\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"Y\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1c\n" +
+	"\aseen_at\x18\x04 \x01(\x04H\x00R\x06seenAt\x88\x01\x01B\n" +
+	"\n" +
+	"\b_seen_at\"Y\n" +
 	"\x06Result\x123\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9c\x01\n" +
@@ -3163,9 +3200,11 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05votes\x18\x02 \x03(\v2\x17.quorate.protocol.VotedR\x05votes\"M\n" +
 	"\x06Parcel\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\fR\x05packs\":\n" +
+	"\x05packs\x18\x02 \x03(\fR\x05packs\"r\n" +
 	"\x06Record\x120\n" +
-	"\x06parcel\x18\x01 \x01(\v2\x18.quorate.protocol.ParcelR\x06parcel\"5\n" +
+	"\x06parcel\x18\x01 \x01(\v2\x18.quorate.protocol.ParcelR\x06parcel\x12\x18\n" +
+	"\aunvoted\x18\x02 \x01(\bR\aunvoted\x12\x1c\n" +
+	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"5\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"\xe5\x02\n" +
@@ -3276,7 +3315,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aREPLICA\x10\x02\x12\n" +
 	"\n" +
 	"\x06REPAIR\x10\x03\x12\v\n" +
-	"\aWITNESS\x10\x04*\xb1\x01\n" +
+	"\aWITNESS\x10\x04*\xc0\x01\n" +
 	"\x03Why\x12\f\n" +
 	"\bWHY_NONE\x10\x00\x12\f\n" +
 	"\bOUTDATED\x10\x01\x12\x13\n" +
@@ -3290,7 +3329,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aTRIMMED\x10\b\x12\t\n" +
 	"\x05LOYAL\x10\t\x12\v\n" +
 	"\aEXPIRED\x10\n" +
-	"\x12\x0f\n" +
+	"\x12\r\n" +
+	"\tDISAGREES\x10\v\x12\x0f\n" +
 	"\vUNSUPPORTED\x10\x1eB(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
 
 var (
@@ -3480,6 +3520,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Attest)(nil),
 		(*Message_Attested)(nil),
 	}
+	file_internal_consensus_protocol_pb_message_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_consensus_protocol_pb_message_proto_msgTypes[12].OneofWrappers = []any{
 		(*Read_Refs)(nil),
 		(*Read_Entries)(nil),

@@ -437,6 +437,10 @@ func (m *Submit) CloneVT() *Submit {
 		copy(tmpBytes, rhs)
 		r.Pack = tmpBytes
 	}
+	if rhs := m.SeenAt; rhs != nil {
+		tmpVal := *rhs
+		r.SeenAt = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -565,6 +569,8 @@ func (m *Record) CloneVT() *Record {
 	}
 	r := new(Record)
 	r.Parcel = m.Parcel.CloneVT()
+	r.Unvoted = m.Unvoted
+	r.Unsettled = m.Unsettled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2281,6 +2287,9 @@ func (this *Submit) EqualVT(that *Submit) bool {
 	if this.TimeoutMs != that.TimeoutMs {
 		return false
 	}
+	if p, q := this.SeenAt, that.SeenAt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2435,6 +2444,12 @@ func (this *Record) EqualVT(that *Record) bool {
 		return false
 	}
 	if !this.Parcel.EqualVT(that.Parcel) {
+		return false
+	}
+	if this.Unvoted != that.Unvoted {
+		return false
+	}
+	if this.Unsettled != that.Unsettled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4400,6 +4415,11 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeenAt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenAt))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -4679,6 +4699,26 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unsettled {
+		i--
+		if m.Unsettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Unvoted {
+		i--
+		if m.Unvoted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Parcel != nil {
 		size, err := m.Parcel.MarshalToSizedBufferVT(dAtA[:i])
@@ -6847,6 +6887,9 @@ func (m *Submit) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
+	if m.SeenAt != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SeenAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6950,6 +6993,12 @@ func (m *Record) SizeVT() (n int) {
 	if m.Parcel != nil {
 		l = m.Parcel.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unvoted {
+		n += 2
+	}
+	if m.Unsettled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9732,6 +9781,26 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenAt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenAt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10365,6 +10434,46 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unvoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unvoted = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// A group needs a coordinator before its next push or its move can begin, and
+// a claim takes two round trips. So after a start or a failover, the first
+// member that is up claims each group in the background. It holds a pre-vote
+// like any claimant, and leaves alone a group that has a coordinator.
+
+const (
+	// claimAheadAfter lets the claims that pushes wait for go first, and a short silence pass.
+	claimAheadAfter = 250 * time.Millisecond
+	// Bounds on the background claims in progress.
+	maxMoveClaims, maxIdleClaims = 128, 32
+)
+
+// claimQueue holds the groups that may lack a coordinator.
+type claimQueue struct {
+	moving, idle []uint32
+	running      int
+	// due is set while the idle groups are about to be listed again.
+	due bool
+}
+
+func (c *Coordinator) claimAheadLater() {
+	if c.claims.due {
+		return
+	}
+	c.claims.due = true
+	c.Env.After(claimAheadAfter, func() {
+		c.claims.due, c.claims.idle = false, nil
+		for group := range c.Map.Groups() {
+			if c.terms[group] == nil && c.Holds(group) {
+				c.claims.idle = append(c.claims.idle, group)
+			}
+		}
+		c.claimQueued()
+	})
+}
+
+func (c *Coordinator) claimQueued() {
+	q := &c.claims
+	for ; len(q.moving) > 0 && q.running < maxMoveClaims; q.moving = q.moving[1:] {
+		c.claimAhead(c.Map.Config(q.moving[0]))
+	}
+	for ; len(q.idle) > 0 && q.running < maxIdleClaims; q.idle = q.idle[1:] {
+		c.claimAhead(c.Map.Config(q.idle[0]))
+	}
+}
+
+func (c *Coordinator) claimAhead(config *pb.Config) {
+	if config == nil {
+		return
+	}
+	if t := c.current(config.Group, nil); t != nil {
+		t.resumeMove()
+		return
+	}
+	nodes := protocol.NodesOf(config)
+	first := slices.IndexFunc(nodes, func(node string) bool { return c.Env.UpFor(node) > 0 })
+	if first < 0 || nodes[first] != c.Self {
+		return
+	}
+	c.claims.running++
+	c.calls.Ask(c.Self, leadRequest(config, nil, false), claimTimeout, func(answer *pb.Message) {
+		if answer.GetRefusal().GetWhy() == pb.Why_LOYAL { // The node that they are loyal to may have restarted.
+			c.Env.Send(answer.Epoch.GetNode(), leadRequest(config, answer.Epoch, false))
+		}
+		c.claims.running--
+		c.claimQueued()
+	})
+}

@@ -1,0 +1,181 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// In a group of three, the own replica and any one other are a majority. So
+// the own replica's answer can travel with the entry, and the other can
+// complete the majority by itself (rule 18):
+//
+//   - An unvoted entry carries the own replica's vote. Another replica runs the
+//     pushes, and records the entry only if its vote is the same.
+//   - An unsettled entry also rests on the own replica's word that nothing is
+//     recorded there. Another records it only if it has nothing recorded either.
+//
+// The own replica records the entry only after another has. So whatever is
+// recorded anywhere has a majority's votes and a majority's word behind it, as
+// after two rounds, and recovery needs to know nothing of this file.
+
+// minWait is the least time that a replica is given before others are asked in its place.
+const minWait = 2 * time.Millisecond
+
+// pace decides how long to wait for one replica. It bears only on speed.
+type pace struct {
+	// round is a running mean of the time that another replica takes to record an entry.
+	round time.Duration
+	// late holds the nodes that were last waited for in vain. They are not waited for until they answer in time.
+	late map[string]bool
+}
+
+func (p *pace) observe(round time.Duration) {
+	p.round = cmp.Or(p.round, round)
+	p.round += (min(round, 2*p.round+minWait) - p.round) / 8
+}
+
+// forOwn is how long the own replica gets alone. Asking the others first would have cost one more round.
+func (p *pace) forOwn() time.Duration { return min(max(minWait, p.round), firstResend/2) }
+
+// forThird is how long the third replica gets after the second has recorded an entry.
+func (p *pace) forThird() time.Duration { return min(max(minWait, p.round/4), firstResend/2) }
+
+// mayTakeOneRound reports whether the own replica's vote is enough to propose a push.
+func (r *repo) mayTakeOneRound(p *push) bool {
+	return p.seenAt != nil && len(r.term.config.Members) == 3 && !protocol.IsJoint(r.term.config) &&
+		r.proposal == nil && len(r.accepted) == 0
+}
+
+// isQuiet reports whether nothing contends with p, so that the others need not be asked for votes of their own.
+func (r *repo) isQuiet(p *push) bool {
+	return r.mayTakeOneRound(p) && len(r.pending) == 1 && !r.coordinator.pace.late[r.coordinator.Self]
+}
+
+// presumeOrSettle starts on a repository that is new to the term. If the own
+// replica is where the gateway has just seen a majority, the others almost
+// surely have nothing more, and the first entry finds out.
+func (r *repo) presumeOrSettle() {
+	if len(r.waiters) > 0 || len(r.turns.ready) != 1 || !r.isQuiet(r.turns.ready[0]) {
+		r.settle()
+		return
+	}
+	r.phase = settling
+	first, own := r.turns.ready[0], r.term.termPoll(&pb.Message_Settle{Settle: &pb.Settle{}})
+	own.repo = r.name
+	own.heard = func(_ protocol.Peer, m *pb.Message) bool {
+		own.close()
+		row := m.GetSettled().GetRow()
+		if row == nil || row.Diverged || row.Recorded != nil || !protocol.IsSealed(row.State) || row.State.GetPosition() != *first.seenAt ||
+			!r.env.Now().Before(first.deadline) {
+			r.settle()
+			return true
+		}
+		r.phase, r.state = presumed, cmp.Or(row.State, &pb.State{})
+		r.hold(r.turns.next())
+		return true
+	}
+	r.term.openTo(own, r.coordinator.Self)
+	own.hedgeAfter(r.coordinator.pace.forOwn(), func() {
+		r.coordinator.pace.late[r.coordinator.Self] = true
+		own.close()
+		r.settle()
+	})
+}
+
+// askOwnFirst spares the others the ballot, unless the own replica is slow.
+func (b *ballot) askOwnFirst() {
+	c := b.repo.coordinator
+	b.repo.term.openTo(&b.poll, c.Self)
+	b.poll.hedgeAfter(c.pace.forOwn(), func() {
+		c.pace.late[c.Self] = true
+		b.askOthers()
+	})
+}
+
+// askOthers turns a ballot of the own replica alone into an ordinary one. Votes
+// can answer a push, so on a presumed state it starts again once that is settled.
+func (b *ballot) askOthers() {
+	r := b.repo
+	if r.phase == presumed {
+		b.poll.close()
+		r.turns.again(b.pushes[0])
+		r.settle()
+		return
+	}
+	for _, node := range r.term.nodes {
+		if node != r.coordinator.Self {
+			b.poll.ask(node)
+		}
+	}
+}
+
+// ownVoteCameFirst proposes the ballot's pushes on that vote alone, if it may.
+// It reports whether the ballot is over.
+func (b *ballot) ownVoteCameFirst(vote *pb.Vote) bool {
+	r, askedAlone := b.repo, b.poll.hedge != nil
+	delete(r.coordinator.pace.late, r.coordinator.Self)
+	b.poll.hedge = nil
+	rejects := func(v *pb.Voted) bool { return v.Outcome.Verdict != pb.Verdict_ACCEPTED }
+	if !r.mayTakeOneRound(b.pushes[0]) || slices.ContainsFunc(vote.Votes, rejects) {
+		if askedAlone {
+			b.askOthers()
+		}
+		return r.phase != settled
+	}
+	b.poll.close()
+	b.winner = vote
+	if r.term.sound() {
+		r.accepted = append(r.accepted, b)
+		e := r.nextProposal()
+		e.origin, e.unsettled = unvoted, r.phase == presumed
+		if askedAlone {
+			e.needPacks = without(slices.Clone(r.term.nodes), r.coordinator.Self)
+		}
+		e.record()
+	}
+	return true
+}
+
+// confirmed follows the first acknowledgement of an unvoted entry, which now has
+// a majority's votes. If the third replica answers soon, the own one need not write it.
+func (e *proposal) confirmed(by string) {
+	c := e.repo.coordinator
+	e.origin, e.unsettled = voted, false
+	oneRound.Inc()
+	third := without(without(slices.Clone(e.repo.term.nodes), c.Self), by)[0]
+	askAll := func() {
+		c.pace.late[third] = true
+		for _, node := range append(e.disagreeing, c.Self) {
+			e.poll.ask(node)
+		}
+	}
+	if c.pace.late[third] || c.Env.UpFor(third) == 0 || len(e.disagreeing) > 0 {
+		e.poll.hedge = nil
+		askAll()
+	} else {
+		e.poll.hedgeAfter(c.pace.forThird(), askAll)
+	}
+}
+
+// disagreed ends the term if no other replica is about to confirm an unvoted entry.
+// Only a new epoch makes sure that none ever will. The pushes are then submitted again, for two rounds.
+func (e *proposal) disagreed(node string) {
+	t := e.repo.term
+	giveUp := func() {
+		withdrawn.Inc()
+		t.end(pb.Why_NOT_COORDINATOR)
+	}
+	e.disagreeing = append(e.disagreeing, node)
+	mayConfirm := func(node string) bool {
+		return node != t.coordinator.Self && !slices.Contains(e.disagreeing, node) && t.env.UpFor(node) > 0
+	}
+	if slices.ContainsFunc(t.nodes, mayConfirm) {
+		e.poll.hedgeAfter(firstResend, giveUp)
+	} else {
+		giveUp()
+	}
+}
