@@ -112,6 +112,8 @@ func deleteEndsAGeneration(s *apiScenario) {
 		s.admin.Call(fmt.Sprintf(line, s.path), "").Is(http.StatusNotFound)
 	}
 
+	s.admin.Call("PUT "+s.path, "").Is(http.StatusConflict, "purge")
+	s.admin.Call("POST "+s.path+"/-/purge", "").Is(http.StatusNoContent)
 	s.admin.Call("PUT "+s.path, "").Is(http.StatusCreated)
 	s.admin.Call("GET "+s.path+"/-/refs", "").Is(http.StatusOK, `"refs":[]`)
 	s.admin.Call("GET "+s.path+"/-/events?after=0", "").Is(http.StatusOK, `"events":[]`)

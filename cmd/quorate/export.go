@@ -1,9 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"quorate/internal/store"
 )
@@ -20,13 +20,15 @@ func (c *exportCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	var doubts []error
 	if exported.Recorded {
-		fmt.Fprintf(os.Stderr, "quorate: entry %d is recorded here but not published, and is left out. It may have been acknowledged.\n", exported.Position+1)
+		doubts = append(doubts, fmt.Errorf("entry %d is recorded here but not published, and is left out. It may have been acknowledged: export another replica too",
+			exported.Position+1))
 	}
 	if exported.Diverged {
-		fmt.Fprintln(os.Stderr, "quorate: this replica was outvoted or found damaged, and was waiting for repair.")
+		doubts = append(doubts, errors.New("this replica was outvoted or found damaged, so what was written may be wrong: export another replica"))
 	}
-	return output(c.JSON, exported, func(w io.Writer) {
+	return errors.Join(append(doubts, output(c.JSON, exported, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s at position %d to %s. References: %d\n", c.Name, exported.Position, c.Out, exported.Refs)
-	})
+	}))...)
 }

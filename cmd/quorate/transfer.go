@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"quorate/internal/backup"
@@ -25,11 +26,15 @@ func (f *transferFlags) run(s *session, t *backup.Transfer, verb string, do func
 	if f.Parallel < 1 {
 		return errors.New("--parallel must be at least 1")
 	}
+	s.Transferring = true
 	s.LimitSilence(maxSilence)
 	t.Client, t.Parallel, t.Progress = s.Client, f.Parallel, os.Stderr
 	report, err := do()
 	if err != nil {
 		return err
+	}
+	for _, note := range report.Notes {
+		fmt.Fprintf(os.Stderr, "%s: %s\n", note.Name, note.Text)
 	}
 	for _, failure := range report.Failed {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", failure.Name, failure.Error)
@@ -48,6 +53,16 @@ type pushFlags struct {
 
 func (f *pushFlags) transfer() *backup.Transfer {
 	return &backup.Transfer{Force: f.Force, SliceBytes: int64(f.SliceSize)}
+}
+
+// once is a flag that may not be repeated, as the earlier values would be dropped.
+type once string
+
+func (o *once) Decode(ctx *kong.DecodeContext) error {
+	if *o != "" {
+		return errors.New("give it only once")
+	}
+	return ctx.Scan.PopValueInto("value", (*string)(o))
 }
 
 type byteSize int64
@@ -81,23 +96,39 @@ func (c *importCommand) Run(s *session) error {
 type backupCommand struct {
 	transferFlags
 	Dest   string `arg:"" type:"path" help:"The backup's folder."`
-	Prefix string `help:"Save only names that start with this."`
-	Full   bool   `help:"Replace each repository's bundles with one new one."`
+	Prefix once   `help:"Save only names that start with this."`
+	Full   bool   `xor:"mode" help:"Replace each repository's bundles with one new one."`
+	Quick  bool   `xor:"mode" help:"Check only the sizes of earlier bundles, and not their checksums."`
 }
 
 func (c *backupCommand) Run(s *session) error {
-	t := &backup.Transfer{}
-	return c.run(s, t, "Saved", func() (backup.Report, error) { return t.Backup(s.ctx, c.Dest, c.Prefix, c.Full) })
+	t, mode := &backup.Transfer{}, backup.Checked
+	if c.Full {
+		mode = backup.Full
+	} else if c.Quick {
+		mode = backup.Quick
+	}
+	return c.run(s, t, "Saved", func() (backup.Report, error) { return t.Backup(s.ctx, c.Dest, string(c.Prefix), mode) })
 }
 
 type restoreCommand struct {
 	pushFlags
-	Src     string `arg:"" type:"path" help:"The backup's folder."`
-	Prefix  string `help:"Restore only names that start with this."`
-	Deleted bool   `help:"Restore deleted repositories instead."`
+	Src     string   `arg:"" type:"path" help:"The backup's folder."`
+	Names   []string `arg:"" optional:"" name:"name" help:"Restore exactly these. The default is all."`
+	Prefix  once     `help:"Restore only names that start with this."`
+	Deleted bool     `help:"Restore deleted repositories instead."`
+	DryRun  bool     `help:"Check the bundles and say what would change, but change nothing."`
 }
 
 func (c *restoreCommand) Run(s *session) error {
-	t := c.transfer()
-	return c.run(s, t, "Restored", func() (backup.Report, error) { return t.Restore(s.ctx, c.Src, c.Prefix, c.Deleted) })
+	if len(c.Names) > 0 && c.Prefix != "" {
+		return errors.New("give names or --prefix, not both")
+	}
+	t, verb := c.transfer(), "Restored"
+	if c.DryRun {
+		t.DryRun, verb = true, "Would restore"
+	}
+	return c.run(s, t, verb, func() (backup.Report, error) {
+		return t.Restore(s.ctx, c.Src, backup.Selection{Names: c.Names, Prefix: string(c.Prefix), Deleted: c.Deleted})
+	})
 }

@@ -14,13 +14,26 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/policy"
 )
 
 // A chain of bundles starts afresh at maxChain, or from minChain if the later ones outweigh the first.
 const minChain, maxChain = 10, 100
 
-// Backup brings dir up to date with the repositories whose names start with prefix. With full it builds on no earlier bundle.
-func (t *Transfer) Backup(ctx context.Context, dir, prefix string, full bool) (Report, error) {
+// Mode is how far a backup relies on the bundles of earlier runs.
+type Mode int
+
+const (
+	// Checked builds on bundles that match their checksums.
+	Checked Mode = iota
+	// Quick builds on bundles that have the right size.
+	Quick
+	// Full builds on none.
+	Full
+)
+
+// Backup brings dir up to date with the repositories whose names start with prefix.
+func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode) (Report, error) {
 	live, err := t.list(ctx, prefix, false)
 	if err != nil {
 		return Report{}, err
@@ -41,20 +54,18 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, full bool) (R
 	if err != nil {
 		return Report{}, err
 	}
-	// Only a tombstone says that a repository was deleted: an empty cluster must not empty its backup.
-	for _, name := range saved {
-		if tombstone, ok := deleted[name]; ok {
-			live[name] = tombstone
+	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(saved, maps.Keys(live)))))
+	return t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
+		if _, listed := live[name]; listed {
+			now, err := t.Client.Describe(ctx, name, true)
+			if err == nil {
+				return t.save(ctx, f, now, mode)
+			} else if !absent(err) {
+				return false, err
+			}
 		}
-	}
-	return t.each(ctx, slices.Sorted(maps.Keys(live)), func(ctx context.Context, name string) (bool, error) {
-		now, err := t.Client.Describe(ctx, name, true)
-		if absent(err) {
-			return f.noteDeleted(name, deleted[name].Deleted)
-		} else if err != nil {
-			return false, err
-		}
-		return t.save(ctx, f, now, full)
+		// Only a tombstone says that a repository was deleted: an empty cluster must not empty its backup.
+		return f.keep(name, deleted[name].Deleted, mode)
 	})
 }
 
@@ -69,22 +80,28 @@ func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[s
 	return found, nil
 }
 
-// noteDeleted keeps a deleted repository's bundles, but out of a restore.
-func (f folder) noteDeleted(name string, when time.Time) (bool, error) {
-	if when.IsZero() { // It went after the listing. The next run will see that.
+// keep checks the bundles of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
+func (f folder) keep(name string, deleted time.Time, mode Mode) (changed bool, _ error) {
+	m, err := f.manifest(name)
+	if errors.Is(err, fs.ErrNotExist) { // It went just after the listing.
 		return false, nil
 	}
-	m, err := f.manifest(name)
-	if err != nil || !m.Deleted.IsZero() {
+	if changed = err == nil && m.Deleted.IsZero() && !deleted.IsZero(); changed {
+		m.Deleted = deleted
+		err = f.putManifest(m, manifestName)
+	}
+	if err != nil {
 		return false, err
 	}
-	m.Deleted = when
-	return true, f.putManifest(m, manifestName)
+	if err := f.check(m, mode); err != nil {
+		return changed, fmt.Errorf("%w, and the cluster no longer has the repository", err)
+	}
+	return changed, nil
 }
 
 // save brings one repository's backup up to now or later.
-func (t *Transfer) save(ctx context.Context, f folder, now types.Description, full bool) (changed bool, _ error) {
-	if now.Head == restoring {
+func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mode Mode) (changed bool, _ error) {
+	if now.Head == policy.RestoringHead {
 		return false, errors.New("its restore has not finished, so its backup is left as it is")
 	}
 	last, err := f.manifest(now.Name)
@@ -92,18 +109,30 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, fu
 		return false, err
 	}
 	m := manifest{Layout: manifestLayout, Description: now, Bundles: []bundle{}}
-	if !full && last.Generation == now.Generation && f.whole(last) {
-		if last.Version == now.Version {
+	// After a prune the chain starts afresh, so that the destroyed objects leave the backup too.
+	if mode != Full && m.follows(last) && last.Pruned.Equal(now.Pruned) {
+		switch damage := f.check(last, mode); {
+		case damage != nil:
+			t.note(now.Name, "%v, so the repository is saved afresh", damage)
+		case last.Version == now.Version:
 			return false, nil
+		default:
+			m.Bundles = last.Bundles
 		}
-		m.Bundles = last.Bundles
 	}
 	if err := t.addBundle(ctx, f, &m); err != nil {
 		return false, err
 	}
-	if last.Generation != 0 && last.Generation != m.Generation {
-		if err := f.putManifest(last, fmt.Sprintf("manifest-%d.json", last.Generation)); err != nil {
+	if last.Generation != 0 && !m.follows(last) {
+		kept := fmt.Sprintf("manifest-%s.json", last.series())
+		if last.series() == m.series() {
+			kept = fmt.Sprintf("manifest-%s-%.8s.json", last.series(), last.Version)
+		}
+		if err := f.putManifest(last, kept); err != nil {
 			return false, err
+		}
+		if last.Generation == m.Generation {
+			t.note(now.Name, "the cluster may have lost pushes since the last run; the bundles that have them stay, with %s", kept)
 		}
 	}
 	if err := f.putManifest(m, manifestName); err != nil {
@@ -151,7 +180,7 @@ func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, err
 	if err == nil {
 		now, err = r.Client.Describe(ctx, r.name, true)
 	}
-	if absent(err) || err == nil && (now.Generation != was.Generation || !reflect.DeepEqual(now.Settings, was.Settings)) {
+	if absent(err) || err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
 		err = fmt.Errorf("it was deleted, or its settings changed, meanwhile: %w", errTransient)
 	}
 	return all, err

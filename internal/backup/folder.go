@@ -17,6 +17,7 @@ import (
 	"syscall"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 )
 
@@ -36,6 +37,19 @@ type manifest struct {
 	types.Description
 	// Bundles each build on those before. The last lists every reference; with none, there is no reference.
 	Bundles []bundle `json:"bundles"`
+}
+
+// series names one unbroken history of a repository: its generation and, once its group has been reopened, its lineage.
+func (m manifest) series() string {
+	if lineage := protocol.Position(m.Position).Lineage(); lineage > 0 {
+		return fmt.Sprint(m.Generation, ".", lineage)
+	}
+	return fmt.Sprint(m.Generation)
+}
+
+// follows reports whether m's history includes all of last's. If not, last's bundles may be the only copy of some pushes.
+func (m manifest) follows(last manifest) bool {
+	return m.series() == last.series() && (m.Position > last.Position || m.Version == last.Version)
 }
 
 type bundle struct {
@@ -89,8 +103,10 @@ func (f folder) repos(prefix string) (names []string, _ error) {
 	return names, err
 }
 
-func (f folder) manifest(repo string) (m manifest, _ error) {
-	file := fileOf(repo, manifestName)
+func (f folder) manifest(repo string) (manifest, error) { return f.readManifest(repo, manifestName) }
+
+func (f folder) readManifest(repo, name string) (m manifest, _ error) {
+	file := fileOf(repo, name)
 	text, err := f.ReadFile(file)
 	if err != nil {
 		return m, err
@@ -180,7 +196,7 @@ func (f folder) putBundle(m manifest, format git.Format, all refs, needs []strin
 			err = pack(w)
 		}
 		b = bundle{Bytes: size.Load(), SHA256: hex.EncodeToString(sum.Sum(nil))}
-		b.File = fmt.Sprintf("%d-%03d-%.8s.bundle", m.Generation, len(m.Bundles)+1, b.SHA256)
+		b.File = fmt.Sprintf("%s-%03d-%.8s.bundle", m.series(), len(m.Bundles)+1, b.SHA256)
 		return b.File, err
 	})
 	return b, err
@@ -219,20 +235,36 @@ func (f folder) refs(m manifest) (all refs, err error) {
 	return all, err
 }
 
-// whole reports whether all of a manifest's bundles are there, at their sizes.
-func (f folder) whole(m manifest) bool {
-	return !slices.ContainsFunc(m.Bundles, func(b bundle) bool {
+// check returns why one of a manifest's bundles could not be restored, or nil.
+func (f folder) check(m manifest, mode Mode) error {
+	for _, b := range m.Bundles {
 		info, err := f.Stat(fileOf(m.Name, b.File))
-		return err != nil || info.Size() != b.Bytes
-	})
+		if err == nil && (mode != Quick || info.Size() != b.Bytes) {
+			err = f.readBundle(m.Name, b, func(refs, *io.SectionReader) error { return nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// tidy removes what crashes left, and the bundles of m's generation that it does not name.
+// tidy removes what crashes left, and the bundles of m's series that none of its manifests names.
 func (f folder) tidy(m manifest) error {
 	entries, err := fs.ReadDir(f.FS(), m.Name+repoSuffix)
+	needed := m.Bundles
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), "manifest-"+m.series()+"-") {
+			kept, err := f.readManifest(m.Name, entry.Name())
+			if err != nil {
+				return err
+			}
+			needed = slices.Concat(needed, kept.Bundles)
+		}
+	}
 	for _, entry := range entries {
 		name := entry.Name()
-		spare := strings.HasPrefix(name, fmt.Sprint(m.Generation, "-")) && !slices.ContainsFunc(m.Bundles, func(b bundle) bool { return b.File == name })
+		spare := strings.HasPrefix(name, m.series()+"-") && !slices.ContainsFunc(needed, func(b bundle) bool { return b.File == name })
 		if spare || strings.HasPrefix(name, partialPrefix) {
 			err = errors.Join(err, f.Remove(fileOf(m.Name, name)))
 		}

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
 )
 
 // Import makes a repository like source, which is a URL or a path. If source
@@ -63,7 +64,8 @@ type importer struct {
 	// head and present are the cluster's. Head is empty if the repository does not exist.
 	head    string
 	present refs
-	changed bool
+	// created says that this attempt made the repository, and nobody has written to it.
+	created, changed bool
 }
 
 func (i *importer) run(ctx context.Context, source string) error {
@@ -116,13 +118,13 @@ func (i *importer) mirror(ctx context.Context, from local) error {
 		if err := i.adopt(created); err != nil {
 			return err
 		}
-		i.changed = true
+		i.created, i.changed = protocol.Position(created.Position).Index() == 1, true
 	}
 	if goal.format != i.format {
 		return fmt.Errorf("the source is %s, but the cluster's repository is %s", goal.format, i.format)
 	}
 	updates := i.present.changes(goal.refs)
-	if err := i.spareOthers(ctx, from, updates); err != nil {
+	if err := i.spareOthers(ctx, from, updates, goal.head); err != nil {
 		return err
 	}
 	// HEAD moves first, because its branch cannot be deleted.
@@ -149,43 +151,4 @@ func (r remote) compare(ctx context.Context, goal refs) error {
 		return fmt.Errorf("changed in the cluster meanwhile: %s", naming(differences))
 	}
 	return err
-}
-
-// spareOthers refuses updates that would undo what anything but an import has written.
-func (i *importer) spareOthers(ctx context.Context, from local, updates []update) error {
-	risky := slices.DeleteFunc(slices.Clone(updates), func(u update) bool { return u.old == "" || isSlice(u) })
-	if i.Force || len(risky) == 0 {
-		return nil
-	}
-	imported, err := i.imported(ctx)
-	if err != nil {
-		return err
-	}
-	risky = slices.DeleteFunc(risky, func(u update) bool { return imported[u.ref] == u.old || from.forward(ctx, u) })
-	if len(risky) > 0 {
-		return fmt.Errorf("the cluster has changes that the source lacks, in %s: give --force to overwrite them", naming(risky))
-	}
-	return nil
-}
-
-// imported returns the values that imports last gave to references, as far as the feed remembers.
-func (i *importer) imported(ctx context.Context) (refs, error) {
-	values := refs{}
-	for after := uint64(0); ; {
-		page, err := i.Client.Events(ctx, i.name, after, false)
-		if e, ok := errors.AsType[*types.Error](err); ok && e.Resume != nil {
-			after = *e.Resume
-			continue
-		}
-		for _, event := range page.Events {
-			for _, u := range event.Updates {
-				if strings.HasSuffix(event.Pusher, types.ImportSuffix) {
-					values[types.UnescapeRef(u.Ref)] = *u.New
-				}
-			}
-		}
-		if after = page.Next; err != nil || after >= page.Position {
-			return values, err
-		}
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 )
 
@@ -76,7 +77,7 @@ func naming(updates []update) string {
 	const few = 3
 	var names []string
 	for _, u := range updates[:min(few, len(updates))] {
-		names = append(names, u.ref)
+		names = append(names, types.EscapeRef(u.ref))
 	}
 	if len(updates) > few {
 		names = append(names, fmt.Sprintf("and %d more", len(updates)-few))

@@ -1,123 +1,219 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
+	"io/fs"
 	"reflect"
 	"slices"
+	"strings"
 	"syscall"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/policy"
+	"quorate/internal/consensus/protocol"
 )
 
-// restoring is a repository's default branch until its restore ends. It is set
-// by the entry that creates the repository, and replaced by the one that applies
-// its settings, so the cluster itself remembers which restores to resume.
-const restoring = branches + "quorate-restore-in-progress"
+// A restore keeps its repository blocked, with policy.RestoringHead as its default branch. The entry that
+// creates the repository sets both, and the one that applies its settings replaces both. So no client sees
+// it half done or unprotected, and the cluster itself remembers which restores to resume.
 
-var errNewer = errors.New("give --force to overwrite it")
+// Selection is what to restore: exactly Names or, if there are none, those that start with Prefix.
+type Selection struct {
+	Names  []string
+	Prefix string
+	// Deleted has Prefix select the repositories that were deleted, in place of those that existed.
+	Deleted bool
+}
 
-// Restore brings back from dir the repositories whose names start with prefix: those that existed, or else the deleted ones.
-func (t *Transfer) Restore(ctx context.Context, dir, prefix string, deleted bool) (Report, error) {
+// Restore brings repositories back from dir.
+func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection) (Report, error) {
+	if prefix := selection.Prefix; t.Force && !t.DryRun && prefix != "" && !strings.HasSuffix(prefix, "/") {
+		return Report{}, fmt.Errorf("--force would overwrite every name that starts with %s: name the repositories, or end the prefix with /", prefix)
+	}
 	f, err := openFolder(dir, syscall.LOCK_SH)
 	if err != nil {
 		return Report{}, err
 	}
 	defer f.close()
-	names, err := f.repos(prefix)
+	names, err := f.selected(selection)
 	if err != nil {
-		return Report{}, err
+		return Report{}, fmt.Errorf("%s: %w", dir, err)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool {
-		m, err := f.manifest(name)
-		return err == nil && m.Deleted.IsZero() == deleted
-	})
-	if len(names) == 0 {
-		return Report{}, fmt.Errorf("%s has no such repository to restore", dir)
-	}
-	tombstones, err := t.list(ctx, prefix, true)
+	tombstones, err := t.list(ctx, selection.Prefix, true)
 	if err != nil {
 		return Report{}, err
 	}
 	return t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
-		if _, gone := tombstones[name]; gone && !t.Force {
-			return false, fmt.Errorf("it was deleted in this cluster, where undelete may bring back more: %w", errNewer)
-		}
 		m, err := f.manifest(name)
 		if err != nil {
 			return false, err
 		}
-		return t.restore(ctx, f, m)
+		r, err := t.remote(m.Name, m.ObjectFormat)
+		if err != nil {
+			return false, err
+		}
+		return restorer{r, f, m}.run(ctx, tombstones[name])
 	})
 }
 
-func (t *Transfer) restore(ctx context.Context, f folder, m manifest) (changed bool, _ error) {
-	r, err := t.remote(m.Name, m.ObjectFormat)
+var errNotSaved = errors.New("there is no such repository to restore")
+
+func (f folder) selected(s Selection) ([]string, error) {
+	for _, name := range s.Names {
+		if err := protocol.ValidRepoName(name); err != nil {
+			return nil, err
+		}
+		if _, err := f.manifest(name); errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s: %w", name, errNotSaved)
+		}
+	}
+	if len(s.Names) > 0 {
+		return slices.Compact(slices.Sorted(slices.Values(s.Names))), nil
+	}
+	names, err := f.repos(s.Prefix)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		m, err := f.manifest(name)
+		return err == nil && m.Deleted.IsZero() == s.Deleted
+	})
+	if err == nil && len(names) == 0 {
+		err = errNotSaved
+	}
+	return names, err
+}
+
+// restorer is one attempt to restore one repository.
+type restorer struct {
+	to    remote
+	from  folder
+	saved manifest
+}
+
+// run makes the cluster's repository like the saved one. Tombstone is zero unless the name was deleted there.
+func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed bool, _ error) {
+	goal, err := r.from.refs(r.saved)
 	if err != nil {
 		return false, err
 	}
-	goal, err := f.refs(m)
+	there, err := r.to.Client.Describe(ctx, r.to.name, true)
+	if absent(err) {
+		return r.restoreAbsent(ctx, tombstone, goal)
+	}
+	if err = cmp.Or(err, r.checkFormat(there.Summary)); err != nil {
+		return false, err
+	}
+	present, err := r.to.refs(ctx)
 	if err != nil {
 		return false, err
 	}
-	there, present, err := r.createOrRead(ctx)
-	if err != nil {
-		return false, err
-	}
-	updates := present.changes(goal)
+	updates, sameSettings := present.changes(goal), reflect.DeepEqual(there.Settings, r.saved.Settings)
+	resumes := there.Head == policy.RestoringHead && !slices.ContainsFunc(updates, func(u update) bool { return u.old != "" && !isSlice(u) })
 	switch {
-	case len(updates) == 0 && reflect.DeepEqual(there.Settings, m.Settings):
+	case len(updates) == 0 && sameSettings:
 		return false, nil
-	case t.Force && (len(updates) == 0 || there.Head == restoring):
-	case t.Force:
-		if err := r.unlock(ctx, f, m); err != nil {
+	case !r.to.Force && !resumes:
+		return false, r.needsForce("it exists, and differs from the backup in " + difference(updates, sameSettings))
+	case r.to.DryRun:
+		return r.plan("would overwrite " + difference(updates, sameSettings))
+	case len(updates) > 0:
+		if err := r.closeToClients(ctx); err != nil {
 			return false, err
 		}
-	case there.Head != restoring || slices.ContainsFunc(updates, func(u update) bool { return u.old != "" && !isSlice(u) }):
-		return false, fmt.Errorf("it exists, and differs from the backup: %w", errNewer)
 	}
-	if !maps.Equal(present, goal) {
-		if err := r.unbundle(ctx, f, m, present, updates); err != nil {
-			return true, err
-		}
-		if err := r.compare(ctx, goal); err != nil {
-			return true, err
-		}
-	}
-	_, err = t.Client.Configure(ctx, m.Name, m.Settings)
-	return true, err
+	return true, r.fill(ctx, present, goal)
 }
 
-// createOrRead returns what the cluster has under the name, after creating it if that is nothing.
-func (r remote) createOrRead(ctx context.Context) (there types.Description, present refs, err error) {
-	there, err = r.Client.Describe(ctx, r.name, true)
-	existed := !absent(err)
-	if !existed {
-		there.Summary, err = r.Client.Create(ctx, r.name, types.CreateRequest{DefaultBranch: restoring, ObjectFormat: r.format.String()})
+func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, goal refs) (changed bool, _ error) {
+	undeletable := tombstone.Name != "" && !tombstone.Purged
+	switch {
+	case undeletable && !r.to.Force:
+		return false, r.needsForce("it was deleted in this cluster, where undelete may bring back more")
+	case tombstone.Purged && !r.to.Force:
+		return false, r.needsForce("it was purged in this cluster")
+	case undeletable:
+		// It is undeleted and then overwritten, since a new repository would destroy it.
+		if err := cmp.Or(r.checkFormat(tombstone), r.from.check(r.saved, Checked)); err != nil {
+			return false, err
+		}
+		if r.to.DryRun {
+			return r.plan("would undelete it, and overwrite whatever differs")
+		}
+		if err := r.to.Client.Undelete(ctx, r.to.name); err != nil {
+			return false, err
+		}
+		_, err := r.run(ctx, types.Summary{})
+		return true, err
+	case r.to.DryRun:
+		return r.plan(fmt.Sprintf("would create it, with %d references", len(goal)))
 	}
-	if err == nil && there.ObjectFormat != r.format.String() {
-		err = fmt.Errorf("the backup is %s, but the cluster's repository is %s: delete that first", r.format, there.ObjectFormat)
+	created, err := r.to.Client.Create(ctx, r.to.name,
+		types.CreateRequest{DefaultBranch: policy.RestoringHead, ObjectFormat: r.saved.ObjectFormat, Blocked: true})
+	if err != nil {
+		return false, err
 	}
-	if err == nil && existed {
-		present, err = r.refs(ctx)
+	if created.Head != policy.RestoringHead {
+		return false, fmt.Errorf("it was created meanwhile: %w", errTransient)
 	}
-	return there, present, err
+	return true, r.fill(ctx, nil, goal)
 }
 
-// unlock lets any reference be written, with no webhook hearing of it, once m's bundles are known to be sound.
-func (r remote) unlock(ctx context.Context, f folder, m manifest) error {
-	for _, b := range m.Bundles {
-		if err := f.readBundle(m.Name, b, func(refs, *io.SectionReader) error { return nil }); err != nil {
+func (r restorer) needsForce(why string) error {
+	return fmt.Errorf("%s: to overwrite this one alone, give --force and its name, as in `quorate restore SRC %s --force`", why, r.to.name)
+}
+
+func difference(updates []update, sameSettings bool) string {
+	switch {
+	case sameSettings:
+		return naming(updates)
+	case len(updates) == 0:
+		return "its settings"
+	}
+	return "its settings and " + naming(updates)
+}
+
+// plan ends a dry run, which fails where the real one would meet a damaged bundle.
+func (r restorer) plan(what string) (changed bool, _ error) {
+	if err := r.from.check(r.saved, Checked); err != nil {
+		return false, err
+	}
+	r.to.note(r.to.name, "%s", what)
+	return true, nil
+}
+
+func (r restorer) checkFormat(there types.Summary) error {
+	if there.ObjectFormat != r.saved.ObjectFormat {
+		return fmt.Errorf("the backup is %s, but the cluster's repository is %s: purge that first", r.saved.ObjectFormat, there.ObjectFormat)
+	}
+	return nil
+}
+
+// closeToClients lets the restore alone write, and any reference, with no webhook hearing of it.
+// It changes nothing unless the bundles are sound.
+func (r restorer) closeToClients(ctx context.Context) error {
+	if err := r.from.check(r.saved, Checked); err != nil {
+		return err
+	}
+	_, err := r.to.Client.Configure(ctx, r.to.name, types.Settings{
+		DefaultBranch: new(policy.RestoringHead), ReadOnly: new(false), Blocked: new(true),
+		Protections: &[]types.Protection{}, PreReceive: &types.Webhook{}, PostReceive: &types.Webhook{},
+	})
+	return err
+}
+
+// fill turns the present references into goal, and then applies the settings.
+func (r restorer) fill(ctx context.Context, present, goal refs) error {
+	if updates := present.changes(goal); len(updates) > 0 {
+		if err := r.to.unbundle(ctx, r.from, r.saved, present, updates); err != nil {
+			return err
+		}
+		if err := r.to.compare(ctx, goal); err != nil {
 			return err
 		}
 	}
-	_, err := r.Client.Configure(ctx, r.name, types.Settings{
-		DefaultBranch: new(restoring), ReadOnly: new(false), Blocked: new(false),
-		Protections: &[]types.Protection{}, PreReceive: &types.Webhook{}, PostReceive: &types.Webhook{},
-	})
+	_, err := r.to.Client.Configure(ctx, r.to.name, r.saved.Settings)
 	return err
 }
 
@@ -130,7 +226,7 @@ func (r remote) unbundle(ctx context.Context, f folder, m manifest, present refs
 			return err
 		}
 	}
-	return withScratch(r.format, restoring, func(scratch local) error {
+	return withScratch(r.format, policy.RestoringHead, func(scratch local) error {
 		for _, b := range m.Bundles {
 			if err := f.readBundle(m.Name, b, func(_ refs, pack *io.SectionReader) error { return scratch.takeIn(ctx, pack) }); err != nil {
 				return err

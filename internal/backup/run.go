@@ -1,4 +1,4 @@
-// Package transfer moves repositories into and out of a cluster: import,
+// Package backup moves repositories into and out of a cluster: import,
 // backup and restore. It is a client of the gateways, so every write is voted
 // on, and it speaks Git's protocol to them itself, so no other process sees the token.
 package backup
@@ -40,10 +40,15 @@ type Transfer struct {
 	SliceBytes int64
 	// Force allows an import or a restore to overwrite what others wrote.
 	Force bool
+	// DryRun has a restore say what it would change, and change nothing.
+	DryRun bool
 	// Progress is sent a line every few seconds.
 	Progress io.Writer
 
 	moved atomic.Int64
+
+	mu    sync.Mutex
+	notes []Note
 }
 
 // Report is how a run ended.
@@ -53,6 +58,20 @@ type Report struct {
 	// Bytes counts the packs sent to and taken from the cluster.
 	Bytes  int64     `json:"bytes"`
 	Failed []Failure `json:"failed"`
+	Notes  []Note    `json:"notes,omitempty"`
+}
+
+// Note is something to know about a repository that did not make it fail.
+type Note struct {
+	Name string `json:"name"`
+	Text string `json:"text"`
+}
+
+func (t *Transfer) note(name, format string, args ...any) {
+	note := Note{name, fmt.Sprintf(format, args...)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.notes = append(t.notes, note)
 }
 
 // Failure is why one repository was not transferred.
@@ -105,6 +124,8 @@ func (t *Transfer) each(ctx context.Context, names []string, do job) (Report, er
 	defer mu.Unlock()
 	report.Bytes = t.moved.Load()
 	slices.SortFunc(report.Failed, func(a, b Failure) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(t.notes, func(a, b Note) int { return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Text, b.Text)) })
+	report.Notes = slices.Compact(t.notes) // A job that is repeated says the same again.
 	return report, err
 }
 

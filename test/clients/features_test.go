@@ -93,7 +93,7 @@ var features = map[string]func(*forge, *stage){
 		require.NoError(s, f.API.Undelete(s.Context(), s.name))
 		f.configure(s, types.Settings{Blocked: new(false)})
 		require.Contains(s, s.work.Git("ls-remote"), tip.String())
-		require.NoError(s, f.API.Delete(s.Context(), s.name, 0))
+		require.NoError(s, f.API.Purge(s.Context(), s.name))
 		_, err := f.API.Create(s.Context(), s.name, types.CreateRequest{})
 		require.NoError(s, err)
 		s.fails(s.clone(), "fetch", "origin", tip.String())

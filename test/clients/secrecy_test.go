@@ -16,10 +16,10 @@ var hidings = map[string]func(*forge, *stage){
 	"a push that the replicas rejected": func(_ *forge, s *stage) {
 		s.fails(s.work, "push", "origin", "main", "main^{tree}:refs/heads/tree")
 	},
-	"a deleted repository": func(f *forge, s *stage) {
+	"a purged repository": func(f *forge, s *stage) {
 		s.work.Git("push", "origin", "main")
 		s.clone()
-		require.NoError(s, f.API.Delete(s.Context(), s.name, 0))
+		require.NoError(s, f.API.Purge(s.Context(), s.name))
 		_, err := f.API.Create(s.Context(), s.name, types.CreateRequest{ObjectFormat: s.format.String()})
 		require.NoError(s, err)
 	},

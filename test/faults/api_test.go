@@ -84,7 +84,7 @@ func TestDeletedRepositoryDoesNotReturnWithAStaleReplica(t *testing.T) {
 	}
 	c.Kill("node1")
 	require.NoError(t, c.API.Delete(t.Context(), "gone", 0))
-	require.NoError(t, c.API.Delete(t.Context(), "again", 0))
+	require.NoError(t, c.API.Purge(t.Context(), "again"))
 	again := c.NewRepo("again")
 	again.Commit("later generation")
 	again.Git("push", "origin", "main:refs/heads/later")

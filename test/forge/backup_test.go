@@ -1,6 +1,9 @@
 package forge_test
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/backup"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
@@ -53,6 +57,9 @@ func TestBackupAndRestore(t *testing.T) {
 		"deleted-and-made-anew":               deletedAndMadeAnew,
 		"newer-data-is-spared":                newerDataIsSpared,
 		"damage-is-found-and-restore-resumes": damageIsFoundAndRestoreResumes,
+		"names-are-exact":                     namesAreExact,
+		"a-flipped-bit-is-found":              aFlippedBitIsFound,
+		"a-prune-reaches-the-backup":          aPruneReachesTheBackup,
 		"a-crash-leaves-the-last-backup":      aCrashLeavesTheLastBackup,
 		"nothing-leads-out-of-the-folder":     nothingLeadsOutOfTheFolder,
 	} {
@@ -130,12 +137,21 @@ func deletedAndMadeAnew(b backups) {
 	b.to.Quorate("restore", b.dir, "--deleted")
 	b.requireRestored(first)
 
+	b.from.Try("import", b.repo, first.Dir).Fails(b, "repo undelete")
+	b.from.Try("repo", "create", b.repo).Fails(b, "repo undelete")
+	b.to.Quorate("repo", "delete", b.repo)
+	b.to.Quorate("restore", b.dir, b.repo, "--force")
+	b.requireRestored(first)
+
+	b.from.Quorate("repo", "purge", b.repo, "--yes")
 	second := b.imported(git.SHA256)
 	b.save()
 	require.Len(b, b.bundles(), 2, "the earlier generation is kept")
-	b.to.Try("restore", b.dir, "--force").Fails(b, "delete that first")
+	b.to.Try("restore", b.dir, "--force").Fails(b, "purge that first")
 	b.to.Quorate("repo", "delete", b.repo)
 	b.to.Try("restore", b.dir).Fails(b, "it was deleted in this cluster")
+	b.to.Try("restore", b.dir, "--force").Fails(b, "purge that first")
+	b.to.Quorate("repo", "purge", b.repo, "--yes")
 	b.to.Quorate("restore", b.dir, "--force")
 	b.requireRestored(second)
 }
@@ -175,6 +191,10 @@ func damageIsFoundAndRestoreResumes(b backups) {
 	require.NoError(b, os.WriteFile(first, sound[:len(sound)/2], 0o600))
 	b.to.Try("restore", b.dir).Fails(b, "does not match its checksum")
 	b.to.Try("backup", b.dir, "--prefix", b.repo).Fails(b, "its restore has not finished")
+	_, err = source.Try(nil, "push", b.to.Remote(0, b.repo), "main")
+	require.ErrorContains(b, err, "blocked", "a repository is open while it is restored")
+	_, err = source.Try(nil, "ls-remote", b.to.Remote(0, b.repo))
+	require.ErrorContains(b, err, "blocked")
 
 	require.Equal(b, 1, b.save(), "a short bundle is replaced")
 	b.to.Quorate("restore", b.dir)
@@ -217,4 +237,100 @@ func nothingLeadsOutOfTheFolder(b backups) {
 	require.NoError(b, err)
 	require.NoError(b, os.WriteFile(manifest, []byte(strings.Replace(string(text), `"file": "`, `"file": "../../../`, 1)), 0o600))
 	b.to.Try("restore", b.dir).Fails(b, "escapes")
+}
+
+func namesAreExact(b backups) {
+	source, sibling := b.imported(git.SHA1), b.repo+"-server"
+	b.from.Quorate("import", sibling, source.Dir)
+	b.save()
+	require.Equal(b, "would create it, with 7 references", report(b.T, b.to, "restore", b.dir, "--dry-run").Notes[0].Text)
+	require.Empty(b, b.to.Quorate("repo", "list", b.repo))
+	b.to.Try("restore", b.dir, b.repo, "absent").Fails(b, "absent: there is no such repository")
+	b.to.Quorate("restore", b.dir, b.repo, sibling)
+	for _, name := range []string{b.repo, sibling} {
+		source.Git("push", b.to.Remote(0, name), "trunk:refs/heads/newer")
+	}
+	b.to.Try("restore", b.dir, "--prefix", b.repo, "--force").Fails(b, "name the repositories")
+	b.to.Try("restore", b.dir, "--prefix=a/", "--prefix=b/").Fails(b, "only once")
+	planned := report(b.T, b.to, "restore", b.dir, b.repo, "--force", "--dry-run")
+	require.Equal(b, []backup.Note{{Name: b.repo, Text: "would overwrite refs/heads/newer"}}, planned.Notes)
+	require.Contains(b, b.to.Quorate("repo", "refs", b.repo), "newer")
+
+	b.to.Quorate("restore", b.dir, b.repo, "--force")
+	b.requireRestored(source)
+	require.Contains(b, b.to.Quorate("repo", "refs", sibling), "newer")
+}
+
+func (b backups) flipABit() {
+	file := b.bundles()[0]
+	data, err := os.ReadFile(file)
+	require.NoError(b, err)
+	data[len(data)/2] ^= 1
+	require.NoError(b, os.WriteFile(file, data, 0o600))
+}
+
+func aFlippedBitIsFound(b backups) {
+	source := b.imported(git.SHA1)
+	b.save()
+	b.flipABit()
+	require.Equal(b, 1, b.save())
+	b.to.Quorate("restore", b.dir)
+	b.requireRestored(source)
+
+	b.from.Quorate("repo", "delete", b.repo)
+	b.flipABit()
+	b.from.Try("backup", b.dir, "--prefix", b.repo).Fails(b, "does not match its checksum")
+}
+
+func aPruneReachesTheBackup(b backups) {
+	source, secret := b.imported(git.SHA1), noise(1000)
+	source.Commit("oops", "secret", secret)
+	source.Git("push", b.from.Remote(0, b.repo), "trunk")
+	b.save()
+	source.Git("push", "--force", b.from.Remote(0, b.repo), "trunk~:trunk")
+	b.from.Quorate("repo", "prune", b.repo, "--yes")
+	b.save()
+	for _, file := range b.bundles() {
+		data, err := os.ReadFile(file)
+		require.NoError(b, err)
+		require.False(b, bytes.Contains(data, []byte(secret[100:132])), file)
+	}
+}
+
+func TestBundlesOfPushesThatAReopeningLostStay(t *testing.T) {
+	t.Parallel()
+	c, dir := harness.Start(t, "--gateways=1"), t.TempDir()
+	work := c.NewRepo("app")
+	work.Commit("kept", "a", "1")
+	work.Git("push", "origin", "main")
+	c.Converge("app")
+	c.Kill("node1")
+	lost := work.Commit("lost", "a", "2")
+	work.Git("push", "origin", "main")
+	c.Quorate("backup", dir)
+	generation := c.Show("app").Generation
+	c.Kill("node2", "node3")
+	for _, node := range []string{"node2", "node3"} {
+		require.NoError(t, os.RemoveAll(c.Process(node).Data))
+	}
+	c.TryUp("--timeout=3s")
+	harness.Eventually(t, func() error {
+		if result := c.Try("control", "reopen", "--accept-loss"); result.Code != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	c.Quorate("status", "--wait=2m")
+	work.Git("reset", "--hard", "HEAD~")
+	for _, text := range []string{"3", "4"} {
+		work.Commit("since", "a", text)
+		work.Git("push", "origin", "main")
+	}
+	c.Quorate("backup", dir, "--full")
+	c.Quorate("backup", dir, "--full")
+
+	folder := filepath.Join(dir, "app.git")
+	require.NoError(t, os.Rename(filepath.Join(folder, fmt.Sprintf("manifest-%d.json", generation)), filepath.Join(folder, "manifest.json")))
+	c.Quorate("restore", dir, "app", "--force")
+	require.Contains(t, c.Quorate("repo", "refs", "app"), lost.String())
 }

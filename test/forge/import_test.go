@@ -79,6 +79,32 @@ func TestImport(t *testing.T) {
 		c.Quorate("import", "live", source.Dir, "--force")
 		require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "live")))
 	})
+	t.Run("spares a delete, a rewind and a new default branch", func(t *testing.T) {
+		c, source := shared.For(t), varied(t, git.SHA1)
+		remote := c.Remote(0, "edited")
+		c.Quorate("import", "edited", source.Dir)
+		for ref, change := range map[string]func(){
+			"refs/heads/old/topic": func() { source.Git("push", remote, ":old/topic") },
+			"refs/heads/trunk":     func() { source.Git("push", "--force", remote, "trunk~:trunk") },
+			"HEAD":                 func() { c.Quorate("repo", "settings", "edited", "--default-branch=main") },
+		} {
+			change()
+			before := listing(source, remote)
+			c.Try("import", "edited", source.Dir).Fails(t, "in "+ref+": give --force")
+			require.Equal(t, before, listing(source, remote))
+			c.Quorate("import", "edited", source.Dir, "--force")
+		}
+		source.Commit("on both sides")
+		source.Git("push", remote, "trunk")
+		source.Commit("only at the source")
+		c.Quorate("import", "edited", source.Dir)
+		require.Equal(t, listing(source, "."), listing(source, remote))
+
+		source.Git("push", remote, ":old/topic")
+		c.Quorate("repo", "delete", "edited")
+		c.Quorate("repo", "undelete", "edited")
+		c.Try("import", "edited", source.Dir).Fails(t, "no longer reaches the last import")
+	})
 	t.Run("refuses a source that has become shallow", func(t *testing.T) {
 		c, source, shallow := shared.For(t), varied(t, git.SHA1), t.TempDir()
 		c.Quorate("import", "cut", source.Dir)

@@ -29,6 +29,8 @@ const (
 type Client struct {
 	// Token may be changed before the first call.
 	Token string
+	// Transferring marks every call as part of an import or a restore. It may be set before the first.
+	Transferring bool
 	// HTTP trusts the gateways' certificates.
 	HTTP   *http.Client
 	urls   []string
@@ -104,6 +106,9 @@ func (c *Client) do(ctx context.Context, method, path string, header http.Header
 			return err
 		}
 		header.Set("Content-Type", "application/json")
+	}
+	if c.Transferring {
+		header.Set(types.TransferHeader, "true")
 	}
 	header.Set("Authorization", "Bearer "+c.Token)
 	err = c.send(ctx, method, url+types.Prefix+strings.TrimPrefix(path, types.Prefix), header, body, out)

@@ -40,7 +40,7 @@ func (s *Server) summarize(name string, state *pb.State) types.Summary {
 		Position: s.position(name, state.GetPosition()), ObjectFormat: git.Format(meta.GetFormat()).String(),
 	}
 	if meta.GetDeletedMs() != 0 {
-		summary.Deleted = time.UnixMilli(meta.DeletedMs).UTC()
+		summary.Deleted, summary.Purged = time.UnixMilli(meta.DeletedMs).UTC(), meta.StorageId == 0
 	}
 	return summary
 }
@@ -49,12 +49,19 @@ func (s *Server) state(ctx context.Context, repo string) (*pb.State, router.Plac
 	return router.Current(ctx, s.Cluster, repo)
 }
 
+var errDeleted = problem(http.StatusConflict,
+	"a deleted repository has this name: bring it back with `quorate repo undelete`, or free the name with `quorate repo purge`, which destroys it")
+
+func undeletable(state *pb.State) bool {
+	return !protocol.Exists(state) && state.GetMeta().GetStorageId() != 0
+}
+
 func (s *Server) create(c *call) error {
 	request, err := decode[types.CreateRequest](c)
 	if err != nil {
 		return err
 	}
-	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing}}
+	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing, Blocked: request.Blocked}}
 	if meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main")); err != nil {
 		return err
 	}
@@ -65,6 +72,10 @@ func (s *Server) create(c *call) error {
 	default:
 		return invalid(`object_format must be "sha1" or "sha256"`)
 	}
+	// The replicas check this too, but only once every node has version 2 of the rules.
+	if state, _, err := s.state(c.Context(), c.repo); err != nil || undeletable(state) {
+		return cmp.Or[error](err, errDeleted)
+	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
 	answer, err := s.submit(c, push)
 	if err != nil {
@@ -74,6 +85,9 @@ func (s *Server) create(c *call) error {
 	if answer.Outcome.Verdict == pb.Verdict_EXISTS {
 		status = http.StatusOK
 		state, _, err = s.state(c.Context(), c.repo)
+		if err == nil && !protocol.Exists(state) {
+			return errDeleted
+		}
 	} else {
 		err = rejection(push, answer.Outcome)
 	}

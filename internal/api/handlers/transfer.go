@@ -3,6 +3,7 @@ package handlers
 import (
 	"encoding/hex"
 	"net/http"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
@@ -25,6 +26,9 @@ func (s *Server) description(c *call) error {
 		return errNoRepo
 	}
 	d := types.Description{Summary: s.summarize(c.repo, state), Version: hex.EncodeToString(state.Id), Settings: describeSettings(state.Meta)}
+	if state.Meta.PurgedMs != 0 {
+		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
+	}
 	if settings := state.Meta.Settings; secrets {
 		d.Settings.PreReceive.Secret, d.Settings.PostReceive.Secret = settings.GetPreReceive().GetSecret(), settings.GetPostReceive().GetSecret()
 	}

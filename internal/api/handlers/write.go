@@ -16,6 +16,9 @@ const maxKeyBytes = 255
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
 func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
 	push.Pusher = c.token.Subject
+	if c.transfer() {
+		push.Pusher += types.ImportSuffix
+	}
 	if push.Generation == 0 {
 		var err error
 		if push.Generation, err = c.generation(); err != nil {

@@ -15,7 +15,8 @@ const (
 
 const (
 	// TransferHeader on a Git request asks for what an admin may do through
-	// the API: to read a blocked repository, and to write any reference.
+	// the API: to read a blocked repository, and to write any reference. On a request of
+	// the API it says that names are copied as they are.
 	TransferHeader = "Quorate-Transfer"
 	// ImportSuffix ends the pusher's name in a push with that header.
 	ImportSuffix = " (import)"

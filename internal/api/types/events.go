@@ -16,6 +16,8 @@ type Event struct {
 	Pusher   string    `json:"pusher"`
 	Time     time.Time `json:"time"`
 	Updates  []Update  `json:"updates"`
+	// Head is set if the write changed the default branch.
+	Head string `json:"head,omitempty"`
 }
 
 // EventPage is the events of some whole entries, in order. It is empty only at the end of the feed.
@@ -35,6 +37,9 @@ func EventsOf(entry *pb.Entry, lineage uint64, format pb.ObjectFormat, all bool)
 		event := Event{
 			Position: uint64(protocol.PositionIn(lineage, entry.Position)), Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
 			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
+		}
+		if v.Push.Op == pb.Op_OP_CONFIGURE {
+			event.Head = EscapeRef(v.Push.Meta.GetHead())
 		}
 		for _, u := range protocol.Changes(v) {
 			event.Updates = append(event.Updates, Update{EscapeRef(u.Ref), HexID(u.Old, size), new(HexID(u.New, size))})

@@ -36,7 +36,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: createRepo
-      summary: Create a repository. If the name was deleted, its old contents are destroyed.
+      summary: Create a repository. A deleted name gets 409 until it is purged.
       x-scope: admin
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}}}
       responses:
@@ -380,6 +380,7 @@ components:
         default_branch: {type: string, default: main}
         object_format: {$ref: "#/components/schemas/Format"}
         landing: {type: boolean}
+        blocked: {type: boolean}
     Summary:
       type: object
       additionalProperties: false
@@ -391,6 +392,7 @@ components:
         position: {$ref: "#/components/schemas/Count"}
         object_format: {$ref: "#/components/schemas/Format"}
         deleted: {$ref: "#/components/schemas/Time"}
+        purged: {type: boolean, description: "It is deleted, its contents are destroyed, and its name is free."}
     Description:
       type: object
       additionalProperties: false
@@ -398,6 +400,7 @@ components:
       properties:
         <<: *summary
         version: {type: string, description: Changes with every write.}
+        pruned: {$ref: "#/components/schemas/Time"}
         settings: {$ref: "#/components/schemas/Settings"}
     Repo:
       type: object
@@ -508,6 +511,7 @@ components:
         op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire]}
         pusher: {type: string}
         time: {$ref: "#/components/schemas/Time"}
+        head: {type: string, description: "The new default branch, if the write set one."}
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}}
     EventPage:
       type: object

@@ -10,6 +10,7 @@ type CreateRequest struct {
 	DefaultBranch string `json:"default_branch,omitempty"`
 	ObjectFormat  string `json:"object_format,omitempty"`
 	Landing       bool   `json:"landing,omitempty"`
+	Blocked       bool   `json:"blocked,omitempty"`
 }
 
 // Summary is a repository at one position.
@@ -20,6 +21,8 @@ type Summary struct {
 	Position     uint64    `json:"position"`
 	ObjectFormat string    `json:"object_format"`
 	Deleted      time.Time `json:"deleted,omitzero"`
+	// Purged says that a deleted repository's contents are destroyed, and its name is free.
+	Purged bool `json:"purged,omitempty"`
 }
 
 // Repo is a repository and its replicas.
@@ -67,4 +70,6 @@ type Description struct {
 	// Version changes with every write. Unlike a position it is never repeated, even in a reopened group.
 	Version  string   `json:"version"`
 	Settings Settings `json:"settings"`
+	// Pruned is when its unreachable objects were last ordered destroyed.
+	Pruned time.Time `json:"pruned,omitzero"`
 }

@@ -20,6 +20,8 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	switch op := push.Op; {
 	case protocol.Exists(state) && (op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_EXPIRE):
 		return reject(pb.Verdict_EXISTS, "", "the repository exists")
+	case op == pb.Op_OP_CREATE && meta.GetStorageId() != 0 && !Version1(push):
+		return reject(pb.Verdict_EXISTS, "", "the repository is deleted, but not purged")
 	case op == pb.Op_OP_CREATE:
 		meta = &pb.Meta{
 			Generation: nextGeneration, StorageId: nextGeneration,

@@ -194,3 +194,13 @@ func TestOneWrongClockExpiresNoRepository(t *testing.T) {
 	require.True(t, expire("node2", nowMs), "what node1 said was about another deletion")
 	require.False(t, expire("node3", nowMs))
 }
+
+func TestACreateSparesADeletedRepository(t *testing.T) {
+	deleted, purged := &pb.Meta{Generation: 1, StorageId: 1, DeletedMs: 1}, &pb.Meta{Generation: 1, DeletedMs: 1}
+	create := func(meta *pb.Meta, version uint32) pb.Verdict {
+		return policy.Administer(&pb.State{Position: 2, Meta: meta}, pushOf(pb.Op_OP_CREATE, version)).Verdict
+	}
+	require.Equal(t, pb.Verdict_EXISTS, create(deleted, 2))
+	require.Equal(t, pb.Verdict_ACCEPTED, create(purged, 2))
+	require.Equal(t, pb.Verdict_ACCEPTED, create(deleted, 1), "stored entries must run as they did")
+}

@@ -74,6 +74,7 @@ func (o *op) truthful(a router.Answer) bool {
 func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	push, objects := o.push, &o.w.objects
 	revives := push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_UNDELETE
+	taken := protocol.Exists(v.State) || push.Op == pb.Op_OP_CREATE && v.Meta.GetStorageId() != 0 && push.Rules.GetVersion() >= 2
 	found := protocol.Exists(v.State) || push.Op == pb.Op_OP_CREATE || v.Meta.GetStorageId() != 0 && (revives || push.Op == pb.Op_OP_PURGE)
 	sameGeneration := push.Generation == 0 || push.Generation == v.Meta.GetGeneration()
 	holds := func(ref string, id []byte) bool { return bytes.Equal(v.refs[refIndex(ref)].ID(), id) }
@@ -83,7 +84,7 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	case pb.Verdict_NO_REPOSITORY:
 		return !found
 	case pb.Verdict_EXISTS:
-		return revives && protocol.Exists(v.State)
+		return revives && taken
 	case pb.Verdict_WRONG_GENERATION:
 		return !sameGeneration
 	case pb.Verdict_INVALID:
@@ -98,7 +99,7 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	case pb.Verdict_CONFLICT:
 		return v.refs[refMain] == nil || objects.conflict(v.refs[refMain], objects.find(push.Updates[0].New))
 	}
-	if outcome.Verdict != pb.Verdict_ACCEPTED || !found || !sameGeneration || revives && protocol.Exists(v.State) || string(o.pack) == badPack {
+	if outcome.Verdict != pb.Verdict_ACCEPTED || !found || !sameGeneration || revives && taken || string(o.pack) == badPack {
 		return false
 	}
 	if push.Op == pb.Op_OP_LAND {
