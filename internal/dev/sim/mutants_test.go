@@ -82,6 +82,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.env.Now().Sub(p.began) >= probeGap", ""},
 	{"a snapshot is sought from the next source", "consensus/replica/mend.go", "p.repair.needSnapshot = p.published() == after", "p.repair.needSnapshot, p.repair.unhelpful = p.published() == after, source"},
 	{"an abstention withdraws nothing", "consensus/coordinator/ballot.go", "return v.by == from })", "return v.by == from && vote.Vote != nil })"},
+	{"a run answers another ballot", "consensus/replica/vote.go", " && same.asker.Id == req.Id", ""},
 	{"any loyalty counts", "consensus/coordinator/term.go", "refused && protocol.CompareEpochs(m.Epoch, highest) == 0:", "refused:"},
 }
 
@@ -93,6 +94,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
 			require.NoError(t, err)
 			source, err := os.ReadFile(original)

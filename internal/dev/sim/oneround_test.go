@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 // The coordinator's replica has lost a reference, and so alone accepts a push that creates it.
@@ -25,21 +26,6 @@ func (s *scene) damagedProposer() {
 	s.c.start()
 }
 
-// An entry commits on b and c, and nobody publishes it. A gateway that looked before that pushes through a.
-func (s *scene) presumesTooMuch() {
-	s.create(s.b)
-	s.r.locateAndRead(s.g2.process, &pb.Read{}, func() {})
-	s.wait(moment)
-	s.jam(traffic{from: s.b, to: s.a}, traffic{kind: kind[*pb.Message_Publish]()})
-	s.accepted(s.pushX(s.g1, nil))
-	s.jams = nil
-	s.elect(s.c)
-	s.elect(s.a)
-	answer := s.pushX(s.g2, nil)
-	s.wait(time.Second)
-	require.Equal(s.t, pb.Verdict_STALE, answer.Outcome.GetVerdict(), answer.Err)
-}
-
 func (s *scene) quietPush() {
 	s.create(s.a)
 	s.wait(time.Second)
@@ -54,4 +40,60 @@ func (s *scene) quietPush() {
 		s.jam(traffic{to: other, kind: claims}, traffic{to: other, kind: settles}, traffic{to: other, kind: runs})
 	}
 	s.accepted(s.pushX(s.g2, nil))
+}
+
+// presumeOver commits an entry on c and one other, which nobody publishes. A gateway that looked before that then pushes through a.
+func (s *scene) presumeOver(missing *machine) {
+	s.quick = true
+	s.create(s.c)
+	s.r.locateAndRead(s.g2.process, &pb.Read{}, func() {})
+	s.wait(moment)
+	s.jam(traffic{from: s.c, to: missing}, traffic{kind: kind[*pb.Message_Publish]()})
+	s.accepted(s.pushX(s.g1, nil))
+	s.jams = nil
+	s.elect(s.b)
+	s.elect(s.a)
+	gateway := s.g2.process
+	gateway.clientLoop.Do(func() { gateway.client.Inspect(s.r.name, func(router.Inspection, error) {}) }) // It learns the epoch.
+	s.wait(moment)
+	answer := s.pushX(s.g2, nil)
+	s.wait(time.Second)
+	require.Equal(s.t, pb.Verdict_STALE, answer.Outcome.GetVerdict(), answer.Err)
+}
+
+func (s *scene) presumesPastOthers() { s.presumeOver(s.a) }
+func (s *scene) presumesPastItself() { s.presumeOver(s.b) }
+
+// The own replica is still running a landing when the coordinator gives up on it, and asks about a chain that begins with the same.
+func (s *scene) ballotStartsAgain() {
+	s.create(s.a)
+	base := s.objects.add(nil, 1)
+	s.accepted(s.push(s.g1, pushOf(update(refMain, nil, base)), base))
+	s.elect(s.b)
+	s.wait(time.Second)
+	s.b.process.sluggish = slowWork
+	var answers []*router.Answer
+	settled := s.jam(traffic{to: s.b, kind: kind[*pb.Message_Settled](), from: s.a}, traffic{to: s.b, kind: kind[*pb.Message_Settled](), from: s.c})
+	for path := range 2 {
+		c := s.objects.add(base, 2+path)
+		answers = append(answers, s.push(s.g1, &pb.Push{Op: pb.Op_OP_LAND, Updates: []*pb.Update{update(refMain, nil, c)}}, c))
+	}
+	settled()
+	s.wait(time.Second)
+	s.b.process.sluggish = 0
+	for _, answer := range answers {
+		s.accepted(answer)
+	}
+}
+
+// The coordinator's replica alone accepts a push. Only two rounds show who is wrong.
+func (s *scene) alwaysOutvoted() {
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	s.a.disk.everDamaged[0] = true
+	s.a.disk.alter(s.r, func(held *stored) { held.refs[refX], held.damaged = nil, true })
+	s.quick = true
+	answer := s.pushX(s.g1, nil)
+	s.wait(200 * time.Millisecond)
+	require.Equal(s.t, pb.Verdict_STALE, answer.Outcome.GetVerdict(), answer.Err)
 }

@@ -49,7 +49,10 @@ func TestScenarios(t *testing.T) {
 		{"a replica with a longer history of its own overwrites nobody", (*scene).longerFork},
 		{"nor does one that suspected replicas must take a snapshot from", (*scene).forkAmongSuspects},
 		{"a damaged coordinator that crashes after its proposal commits nothing", (*scene).damagedProposer},
-		{"a coordinator that missed a commit does not overwrite it", (*scene).presumesTooMuch},
+		{"a coordinator that missed a commit does not overwrite it", (*scene).presumesPastOthers},
+		{"nor does one whose own replica has only recorded it", (*scene).presumesPastItself},
+		{"a ballot that starts again gets no vote of its first start", (*scene).ballotStartsAgain},
+		{"a push that nobody confirms is decided in two rounds", (*scene).alwaysOutvoted},
 		{"a quiet push takes one round, even the first after a restart", (*scene).quietPush},
 	} {
 		for _, rounds := range []string{"two rounds", "one round"} {
