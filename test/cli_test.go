@@ -143,7 +143,7 @@ func TestSSHKeyCommands(t *testing.T) {
 	require.NoError(t, os.WriteFile(public, ssh.MarshalAuthorizedKey(signer.PublicKey()), 0o600))
 
 	grant := []string{"--repo=*", "--scope=read", "--subject=ada"}
-	c.Try(append([]string{"ssh-key", "add", private}, grant...)...).Fails(t, "that is a private key")
+	c.Try(append([]string{"ssh-key", "add", private}, grant...)...).Fails(t, "may be a private key")
 	fingerprint := c.Quorate(append([]string{"ssh-key", "add", public}, grant...)...)
 	require.Equal(t, ssh.FingerprintSHA256(signer.PublicKey()), fingerprint)
 	require.Contains(t, c.Quorate("ssh-key", "list"), fingerprint)

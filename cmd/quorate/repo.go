@@ -273,7 +273,7 @@ func (c *repoEvents) Run(s *session) error {
 	}
 	return output(s.json, all, func(w io.Writer) {
 		for _, e := range all.Events {
-			who := fmt.Sprintf("%d\t%s\t%s\t%s", e.Position, e.Time.Format(time.RFC3339), e.Pusher, e.Op)
+			who := fmt.Sprintf("%d\t%s\t%s\t%q\t%s", e.Position, e.Time.Format(time.RFC3339), e.Pusher, e.IssuedBy, e.Op)
 			if len(e.Updates) == 0 {
 				fmt.Fprintf(w, "%s\t\n", who)
 			}

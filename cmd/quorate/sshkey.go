@@ -1,12 +1,13 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/crypto/ssh"
 
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
@@ -15,9 +16,10 @@ import (
 
 type sshKeyCommand struct {
 	clusterFlags
-	Add    sshKeyAdd    `cmd:"" help:"Register a public key, and print its fingerprint."`
+	Add    sshKeyAdd    `cmd:"" help:"Register a public key, or allow it more repositories, and print its fingerprint."`
 	List   sshKeyList   `cmd:"" help:"List the registered keys."`
 	Remove sshKeyRemove `cmd:"" help:"End a key's access."`
+	Revoke sshKeyRevoke `cmd:"" help:"End certificates that an authority has signed."`
 }
 
 type sshKeyAdd struct {
@@ -28,12 +30,13 @@ type sshKeyAdd struct {
 }
 
 func (c *sshKeyAdd) Run(s *session) error {
-	// The server would refuse it, but it must not leave this machine.
-	if bytes.Contains(c.File, []byte("PRIVATE KEY")) {
-		return errors.New("that is a private key: give the .pub file")
+	// The file may be a private key in any format, so only a public key that was parsed leaves this machine.
+	public, err := auth.ParsePublicKey(string(c.File))
+	if err != nil {
+		return errors.New("that is not one public key in OpenSSH's format, and may be a private key: give the .pub file, which `puttygen -L` makes from a .ppk")
 	}
 	key, err := s.AddSSHKey(s.ctx, auth.SSHKey{
-		Grant: auth.Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope}, PublicKey: string(c.File), Authority: c.Authority,
+		Grant: c.grant(c.Subject), PublicKey: string(ssh.MarshalAuthorizedKey(public)), Authority: c.Authority,
 	})
 	if err != nil {
 		return err
@@ -51,7 +54,9 @@ func (*sshKeyList) Run(s *session) error {
 	return output(s.json, types.SSHKeyPage{Keys: keys}, func(w io.Writer) {
 		fmt.Fprintln(w, "FINGERPRINT\tSUBJECT\tREPO\tSCOPE\tAUTHORITY")
 		for _, key := range keys {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%t\n", key.Fingerprint, key.Subject, key.Repo, key.Scope, key.Authority)
+			for _, p := range key.Permissions() {
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%t\n", key.Fingerprint, key.Subject, p.Repo, p.Scope, key.Authority)
+			}
 		}
 	})
 }
@@ -62,4 +67,23 @@ type sshKeyRemove struct {
 
 func (c *sshKeyRemove) Run(s *session) error {
 	return s.done(s.RemoveSSHKey(s.ctx, c.Fingerprint), "Removed")
+}
+
+type sshKeyRevoke struct {
+	Key       string `arg:"" optional:"" name:"fingerprint" help:"Every certificate of the key with this fingerprint."`
+	Authority once   `placeholder:"FINGERPRINT" help:"Or those that this authority signed, with the --serial or the --key-id."`
+	Serial    once   `placeholder:"N" help:"As ssh-keygen -L shows it."`
+	KeyID     once   `placeholder:"ID" help:"As ssh-keygen -L shows it."`
+}
+
+func (c *sshKeyRevoke) Run(s *session) error {
+	names := auth.Certificates{Key: c.Key, Authority: string(c.Authority), KeyID: string(c.KeyID)}
+	if c.Serial != "" {
+		serial, err := strconv.ParseUint(string(c.Serial), 10, 64)
+		if err != nil {
+			return errors.New("--serial must be a whole number")
+		}
+		names.Serial = &serial
+	}
+	return s.done(s.RevokeCertificates(s.ctx, names), "Revoked")
 }

@@ -23,8 +23,16 @@ type tokenCommand struct {
 }
 
 type grantFlags struct {
-	Repo  string     `required:"" placeholder:"GLOB" help:"The repositories. * matches any run of characters, / too."`
-	Scope auth.Scope `required:"" enum:"read,write,admin" placeholder:"read|write|admin" help:"What may be done."`
+	Repo  []string `required:"" sep:"none" placeholder:"GLOB" help:"The repositories. * matches any run of characters, / too. It may be repeated."`
+	Scope once     `required:"" enum:"read,write,admin" placeholder:"read|write|admin" help:"What may be done, to all of them."`
+}
+
+func (f *grantFlags) grant(subject string) auth.Grant {
+	grant := auth.Grant{Subject: subject, Repo: f.Repo[0], Scope: auth.Scope(f.Scope)}
+	for _, repo := range f.Repo[1:] {
+		grant.Also = append(grant.Also, auth.Permission{Repo: repo, Scope: grant.Scope})
+	}
+	return grant
 }
 
 type tokenCreate struct {
@@ -34,7 +42,7 @@ type tokenCreate struct {
 }
 
 func (c *tokenCreate) Run(s *session) error {
-	issued, err := s.CreateToken(s.ctx, types.TokenRequest{Grant: auth.Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope}, TTL: c.TTL})
+	issued, err := s.CreateToken(s.ctx, types.TokenRequest{Grant: c.grant(c.Subject), TTL: c.TTL})
 	if err != nil {
 		return err
 	}
@@ -53,8 +61,11 @@ func (*tokenShow) Run(s *session) error {
 		return err
 	}
 	return output(s.json, t, func(w io.Writer) {
-		fmt.Fprintf(w, "id\t%s\nsubject\t%s\nrepo\t%s\nscope\t%s\nexpires\t%s\nkey\t%s\n",
-			t.ID, t.Subject, t.Repo, t.Scope, t.Expires.Format(time.RFC3339), t.Key)
+		fmt.Fprintf(w, "id\t%s\nsubject\t%s\n", t.ID, t.Subject)
+		for _, p := range t.Permissions() {
+			fmt.Fprintf(w, "repo\t%s\nscope\t%s\n", p.Repo, p.Scope)
+		}
+		fmt.Fprintf(w, "expires\t%s\nkey\t%s\nissued by\t%q\n", t.Expires.Format(time.RFC3339), t.Key, t.Issuers)
 	})
 }
 

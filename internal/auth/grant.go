@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/visible"
 )
 
 // Scope is how much may be done. Each includes those before it.
@@ -43,31 +44,61 @@ type Grant struct {
 	// Repo is a glob, in which * matches any run of characters.
 	Repo  string `json:"repo"`
 	Scope Scope  `json:"scope"`
+	// Also has what is allowed over other globs.
+	Also []Permission `json:"also,omitempty"`
+	// Issuers are the subjects of the tokens by which the grant was made, from the first admin's down.
+	// An admin may name any subject, so these say whose word it is. Access sets them.
+	Issuers []string `json:"issued_by,omitempty"`
+}
+
+// Permission is a scope over the repositories that a glob matches.
+type Permission struct {
+	Repo  string `json:"repo"`
+	Scope Scope  `json:"scope"`
+}
+
+// Permissions returns all that g allows.
+func (g *Grant) Permissions() []Permission { return append([]Permission{{g.Repo, g.Scope}}, g.Also...) }
+
+func (p Permission) allows(repo string, scope Scope) bool {
+	return p.Scope.rank() >= scope.rank() && protocol.Glob(p.Repo, repo)
 }
 
 // Allows reports whether g has scope over repo. If repo is itself a glob, it
 // reports whether g has scope over all that it matches, since only a * matches a *.
 func (g *Grant) Allows(repo string, scope Scope) bool {
-	return g.Scope.rank() >= scope.rank() && protocol.Glob(g.Repo, repo)
+	return Permission{g.Repo, g.Scope}.allows(repo, scope) ||
+		slices.ContainsFunc(g.Also, func(p Permission) bool { return p.allows(repo, scope) })
 }
 
 const maxSubjectBytes = 200
 
+// ImportSuffix ends the pusher's name in a write of an import or a restore. No subject may end so.
+const ImportSuffix = " (import)"
+
 func (g *Grant) check() error {
-	switch {
-	case g.Scope.rank() == 0:
-		return fmt.Errorf("%w: scope must be read, write or admin", ErrInvalid)
-	case protocol.ValidRepoName(strings.ReplaceAll(g.Repo, "*", "x")) != nil:
-		return fmt.Errorf("%w: repo must be a repository's name, with * for any run of characters", ErrInvalid)
-	case !validSubject(g.Subject):
-		return fmt.Errorf("%w: subject must be 1 to %d bytes of printable text", ErrInvalid, maxSubjectBytes)
+	for _, p := range g.Permissions() {
+		if p.Scope.rank() == 0 {
+			return fmt.Errorf("%w: scope must be read, write or admin", ErrInvalid)
+		}
+		if protocol.ValidRepoName(strings.ReplaceAll(p.Repo, "*", "x")) != nil {
+			return fmt.Errorf("%w: repo must be a repository's name, with * for any run of characters, and %+q is not", ErrInvalid, p.Repo)
+		}
+	}
+	if err := checkSubject(g.Subject); err != nil {
+		return fmt.Errorf("%w: subject %w", ErrInvalid, err)
 	}
 	return nil
 }
 
-func validSubject(s string) bool {
-	return s != "" && len(s) <= maxSubjectBytes && utf8.ValidString(s) &&
-		!strings.ContainsFunc(s, func(c rune) bool { return !unicode.IsPrint(c) })
+func checkSubject(s string) error {
+	switch {
+	case s == "" || len(s) > maxSubjectBytes || !utf8.ValidString(s):
+		return fmt.Errorf("must be 1 to %d bytes of printable text", maxSubjectBytes)
+	case strings.HasSuffix(s, ImportSuffix):
+		return fmt.Errorf("may not end in %q", ImportSuffix)
+	}
+	return visible.Check(s)
 }
 
 // Errors wrap one of these, and are fit to show to the client.
@@ -75,15 +106,18 @@ var (
 	ErrUnauthenticated = errors.New("authentication failed")
 	ErrForbidden       = errors.New("forbidden")
 	ErrInvalid         = errors.New("invalid request")
+	ErrConflict        = errors.New("conflict")
 	ErrNotFound        = errors.New("not found")
 )
 
 // Table is a set of rows kept in control, and cached by each gateway so that
-// Get and All never block. Put and Delete return once the cache shows them.
+// Get and All never block. Writes return once the cache shows them.
 type Table[T any] interface {
 	Get(key string) (T, bool)
 	All() map[string]T
 	Put(ctx context.Context, key string, row T) error
+	// Update stores what change makes of the present row, with no other write in between.
+	Update(ctx context.Context, key string, change func(row T, found bool) (T, error)) error
 	Delete(ctx context.Context, key string) error
 }
 

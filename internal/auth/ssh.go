@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/crypto/ssh"
@@ -36,27 +38,98 @@ func (a *Access) VerifySSH(key ssh.PublicKey) (*Grant, error) {
 	}
 	// The checker lets source-address through, for the server to enforce, so refuse every option here.
 	if cert.CertType != ssh.UserCert || len(cert.CriticalOptions) > 0 ||
-		len(cert.ValidPrincipals) == 0 || !validSubject(cert.ValidPrincipals[0]) {
+		len(cert.ValidPrincipals) == 0 || checkSubject(cert.ValidPrincipals[0]) != nil {
 		return nil, fmt.Errorf("%w: need a user certificate with a principal and no critical options", ErrUnauthenticated)
 	}
-	row.Subject = cert.ValidPrincipals[0]
+	for _, names := range []Certificates{
+		{Authority: row.Fingerprint, Serial: &cert.Serial}, {Authority: row.Fingerprint, KeyID: cert.KeyId}, {Key: ssh.FingerprintSHA256(cert.Key)},
+	} {
+		if a.revoked(names.String()) {
+			return nil, fmt.Errorf("%w: the certificate was revoked", ErrUnauthenticated)
+		}
+	}
+	row.Subject, row.Issuers = cert.ValidPrincipals[0], append(slices.Clip(row.Issuers), row.Subject)
 	if err := (&ssh.CertChecker{Clock: a.now}).CheckCert(row.Subject, cert); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	}
 	return &row.Grant, nil
 }
 
-// AddSSHKey registers a key, in place of any grant that it had, and returns the row.
-func (a *Access) AddSSHKey(ctx context.Context, row SSHKey) (SSHKey, error) {
-	key, _, options, rest, err := ssh.ParseAuthorizedKey([]byte(row.PublicKey))
+// ParsePublicKey reads one line of an authorized_keys file, without options.
+func ParsePublicKey(text string) (ssh.PublicKey, error) {
+	key, _, options, rest, err := ssh.ParseAuthorizedKey([]byte(strings.TrimPrefix(text, "\ufeff")))
 	if _, certified := key.(*ssh.Certificate); err != nil || certified || len(options) > 0 || len(bytes.TrimSpace(rest)) > 0 {
-		return row, fmt.Errorf("%w: public_key must be one public key, as in id_ed25519.pub", ErrInvalid)
+		return nil, fmt.Errorf("%w: public_key must be one public key, as in id_ed25519.pub", ErrInvalid)
+	}
+	return key, nil
+}
+
+// AddSSHKey registers a key, and returns its row. A key that is registered keeps what it was allowed over other globs.
+func (a *Access) AddSSHKey(ctx context.Context, by *Token, row SSHKey) (SSHKey, error) {
+	key, err := ParsePublicKey(row.PublicKey)
+	if err != nil {
+		return row, err
 	}
 	if err := row.check(); err != nil {
 		return row, err
 	}
 	row.PublicKey, row.Fingerprint = strings.TrimSpace(string(ssh.MarshalAuthorizedKey(key))), ssh.FingerprintSHA256(key)
-	return row, a.tables.SSHKeys.Put(ctx, row.Fingerprint, row)
+	row.Issuers = by.chain()
+	stored := row
+	err = a.tables.SSHKeys.Update(ctx, row.Fingerprint, func(old SSHKey, found bool) (SSHKey, error) {
+		stored = row
+		if !found {
+			return stored, nil
+		}
+		if old.Subject != row.Subject || old.Authority != row.Authority {
+			return old, fmt.Errorf("%w: the key is registered for %q, with authority=%t: to change either, remove it first", ErrConflict, old.Subject, old.Authority)
+		}
+		for _, kept := range old.Permissions() {
+			if !slices.ContainsFunc(row.Permissions(), func(p Permission) bool { return p.Repo == kept.Repo }) {
+				stored.Also = append(slices.Clip(stored.Also), kept)
+			}
+		}
+		return stored, nil
+	})
+	return stored, err
+}
+
+// Certificates names SSH certificates as OpenSSH's revocation lists do: by an authority's
+// fingerprint with a serial number or a key id, or else by the fingerprint of the key that they certify.
+type Certificates struct {
+	Authority string  `json:"authority,omitempty"`
+	Serial    *uint64 `json:"serial,omitempty"`
+	KeyID     string  `json:"key_id,omitempty"`
+	Key       string  `json:"key,omitempty"`
+}
+
+// String returns the key in Tables.Revoked.
+func (c Certificates) String() string {
+	switch {
+	case c.Key != "":
+		return "ssh key " + c.Key
+	case c.Serial != nil:
+		return fmt.Sprintf("ssh serial %s %d", c.Authority, *c.Serial)
+	}
+	return fmt.Sprintf("ssh id %s %q", c.Authority, c.KeyID)
+}
+
+var fingerprint = regexp.MustCompile(`^SHA256:[A-Za-z0-9+/]{43}$`)
+
+// RevokeCertificates ends certificates for good, even those that are signed later.
+func (a *Access) RevokeCertificates(ctx context.Context, c Certificates) error {
+	byKey := fingerprint.MatchString(c.Key) && c == Certificates{Key: c.Key}
+	byAuthority := c.Key == "" && c.Authority != "" && (c.Serial != nil) != (c.KeyID != "")
+	if !byKey && !byAuthority {
+		return fmt.Errorf("%w: give a key's SHA256 fingerprint alone, or an authority's with either a serial number or a key id", ErrInvalid)
+	}
+	if row, _ := a.tables.SSHKeys.Get(c.Authority); byAuthority && !row.Authority {
+		return fmt.Errorf("certificate authority %w", ErrNotFound)
+	}
+	if _, registered := a.tables.SSHKeys.Get(c.Key); registered {
+		return fmt.Errorf("%w: that key is registered itself, and would keep its access: remove it first", ErrConflict)
+	}
+	return a.tables.Revoked.Put(ctx, c.String(), Revocation{})
 }
 
 // RemoveSSHKey ends a key's access.

@@ -22,7 +22,7 @@ func newSigner(t *testing.T) ssh.Signer {
 
 func register(t *testing.T, access *auth.Access, authority bool) (ssh.Signer, auth.SSHKey) {
 	signer := newSigner(t)
-	row, err := access.AddSSHKey(t.Context(), auth.SSHKey{
+	row, err := access.AddSSHKey(t.Context(), &auth.Token{Grant: auth.Grant{Subject: "admin"}}, auth.SSHKey{
 		Grant: grant("team/*", auth.Write), PublicKey: string(ssh.MarshalAuthorizedKey(signer.PublicKey())), Authority: authority,
 	})
 	require.NoError(t, err)
@@ -59,7 +59,7 @@ func TestSSHCertificateGetsItsAuthoritysGrant(t *testing.T) {
 	asIs := func(*ssh.Certificate) {}
 	got, err := access.VerifySSH(certificate(t, authority, asIs))
 	require.NoError(t, err)
-	require.Equal(t, auth.Grant{Subject: "grace", Repo: "team/*", Scope: auth.Write}, *got)
+	require.Equal(t, auth.Grant{Subject: "grace", Repo: "team/*", Scope: auth.Write, Issuers: []string{"admin", "ada"}}, *got)
 
 	altered := certificate(t, authority, asIs)
 	altered.ValidPrincipals = []string{"admin"}
@@ -81,7 +81,35 @@ func TestOnlyOnePlainPublicKeyCanBeRegistered(t *testing.T) {
 	access, _ := authtest.NewAccess(t)
 	line := string(ssh.MarshalAuthorizedKey(newSigner(t).PublicKey()))
 	for _, text := range []string{"", "ssh-ed25519 AAAA", line + line, "restrict " + line} {
-		_, err := access.AddSSHKey(t.Context(), auth.SSHKey{Grant: grant("*", auth.Read), PublicKey: text})
+		_, err := access.AddSSHKey(t.Context(), &auth.Token{Grant: auth.Grant{Subject: "admin"}}, auth.SSHKey{Grant: grant("*", auth.Read), PublicKey: text})
 		require.ErrorIs(t, err, auth.ErrInvalid, text)
 	}
+}
+
+func TestSSHCertificatesAreRevokedBySerialIDOrKey(t *testing.T) {
+	access, _ := authtest.NewAccess(t)
+	authority, row := register(t, access, true)
+	other, _ := register(t, access, true)
+	issue := func(by ssh.Signer, serial uint64, id string) *ssh.Certificate {
+		return certificate(t, by, func(c *ssh.Certificate) { c.Serial, c.KeyId = serial, id })
+	}
+	stolen := issue(authority, 3, "c")
+	for cert, names := range map[*ssh.Certificate]auth.Certificates{
+		issue(authority, 1, "a"): {Authority: row.Fingerprint, Serial: new(uint64(1))},
+		issue(authority, 2, "b"): {Authority: row.Fingerprint, KeyID: "b"},
+		stolen:                   {Key: ssh.FingerprintSHA256(stolen.Key)},
+	} {
+		_, err := access.VerifySSH(cert)
+		require.NoError(t, err)
+		require.NoError(t, access.RevokeCertificates(t.Context(), names))
+		// Revoking a token forgets the revocations that have expired.
+		_, err = access.Revoke(t.Context(), &auth.Token{}, rand.Text())
+		require.NoError(t, err)
+		_, err = access.VerifySSH(cert)
+		require.ErrorContains(t, err, "revoked")
+	}
+	_, err := access.VerifySSH(issue(other, 1, "b"))
+	require.NoError(t, err)
+	require.ErrorIs(t, access.RevokeCertificates(t.Context(), auth.Certificates{Authority: row.Fingerprint}), auth.ErrInvalid)
+	require.ErrorIs(t, access.RevokeCertificates(t.Context(), auth.Certificates{Authority: "mistyped", KeyID: "a"}), auth.ErrNotFound)
 }

@@ -22,7 +22,7 @@ const (
 	// MaxTTL is the life of the first admin token. No token lives longer.
 	MaxTTL = 10 * 365 * 24 * time.Hour
 
-	maxTokenBytes = 4096
+	maxTokenBytes = 16 << 10
 	maxAncestors  = 8
 	cachedTokens  = 1 << 16
 )
@@ -38,23 +38,28 @@ type Token struct {
 	ancestors []string
 }
 
+// chain returns the issuers of whatever t makes.
+func (t *Token) chain() []string { return append(slices.Clip(t.Issuers), t.Subject) }
+
 // Issued is a new token, with the text that its holder presents.
 type Issued struct {
 	Token
 	Secret string `json:"token"`
 }
 
-// Revocation is a row of Tables.Revoked, whose key is a token's id.
+// Revocation is a row of Tables.Revoked, whose key is a token's id or names SSH certificates.
 type Revocation struct {
-	// Until is when the token has surely expired, and the row may go.
-	Until time.Time `json:"until"`
+	// Until is when the token has surely expired, and the row may go. It is zero for certificates, which may live for ever.
+	Until time.Time `json:"until,omitzero"`
 }
 
 type claims struct {
 	jwt.RegisteredClaims
-	Repo      string   `json:"repo"`
-	Scope     Scope    `json:"scope"`
-	Ancestors []string `json:"via,omitempty"`
+	Repo      string       `json:"repo"`
+	Scope     Scope        `json:"scope"`
+	Ancestors []string     `json:"via,omitempty"`
+	Also      []Permission `json:"also,omitempty"`
+	Issuers   []string     `json:"by,omitempty"`
 }
 
 // Access checks and issues a cluster's tokens and SSH keys. It is safe for concurrent use.
@@ -136,7 +141,13 @@ func (a *Access) parse(secret string) (*Token, error) {
 	case err != nil || c.ExpiresAt == nil:
 		return nil, errors.New("the token is not valid")
 	}
-	return &Token{Grant: Grant{c.Subject, c.Repo, c.Scope}, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, ancestors: c.Ancestors}, nil
+	grant := Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope, Also: c.Also, Issuers: c.Issuers}
+	if grant.Issuers == nil { // Tokens of the first version name only their issuers' ids.
+		for _, id := range c.Ancestors {
+			grant.Issuers = append(grant.Issuers, "token "+id)
+		}
+	}
+	return &Token{Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, ancestors: c.Ancestors}, nil
 }
 
 // Issue makes a token that is no wider and lives no longer than parent. A zero
@@ -145,10 +156,14 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	if err := grant.check(); err != nil {
 		return nil, err
 	}
+	for _, p := range grant.Permissions() {
+		if !parent.Allows(p.Repo, Admin) {
+			return nil, fmt.Errorf("%w: this token is not admin of all of %s", ErrForbidden, p.Repo)
+		}
+	}
+	grant.Issuers = parent.chain()
 	left := parent.Expires.Sub(a.now())
 	switch {
-	case !parent.Allows(grant.Repo, Admin):
-		return nil, fmt.Errorf("%w: this token is not admin of all of %s", ErrForbidden, grant.Repo)
 	case ttl < 0:
 		return nil, fmt.Errorf("%w: ttl must be positive", ErrInvalid)
 	case ttl > left:
@@ -172,17 +187,20 @@ func AdminToken(keyFile string) (*Issued, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sign(key, Grant{"admin", Everything, Admin}, time.Now().Add(MaxTTL), nil)
+	return sign(key, Grant{Subject: "admin", Repo: Everything, Scope: Admin}, time.Now().Add(MaxTTL), nil)
 }
 
 func sign(key ed25519.PrivateKey, grant Grant, expires time.Time, ancestors []string) (*Issued, error) {
 	t := Token{Grant: grant, ID: rand.Text(), Expires: expires.UTC().Truncate(time.Second), Key: keyID(key), ancestors: ancestors}
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: grant.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
-		Repo:             grant.Repo, Scope: grant.Scope, Ancestors: ancestors,
+		Repo:             grant.Repo, Scope: grant.Scope, Also: grant.Also, Ancestors: ancestors, Issuers: grant.Issuers,
 	})
 	unsigned.Header = map[string]any{"alg": unsigned.Method.Alg(), "kid": t.Key}
 	secret, err := unsigned.SignedString(key)
+	if len(secret) > maxTokenBytes {
+		return nil, fmt.Errorf("%w: the token would be over %d bytes: give fewer or shorter globs", ErrInvalid, maxTokenBytes)
+	}
 	return &Issued{t, secret}, err
 }
 
@@ -211,7 +229,7 @@ func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) (stri
 // forgetExpired drops the revocations of expired tokens. A day's margin covers a gateway whose clock is behind.
 func (a *Access) forgetExpired(ctx context.Context) {
 	for id, row := range a.tables.Revoked.All() {
-		if a.now().Sub(row.Until) > 24*time.Hour && a.tables.Revoked.Delete(ctx, id) != nil {
+		if !row.Until.IsZero() && a.now().Sub(row.Until) > 24*time.Hour && a.tables.Revoked.Delete(ctx, id) != nil {
 			return // The next revocation tidies up.
 		}
 	}

@@ -143,3 +143,27 @@ func (s *service) List(ctx context.Context, request *bulkpb.ListRequest) (*bulkp
 	}
 	return page, errors.Join(err, ctx.Err())
 }
+
+// Tables returns a node's copy of control's tables, or nothing if it has that digest.
+func (c *Client) Tables(ctx context.Context, node string, digest uint64) (tables []byte, err error) {
+	err = c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+		stream, err := stub.Tables(ctx, &bulkpb.TablesRequest{Digest: digest})
+		if err != nil {
+			return err
+		}
+		return each(stream.Recv, func(chunk *bulkpb.Chunk) error {
+			tables = append(tables, chunk.Data...)
+			return nil
+		})
+	})
+	return tables, err
+}
+
+func (s *service) Tables(request *bulkpb.TablesRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
+	for data := range slices.Chunk(s.ControlTables(request.Digest), chunkBytes) {
+		if err := stream.Send(&bulkpb.Chunk{Data: data}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -41,6 +41,8 @@ type ServerOptions struct {
 	Replica Replica
 	// Groups returns, in order, the groups of which the node's disk is a member.
 	Groups func() []uint32
+	// ControlTables answers Client.Tables.
+	ControlTables func(digest uint64) []byte
 	// Busy reports that live latency is high, so that copies for repair slow down.
 	Busy func() bool
 	// Uploads is how many clones and large fetches are packed at once. The default is one a core, and at least 4.

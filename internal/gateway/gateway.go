@@ -67,6 +67,8 @@ type Session struct {
 	Repo string
 	// Subject is whom the client's token or key names.
 	Subject string
+	// Issuers made that token or key.
+	Issuers []string
 	V2      bool
 	// Transfer says that an admin is importing or backing up.
 	Transfer bool

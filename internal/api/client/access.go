@@ -54,3 +54,8 @@ func (c *Client) RemoveSSHKey(ctx context.Context, fingerprint string) error {
 func (c *Client) SSHKeys(ctx context.Context) iter.Seq2[auth.SSHKey, error] {
 	return pages(ctx, c, "ssh-keys", url.Values{}, func(p types.SSHKeyPage) ([]auth.SSHKey, string) { return p.Keys, p.Next })
 }
+
+// RevokeCertificates ends SSH certificates.
+func (c *Client) RevokeCertificates(ctx context.Context, names auth.Certificates) error {
+	return c.Do(ctx, http.MethodPost, "ssh-keys/revoke", names, nil)
+}

@@ -14,7 +14,7 @@ import (
 
 // audit logs a change of access, which no repository's feed records.
 func (c *call) audit(what string, args ...any) {
-	slog.Info(what, append(args, "by", c.token.Subject, "by_token", c.token.ID)...)
+	slog.Info(what, append(args, "by", c.token.Subject, "by_token", c.token.ID, "issued_by", c.token.Issuers)...)
 }
 
 func (s *Server) createToken(c *call) error {
@@ -33,7 +33,7 @@ func (s *Server) createToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.audit("token created", "id", issued.ID, "subject", issued.Subject, "repo", issued.Repo, "scope", issued.Scope, "expires", issued.Expires)
+	c.audit("token created", "id", issued.ID, "subject", issued.Subject, "repo", issued.Repo, "scope", issued.Scope, "also", issued.Also, "expires", issued.Expires)
 	return reply(c, http.StatusCreated, issued)
 }
 
@@ -96,10 +96,10 @@ func (s *Server) addSSHKey(c *call) error {
 	if err != nil {
 		return err
 	}
-	if key, err = s.Access.AddSSHKey(c.Context(), key); err != nil {
+	if key, err = s.Access.AddSSHKey(c.Context(), c.token, key); err != nil {
 		return err
 	}
-	c.audit("SSH key added", "fingerprint", key.Fingerprint, "subject", key.Subject, "repo", key.Repo, "scope", key.Scope)
+	c.audit("SSH key added", "fingerprint", key.Fingerprint, "subject", key.Subject, "repo", key.Repo, "scope", key.Scope, "also", key.Also)
 	return reply(c, http.StatusCreated, key)
 }
 
@@ -107,6 +107,17 @@ func (s *Server) removeSSHKey(c *call) error {
 	err := s.Access.RemoveSSHKey(c.Context(), c.query("fingerprint"))
 	if err == nil {
 		c.audit("SSH key removed", "fingerprint", c.query("fingerprint"))
+	}
+	return c.done(err)
+}
+
+func (s *Server) revokeCertificates(c *call) error {
+	names, err := decode[auth.Certificates](c)
+	if err == nil {
+		err = s.Access.RevokeCertificates(c.Context(), names)
+	}
+	if err == nil {
+		c.audit("SSH certificates revoked", "which", names.String())
 	}
 	return c.done(err)
 }

@@ -88,6 +88,7 @@ func New(o Options) *Server {
 		"tokens/revoke":             {"POST": {auth.Admin, s.revokeToken}},
 		"signing-keys":              {"GET": {auth.Admin, s.listKeys}, "POST": {auth.Admin, s.rotateKey}, "DELETE": {auth.Admin, s.retireKey}},
 		"ssh-keys":                  {"GET": {auth.Admin, s.listSSHKeys}, "POST": {auth.Admin, s.addSSHKey}, "DELETE": {auth.Admin, s.removeSSHKey}},
+		"ssh-keys/revoke":           {"POST": {auth.Admin, s.revokeCertificates}},
 		"status":                    {"GET": {auth.Admin, s.status}},
 		"nodes/drain":               {"GET": {auth.Admin, s.drains}, "POST": {auth.Admin, s.changeNodes((*planner.Admin).Drain)}},
 		"nodes/undrain":             {"POST": {auth.Admin, s.changeNodes((*planner.Admin).Undrain)}},

@@ -61,7 +61,7 @@ func (c *call) fail(err error) {
 		e.Status = http.StatusForbidden
 	case errors.Is(err, auth.ErrInvalid):
 		e.Status = http.StatusBadRequest
-	case errors.Is(err, clustermap.ErrRefused):
+	case errors.Is(err, clustermap.ErrRefused), errors.Is(err, auth.ErrConflict):
 		e.Status = http.StatusConflict
 	case errors.Is(err, auth.ErrNotFound):
 		e.Status = http.StatusNotFound

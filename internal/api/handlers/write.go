@@ -15,7 +15,7 @@ const maxKeyBytes = 255
 
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
 func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
-	push.Pusher = c.token.Subject
+	push.Pusher, push.Issuers = c.token.Subject, c.token.Issuers
 	if c.transfer() {
 		push.Pusher += types.ImportSuffix
 	}

@@ -1,7 +1,11 @@
 // Package types holds the requests and answers of /api/v1, which openapi.yaml describes. It imports no server.
 package types
 
-import _ "embed"
+import (
+	_ "embed"
+
+	"quorate/internal/auth"
+)
 
 // Prefix starts the path of every request that the API answers.
 const Prefix = "/api/v1/"
@@ -19,7 +23,7 @@ const (
 	// the API it says that names are copied as they are.
 	TransferHeader = "Quorate-Transfer"
 	// ImportSuffix ends the pusher's name in a push with that header.
-	ImportSuffix = " (import)"
+	ImportSuffix = auth.ImportSuffix
 )
 
 // Specification is the OpenAPI file.

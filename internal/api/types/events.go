@@ -11,9 +11,11 @@ import (
 
 // Event is one accepted write. Those of one entry share its position.
 type Event struct {
-	Position uint64    `json:"position"`
-	Op       string    `json:"op"`
-	Pusher   string    `json:"pusher"`
+	Position uint64 `json:"position"`
+	Op       string `json:"op"`
+	Pusher   string `json:"pusher"`
+	// IssuedBy has the subjects by whose tokens the pusher's token or key was made, from the first admin's down.
+	IssuedBy []string  `json:"issued_by,omitempty"`
 	Time     time.Time `json:"time"`
 	Updates  []Update  `json:"updates"`
 	// Head is set if the write changed the default branch.
@@ -36,7 +38,7 @@ func EventsOf(entry *pb.Entry, lineage uint64, format pb.ObjectFormat, all bool)
 	for _, v := range entry.Pushes {
 		event := Event{
 			Position: uint64(protocol.PositionIn(lineage, entry.Position)), Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
-			Pusher: v.Push.Pusher, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
+			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
 		}
 		if v.Push.Op == pb.Op_OP_CONFIGURE {
 			event.Head = EscapeRef(v.Push.Meta.GetHead())

@@ -245,7 +245,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: addSSHKey
-      summary: Register a key or a certificate authority, in place of any grant that it had.
+      summary: Register a key or a certificate authority. It keeps what it was allowed over other globs. 409 if it has another subject.
       x-scope: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SSHKey"}}}}
       responses:
@@ -256,6 +256,24 @@ paths:
       summary: End a key's access.
       x-scope: admin
       parameters: [{name: fingerprint, in: query, required: true, schema: {type: string}}]
+      responses: *done
+  /ssh-keys/revoke:
+    post:
+      operationId: revokeCertificates
+      summary: End SSH certificates, named by their key alone, or by their authority and either a serial number or a key id.
+      x-scope: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                key: {type: string, description: The fingerprint of the key that they certify.}
+                authority: {type: string, description: The fingerprint of the authority that signed them.}
+                serial: {type: integer, minimum: 0}
+                key_id: {type: string}
       responses: *done
   /status:
     get:
@@ -365,6 +383,10 @@ components:
     ID: {type: string, pattern: "^([0-9a-fA-F]{40}|[0-9a-fA-F]{64})?$", description: "An object's id. All zeros, or nothing, is no value."}
     Format: {type: string, enum: [sha1, sha256]}
     Scope: {type: string, enum: [read, write, admin]}
+    Issuers:
+      type: array
+      description: The subjects by whose tokens a token or key was made, from the first admin's down. Set by the server.
+      items: {type: string}
     Error:
       type: object
       additionalProperties: false
@@ -510,6 +532,7 @@ components:
         position: {$ref: "#/components/schemas/Count"}
         op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire]}
         pusher: {type: string}
+        issued_by: {$ref: "#/components/schemas/Issuers"}
         time: {$ref: "#/components/schemas/Time"}
         head: {type: string, description: "The new default branch, if the write set one."}
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}}
@@ -531,6 +554,11 @@ components:
           subject: {type: string, description: Who is recorded as the pusher.}
           repo: {type: string, description: "A glob, in which * matches any run of characters."}
           scope: {$ref: "#/components/schemas/Scope"}
+          also:
+            type: array
+            description: What is allowed over other globs.
+            items: {type: object, additionalProperties: false, required: [repo, scope], properties: {repo: {type: string}, scope: {$ref: "#/components/schemas/Scope"}}}
+          issued_by: {$ref: "#/components/schemas/Issuers"}
         ttl: {type: string, default: 24h}
     Token:
       type: object

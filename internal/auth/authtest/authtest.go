@@ -116,6 +116,17 @@ func (t *table[T]) Put(_ context.Context, key string, row T) error {
 	return nil
 }
 
+func (t *table[T]) Update(_ context.Context, key string, change func(T, bool) (T, error)) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	old, found := t.rows[key]
+	row, err := change(old, found)
+	if err == nil {
+		t.rows[key] = row
+	}
+	return err
+}
+
 func (t *table[T]) Delete(_ context.Context, key string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()

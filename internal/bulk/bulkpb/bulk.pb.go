@@ -850,6 +850,170 @@ func (x *Repos) GetGroups() []uint32 {
 	return nil
 }
 
+type TablesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TablesRequest) Reset() {
+	*x = TablesRequest{}
+	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TablesRequest) ProtoMessage() {}
+
+func (x *TablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
+func (*TablesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TablesRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+type RemainsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Objects       [][]byte               `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemainsRequest) Reset() {
+	*x = RemainsRequest{}
+	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemainsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemainsRequest) ProtoMessage() {}
+
+func (x *RemainsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemainsRequest.ProtoReflect.Descriptor instead.
+func (*RemainsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RemainsRequest) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *RemainsRequest) GetObjects() [][]byte {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+type Remnants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         *pb.State              `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Purging       bool                   `protobuf:"varint,2,opt,name=purging,proto3" json:"purging,omitempty"`
+	Objects       [][]byte               `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
+	Quarantined   []string               `protobuf:"bytes,4,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remnants) Reset() {
+	*x = Remnants{}
+	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remnants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remnants) ProtoMessage() {}
+
+func (x *Remnants) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remnants.ProtoReflect.Descriptor instead.
+func (*Remnants) Descriptor() ([]byte, []int) {
+	return file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Remnants) GetState() *pb.State {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Remnants) GetPurging() bool {
+	if x != nil {
+		return x.Purging
+	}
+	return false
+}
+
+func (x *Remnants) GetObjects() [][]byte {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *Remnants) GetQuarantined() []string {
+	if x != nil {
+		return x.Quarantined
+	}
+	return nil
+}
+
 var File_internal_bulk_bulkpb_bulk_proto protoreflect.FileDescriptor
 
 const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
@@ -911,7 +1075,17 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x05Repos\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.quorate.bulk.RepoR\x05items\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups2\xa7\x05\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"'\n" +
+	"\rTablesRequest\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\">\n" +
+	"\x0eRemainsRequest\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
+	"\aobjects\x18\x02 \x03(\fR\aobjects\"\x8f\x01\n" +
+	"\bRemnants\x12-\n" +
+	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x18\n" +
+	"\apurging\x18\x02 \x01(\bR\apurging\x12\x18\n" +
+	"\aobjects\x18\x03 \x03(\fR\aobjects\x12 \n" +
+	"\vquarantined\x18\x04 \x03(\tR\vquarantined2\xa6\x06\n" +
 	"\x04Bulk\x120\n" +
 	"\x04Ping\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x124\n" +
 	"\bPingDisk\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x12;\n" +
@@ -924,7 +1098,9 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x04Plan\x12\x1c.quorate.bulk.ObjectsRequest\x1a\x18.quorate.bulk.Milestones\x12>\n" +
 	"\aObjects\x12\x1c.quorate.bulk.ObjectsRequest\x1a\x13.quorate.bulk.Chunk0\x01\x12<\n" +
 	"\x06Verify\x12\x1b.quorate.bulk.VerifyRequest\x1a\x13.quorate.bulk.Repos0\x01\x126\n" +
-	"\x04List\x12\x19.quorate.bulk.ListRequest\x1a\x13.quorate.bulk.ReposB\x1eZ\x1cquorate/internal/bulk/bulkpbb\x06proto3"
+	"\x04List\x12\x19.quorate.bulk.ListRequest\x1a\x13.quorate.bulk.Repos\x12<\n" +
+	"\x06Tables\x12\x1b.quorate.bulk.TablesRequest\x1a\x13.quorate.bulk.Chunk0\x01\x12?\n" +
+	"\aRemains\x12\x1c.quorate.bulk.RemainsRequest\x1a\x16.quorate.bulk.RemnantsB\x1eZ\x1cquorate/internal/bulk/bulkpbb\x06proto3"
 
 var (
 	file_internal_bulk_bulkpb_bulk_proto_rawDescOnce sync.Once
@@ -938,7 +1114,7 @@ func file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP() []byte {
 	return file_internal_bulk_bulkpb_bulk_proto_rawDescData
 }
 
-var file_internal_bulk_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_bulk_bulkpb_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_bulk_bulkpb_bulk_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: quorate.bulk.Empty
 	(*Chunk)(nil),          // 1: quorate.bulk.Chunk
@@ -954,49 +1130,57 @@ var file_internal_bulk_bulkpb_bulk_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 11: quorate.bulk.ListRequest
 	(*Repo)(nil),           // 12: quorate.bulk.Repo
 	(*Repos)(nil),          // 13: quorate.bulk.Repos
-	(*pb.Push)(nil),        // 14: quorate.protocol.Push
-	(pb.Verdict)(0),        // 15: quorate.protocol.Verdict
-	(*pb.Pack)(nil),        // 16: quorate.protocol.Pack
-	(*pb.State)(nil),       // 17: quorate.protocol.State
-	(*pb.Snapshot)(nil),    // 18: quorate.protocol.Snapshot
+	(*TablesRequest)(nil),  // 14: quorate.bulk.TablesRequest
+	(*RemainsRequest)(nil), // 15: quorate.bulk.RemainsRequest
+	(*Remnants)(nil),       // 16: quorate.bulk.Remnants
+	(*pb.Push)(nil),        // 17: quorate.protocol.Push
+	(pb.Verdict)(0),        // 18: quorate.protocol.Verdict
+	(*pb.Pack)(nil),        // 19: quorate.protocol.Pack
+	(*pb.State)(nil),       // 20: quorate.protocol.State
+	(*pb.Snapshot)(nil),    // 21: quorate.protocol.Snapshot
 }
 var file_internal_bulk_bulkpb_bulk_proto_depIdxs = []int32{
 	4,  // 0: quorate.bulk.StageRequest.at:type_name -> quorate.bulk.ReadRequest
-	14, // 1: quorate.bulk.StageRequest.push:type_name -> quorate.protocol.Push
-	15, // 2: quorate.bulk.Staged.verdict:type_name -> quorate.protocol.Verdict
+	17, // 1: quorate.bulk.StageRequest.push:type_name -> quorate.protocol.Push
+	18, // 2: quorate.bulk.Staged.verdict:type_name -> quorate.protocol.Verdict
 	4,  // 3: quorate.bulk.UploadRequest.at:type_name -> quorate.bulk.ReadRequest
-	16, // 4: quorate.bulk.CopyRequest.pack:type_name -> quorate.protocol.Pack
+	19, // 4: quorate.bulk.CopyRequest.pack:type_name -> quorate.protocol.Pack
 	8,  // 5: quorate.bulk.Milestones.items:type_name -> quorate.bulk.Milestone
 	4,  // 6: quorate.bulk.VerifyRequest.repos:type_name -> quorate.bulk.ReadRequest
-	17, // 7: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
+	20, // 7: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
 	12, // 8: quorate.bulk.Repos.items:type_name -> quorate.bulk.Repo
-	0,  // 9: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
-	0,  // 10: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
-	2,  // 11: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
-	5,  // 12: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
-	4,  // 13: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
-	6,  // 14: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
-	4,  // 15: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
-	7,  // 16: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
-	7,  // 17: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
-	10, // 18: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
-	11, // 19: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
-	0,  // 20: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
-	0,  // 21: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
-	3,  // 22: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
-	1,  // 23: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
-	18, // 24: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
-	1,  // 25: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
-	18, // 26: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
-	9,  // 27: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
-	1,  // 28: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
-	13, // 29: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
-	13, // 30: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 9: quorate.bulk.Remnants.state:type_name -> quorate.protocol.State
+	0,  // 10: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
+	0,  // 11: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
+	2,  // 12: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
+	5,  // 13: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
+	4,  // 14: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
+	6,  // 15: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
+	4,  // 16: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
+	7,  // 17: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
+	7,  // 18: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
+	10, // 19: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
+	11, // 20: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
+	14, // 21: quorate.bulk.Bulk.Tables:input_type -> quorate.bulk.TablesRequest
+	15, // 22: quorate.bulk.Bulk.Remains:input_type -> quorate.bulk.RemainsRequest
+	0,  // 23: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
+	0,  // 24: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
+	3,  // 25: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
+	1,  // 26: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
+	21, // 27: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
+	1,  // 28: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
+	21, // 29: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
+	9,  // 30: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
+	1,  // 31: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
+	13, // 32: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
+	13, // 33: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
+	1,  // 34: quorate.bulk.Bulk.Tables:output_type -> quorate.bulk.Chunk
+	16, // 35: quorate.bulk.Bulk.Remains:output_type -> quorate.bulk.Remnants
+	23, // [23:36] is the sub-list for method output_type
+	10, // [10:23] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_bulk_bulkpb_bulk_proto_init() }
@@ -1010,7 +1194,7 @@ func file_internal_bulk_bulkpb_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_bulk_bulkpb_bulk_proto_rawDesc), len(file_internal_bulk_bulkpb_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

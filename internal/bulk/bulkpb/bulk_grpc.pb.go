@@ -33,6 +33,8 @@ const (
 	Bulk_Objects_FullMethodName    = "/quorate.bulk.Bulk/Objects"
 	Bulk_Verify_FullMethodName     = "/quorate.bulk.Bulk/Verify"
 	Bulk_List_FullMethodName       = "/quorate.bulk.Bulk/List"
+	Bulk_Tables_FullMethodName     = "/quorate.bulk.Bulk/Tables"
+	Bulk_Remains_FullMethodName    = "/quorate.bulk.Bulk/Remains"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -56,6 +58,10 @@ type BulkClient interface {
 	Objects(ctx context.Context, in *ObjectsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Repos], error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*Repos, error)
+	// Tables relays control's tables of access to a gateway that is cut off from control.
+	Tables(ctx context.Context, in *TablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	// Remains says what a node still has of something that was ordered destroyed.
+	Remains(ctx context.Context, in *RemainsRequest, opts ...grpc.CallOption) (*Remnants, error)
 }
 
 type bulkClient struct {
@@ -233,6 +239,35 @@ func (c *bulkClient) List(ctx context.Context, in *ListRequest, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *bulkClient) Tables(ctx context.Context, in *TablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[7], Bulk_Tables_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[TablesRequest, Chunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Bulk_TablesClient = grpc.ServerStreamingClient[Chunk]
+
+func (c *bulkClient) Remains(ctx context.Context, in *RemainsRequest, opts ...grpc.CallOption) (*Remnants, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Remnants)
+	err := c.cc.Invoke(ctx, Bulk_Remains_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -254,6 +289,10 @@ type BulkServer interface {
 	Objects(*ObjectsRequest, grpc.ServerStreamingServer[Chunk]) error
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[Repos]) error
 	List(context.Context, *ListRequest) (*Repos, error)
+	// Tables relays control's tables of access to a gateway that is cut off from control.
+	Tables(*TablesRequest, grpc.ServerStreamingServer[Chunk]) error
+	// Remains says what a node still has of something that was ordered destroyed.
+	Remains(context.Context, *RemainsRequest) (*Remnants, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -296,6 +335,12 @@ func (UnimplementedBulkServer) Verify(*VerifyRequest, grpc.ServerStreamingServer
 }
 func (UnimplementedBulkServer) List(context.Context, *ListRequest) (*Repos, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedBulkServer) Tables(*TablesRequest, grpc.ServerStreamingServer[Chunk]) error {
+	return status.Error(codes.Unimplemented, "method Tables not implemented")
+}
+func (UnimplementedBulkServer) Remains(context.Context, *RemainsRequest) (*Remnants, error) {
+	return nil, status.Error(codes.Unimplemented, "method Remains not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -463,6 +508,35 @@ func _Bulk_List_Handler(srv interface{}, ctx context.Context, dec func(interface
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_Tables_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(TablesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BulkServer).Tables(m, &grpc.GenericServerStream[TablesRequest, Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Bulk_TablesServer = grpc.ServerStreamingServer[Chunk]
+
+func _Bulk_Remains_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemainsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).Remains(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_Remains_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).Remains(ctx, req.(*RemainsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -485,6 +559,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "List",
 			Handler:    _Bulk_List_Handler,
+		},
+		{
+			MethodName: "Remains",
+			Handler:    _Bulk_Remains_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
@@ -521,6 +599,11 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Verify",
 			Handler:       _Bulk_Verify_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Tables",
+			Handler:       _Bulk_Tables_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -195,7 +195,7 @@ func (id PushID) LogValue() slog.Value { return slog.StringValue(hex.EncodeToStr
 // WithID returns a copy of p for one submission, made at the given time unless p has its own.
 func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
 	return &pb.Push{
-		Id: id, Op: p.Op, Pusher: p.Pusher, TimeMs: cmp.Or(p.TimeMs, at.UnixMilli()), Generation: p.Generation,
+		Id: id, Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: cmp.Or(p.TimeMs, at.UnixMilli()), Generation: p.Generation,
 		Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key, Meta: p.Meta, OldSettings: p.OldSettings,
 		ReceivedMs: p.ReceivedMs, Rejected: p.Rejected, ExpiryQuorum: p.ExpiryQuorum,
 	}

@@ -61,27 +61,44 @@ func (t *Table[T]) All() map[string]T { return maps.Clone(*t.values.Load()) }
 
 // Put stores a value. When it returns, Get shows it.
 func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
-	data, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	if len(key)+len(data) > maxValueBytes {
-		return fmt.Errorf("%w: a row may take at most %d bytes", ErrRefused, maxValueBytes)
-	}
-	return t.write(ctx, key, data)
+	return t.Update(ctx, key, func(T, bool) (T, error) { return value, nil })
+}
+
+// Update stores what change makes of the present value. It may call change again, if another write came first.
+func (t *Table[T]) Update(ctx context.Context, key string, change func(value T, found bool) (T, error)) error {
+	return t.write(ctx, key, func(old []byte) ([]byte, error) {
+		var value T
+		found := json.Unmarshal(old, &value) == nil
+		value, err := change(value, found)
+		if err != nil {
+			return nil, err
+		}
+		data, err := json.Marshal(value)
+		if len(key)+len(data) > maxValueBytes {
+			return nil, fmt.Errorf("%w: a row may take at most %d bytes", ErrRefused, maxValueBytes)
+		}
+		return data, err
+	})
 }
 
 // Delete removes a value, if there is one.
-func (t *Table[T]) Delete(ctx context.Context, key string) error { return t.write(ctx, key, nil) }
+func (t *Table[T]) Delete(ctx context.Context, key string) error {
+	return t.write(ctx, key, func([]byte) ([]byte, error) { return nil, nil })
+}
 
-func (t *Table[T]) write(ctx context.Context, key string, data []byte) error {
+func (t *Table[T]) write(ctx context.Context, key string, change func(old []byte) ([]byte, error)) error {
 	c := t.client
 	if _, err := c.sync(ctx); err != nil {
 		return err
 	}
 	// The cached row is nearly always control's, and the write checks that it is.
 	for view := c.View(); ; {
-		row := Revise(t.prefix+key, view.rows[t.prefix+key])
+		old := view.rows[t.prefix+key]
+		data, err := change(old.GetValue())
+		if err != nil {
+			return err
+		}
+		row := Revise(t.prefix+key, old)
 		row.Value = data
 		n, err := c.link.Swap(ctx, view, []*Row{row})
 		if n == 1 {

@@ -101,7 +101,7 @@ func (h *Handler) serve(c *httpConn, grant *auth.Grant, repo string) (err error)
 		return err
 	}
 	s := &gateway.Session{
-		Ctx: c.r.Context(), Repo: repo, Subject: grant.Subject, V2: wire.WantsV2(header.Get("Git-Protocol")),
+		Ctx: c.r.Context(), Repo: repo, Subject: grant.Subject, Issuers: grant.Issuers, V2: wire.WantsV2(header.Get("Git-Protocol")),
 		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.For(repo), Conn: c,
 	}
 	defer s.Memory.Release()

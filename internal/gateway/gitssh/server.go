@@ -181,6 +181,7 @@ func (s *Server) run(session *gateway.Session, rawKey, command string) error {
 		if err != nil {
 			return err
 		}
+		session.Issuers = grant.Issuers
 		session.Subject, session.Memory = grant.Subject, s.Memory.For(session.Repo)
 		defer session.Memory.Release()
 		return serve()

@@ -19,9 +19,10 @@ var errHookSilent = errors.New("pre-receive webhook did not answer, so the push 
 
 // question is the body of a pre-receive request.
 type question struct {
-	Repository string `json:"repository"`
-	Generation uint64 `json:"generation"`
-	Pusher     string `json:"pusher"`
+	Repository string   `json:"repository"`
+	Generation uint64   `json:"generation"`
+	Pusher     string   `json:"pusher"`
+	IssuedBy   []string `json:"issued_by,omitempty"`
 	// Landing says that the one update is to be replayed on its branch, so it has no old value.
 	Landing bool       `json:"landing"`
 	Updates []proposal `json:"updates"`
@@ -70,7 +71,7 @@ func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) erro
 
 func (w *write) question(view *refs.View) question {
 	q := question{
-		Repository: w.repo, Generation: view.State.Meta.Generation, Pusher: w.push.Pusher,
+		Repository: w.repo, Generation: view.State.Meta.Generation, Pusher: w.push.Pusher, IssuedBy: w.push.Issuers,
 		Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...),
 	}
 	text := func(id []byte) string {

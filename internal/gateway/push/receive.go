@@ -31,7 +31,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	}
 	w := &write{
 		repo: s.Repo, prefixes: s.Prefixes, options: p.Options,
-		push: &pb.Push{Pusher: s.Subject, Updates: p.Updates},
+		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
 	if s.Transfer {
 		w.push.Op, w.push.Pusher = pb.Op_OP_UPDATE, s.Subject+types.ImportSuffix

@@ -146,7 +146,7 @@ func (svc *Service) submit(w *write, meta *pb.Meta) (answer router.Answer, final
 func (svc *Service) submission(w *write) *pb.Push {
 	p := w.push
 	return &pb.Push{
-		Op: p.Op, Pusher: p.Pusher, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key,
+		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key,
 		Pack: w.pack.about, Rules: svc.rules(w.pack.about),
 	}
 }

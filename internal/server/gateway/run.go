@@ -72,6 +72,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	defer cluster.Close()
 	streams := bulk.NewClient(bulk.ClientOptions{TLS: peers, Address: ctl.Address, Log: slog.Default()})
 	defer streams.Close()
+	go ctl.FollowNodes(ctx, streams.Tables)
 
 	g := assemble(options{Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log})
 	stopSSH, err := g.listenSSH()

@@ -189,7 +189,7 @@ func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
 	})
 	n.roles.Store(set)
-	streams, err := bulk.NewServer(bulk.ServerOptions{Store: n.store, Replica: n, Groups: n.memberOf, Busy: n.busy, Log: n.log})
+	streams, err := bulk.NewServer(bulk.ServerOptions{Store: n.store, Replica: n, Groups: n.memberOf, ControlTables: n.control.Tables, Busy: n.busy, Log: n.log})
 	if err != nil {
 		return err
 	}

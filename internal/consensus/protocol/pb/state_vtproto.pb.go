@@ -377,6 +377,11 @@ func (m *Push) CloneVT() *Push {
 		}
 		r.Updates = tmpContainer
 	}
+	if rhs := m.Issuers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Issuers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1053,6 +1058,15 @@ func (this *Push) EqualVT(that *Push) bool {
 	}
 	if !this.OldSettings.EqualVT(that.OldSettings) {
 		return false
+	}
+	if len(this.Issuers) != len(that.Issuers) {
+		return false
+	}
+	for i, vx := range this.Issuers {
+		vy := that.Issuers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.ReceivedMs != that.ReceivedMs {
 		return false
@@ -2228,6 +2242,15 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.Issuers) > 0 {
+		for iNdEx := len(m.Issuers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Issuers[iNdEx])
+			copy(dAtA[i:], m.Issuers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Issuers[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if m.OldSettings != nil {
 		size, err := m.OldSettings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3142,6 +3165,12 @@ func (m *Push) SizeVT() (n int) {
 	if m.OldSettings != nil {
 		l = m.OldSettings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Issuers) > 0 {
+		for _, s := range m.Issuers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ReceivedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceivedMs))
@@ -5855,6 +5884,38 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 			if err := m.OldSettings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Issuers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Issuers = append(m.Issuers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
