@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -41,6 +42,8 @@ func (p *Process) check(c *checker) {
 		c.readable("etcd.key", &p.Etcd.Key)
 	}
 	c.require(p.Log.Format == "text" || p.Log.Format == "json", "log.format", `must be "text" or "json"`)
+	c.url("tracing.endpoint", p.Tracing.Endpoint)
+	c.require(p.Tracing.Sample >= 0 && p.Tracing.Sample <= 1, "tracing.sample", "must be from 0 to 1")
 }
 
 func (f *Control) check(c *checker) {
@@ -90,6 +93,8 @@ func (f *Gateway) check(c *checker) {
 		c.path("spool", &f.Spool)
 	}
 	c.require(f.Webhooks.Timeout.Duration > 0, "webhooks.timeout", "must be positive")
+	c.require(f.Stop.Notice.Duration >= 0, "stop.notice", "must not be negative")
+	c.require(f.Stop.Drain.Duration >= 0, "stop.drain", "must not be negative")
 	f.Limits.check(c)
 }
 
@@ -99,6 +104,7 @@ func (l *Limits) check(c *checker) {
 	c.require(l.MaxRefNameBytes > 0 && l.MaxRefNameBytes <= 32768, "limits.max_ref_name_bytes", "must be from 1 to 32768")
 	c.require(l.MaxFetchRequestBytes > 0, "limits.max_fetch_request_bytes", "must be positive")
 	c.require(l.IdleTime.Duration >= time.Second, "limits.idle_time", "must be at least 1s")
+	c.require(l.QueueTime.Duration > 0, "limits.queue_time", "must be positive")
 	c.require(l.MaxConnections > 0, "limits.max_connections", "must be positive")
 	c.require(l.RequestMemoryBytes == 0 || l.RequestMemoryBytes >= 1<<20, "limits.request_memory_bytes", "must be 0 or at least 1048576")
 	c.require(l.RefCacheBytes >= 0, "limits.ref_cache_bytes", "must not be negative")
@@ -109,6 +115,12 @@ func (l *Limits) check(c *checker) {
 func Loopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
 	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// url checks an optional address on the web.
+func (c *checker) url(key, text string) {
+	u, err := url.Parse(text)
+	c.require(text == "" || err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "", key, "must be a URL that starts with http:// or https://")
 }
 
 // label checks a name that placement compares with other nodes'.

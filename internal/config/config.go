@@ -24,8 +24,17 @@ type Process struct {
 	Controls []string `toml:"controls"`
 	TLS      TLS      `toml:"tls"`
 	// Etcd, if set, says that Controls is an etcd that the operator runs, and how to prove oneself to it.
-	Etcd *TLS `toml:"etcd,omitempty"`
-	Log  Log  `toml:"log"`
+	Etcd    *TLS    `toml:"etcd,omitempty"`
+	Log     Log     `toml:"log"`
+	Tracing Tracing `toml:"tracing"`
+}
+
+// Tracing sends OpenTelemetry traces from a gateway or a node. It is off unless Endpoint is set.
+type Tracing struct {
+	// Endpoint is the URL at which a collector takes OTLP over gRPC.
+	Endpoint string `toml:"endpoint"`
+	// Sample is the part of its requests that a gateway traces, of those whose clients have not decided.
+	Sample float64 `toml:"sample"`
 }
 
 // TLS names the PEM files with which processes prove themselves to each other.
@@ -95,9 +104,18 @@ type Gateway struct {
 	HTTPS    HTTPS  `toml:"https"`
 	SSH      SSH    `toml:"ssh"`
 	Limits   Limits `toml:"limits"`
+	Stop     Stop   `toml:"stop"`
 	// Spool is the folder in which large packs wait. Empty is the state folder.
 	Spool    string   `toml:"spool"`
 	Webhooks Webhooks `toml:"webhooks"`
+}
+
+// Stop says how a gateway ends once it is told to.
+type Stop struct {
+	// Notice is how long it serves on while /readyz fails, if a load balancer has been asking.
+	Notice Duration `toml:"notice"`
+	// Drain is how long the conversations in progress then get.
+	Drain Duration `toml:"drain"`
 }
 
 // Webhooks says how a process calls the addresses in repositories' settings.
@@ -129,6 +147,8 @@ type Limits struct {
 	MaxFetchRequestBytes int64 `toml:"max_fetch_request_bytes"`
 	// IdleTime is how long a client may neither send nor read when it is its turn.
 	IdleTime Duration `toml:"idle_time"`
+	// QueueTime is the longest wait for a turn that a new request is let in for.
+	QueueTime Duration `toml:"queue_time"`
 	// These bound all clients together. Zero bytes of memory is a share of the process's budget.
 	MaxConnections     int   `toml:"max_connections"`
 	RequestMemoryBytes int64 `toml:"request_memory_bytes"`
@@ -154,7 +174,9 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 // MarshalText implements encoding.TextMarshaler.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
-func defaultProcess() Process { return Process{Log: Log{Format: "text"}} }
+func defaultProcess() Process {
+	return Process{Log: Log{Format: "text"}, Tracing: Tracing{Sample: 0.01}}
+}
 
 func defaultWebhooks() Webhooks { return Webhooks{Timeout: Duration{10 * time.Second}} }
 
@@ -183,8 +205,9 @@ func DefaultGateway() *Gateway {
 		Limits: Limits{
 			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
 			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
-			SpoolBytes: 64 << 30,
+			SpoolBytes: 64 << 30, QueueTime: Duration{5 * time.Second},
 		},
+		Stop:     Stop{Notice: Duration{10 * time.Second}, Drain: Duration{10 * time.Minute}},
 		Webhooks: defaultWebhooks(),
 	}
 }

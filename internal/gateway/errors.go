@@ -1,11 +1,18 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"quorate/internal/admission"
+	"quorate/internal/auth"
+	"quorate/internal/bulk"
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
 
@@ -15,7 +22,11 @@ var (
 	ErrBlocked      = errors.New("this repository is blocked")
 	ErrOverLimit    = errors.New("over the limit")
 	ErrStopping     = fmt.Errorf("%w: this gateway is stopping, try again shortly", admission.ErrBusy)
-	ErrUnknown      = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all, perhaps later; push again to settle it, as a fetch alone does not")
+	// ErrWebhookFailed is the tenant's failure, not the cluster's.
+	ErrWebhookFailed = errors.New("pre-receive webhook did not answer, so the push is refused")
+	// ErrClientGone is in the error of a read or write that the client's connection failed.
+	ErrClientGone = errors.New("the client's connection broke")
+	ErrUnknown    = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all, perhaps later; push again to settle it, as a fetch alone does not")
 )
 
 // OverLimit is the refusal that names a limit.
@@ -27,4 +38,58 @@ func OverLimit(what, key string, limit int64) error {
 func ClientsFault(err error) bool {
 	_, malformed := errors.AsType[wire.Error](err)
 	return malformed || errors.Is(err, ErrOverLimit) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// OutcomeOf returns the outcome of a request that ended with err.
+func OutcomeOf(err error) request.Outcome {
+	is := func(targets ...error) bool {
+		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+	}
+	switch {
+	case err == nil:
+		return request.OK
+	case is(ErrUnknown):
+		return request.Unknown
+	case is(ErrClientGone, context.Canceled):
+		return request.Abandoned
+	case is(auth.ErrUnauthenticated):
+		return request.Unauthenticated
+	case is(ErrWebhookFailed):
+		return request.WebhookFailed
+	case is(admission.ErrBusy):
+		return request.Busy
+	case is(router.ErrNoQuorum):
+		return request.NoQuorum
+	case is(ErrNoRepository, ErrBlocked, auth.ErrForbidden, bulk.ErrGeneration), ClientsFault(err):
+		return request.Rejected
+	}
+	return request.Failed
+}
+
+// End gives r the outcome of err, unless that is nil or r has one.
+func End(r *request.Request, err error) {
+	if err != nil {
+		r.End(OutcomeOf(err), err.Error())
+	}
+}
+
+// Explain returns what a client is told of err. For the cluster's own failures that has the id to quote to an operator.
+func Explain(r *request.Request, err error) string {
+	if OutcomeOf(err).ClusterFailed() {
+		return fmt.Sprintf("%v (request %s)", err, r.ID)
+	}
+	return err.Error()
+}
+
+// ClientError marks an error of a read or write on a client's connection. The end of the input is no error of that kind.
+func ClientError(err error) error {
+	if err == nil || errors.Is(err, io.EOF) || ClientsFault(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrClientGone, err)
+}
+
+// IdleError is for a client that has been silent for longer than idle.
+func IdleError(idle time.Duration) error {
+	return OverLimit("the client's silence, in seconds, is", "idle_time", int64(idle.Seconds()))
 }

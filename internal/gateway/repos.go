@@ -2,39 +2,25 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
-	"quorate/internal/gateway/storm"
 )
 
 // Repos finds the present state of repositories. It is safe for concurrent use.
 type Repos struct {
-	Cluster router.Cluster
+	Cluster Cluster
 	Refs    *refs.Cache
-
-	brake storm.Brake
 }
 
 // Locate asks a majority of repo's replicas where it stands. One of them may answer next as well.
 func (r *Repos) Locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error) {
-	began := time.Now()
-	place, err := r.Cluster.Locate(ctx, repo, next)
-	if err == nil && place.Early.Reading == nil { // A long read is no sign of a storm.
-		r.brake.Observe(repo, time.Since(began))
-	}
-	return place, err
+	return r.Cluster.Locate(ctx, repo, next)
 }
 
-// Admit returns when a session that starts by reading may go on.
-func (r *Repos) Admit(s *Session) error {
-	if err := s.Memory.Take(SessionBytes); err != nil {
-		return err
-	}
-	return r.brake.Admit(s.Ctx, s.Repo)
-}
+// Admit reserves the memory of a session that starts by reading.
+func (*Repos) Admit(s *Session) error { return s.Memory.Take(SessionBytes) }
 
 // Current returns a view that includes every push acknowledged before the call.
 func (r *Repos) Current(ctx context.Context, repo string) (router.Place, *refs.View, error) {

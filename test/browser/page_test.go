@@ -99,7 +99,7 @@ func tenBusyMinutes() *activity.Tally {
 		part := float64(i) / pushes
 		when := start.Add(time.Duration((part + math.Sin(20*part)/100) * float64(10*time.Minute)))
 		took := time.Duration(float64(2*time.Millisecond) * (1 + math.Pow(float64(i%100)/100, 20)*(4+3*math.Sin(9*part))))
-		tally.Add(when, fmt.Sprint("p", 1000/(i%997+1)), "refs/heads/main", i%17 != 0, took)
+		tally.AddPush(when, fmt.Sprint("p", 1000/(i%997+1)), "refs/heads/main", activity.Result(max(0, i%34-31)), took)
 	}
 	return tally
 }

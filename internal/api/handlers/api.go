@@ -18,6 +18,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/planner"
+	"quorate/internal/gateway/request"
 )
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
@@ -116,6 +117,7 @@ func (s *Server) serve(c *call) (err error) {
 	if c.token, err = s.Access.Authenticate(c.Request); err != nil {
 		return err
 	}
+	request.From(c.Context()).Subject = c.token.Subject
 	// Names hold slashes, which ServeMux could not match, and it would redirect bad ones to good ones.
 	path, target := strings.TrimPrefix(c.URL.Path, types.Prefix), auth.Everything
 	if rest, ok := strings.CutPrefix(path, "repos/"); ok {
@@ -123,6 +125,7 @@ func (s *Server) serve(c *call) (err error) {
 		if err := protocol.ValidRepoName(c.repo); err != nil {
 			return problem(http.StatusBadRequest, "%v", err)
 		}
+		request.From(c.Context()).Repo = c.repo
 		path, target = repoPath+rest[len(c.repo):], c.repo
 	}
 	chosen, err := s.route(c, path)

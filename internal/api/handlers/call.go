@@ -13,6 +13,9 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
+
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/control/clustermap"
@@ -69,7 +72,21 @@ func (c *call) fail(err error) {
 	if e.Status == http.StatusServiceUnavailable {
 		c.w.Header().Set("Retry-After", "1")
 	}
+	request.From(c.Context()).End(outcomeOf(e.Status, err), e.Message)
 	_ = reply(c, e.Status, e)
+}
+
+func outcomeOf(status int, err error) request.Outcome {
+	switch status {
+	case http.StatusUnauthorized:
+		return request.Unauthenticated
+	case http.StatusGatewayTimeout:
+		return request.Unknown
+	}
+	if status < http.StatusInternalServerError {
+		return request.Rejected
+	}
+	return gateway.OutcomeOf(err)
 }
 
 func reply[T any](c *call, status int, body T) error {

@@ -29,7 +29,7 @@ func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
 	case router.Decided:
 		return answer, nil
 	case router.Refused:
-		return answer, problem(http.StatusServiceUnavailable, "%v", answer.Err)
+		return answer, answer.Err
 	default:
 		return answer, problem(http.StatusGatewayTimeout, "unknown outcome: it applies whole or not at all, perhaps later; send it again to settle it (%v)", answer.Err)
 	}

@@ -1,4 +1,4 @@
-// Package activity tallies a gateway's recent pushes, in bounded memory, for people to look at.
+// Package activity tallies a gateway's recent requests, in bounded memory, for people to look at.
 package activity
 
 import (
@@ -31,48 +31,72 @@ type Tally struct {
 }
 
 type step struct {
-	number           int64
-	pushes, accepted int
-	latencies        [bands]uint32
+	number                   int64
+	pushes, accepted, failed int
+	latencies                [bands]uint32
 }
 
 type minute struct {
 	number int64
-	counts map[reference]int
+	// refs counts pushes, and repos requests of every kind.
+	refs, repos counts
 }
 
 type reference struct{ repo, ref string }
+
+type counts map[reference]int
+
+// Result is how a push ended.
+type Result int
+
+// A push that has lost a race is Rejected. Only the cluster's own failures are Failed.
+const (
+	Accepted Result = iota
+	Rejected
+	Failed
+)
 
 // Sample is one Step of pushes. Its latencies are at most a fifth too high.
 type Sample struct {
 	Start    time.Time     `json:"start"`
 	Pushes   int           `json:"pushes"`
 	Accepted int           `json:"accepted"`
+	Failed   int           `json:"failed"`
 	Median   time.Duration `json:"median_ns"`
 	P99      time.Duration `json:"p99_ns"`
 }
 
-// Hot is a reference and the least number of pushes that it had in this minute and the last.
+// Hot is a reference and its pushes, or a repository and its requests. It had at least that many in this minute and the last.
 type Hot struct {
-	Repo   string `json:"repo"`
-	Ref    string `json:"ref"`
-	Pushes int    `json:"pushes"`
+	Repo  string `json:"repo"`
+	Ref   string `json:"ref"`
+	Count int    `json:"count"`
 }
 
-// Add counts a push. Ref is empty for one that names none.
-func (t *Tally) Add(now time.Time, repo, ref string, accepted bool, took time.Duration) {
+// AddPush counts a push. Ref is empty for one that names none.
+func (t *Tally) AddPush(now time.Time, repo, ref string, result Result, took time.Duration) {
 	band := min(int(math.Ceil(4*math.Log2(float64(max(took, leastLatency))/float64(leastLatency)))), bands-1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := t.step(now.UnixNano() / int64(Step))
 	s.pushes++
 	s.latencies[band]++
-	if accepted {
+	switch result {
+	case Accepted:
 		s.accepted++
+	case Failed:
+		s.failed++
 	}
 	if ref != "" {
-		t.minute(now.Unix() / 60).count(reference{repo, ref})
+		t.minute(now.Unix() / 60).refs.add(reference{repo, ref})
 	}
+}
+
+// AddRequest counts a request of any kind.
+func (t *Tally) AddRequest(now time.Time, repo string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.minute(now.Unix() / 60).repos.add(reference{repo: repo})
 }
 
 func (t *Tally) step(number int64) *step {
@@ -86,20 +110,21 @@ func (t *Tally) step(number int64) *step {
 func (t *Tally) minute(number int64) *minute {
 	m := &t.minutes[number%2]
 	if m.number != number {
-		*m = minute{number, map[reference]int{}}
+		*m = minute{number, counts{}, counts{}}
 	}
 	return m
 }
 
-// count is the Misra-Gries summary: with no room, every count pays one.
-func (m *minute) count(r reference) {
-	if m.counts[r] > 0 || len(m.counts) < maxCounted {
-		m.counts[r]++
+// add is the Misra-Gries summary: with no room, every count pays one.
+func (c counts) add(r reference) {
+	if c[r] > 0 || len(c) < maxCounted {
+		c[r]++
 		return
 	}
-	for other := range m.counts {
-		if m.counts[other]--; m.counts[other] == 0 {
-			delete(m.counts, other)
+	for other := range c {
+		c[other]--
+		if c[other] == 0 {
+			delete(c, other)
 		}
 	}
 }
@@ -112,7 +137,7 @@ func (t *Tally) Samples(now time.Time) []Sample {
 	samples := make([]Sample, 0, steps)
 	for number := present - steps + 2; number < present; number++ {
 		s := t.step(number)
-		samples = append(samples, Sample{time.Unix(0, number*int64(Step)), s.pushes, s.accepted, s.quantile(0.5), s.quantile(0.99)})
+		samples = append(samples, Sample{time.Unix(0, number*int64(Step)), s.pushes, s.accepted, s.failed, s.quantile(0.5), s.quantile(0.99)})
 	}
 	return samples
 }
@@ -120,7 +145,8 @@ func (t *Tally) Samples(now time.Time) []Sample {
 func (s *step) quantile(q float64) time.Duration {
 	left := int(math.Ceil(q * float64(s.pushes)))
 	for band, count := range s.latencies {
-		if left -= int(count); left <= 0 && count > 0 {
+		left -= int(count)
+		if left <= 0 && count > 0 {
 			return time.Duration(float64(leastLatency) * math.Exp2(float64(band)/4))
 		}
 	}
@@ -129,9 +155,18 @@ func (s *step) quantile(q float64) time.Duration {
 
 // Hottest returns up to limit references, the busiest first.
 func (t *Tally) Hottest(now time.Time, limit int) []Hot {
+	return t.most(now, limit, func(m *minute) counts { return m.refs })
+}
+
+// Busiest returns up to limit repositories, the busiest first.
+func (t *Tally) Busiest(now time.Time, limit int) []Hot {
+	return t.most(now, limit, func(m *minute) counts { return m.repos })
+}
+
+func (t *Tally) most(now time.Time, limit int, of func(*minute) counts) []Hot {
 	t.mu.Lock()
-	counts := maps.Clone(t.minute(now.Unix() / 60).counts)
-	for r, n := range t.minute(now.Unix()/60 - 1).counts {
+	counts := maps.Clone(of(t.minute(now.Unix() / 60)))
+	for r, n := range of(t.minute(now.Unix()/60 - 1)) {
 		counts[r] += n
 	}
 	t.mu.Unlock()
@@ -140,7 +175,7 @@ func (t *Tally) Hottest(now time.Time, limit int) []Hot {
 		hot = append(hot, Hot{r.repo, r.ref, n})
 	}
 	slices.SortFunc(hot, func(a, b Hot) int {
-		return cmp.Or(b.Pushes-a.Pushes, cmp.Compare(a.Repo, b.Repo), cmp.Compare(a.Ref, b.Ref))
+		return cmp.Or(b.Count-a.Count, cmp.Compare(a.Repo, b.Repo), cmp.Compare(a.Ref, b.Ref))
 	})
 	return hot[:min(len(hot), limit)]
 }

@@ -13,11 +13,11 @@ var start = time.Unix(1_800_000_000, 0)
 func TestASampleHasTheRateAndLatencies(t *testing.T) {
 	var tally Tally
 	for i := 1; i <= 100; i++ {
-		tally.Add(start, "r", "refs/heads/main", i <= 90, time.Duration(i)*time.Millisecond)
+		tally.AddPush(start, "r", "refs/heads/main", map[bool]Result{true: Accepted, false: Failed}[i <= 90], time.Duration(i)*time.Millisecond)
 	}
 	samples := tally.Samples(start.Add(Step))
 	last := samples[len(samples)-1]
-	require.Equal(t, Sample{start, 100, 90, last.Median, last.P99}, last)
+	require.Equal(t, Sample{start, 100, 90, 10, last.Median, last.P99}, last)
 	require.InEpsilon(t, 50*time.Millisecond, last.Median, 0.2)
 	require.InEpsilon(t, 99*time.Millisecond, last.P99, 0.2)
 
@@ -29,14 +29,14 @@ func TestASampleHasTheRateAndLatencies(t *testing.T) {
 func TestAHotReferenceStandsOutOfManyQuietOnes(t *testing.T) {
 	var tally Tally
 	for i := range 100_000 {
-		tally.Add(start, fmt.Sprint(i), "refs/heads/main", true, 0)
+		tally.AddPush(start, fmt.Sprint(i), "refs/heads/main", Accepted, 0)
 		if i%50 == 0 {
-			tally.Add(start, "mono", "refs/heads/main", true, 0)
+			tally.AddPush(start, "mono", "refs/heads/main", Accepted, 0)
 		}
 	}
 	hot := tally.Hottest(start.Add(time.Minute), 1)[0]
 	require.Equal(t, "mono", hot.Repo)
-	require.InEpsilon(t, 2000, hot.Pushes, 0.11)
+	require.InEpsilon(t, 2000, hot.Count, 0.11)
 	require.LessOrEqual(t, len(tally.Hottest(start, 1e6)), maxCounted)
 	require.Empty(t, tally.Hottest(start.Add(2*time.Minute), 1))
 }

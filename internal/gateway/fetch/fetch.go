@@ -18,6 +18,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/refs"
+	requests "quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
 )
@@ -79,6 +80,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 	case err != nil:
 		return err
 	case q.Command == wire.CommandList:
+		requests.From(s.Ctx).Operation = requests.List
 		return svc.Advertiser.ListRefs(s, q)
 	case !s.V2 && s.Stateful:
 		return svc.negotiate(s, q, request)

@@ -10,16 +10,24 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/admission"
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
+
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
 
 // A shorter listing is sent faster than it is compressed.
 const minGzipBytes = 32 << 10
+
+var (
+	noCache = []string{"no-cache"}
+	vary    = []string{"Accept-Encoding, Git-Protocol"}
+)
 
 // httpConn is one request and its response.
 type httpConn struct {
@@ -47,14 +55,15 @@ func (c *httpConn) Read(p []byte) (int, error) {
 		_ = c.controller().SetReadDeadline(c.extended.Add(c.idle))
 	}
 	n, err := c.body.Read(p)
-	if c.ended = errors.Is(err, io.EOF); errors.Is(err, os.ErrDeadlineExceeded) {
-		err = idleError(c.idle)
+	c.ended = errors.Is(err, io.EOF)
+	_, corrupt := errors.AsType[flate.CorruptInputError](err)
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return n, statusError{http.StatusRequestTimeout, gateway.IdleError(c.idle).Error()}
+	case corrupt, errors.Is(err, gzip.ErrChecksum), errors.Is(err, gzip.ErrHeader):
+		return n, errNotGzip
 	}
-	return n, err
-}
-
-func idleError(idle time.Duration) error {
-	return gateway.OverLimit("the client's silence, in seconds, is", "idle_time", int64(idle.Seconds()))
+	return n, gateway.ClientError(err)
 }
 
 // setHeaders takes a size below zero for one that is not known.
@@ -65,6 +74,9 @@ func (c *httpConn) setHeaders(size int) {
 	c.begun = true
 	header := c.w.Header()
 	header["Content-Type"], header["Cache-Control"] = c.route.answerType, noCache
+	if c.route.method == http.MethodGet {
+		header["Vary"] = vary
+	}
 	if size >= 0 {
 		header["Content-Length"] = []string{strconv.Itoa(size)}
 	}
@@ -86,10 +98,11 @@ func (c *httpConn) Begin() {
 	// A client that has gone is told nothing, so errors do not matter. Only proxies speak HTTP/1.0.
 	if c.r.ProtoMajor > 1 {
 		_, _ = c.Write(nil)
-	} else if peer := connectionOf(c.r); peer != nil && c.r.ProtoMinor > 0 {
+	} else if c.r.ProtoMinor > 0 {
+		socket := connectionOf(c.r).socket
 		c.promised = true
-		_ = peer.socket.SetWriteDeadline(time.Now().Add(c.idle))
-		_, _ = io.WriteString(peer.socket, earlyStatus)
+		_ = socket.SetWriteDeadline(time.Now().Add(c.idle))
+		_, _ = io.WriteString(socket, earlyStatus)
 	}
 }
 
@@ -98,7 +111,7 @@ func (c *httpConn) send(data []byte) error {
 	for part := range slices.Chunk(data, gateway.WriteBytes) {
 		_ = c.controller().SetWriteDeadline(time.Now().Add(c.idle))
 		if _, err := c.w.Write(part); err != nil {
-			return err
+			return gateway.ClientError(err)
 		}
 	}
 	return nil
@@ -111,7 +124,7 @@ func (c *httpConn) Write(p []byte) (int, error) {
 	}
 	// In HTTP/2 a deadline would end the stream even if nothing is waiting to be sent.
 	defer func() { _ = c.controller().SetWriteDeadline(time.Time{}) }()
-	return len(p), c.controller().Flush()
+	return len(p), gateway.ClientError(c.controller().Flush())
 }
 
 func (c *httpConn) Answer(data []byte) error {
@@ -130,7 +143,7 @@ func (c *httpConn) List(listing *refs.Listing) error {
 
 func acceptsGzip(encodings string) bool {
 	for encoding := range strings.SplitSeq(encodings, ",") {
-		if name, weight, _ := strings.Cut(encoding, ";"); strings.TrimSpace(name) == "gzip" {
+		if name, weight, _ := strings.Cut(encoding, ";"); strings.EqualFold(strings.TrimSpace(name), "gzip") {
 			return weight == "" || strings.ContainsAny(weight, "123456789")
 		}
 	}
@@ -151,25 +164,29 @@ func (c *httpConn) Interrupt(message []byte) {
 }
 
 // finish tells the client of an error in the way that Git will print it.
-func (c *httpConn) finish(err error) {
+func (c *httpConn) finish(record *request.Request, err error) {
 	switch {
 	case err == nil:
 		c.setHeaders(0)
 	case c.begun || c.promised:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
-	case c.route == &postFetch && (errors.Is(err, admission.ErrBusy) || errors.Is(err, gateway.ErrOverLimit)):
+	case c.route == &postFetch && (gateway.OutcomeOf(err).ClusterFailed() || errors.Is(err, gateway.ErrOverLimit)):
 		// Git does not print the body of an error to a POST, and these say what to do.
-		_ = c.Answer(wire.AppendError(nil, err.Error()))
+		_ = c.Answer(wire.AppendError(nil, gateway.Explain(record, err)))
 	default:
 		status := statusOf(err)
 		if status == http.StatusServiceUnavailable {
 			c.w.Header().Set("Retry-After", "1")
 		}
-		http.Error(c.w, err.Error(), status)
+		c.w.Header()["Cache-Control"] = noCache
+		http.Error(c.w, gateway.Explain(record, err), status)
 	}
 }
 
 func statusOf(err error) int {
+	if own, ok := errors.AsType[statusError](err); ok {
+		return own.status
+	}
 	switch {
 	case errors.Is(err, gateway.ErrNoRepository), errors.Is(err, bulk.ErrGeneration):
 		return http.StatusNotFound
@@ -177,7 +194,7 @@ func statusOf(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, gateway.ErrUnknown):
 		return http.StatusGatewayTimeout
-	case gateway.ClientsFault(err):
+	case gateway.ClientsFault(err), errors.Is(err, gateway.ErrClientGone):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable

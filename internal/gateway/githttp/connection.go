@@ -2,21 +2,121 @@ package githttp
 
 import (
 	"context"
+	"maps"
 	"net"
 	"net/http"
+	"sync"
+	"time"
 )
 
-// connection is what outlasts one request of a client.
-type connection struct{ socket net.Conn }
+// Git makes its pack between a push's GET and its POST, and may run a hook. After pushGap the POST is no longer awaited.
+const pushGap = time.Minute
+
+// Connections is what outlasts one request: the sockets, and the pushes that have had an advertisement and are yet to come.
+// Its zero value is ready for use.
+type Connections struct {
+	// open maps each net.Conn to its *connection.
+	open sync.Map
+	// proxied is for clients whose requests need not share a connection.
+	proxied expected
+}
+
+type connection struct {
+	socket net.Conn
+	all    *Connections
+	pushes expected
+}
 
 type connectionKey struct{}
 
-// ConnContext is for the http.Server that runs a Handler.
-func ConnContext(ctx context.Context, socket net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, &connection{socket: socket})
+// Attach has server tell of its connections. A Handler works only in such a server.
+func (cs *Connections) Attach(server *http.Server) {
+	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
+		c := &connection{socket: socket, all: cs}
+		cs.open.Store(socket, c)
+		return context.WithValue(ctx, connectionKey{}, c)
+	}
+	server.ConnState = func(socket net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			cs.open.Delete(socket)
+		}
+	}
+}
+
+// ExpectPush reports whether some client may be between a push's GET and its POST.
+func (cs *Connections) ExpectPush() bool {
+	found := cs.proxied.any()
+	cs.open.Range(func(_, c any) bool {
+		found = found || c.(*connection).pushes.any()
+		return !found
+	})
+	return found
 }
 
 func connectionOf(r *http.Request) *connection {
-	c, _ := r.Context().Value(connectionKey{}).(*connection)
-	return c
+	return r.Context().Value(connectionKey{}).(*connection)
+}
+
+// pushesOf returns where r's client's next push is expected. Git keeps its connection from
+// the GET to the POST, and closes it if it has nothing to push. A proxy tells us no such thing.
+func (h *Handler) pushesOf(r *http.Request) *expected {
+	if h.BehindProxy || r.Close || r.Header["X-Forwarded-For"] != nil {
+		return &connectionOf(r).all.proxied
+	}
+	return &connectionOf(r).pushes
+}
+
+// expected is advertisements that no push has followed yet.
+type expected struct {
+	mu      sync.Mutex
+	pushers map[pusher]advertised
+	swept   time.Time
+}
+
+type pusher struct{ repo, subject string }
+
+// advertised counts a pusher's advertisements, and describes the last.
+type advertised struct {
+	count int
+	at    time.Time
+	took  time.Duration
+}
+
+func (e *expected) add(p pusher, took time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := time.Now()
+	if e.pushers == nil {
+		e.pushers = map[pusher]advertised{}
+	}
+	if now.Sub(e.swept) > pushGap {
+		e.sweep(now)
+	}
+	e.pushers[p] = advertised{e.pushers[p].count + 1, now, took}
+}
+
+// take returns how long p's last advertisement took, or 0 if there was none.
+func (e *expected) take(p pusher) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	a := e.pushers[p]
+	a.count--
+	if a.count > 0 {
+		e.pushers[p] = a
+	} else {
+		delete(e.pushers, p)
+	}
+	return a.took
+}
+
+func (e *expected) any() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.sweep(time.Now())
+	return len(e.pushers) > 0
+}
+
+func (e *expected) sweep(now time.Time) {
+	e.swept = now
+	maps.DeleteFunc(e.pushers, func(_ pusher, a advertised) bool { return now.Sub(a.at) > pushGap })
 }

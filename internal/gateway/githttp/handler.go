@@ -2,6 +2,7 @@
 package githttp
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,57 +11,22 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
+	"go.opentelemetry.io/otel/propagation"
 
 	"quorate/internal/admission"
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
 
-// PrefixesHeader narrows a push's advertisement to the prefixes that it lists.
-const PrefixesHeader = "Quorate-Prefixes"
-
-// route is one of the four requests of smart HTTP.
-type route struct {
-	method, service string
-	// requestType is set for a POST.
-	requestType string
-	answerType  []string
-}
-
-func newRoutes(service string) (opening, post route) {
-	kind := "application/x-" + service
-	return route{http.MethodGet, service, "", []string{kind + "-advertisement"}},
-		route{http.MethodPost, service, kind + "-request", []string{kind + "-result"}}
-}
-
-var (
-	openFetch, postFetch = newRoutes(gateway.UploadPack)
-	openPush, postPush   = newRoutes(gateway.ReceivePack)
-	noCache              = []string{"no-cache"}
+const (
+	// PrefixesHeader narrows a push's advertisement to the prefixes that it lists.
+	PrefixesHeader = "Quorate-Prefixes"
+	// RequestIDHeader has the id under which a request is in the access log.
+	RequestIDHeader = "Quorate-Request-Id"
 )
-
-// findRoute returns nil for a request that is not smart HTTP.
-func findRoute(r *http.Request) (_ *route, path string) {
-	if path, ok := strings.CutSuffix(r.URL.Path, "/"+gateway.UploadPack); ok {
-		return &postFetch, path
-	}
-	if path, ok := strings.CutSuffix(r.URL.Path, "/"+gateway.ReceivePack); ok {
-		return &postPush, path
-	}
-	if path, ok := strings.CutSuffix(r.URL.Path, "/info/refs"); ok {
-		for parameter := range strings.SplitSeq(r.URL.RawQuery, "&") {
-			switch parameter {
-			case "service=" + gateway.UploadPack:
-				return &openFetch, path
-			case "service=" + gateway.ReceivePack:
-				return &openPush, path
-			}
-		}
-	}
-	return nil, ""
-}
 
 // Handler serves Git's smart HTTP.
 type Handler struct {
@@ -70,42 +36,75 @@ type Handler struct {
 	Memory *admission.Budget
 	// IdleTime is how long a client may keep a request waiting.
 	IdleTime time.Duration
+	// BehindProxy says that a connection is not one client's.
+	BehindProxy bool
+	Requests    *request.Log
+	Drain       *gateway.Drain
 }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	route, path := findRoute(r)
-	token, err := h.Access.Authenticate(r)
-	switch {
-	case err != nil:
-		w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
-		http.Error(w, err.Error(), http.StatusUnauthorized)
-	case route == nil:
-		http.Error(w, "not found: repositories are served by Git's smart protocol only", http.StatusNotFound)
-	case r.Method != route.method:
-		w.Header().Set("Allow", route.method)
-		http.Error(w, "method not allowed", http.StatusMethodNotAllowed)
-	case route.requestType != "" && r.Header.Get("Content-Type") != route.requestType:
-		http.Error(w, "the content type must be "+route.requestType, http.StatusUnsupportedMediaType)
-	default:
-		c := &httpConn{w: w, r: r, route: route, body: r.Body, idle: h.IdleTime}
-		err := h.serve(c, &token.Grant, gateway.RepoOf(path))
-		gateway.CountSession("http", err)
-		c.finish(err)
+	ctx, record := Begin(h.Requests, w, r, request.Other)
+	route, repo, err := findRoute(r)
+	if err == nil {
+		record.Operation, record.Repo = route.operation, repo
+		err = route.check(w, r)
 	}
+	c := &httpConn{w: w, r: r, route: route, body: r.Body, idle: h.IdleTime}
+	defer func() {
+		if took := record.Finish(); route == &openPush && c.begun {
+			h.pushesOf(r).add(pusher{repo, record.Subject}, took)
+		}
+	}()
+	token, denied := h.Access.Authenticate(r)
+	if denied != nil {
+		record.End(request.Unauthenticated, denied.Error())
+		w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
+		http.Error(w, denied.Error(), http.StatusUnauthorized)
+		return
+	}
+	record.Subject = token.Subject
+	if err == nil {
+		err = h.serve(ctx, c, &token.Grant, repo)
+	}
+	switch {
+	case errors.Is(err, wire.ErrNoRequest): // Git probes before a large POST.
+		record.Operation, err = request.Other, nil
+	case route == &postPush:
+		record.Add(request.Advertise, h.pushesOf(r).take(pusher{repo, token.Subject}))
+	}
+	gateway.End(record, err)
+	c.finish(record, err)
 }
 
-func (h *Handler) serve(c *httpConn, grant *auth.Grant, repo string) (err error) {
+// Begin starts the record of an HTTP request, as a part of the client's trace if it has one, and tells the client its id.
+func Begin(log *request.Log, w http.ResponseWriter, r *http.Request, operation request.Operation) (context.Context, *request.Request) {
+	ctx := r.Context()
+	if log.Tracer != nil {
+		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(r.Header))
+	}
+	ctx, record := log.Begin(ctx, operation, "http", r.RemoteAddr)
+	w.Header()[RequestIDHeader] = []string{record.ID}
+	return ctx, record
+}
+
+func (h *Handler) serve(ctx context.Context, c *httpConn, grant *auth.Grant, repo string) (err error) {
 	service, header := c.route.service, c.r.Header
+	leave, err := h.Drain.Enter(c.route.operation)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if err := gateway.Authorize(grant, service, repo); err != nil {
 		return err
 	}
 	s := &gateway.Session{
-		Ctx: c.r.Context(), Repo: repo, Subject: grant.Subject, Issuers: grant.Issuers, V2: wire.WantsV2(header.Get("Git-Protocol")),
+		Ctx: ctx, Repo: repo, Subject: grant.Subject, Issuers: grant.Issuers, V2: wire.WantsV2(strings.Join(header["Git-Protocol"], ":")),
 		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.For(repo), Conn: c,
 	}
 	defer s.Memory.Release()
-	if s.Transfer = header[types.TransferHeader] != nil; s.Transfer && !grant.Allows(repo, auth.Admin) {
+	s.Transfer = header[types.TransferHeader] != nil
+	if s.Transfer && !grant.Allows(repo, auth.Admin) {
 		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}
 	if service == gateway.ReceivePack {
@@ -116,22 +115,20 @@ func (h *Handler) serve(c *httpConn, grant *auth.Grant, repo string) (err error)
 	if c.route.method == http.MethodGet {
 		return h.Services.Advertise(s, service)
 	}
-	switch header.Get("Content-Encoding") {
+	switch strings.ToLower(header.Get("Content-Encoding")) {
 	case "", "identity":
 	case "gzip", "x-gzip":
 		inflater := inflaters.Get().(*gzip.Reader)
 		defer inflaters.Put(inflater)
 		if err := inflater.Reset(c.r.Body); err != nil {
-			return wire.Error("protocol error: the body is not gzip")
+			return errNotGzip
 		}
 		c.body = inflater
 	default:
-		return wire.Error("protocol error: the only content encoding is gzip")
+		c.w.Header().Set("Accept-Encoding", "gzip")
+		return errEncoding
 	}
-	if err := h.Services.Serve(s, service); !errors.Is(err, wire.ErrNoRequest) {
-		return err
-	}
-	return nil
+	return h.Services.Serve(s, service)
 }
 
 var inflaters = sync.Pool{New: func() any { return &gzip.Reader{} }}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
 
@@ -41,7 +42,7 @@ func startKeepAlive(s *gateway.Session, p *wire.Push) *keepAlive {
 		waited += keepAliveInterval
 		packet := emptyPacket
 		if !p.Quiet {
-			packet = wire.AppendBand(nil, wire.BandProgress, fmt.Appendf(nil, "Checking and replicating: %v\r", waited))
+			packet = wire.AppendBand(nil, wire.BandProgress, fmt.Appendf(nil, "Checking and replicating (request %s): %v\r", request.From(s.Ctx).ID, waited))
 		}
 		if _, err := s.Write(packet); err == nil {
 			k.timer.Reset(keepAliveInterval)

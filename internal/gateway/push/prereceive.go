@@ -4,18 +4,17 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
 )
-
-var errHookSilent = errors.New("pre-receive webhook did not answer, so the push is refused")
 
 // question is the body of a pre-receive request.
 type question struct {
@@ -52,7 +51,9 @@ func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) erro
 	if err != nil {
 		return err
 	}
+	phase := request.From(ctx).Start(request.Webhook)
 	reply, err := svc.webhooks.Post(ctx, hook, "pre-receive", body)
+	phase.Stop()
 	switch {
 	case err == nil && reply.OK():
 		w.approved, w.message = hook, reply.Text
@@ -66,7 +67,7 @@ func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) erro
 		return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: reason}
 	}
 	svc.Log.Warn("pre-receive webhook did not answer", "repo", w.repo, "status", reply.Status, "error", err)
-	return errHookSilent
+	return gateway.ErrWebhookFailed
 }
 
 func (w *write) question(view *refs.View) question {

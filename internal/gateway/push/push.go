@@ -14,8 +14,8 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/feed/webhook"
 	"quorate/internal/gateway"
-	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/advertise"
+	"quorate/internal/gateway/request"
 )
 
 // Stager hands a large pack to a group's replicas. A *bulk.Client is one.
@@ -33,11 +33,9 @@ type Options struct {
 	// Spool bounds the packs that wait on disk.
 	Spool *admission.Budget
 	// Rules returns the newest version of the checking rules that every node has.
-	Rules func() uint32
-	// Activity tallies the pushes of the last few minutes.
-	Activity *activity.Tally
-	// Log gets a line for each push, so it should not block.
-	Log *slog.Logger
+	Rules    func() uint32
+	Requests *request.Log
+	Log      *slog.Logger
 }
 
 // Service applies pushes. It is safe for concurrent use.

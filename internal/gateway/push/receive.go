@@ -4,6 +4,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
 
@@ -12,6 +13,7 @@ const updateBytes = 256
 
 // Receive takes a whole push, and only then has it applied, so a slow client holds no turn.
 func (svc *Service) Receive(s *gateway.Session) error {
+	receiving := request.From(s.Ctx).Start(request.Receive)
 	in := wire.NewReader(s)
 	var unpaid int64
 	p, err := wire.ReadPush(in, func(p *wire.Push, u *pb.Update) error {
@@ -19,7 +21,8 @@ func (svc *Service) Receive(s *gateway.Session) error {
 			return svc.tooManyUpdates()
 		}
 		// A short list is read whole even under overload, so that each update gets its answer.
-		if unpaid += updateBytes + 2*int64(len(u.Ref)); unpaid < gateway.SessionBytes {
+		unpaid += updateBytes + 2*int64(len(u.Ref))
+		if unpaid < gateway.SessionBytes {
 			return nil
 		}
 		owed := unpaid
@@ -27,6 +30,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		return s.Memory.Take(owed)
 	})
 	if len(p.Updates) == 0 {
+		receiving.Stop()
 		return err
 	}
 	w := &write{
@@ -43,9 +47,10 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		defer w.pack.discard()
 		err = svc.receivePack(s, p.IDBytes, &w.pack)
 	}
+	receiving.Stop()
 	if err != nil {
 		answer := failed(err)
-		svc.record(w, answer, 0)
+		svc.record(s.Ctx, w, answer)
 		s.Interrupt(p.AppendMessage(nil, wire.BandProgress, "error: "+err.Error()))
 		return report(s, p, answer, "")
 	}

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
 
@@ -20,10 +21,13 @@ func report(s *gateway.Session, p *wire.Push, answer router.Answer, message stri
 	r := wire.Report{Message: message}
 	switch {
 	case answer.Status == router.Unknown && p.SideBand:
-		return s.Answer(p.AppendMessage(nil, wire.BandError, gateway.ErrUnknown.Error()))
+		return s.Answer(p.AppendMessage(nil, wire.BandError, gateway.Explain(request.From(s.Ctx), gateway.ErrUnknown)))
 	case answer.Status == router.Unknown:
 		return gateway.ErrUnknown
 	case answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED:
+		if answer.Status == router.Refused {
+			answer.Err = errors.New(gateway.Explain(request.From(s.Ctx), answer.Err))
+		}
 		r.Reason = reasons(p.Updates, answer)
 		if !p.Report {
 			return errors.New("push failed: " + reasonOf(answer))

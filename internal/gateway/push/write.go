@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"quorate/internal/admission"
 	"quorate/internal/bulk"
@@ -15,6 +14,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 )
 
@@ -43,21 +43,23 @@ type write struct {
 
 // Write implements handlers.Repos.
 func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push) router.Answer {
+	ctx, r := svc.Requests.BeginPart(ctx, request.Write, repo)
+	defer r.Finish()
 	return svc.write(ctx, &write{repo: repo, push: push})
 }
 
 // write is the one way to change a repository.
 func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) {
-	defer func(start time.Time) { svc.record(w, answer, time.Since(start)) }(time.Now())
+	defer func() { svc.record(ctx, w, answer) }()
 	w.push.Rules = svc.rules(nil)
 	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
-		return svc.Repos.Cluster.Push(w.repo, w.push, nil)
+		return svc.Repos.Cluster.Submit(ctx, w.repo, w.push, nil)
 	}
 	if rejection := svc.checkLimits(w.push); rejection != nil {
 		return decided(rejection, 0)
 	}
 	if rejection := policy.CheckNames(w.push); rejection != nil {
-		return svc.reject(w, rejection, nil)
+		return svc.reject(ctx, w, rejection, nil)
 	}
 	if landing := policy.AsLanding(w.push); landing != nil {
 		w.push.Op, w.push.Updates = pb.Op_OP_LAND, []*pb.Update{landing}
@@ -70,7 +72,7 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
 func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 	if view := svc.Repos.Refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.pack.about.GetStaged() && w.check(view) == nil {
-		if answer, final := svc.submit(w, view.State.Meta); final {
+		if answer, final := svc.submit(ctx, w, view.State.Meta); final {
 			return answer
 		}
 	}
@@ -80,17 +82,17 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 			return failed(err)
 		}
 		if rejection := w.check(view); rejection != nil {
-			return svc.reject(w, rejection, view.State)
+			return svc.reject(ctx, w, rejection, view.State)
 		}
 		if w.push.Key != "" && preReceive(view) != nil {
 			// An earlier push with this key has the last word. Meant for no generation, w can only learn its answer.
-			if answer, final := svc.submit(w, &pb.Meta{Generation: math.MaxUint64}); final {
+			if answer, final := svc.submit(ctx, w, &pb.Meta{Generation: math.MaxUint64}); final {
 				return answer
 			}
 		}
 		err = svc.approve(ctx, w, view)
 		if declined, ok := errors.AsType[*git.Rejection](err); ok {
-			return svc.reject(w, reject(declined.Verdict, "", declined.Reason), view.State)
+			return svc.reject(ctx, w, reject(declined.Verdict, "", declined.Reason), view.State)
 		} else if err != nil {
 			return failed(err)
 		}
@@ -99,7 +101,7 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 		} else if err != nil {
 			return failed(err)
 		}
-		if answer, final := svc.submit(w, view.State.Meta); final {
+		if answer, final := svc.submit(ctx, w, view.State.Meta); final {
 			return answer
 		}
 	}
@@ -108,24 +110,24 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 
 // reject answers a push that the gateway has turned down, at state unless that is nil. One with
 // a key goes to the replicas all the same: they give the key's first answer, or remember this one.
-func (svc *Service) reject(w *write, rejection *pb.Outcome, state *pb.State) router.Answer {
+func (svc *Service) reject(ctx context.Context, w *write, rejection *pb.Outcome, state *pb.State) router.Answer {
 	if w.push.Key == "" {
 		return decided(rejection, state.GetPosition())
 	}
 	push := svc.submission(w)
 	push.Generation, push.Pack, push.Rejected = state.GetMeta().GetGeneration(), nil, rejection
-	return svc.Repos.Cluster.Push(w.repo, push, nil)
+	return svc.Repos.Cluster.Submit(ctx, w.repo, push, nil)
 }
 
 // submit has the replicas vote on w. The answer is not final if meta, by which
 // w was let through, no longer holds, or if the pack may fare better staged, or staged anew.
-func (svc *Service) submit(w *write, meta *pb.Meta) (answer router.Answer, final bool) {
+func (svc *Service) submit(ctx context.Context, w *write, meta *pb.Meta) (answer router.Answer, final bool) {
 	push := svc.submission(w)
 	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
 	if w.submitting != nil {
 		w.submitting()
 	}
-	answer = svc.Repos.Cluster.Push(w.repo, push, w.pack.inline)
+	answer = svc.Repos.Cluster.Submit(ctx, w.repo, push, w.pack.inline)
 	switch o := answer.Outcome; o.GetVerdict() {
 	case pb.Verdict_WRONG_GENERATION:
 		return answer, false
@@ -173,6 +175,7 @@ func (svc *Service) stage(ctx context.Context, w *write, place router.Place) err
 		return nil
 	}
 	w.pack.stagedFor = svc.Map.Config(svc.Map.Group(w.repo))
+	defer request.From(ctx).Start(request.Stage).Stop()
 	return svc.Bulk.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, svc.submission(w), w.pack.share())
 }
 

@@ -35,7 +35,8 @@ func rateChart(samples []activity.Sample) chart {
 	rate := func(pushes int) float64 { return float64(pushes) / activity.Step.Seconds() }
 	return newChart("Pushes", "/s", samples,
 		series{"accepted", "first", func(s activity.Sample) float64 { return rate(s.Accepted) }},
-		series{"not accepted", "second", func(s activity.Sample) float64 { return rate(s.Pushes - s.Accepted) }})
+		series{"lost or rejected", "second", func(s activity.Sample) float64 { return rate(s.Pushes - s.Accepted - s.Failed) }},
+		series{"failed", "bad", func(s activity.Sample) float64 { return rate(s.Failed) }})
 }
 
 func latencyChart(samples []activity.Sample) chart {

@@ -1,3 +1,4 @@
+// Package storm paces the losers of a race.
 package storm
 
 import (

@@ -6,6 +6,8 @@ import (
 	"context"
 	"log/slog"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/config"
@@ -19,6 +21,7 @@ import (
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/push"
 	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/request"
 	"quorate/internal/memory"
 )
 
@@ -37,14 +40,19 @@ type options struct {
 	Map     *protocol.Map
 	Access  *auth.Access
 	Rules   func() uint32
-	Log     *slog.Logger
+	// Log gets a line for each request, so it should not block.
+	Log *slog.Logger
+	// Tracer is nil if tracing is off.
+	Tracer trace.Tracer
 }
 
 // parts is a gateway that listens nowhere yet.
 type parts struct {
 	options
 	memory, spool *admission.Budget
-	activity      activity.Tally
+	cluster       gateway.Cluster
+	requests      *request.Log
+	drain         gateway.Drain
 	advertiser    *advertise.Service
 	pushes        *push.Service
 	services      gateway.Services
@@ -53,20 +61,30 @@ type parts struct {
 
 func assemble(o options) *parts {
 	limits := &o.Config.Limits
-	repos := &gateway.Repos{Cluster: o.Cluster, Refs: refs.New(o.Cluster, o.Bulk, cmp.Or(limits.RefCacheBytes, memory.References.Bytes()))}
+	requestBytes := cmp.Or(limits.RequestMemoryBytes, memory.Requests.Bytes())
+	// Waiters may take half of the connections and of the memory. The rest is for those who need not wait.
+	maxWaiting := min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes)) / 2
+	policies := admission.GatewayPolicies(maxWaiting, limits.QueueTime.Duration)
+	cluster := gateway.Cluster{Cluster: o.Cluster, Queue: admission.NewQueue(&admission.Load{}, policies)}
+	repos := &gateway.Repos{Cluster: cluster, Refs: refs.New(cluster, o.Bulk, cmp.Or(limits.RefCacheBytes, memory.References.Bytes()))}
 	g := &parts{
 		options:    o,
-		memory:     gateway.NewBudget("memory", cmp.Or(limits.RequestMemoryBytes, memory.Requests.Bytes())),
+		cluster:    cluster,
+		requests:   &request.Log{Lines: o.Log.Handler(), Activity: &activity.Tally{}, Tracer: o.Tracer},
+		memory:     gateway.NewBudget("memory", requestBytes),
 		spool:      gateway.NewBudget("spool", limits.SpoolBytes),
 		advertiser: advertise.New(repos),
 	}
 	g.pushes = push.New(push.Options{
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Bulk: o.Bulk, Map: o.Map,
-		Spool: g.spool, Rules: o.Rules, Activity: &g.activity, Log: o.Log,
+		Spool: g.spool, Rules: o.Rules, Requests: g.requests, Log: o.Log,
 	})
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Bulk: o.Bulk, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
-	g.http = &githttp.Handler{Services: g.services, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration}
+	g.http = &githttp.Handler{
+		Services: g.services, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,
+		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain,
+	}
 	return g
 }
 

@@ -190,7 +190,7 @@ func TestAProbeAndAGzipBodyAreUnderstood(t *testing.T) {
 func TestRefusedAndUnknownAreToldApart(t *testing.T) {
 	r := newRig(t)
 	r.answer = &router.Answer{Status: router.Refused, Err: fmt.Errorf("%w: sorry", router.ErrNoQuorum)}
-	require.Contains(t, r.push(smallPack, create(trunk)), "ng refs/heads/main no quorum: sorry\n")
+	require.Contains(t, r.push(smallPack, create(trunk)), "ng refs/heads/main no quorum: sorry (request ")
 	r.answer = &router.Answer{Status: router.Unknown, Err: router.ErrNoQuorum}
 	require.Regexp(t, "^....\x03outcome unknown.*push again.*\n$", r.push(smallPack, create(trunk)))
 
@@ -264,31 +264,6 @@ func TestASilentPusherIsDropped(t *testing.T) {
 		r.requireNothingHeld()
 	})
 }
-
-// BenchmarkPush is the gateway's own work for the GET and the POST, without sockets.
-func BenchmarkPush(b *testing.B) {
-	r := newRig(b)
-	accepted := decided(&pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, 1)
-	r.set("refs/heads/other", id(1))
-	r.answer = &accepted
-	body, reader := pushBody(smallPack, create(trunk)), bytes.NewReader(nil)
-	get, post := r.request(http.MethodGet, openingPath, nil), r.request(http.MethodPost, pushPath, bytes.NewReader(body))
-	post.Body = io.NopCloser(reader)
-	b.ReportAllocs()
-	for b.Loop() {
-		reader.Reset(body)
-		r.gateway.http.ServeHTTP(nowhere{}, get)
-		r.gateway.http.ServeHTTP(nowhere{}, post)
-		r.pushes = r.pushes[:0]
-	}
-}
-
-type nowhere http.Header
-
-func (n nowhere) Header() http.Header            { return http.Header(n) }
-func (nowhere) Write(p []byte) (int, error)      { return len(p), nil }
-func (nowhere) WriteHeader(status int)           { panic(status) }
-func (nowhere) SetWriteDeadline(time.Time) error { return nil }
 
 func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
 	refused, unknown := &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}, &router.Answer{Status: router.Unknown, Err: router.ErrNoQuorum}

@@ -12,6 +12,8 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,7 +27,6 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
-	"quorate/internal/gateway/githttp"
 	"quorate/internal/git/wire"
 )
 
@@ -44,6 +45,8 @@ type cluster struct {
 	onStage func(*pb.Config) error
 	// onPush, if set, is called as a push arrives.
 	onPush func()
+	// onLocate, if set, says how each Locate ends.
+	onLocate func() error
 	// large makes every fetch too large for a message.
 	large bool
 	reads int
@@ -71,6 +74,11 @@ func (c *cluster) configure(settings *pb.Settings) {
 }
 
 func (c *cluster) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
+	if c.onLocate != nil {
+		if err := c.onLocate(); err != nil {
+			return router.Place{}, err
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.locates++
@@ -139,6 +147,8 @@ type rig struct {
 	*cluster
 	t       testing.TB
 	gateway *parts
+	routes  *routes
+	log     *lines
 	server  *httptest.Server
 	token   string
 	header  http.Header
@@ -155,16 +165,19 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 		meta: &pb.Meta{Generation: 1, StorageId: 1, Head: "refs/heads/main", Settings: &pb.Settings{}},
 	}
 	access, admin := authtest.NewAccess(t)
+	log := &lines{}
 	g := assemble(options{
 		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access,
-		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
+		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	g.Map.Learn(&pb.Config{Version: 1})
-	server := httptest.NewUnstartedServer(g.http)
-	server.Config.ConnContext = githttp.ConnContext
+	routes := newRoutes()
+	routes.open(&endpoints{parts: g, groups: g.Map})
+	server := httptest.NewUnstartedServer(routes)
+	routes.connections.Attach(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
-	return &rig{c, t, g, server, admin.Secret, http.Header{}}
+	return &rig{c, t, g, routes, log, server, admin.Secret, http.Header{}}
 }
 
 // eachHTTP runs test over HTTP/1.1 and HTTP/2.
@@ -175,7 +188,8 @@ func eachHTTP(t *testing.T, tweak func(*config.Gateway), test func(*testing.T, *
 			t.Parallel()
 			r := newRig(t, tweak)
 			if way == "HTTP2" {
-				r.server = httptest.NewUnstartedServer(r.gateway.http)
+				r.server = httptest.NewUnstartedServer(r.routes)
+				r.routes.connections.Attach(r.server.Config)
 				r.server.EnableHTTP2 = true
 				r.server.StartTLS()
 				t.Cleanup(r.server.Close)
@@ -256,4 +270,32 @@ func decided(outcome *pb.Outcome, position uint64) router.Answer {
 
 func (r *rig) gitURL() string {
 	return strings.Replace(r.server.URL, "://", "://git:"+r.token+"@", 1) + "/r.git"
+}
+
+// lines is a log.
+type lines struct {
+	mu  sync.Mutex
+	all []string
+}
+
+func (l *lines) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = append(l.all, string(line))
+	return len(line), nil
+}
+
+// logged waits for a line that matches pattern.
+func (r *rig) logged(pattern string) (line string) {
+	wanted := regexp.MustCompile(pattern)
+	require.Eventually(r.t, func() bool {
+		r.log.mu.Lock()
+		defer r.log.mu.Unlock()
+		i := slices.IndexFunc(r.log.all, wanted.MatchString)
+		if i >= 0 {
+			line = r.log.all[i]
+		}
+		return i >= 0
+	}, 10*time.Second, time.Millisecond, pattern)
+	return line
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +13,9 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/githttp"
+	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/statuspage"
 )
 
@@ -18,13 +23,24 @@ import (
 type routes struct {
 	endpoints atomic.Pointer[endpoints]
 	// ready is closed once endpoints is set.
-	ready chan struct{}
+	ready       chan struct{}
+	connections githttp.Connections
+	// probedAt is when a load balancer last asked /readyz.
+	probedAt atomic.Pointer[time.Time]
+	// stopping makes /readyz fail. Closed ends later, once new conversations are refused.
+	stopping atomic.Bool
+	closed   context.Context
+	close    context.CancelFunc
 }
 
 // startTimeout is how long a request waits for a gateway that is starting. One with a saved map needs only a moment.
 const startTimeout = 5 * time.Second
 
-func newRoutes() *routes { return &routes{ready: make(chan struct{})} }
+func newRoutes() *routes {
+	rs := &routes{ready: make(chan struct{})}
+	rs.closed, rs.close = context.WithCancel(context.Background())
+	return rs
+}
 
 func (rs *routes) open(h *endpoints) {
 	rs.endpoints.Store(h)
@@ -44,9 +60,10 @@ func (rs *routes) await(r *http.Request) *endpoints {
 }
 
 type endpoints struct {
-	git, api, page http.Handler
-	groups         *protocol.Map
-	upFor          func(node string) time.Duration
+	parts     *parts
+	api, page http.Handler
+	groups    *protocol.Map
+	upFor     func(node string) time.Duration
 }
 
 func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -56,19 +73,51 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case h == nil:
 		http.Error(w, "starting: control has not yet said where repositories are", http.StatusServiceUnavailable)
 	case r.URL.Path == "/readyz":
-		h.serveReady(w, r.URL.Query().Has("all"))
+		rs.serveReady(w, h, r.URL.Query().Has("all"))
 	case strings.HasPrefix(r.URL.Path, types.Prefix):
-		h.api.ServeHTTP(w, r)
+		rs.serveRecorded(w, r, request.API, h.api)
 	case r.URL.Path == statuspage.Path:
-		h.page.ServeHTTP(w, r)
+		rs.serveRecorded(w, r, request.Other, h.page)
 	default:
-		h.git.ServeHTTP(w, r)
+		h.parts.http.ServeHTTP(w, r)
 	}
+}
+
+// serveRecorded does for the API and the page what package githttp does for Git.
+func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operation request.Operation, handler http.Handler) {
+	g := rs.endpoints.Load().parts
+	ctx, record := githttp.Begin(g.requests, w, r, operation)
+	defer record.Finish()
+	record.Call = r.Method + " " + r.URL.Path
+	leave, err := g.drain.Enter(operation)
+	if err != nil {
+		gateway.End(record, err)
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(types.Error{Status: http.StatusServiceUnavailable, Message: err.Error()})
+		return
+	}
+	defer leave()
+	if r.Method == http.MethodGet && r.URL.Query().Has("wait") { // A long poll is not worth waiting for.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(rs.closed, cancel)()
+	}
+	handler.ServeHTTP(w, r.WithContext(ctx))
 }
 
 // serveReady says whether a push would succeed: to any repository if all is set, or else to most.
 // A load balancer should ask the latter, or one group's outage would take every gateway out of use.
-func (h *endpoints) serveReady(w http.ResponseWriter, all bool) {
+func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
+	if !all {
+		rs.probedAt.Store(new(time.Now()))
+	}
+	if rs.stopping.Load() {
+		http.Error(w, "stopping: send new requests to another gateway", http.StatusServiceUnavailable)
+		return
+	}
 	up := map[string]bool{}
 	answers := func(m *pb.Member) bool {
 		if _, asked := up[m.Node]; !asked {

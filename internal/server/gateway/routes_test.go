@@ -10,6 +10,7 @@ import (
 )
 
 func TestARequestWaitsForAGatewayThatIsStarting(t *testing.T) {
+	g := newRig(t).gateway
 	synctest.Test(t, func(t *testing.T) {
 		rs := newRoutes()
 		get := func(path string) int {
@@ -23,7 +24,7 @@ func TestARequestWaitsForAGatewayThatIsStarting(t *testing.T) {
 		go func() { early <- get("/p17.git/info/refs") }()
 		synctest.Wait()
 		require.Equal(t, http.StatusServiceUnavailable, get("/readyz"))
-		rs.open(&endpoints{git: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })})
-		require.Equal(t, http.StatusTeapot, <-early)
+		rs.open(&endpoints{parts: g})
+		require.Equal(t, http.StatusUnauthorized, <-early)
 	})
 }

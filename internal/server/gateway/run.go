@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"syscall"
 	"time"
 
@@ -22,15 +21,9 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
 	"quorate/internal/gateway"
-	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/telemetry"
-)
-
-const (
-	// stopTime is how long requests may go on once the gateway is told to stop.
-	stopTime = 8 * time.Second
 )
 
 var errListener = errors.New("cannot accept connections")
@@ -42,6 +35,11 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 
+	tracer, flushTraces, err := telemetry.Tracer(&cfg.Process, string(auth.Gateway))
+	if err != nil {
+		return err
+	}
+	defer flushTraces()
 	routes := newRoutes()
 	server, err := serveHTTP(cfg, routes, fail)
 	if err != nil {
@@ -74,28 +72,25 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	defer streams.Close()
 	go ctl.FollowNodes(ctx, streams.Tables)
 
-	g := assemble(options{Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log})
-	stopSSH, err := g.listenSSH()
+	g := assemble(options{Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer})
+	g.cluster.Queue.Load().ExportMetric()
+	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err
 	}
-	rest := handlers.New(handlers.Options{Access: access, Cluster: cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
+	defer closeSSH()
+	rest := handlers.New(handlers.Options{Access: access, Cluster: g.cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
 	routes.open(&endpoints{
-		git: g.http,
+		parts: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.
 		api:    http.NewCrossOriginProtection().Handler(rest),
-		page:   statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: &g.activity, Access: access, Status: rest.Admin().Status}),
+		page:   statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: g.requests.Activity, Access: access, Status: rest.Admin().Status}),
 		groups: ctl.Map(), upFor: cluster.UpFor,
 	})
 	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)
 
 	<-ctx.Done()
-	grace, cancel := context.WithTimeout(context.Background(), stopTime)
-	defer cancel()
-	var stopping sync.WaitGroup
-	stopping.Go(func() { stopSSH(grace) })
-	stopping.Go(func() { _ = server.Shutdown(grace) })
-	stopping.Wait()
+	routes.stop(server, cfg.Stop)
 	return stopCause(ctx)
 }
 
@@ -125,7 +120,7 @@ func boundUnsent(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*http.Server, error) {
+func serveHTTP(cfg *config.Gateway, routes *routes, fail func(error)) (*http.Server, error) {
 	https, err := auth.HTTPS(cfg.HTTPS)
 	if err != nil {
 		return nil, err
@@ -135,10 +130,11 @@ func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*ht
 		return nil, err
 	}
 	server := &http.Server{
-		Handler: handler, ConnContext: githttp.ConnContext, TLSConfig: https, MaxHeaderBytes: 64 << 10,
+		Handler: routes, TLSConfig: https, MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: gateway.GreetingTime, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
+	routes.connections.Attach(server)
 	serve := server.Serve
 	if https != nil {
 		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
@@ -147,9 +143,9 @@ func serveHTTP(cfg *config.Gateway, handler http.Handler, fail func(error)) (*ht
 	return server, nil
 }
 
-func (g *parts) listenSSH() (stop func(context.Context), err error) {
+func (g *parts) listenSSH() (stop func(), err error) {
 	if g.Config.SSH.Listen == "" {
-		return func(context.Context) {}, nil
+		return func() {}, nil
 	}
 	hostKey, err := auth.HostKey(g.Config.SSH.HostKey)
 	if err != nil {
@@ -161,6 +157,6 @@ func (g *parts) listenSSH() (stop func(context.Context), err error) {
 	}
 	return gitssh.Serve(listener, gitssh.Options{
 		Services: g.services, Access: g.Access, HostKey: hostKey,
-		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, Log: g.Log,
-	}).Shutdown, nil
+		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, Requests: g.requests, Drain: &g.drain, Log: g.Log,
+	}).Close, nil
 }

@@ -1229,6 +1229,8 @@ type Push struct {
 	OldSettings *Settings `protobuf:"bytes,11,opt,name=old_settings,json=oldSettings,proto3" json:"old_settings,omitempty"`
 	// The subjects by whose tokens the pusher's token or key was made, from the first admin's down.
 	Issuers []string `protobuf:"bytes,12,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	// The gateway's span, if the push is traced: see telemetry.EncodeSpan.
+	Trace []byte `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
 	// The coordinator's clock, where the push starts or ends a lifetime: see policy.NeedsSecondClock.
 	ReceivedMs int64 `protobuf:"varint,20,opt,name=received_ms,json=receivedMs,proto3" json:"received_ms,omitempty"`
 	// The gateway has rejected this keyed push already. The replicas only look up or remember its key.
@@ -1348,6 +1350,13 @@ func (x *Push) GetOldSettings() *Settings {
 func (x *Push) GetIssuers() []string {
 	if x != nil {
 		return x.Issuers
+	}
+	return nil
+}
+
+func (x *Push) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -1896,7 +1905,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"maxObjects\x12&\n" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
-	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\"\xb0\x04\n" +
+	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\"\xc6\x04\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -1912,7 +1921,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x04meta\x18\n" +
 	" \x01(\v2\x16.quorate.protocol.MetaR\x04meta\x12=\n" +
 	"\fold_settings\x18\v \x01(\v2\x1a.quorate.protocol.SettingsR\voldSettings\x12\x18\n" +
-	"\aissuers\x18\f \x03(\tR\aissuers\x12\x1f\n" +
+	"\aissuers\x18\f \x03(\tR\aissuers\x12\x14\n" +
+	"\x05trace\x18( \x01(\fR\x05trace\x12\x1f\n" +
 	"\vreceived_ms\x18\x14 \x01(\x03R\n" +
 	"receivedMs\x125\n" +
 	"\brejected\x18\x15 \x01(\v2\x19.quorate.protocol.OutcomeR\brejected\x12#\n" +

@@ -382,6 +382,11 @@ func (m *Push) CloneVT() *Push {
 		copy(tmpContainer, rhs)
 		r.Issuers = tmpContainer
 	}
+	if rhs := m.Trace; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Trace = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1075,6 +1080,9 @@ func (this *Push) EqualVT(that *Push) bool {
 		return false
 	}
 	if this.ExpiryQuorum != that.ExpiryQuorum {
+		return false
+	}
+	if string(this.Trace) != string(that.Trace) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2216,6 +2224,15 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Trace) > 0 {
+		i -= len(m.Trace)
+		copy(dAtA[i:], m.Trace)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Trace)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.ExpiryQuorum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryQuorum))
 		i--
@@ -3181,6 +3198,10 @@ func (m *Push) SizeVT() (n int) {
 	}
 	if m.ExpiryQuorum != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryQuorum))
+	}
+	l = len(m.Trace)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5991,6 +6012,40 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trace", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Trace = append(m.Trace[:0], dAtA[iNdEx:postIndex]...)
+			if m.Trace == nil {
+				m.Trace = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,3 +1,5 @@
+//go:build ignore
+
 // Package storm slows the one repository that makes most of a gateway's
 // requests, for as long as that slows the others.
 //

@@ -1,0 +1,130 @@
+package gitssh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
+	"quorate/internal/git/wire"
+)
+
+// command is one run of git-upload-pack or git-receive-pack. Each step of it is recorded as a request, as over HTTP.
+type command struct {
+	server  *Server
+	client  *ssh.ServerConn
+	session *gateway.Session
+	service string
+	// advertised is how long the advertisement took.
+	advertised time.Duration
+}
+
+func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *sshConn, requests <-chan *ssh.Request) {
+	defer c.channel.Close()
+	line, v2, ok := c.awaitCommand(requests)
+	if !ok {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		ssh.DiscardRequests(requests)
+		cancel()
+	}()
+	cmd := &command{server: s, client: client, session: &gateway.Session{V2: v2, Stateful: true, Conn: c}}
+	c.exit(cmd.run(ctx, line))
+}
+
+func (c *command) run(ctx context.Context, line string) error {
+	service, err := parseCommand(c.session, line)
+	if err != nil {
+		return c.step(ctx, request.Other, func() error { return err })
+	}
+	c.service = service
+	opens, continues := request.AdvertiseFetch, request.Fetch
+	if service == gateway.ReceivePack {
+		opens, continues = request.AdvertisePush, request.Push
+	}
+	leave, err := c.server.Drain.Enter(opens)
+	if err != nil {
+		return c.step(ctx, opens, func() error { return err })
+	}
+	defer leave()
+	err = c.step(ctx, opens, func() error { return c.server.Services.Advertise(c.session, service) })
+	for again := true; again && err == nil; again = c.session.V2 && service == gateway.UploadPack {
+		err = c.step(ctx, continues, func() error { return c.server.Services.Serve(c.session, service) })
+	}
+	if errors.Is(err, wire.ErrNoRequest) {
+		return nil
+	}
+	return err
+}
+
+// step runs serve if the client may, and returns what the client is to be told.
+func (c *command) step(ctx context.Context, operation request.Operation, serve func() error) error {
+	ctx, record := c.server.Requests.Begin(ctx, operation, "ssh", c.client.RemoteAddr().String())
+	defer func() { c.advertised = record.Finish() }()
+	if operation == request.Push {
+		record.Add(request.Advertise, c.advertised)
+	}
+	s := c.session
+	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.For(s.Repo), s.Repo
+	defer s.Memory.Release()
+	err := c.authorize()
+	if err == nil {
+		record.Subject = s.Subject
+		err = serve()
+	}
+	switch {
+	case errors.Is(err, wire.ErrNoRequest):
+		record.Operation = request.Other
+	case err != nil:
+		gateway.End(record, err)
+		return errors.New(gateway.Explain(record, err))
+	}
+	return err
+}
+
+// authorize is for each step: a connection may outlive its key, and a reader's command may too.
+func (c *command) authorize() error {
+	key, err := ssh.ParsePublicKey([]byte(c.client.Permissions.Extensions[keyExtension]))
+	if err != nil {
+		return err
+	}
+	grant, err := c.server.Access.VerifySSH(key)
+	if err != nil {
+		return err
+	}
+	c.session.Subject, c.session.Issuers = grant.Subject, grant.Issuers
+	if c.service == "" {
+		return nil
+	}
+	return gateway.Authorize(grant, c.service, c.session.Repo)
+}
+
+// parseCommand reads what Git would have a shell run. No valid name needs more than plain quotes.
+func parseCommand(s *gateway.Session, command string) (service string, err error) {
+	if rest, ok := strings.CutPrefix(command, "git "); ok {
+		command = "git-" + rest
+	}
+	words := strings.Fields(command)
+	if len(words) < 2 || (words[0] != gateway.UploadPack && words[0] != gateway.ReceivePack) {
+		return "", errNotGit
+	}
+	var lists []string
+	for _, flag := range words[1 : len(words)-1] {
+		list, ok := strings.CutPrefix(flag, prefixesFlag)
+		if !ok || words[0] != gateway.ReceivePack {
+			return "", wire.Error(fmt.Sprintf("unknown argument %q", flag))
+		}
+		lists = append(lists, list)
+	}
+	s.Repo = gateway.RepoOf(strings.Trim(words[len(words)-1], `'"`))
+	s.Prefixes, err = gateway.ParsePrefixes(lists...)
+	return words[0], err
+}

@@ -1,0 +1,100 @@
+package gitssh
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
+	"quorate/internal/git/wire"
+)
+
+// sshConn is one channel.
+type sshConn struct {
+	channel ssh.Channel
+	idle    time.Duration
+	// hangUp closes the whole connection: nothing less wakes a blocked channel.
+	hangUp func()
+}
+
+// watch ends the connection unless it is stopped in time. A client that still reads is told why.
+func (c *sshConn) watch() *time.Timer {
+	return time.AfterFunc(c.idle, func() {
+		defer time.AfterFunc(lastWordTime, c.hangUp).Stop()
+		fmt.Fprintf(c.channel.Stderr(), "fatal: %v\n", gateway.IdleError(c.idle))
+		c.hangUp()
+	})
+}
+
+// exit ends the command, as a failure if there is an error.
+func (c *sshConn) exit(err error) {
+	defer c.watch().Stop()
+	var exit struct{ Status uint32 }
+	if err != nil {
+		fmt.Fprintf(c.channel.Stderr(), "fatal: %s\n", wire.Printable(err.Error()))
+		exit.Status = 128
+	}
+	_ = c.channel.CloseWrite()
+	_, _ = c.channel.SendRequest("exit-status", false, ssh.Marshal(exit))
+}
+
+// awaitCommand returns the command that the client wants run. A shell is the empty command.
+func (c *sshConn) awaitCommand(requests <-chan *ssh.Request) (command string, v2, ok bool) {
+	defer c.watch().Stop()
+	for request := range requests {
+		var env struct{ Name, Value string }
+		var exec struct{ Command string }
+		switch {
+		case request.Type == "env" && ssh.Unmarshal(request.Payload, &env) == nil && env.Name == "GIT_PROTOCOL":
+			v2 = wire.WantsV2(env.Value)
+			_ = request.Reply(true, nil)
+		case request.Type == "shell", request.Type == "exec" && ssh.Unmarshal(request.Payload, &exec) == nil:
+			return exec.Command, v2, request.Reply(true, nil) == nil
+		default:
+			_ = request.Reply(false, nil)
+		}
+	}
+	return "", false, false
+}
+
+func (c *sshConn) Read(p []byte) (int, error) {
+	defer c.watch().Stop()
+	n, err := c.channel.Read(p)
+	return n, gateway.ClientError(err)
+}
+
+func (c *sshConn) Write(p []byte) (int, error) { return len(p), c.Answer(p) }
+
+// Begin has nothing to do, as no SSH client sends a request again.
+func (*sshConn) Begin() {}
+
+func (c *sshConn) Answer(data []byte) error {
+	for part := range slices.Chunk(data, gateway.WriteBytes) {
+		timer := c.watch()
+		_, err := c.channel.Write(part)
+		timer.Stop()
+		if err != nil {
+			return fmt.Errorf("%w: %w", gateway.ErrClientGone, err)
+		}
+	}
+	return nil
+}
+
+func (c *sshConn) List(listing *refs.Listing) error { return gateway.SendListing(listing, c.Answer) }
+
+func (c *sshConn) Interrupt(message []byte) {
+	_ = c.Answer(message)
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		_, _ = io.Copy(io.Discard, c.channel)
+	}()
+	select {
+	case <-drained:
+	case <-time.After(min(gateway.DrainTime, c.idle)):
+	}
+}

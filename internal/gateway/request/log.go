@@ -1,0 +1,196 @@
+package request
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/trace"
+
+	"quorate/internal/gateway/activity"
+)
+
+// maxLoggedBytes bounds each text in a line that a client chose.
+const maxLoggedBytes = 1024
+
+var (
+	latencyBuckets = prometheus.ExponentialBuckets(0.0005, 2, 17)
+
+	requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "quorate_gateway_request_seconds", Help: "Every request's time, by operation and outcome.", Buckets: latencyBuckets,
+	}, []string{"operation", "outcome"})
+	pushSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "quorate_gateway_push_seconds", Buckets: latencyBuckets,
+		Help: "A push's wait, from its advertisement to its answer but without its upload, by outcome: accepted, refused, unknown, or why it was rejected.",
+	}, []string{"outcome"})
+	gitRequests = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "quorate_gateway_requests_total", Help: "Git requests, by transport and by whether they were served or met an error.",
+	}, []string{"transport", "result"})
+)
+
+// Prometheus sees no rise in a series that appears with its first failures already counted.
+func init() {
+	pushSeconds.WithLabelValues("refused")
+	pushSeconds.WithLabelValues("unknown")
+	for operation := range Other {
+		for outcome := Busy; outcome < outcomes; outcome++ {
+			requestSeconds.WithLabelValues(operation.String(), outcome.String())
+		}
+	}
+}
+
+// Log is where a gateway's requests are recorded. It is safe for concurrent use.
+type Log struct {
+	// Lines gets one for each request, so it should not block.
+	Lines    slog.Handler
+	Activity *activity.Tally
+	// Tracer is nil if tracing is off.
+	Tracer trace.Tracer
+}
+
+// Begin returns a new request, and a context that carries it. The caller must Finish it.
+func (l *Log) Begin(ctx context.Context, operation Operation, transport, remote string) (context.Context, *Request) {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	r := &Request{ID: hex.EncodeToString(id[:]), Operation: operation, Transport: transport, Remote: remote, log: l, began: time.Now()}
+	if l.Tracer != nil {
+		var span trace.Span
+		ctx, span = l.Tracer.Start(ctx, operation.String(), trace.WithSpanKind(trace.SpanKindServer))
+		if span.IsRecording() {
+			r.span = span
+		}
+	}
+	return context.WithValue(ctx, contextKey{}, r), r
+}
+
+// BeginPart is Begin for a part of ctx's request that is recorded by itself, under the same id.
+func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (context.Context, *Request) {
+	whole := From(ctx)
+	ctx, r := l.Begin(ctx, operation, whole.Transport, whole.Remote)
+	r.ID, r.Repo, r.Subject = whole.ID, repo, whole.Subject
+	return ctx, r
+}
+
+// Finish records the request, and returns how long it took. One that was never ended is OK.
+func (r *Request) Finish() time.Duration {
+	now := time.Now()
+	took := now.Sub(r.began)
+	r.count(now, took)
+	r.writeLine(now, took)
+	if r.span != nil {
+		r.endSpan()
+	}
+	return took
+}
+
+func (r *Request) count(now time.Time, took time.Duration) {
+	requestSeconds.WithLabelValues(r.Operation.String(), r.outcome.String()).Observe(took.Seconds())
+	if r.outcome == Unauthenticated {
+		return
+	}
+	if r.Operation < API {
+		result := "served"
+		if r.outcome != OK && r.Pushed == nil {
+			result = "error"
+		}
+		gitRequests.WithLabelValues(r.Transport, result).Inc()
+		if r.outcome != Rejected { // The name may be anything.
+			r.log.Activity.AddRequest(now, r.Repo)
+		}
+	}
+	pushed := r.Pushed
+	if pushed == nil && (r.Operation > Push || !r.outcome.ClusterFailed()) {
+		return
+	}
+	if pushed == nil { // It failed before it could say what it pushes.
+		pushed = &Pushed{}
+	}
+	waited := took + time.Duration(r.spent[Advertise].Load()-r.spent[Receive].Load())
+	pushSeconds.WithLabelValues(r.pushOutcome()).Observe(waited.Seconds())
+	r.log.Activity.AddPush(now, r.Repo, pushed.Ref, r.tallied(), waited)
+}
+
+func (r *Request) pushOutcome() string {
+	switch {
+	case r.outcome == Unknown:
+		return "unknown"
+	case r.outcome.ClusterFailed():
+		return "refused"
+	case r.Pushed.Verdict != "":
+		return r.Pushed.Verdict
+	}
+	return r.outcome.String()
+}
+
+func (r *Request) tallied() activity.Result {
+	switch {
+	case r.outcome == OK:
+		return activity.Accepted
+	case r.outcome.ClusterFailed():
+		return activity.Failed
+	}
+	return activity.Rejected
+}
+
+func (r *Request) writeLine(now time.Time, took time.Duration) {
+	level := slog.LevelInfo
+	if r.outcome.ClusterFailed() {
+		level = slog.LevelWarn
+	}
+	if !r.log.Lines.Enabled(context.Background(), level) {
+		return
+	}
+	attrs := append(make([]slog.Attr, 0, 24), slog.String("request", r.ID), slog.String("remote", r.Remote))
+	text := func(key, value string) {
+		if value != "" {
+			attrs = append(attrs, slog.String(key, value[:min(len(value), maxLoggedBytes)]))
+		}
+	}
+	text("call", r.Call)
+	text("repo", r.Repo)
+	message := r.Operation.String()
+	if r.Pushed != nil {
+		message = Push.String()
+		text("pusher", r.Subject)
+		text("ref", r.Pushed.Ref)
+		attrs = append(attrs, r.Pushed.Details...)
+		text("outcome", r.pushOutcome())
+	} else {
+		text("subject", r.Subject)
+		text("outcome", r.outcome.String())
+	}
+	attrs = append(attrs, slog.Duration("took", (took+time.Duration(r.spent[Advertise].Load())).Round(time.Microsecond)))
+	for phase := range phases {
+		if spent := time.Duration(r.spent[phase].Load()).Round(time.Microsecond); spent > 0 {
+			attrs = append(attrs, slog.Duration(phase.String(), spent))
+		}
+	}
+	text("reason", r.reason)
+	if r.span != nil {
+		text("trace", r.span.SpanContext().TraceID().String())
+	}
+	// Not through a logger, which would spend as much again on finding this line's number.
+	line := slog.NewRecord(now, level, message, 0)
+	line.AddAttrs(attrs...)
+	_ = r.log.Lines.Handle(context.Background(), line)
+}
+
+func (r *Request) endSpan() {
+	r.span.SetName(r.Operation.String())
+	r.span.SetAttributes(
+		attribute.String("quorate.request", r.ID), attribute.String("quorate.repo", strings.ToValidUTF8(r.Repo[:min(len(r.Repo), maxLoggedBytes)], "")),
+		attribute.String("quorate.subject", r.Subject), attribute.String("quorate.outcome", r.outcome.String()),
+	)
+	if r.outcome.ClusterFailed() {
+		r.span.SetStatus(codes.Error, r.outcome.String())
+	}
+	r.span.End()
+}

@@ -1,0 +1,175 @@
+// Package request follows one request through a gateway: its id, where its time
+// went and how it ended. Each becomes a line of the access log, a count, and a trace if it is sampled.
+package request
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"go.opentelemetry.io/otel/trace"
+)
+
+// Operation is what a request asks for.
+type Operation int
+
+// Git's requests come first.
+const (
+	AdvertisePush Operation = iota
+	Push
+	AdvertiseFetch
+	List
+	Fetch
+	// API is any call of the API, and Write each change to a repository that one makes.
+	API
+	Write
+	// Other is the status page, Git's empty probes, and whatever is not understood.
+	Other
+	operations
+)
+
+func (o Operation) String() string {
+	return [operations]string{"advertise_push", "push", "advertise_fetch", "list", "fetch", "api", "write", "other"}[o]
+}
+
+// Outcome is how a request ended.
+type Outcome int
+
+// The outcomes from Busy on are the cluster's failures.
+const (
+	OK Outcome = iota
+	// Lost is a push that another push beat.
+	Lost
+	// Rejected is against a rule or a limit, malformed, or for something that does not exist.
+	Rejected
+	// Unauthenticated had no valid credentials. Git's first request has none.
+	Unauthenticated
+	// WebhookFailed is a push whose repository's own pre-receive webhook did not answer.
+	WebhookFailed
+	// Abandoned is a request whose client left.
+	Abandoned
+	Busy
+	NoQuorum
+	// Unknown is a push that applies whole or not at all.
+	Unknown
+	Failed
+	outcomes
+)
+
+func (o Outcome) String() string {
+	return [outcomes]string{"ok", "lost", "rejected", "unauthenticated", "webhook_failed", "abandoned", "busy", "no_quorum", "unknown", "failed"}[o]
+}
+
+// ClusterFailed reports whether the cluster, and not the client or its tenant, is to blame.
+func (o Outcome) ClusterFailed() bool { return o >= Busy }
+
+// Phase is a part of a request's time.
+type Phase int
+
+// Phases do not overlap. What is left of a request's time is the gateway's own work, and sending the answer.
+const (
+	// Advertise is the time that a push's advertisement took, in an earlier request.
+	Advertise Phase = iota
+	// Receive is the client's sending of its push.
+	Receive
+	// Queue is waiting for a turn.
+	Queue
+	// Locate is asking a majority where the repository stands, and Read asking one replica for more.
+	Locate
+	Read
+	Webhook
+	// Stage is handing a large pack to the replicas.
+	Stage
+	// Commit is the coordinator's ordering and the replicas' vote.
+	Commit
+	phases
+)
+
+func (p Phase) String() string {
+	return [phases]string{"advertise", "receive", "queue", "locate", "read", "webhook", "stage", "commit"}[p]
+}
+
+// Request belongs to the goroutine that serves it. Others may only read Subject and time its phases.
+type Request struct {
+	// ID is shown to the client.
+	ID        string
+	Operation Operation
+	// Transport is "http" or "ssh".
+	Transport, Remote string
+	Repo, Subject     string
+	// Call is the method and path of a request that is not Git's.
+	Call string
+	// Pushed is set once a write has its answer.
+	Pushed *Pushed
+
+	log   *Log
+	began time.Time
+	spent [phases]atomic.Int64
+	// span is nil unless the request is traced.
+	span trace.Span
+	// ended says that outcome and reason are set.
+	ended   bool
+	outcome Outcome
+	reason  string
+}
+
+// Pushed is what there is to tell of a write.
+type Pushed struct {
+	// Ref is the reference that was to blame, or else the first. Verdict is the replicas' or the gateway's, if there is one.
+	Ref, Verdict string
+	Details      []slog.Attr
+}
+
+type contextKey struct{}
+
+// From returns the request that ctx serves. For other work it returns one that nobody will hear of.
+func From(ctx context.Context) *Request {
+	if r, ok := ctx.Value(contextKey{}).(*Request); ok {
+		return r
+	}
+	return &Request{log: &Log{}}
+}
+
+// End sets the outcome, unless an earlier call has.
+func (r *Request) End(outcome Outcome, reason string) {
+	if !r.ended {
+		r.ended, r.outcome, r.reason = true, outcome, reason
+	}
+}
+
+// Add counts time toward a phase.
+func (r *Request) Add(phase Phase, took time.Duration) { r.spent[phase].Add(int64(took)) }
+
+// Timer is a phase in progress.
+type Timer struct {
+	request *Request
+	phase   Phase
+	began   time.Time
+	span    trace.Span
+}
+
+// Start begins a phase.
+func (r *Request) Start(phase Phase) Timer {
+	t := Timer{request: r, phase: phase, began: time.Now()}
+	if r.span != nil {
+		_, t.span = r.log.Tracer.Start(trace.ContextWithSpan(context.Background(), r.span), phase.String())
+	}
+	return t
+}
+
+// Stop ends the phase.
+func (t Timer) Stop() {
+	t.request.Add(t.phase, time.Since(t.began))
+	if t.span != nil {
+		t.span.End()
+	}
+}
+
+// Span returns the phase's place in a trace, which is not valid unless the request is traced.
+func (t Timer) Span() trace.SpanContext {
+	if t.span == nil {
+		return trace.SpanContext{}
+	}
+	return t.span.SpanContext()
+}

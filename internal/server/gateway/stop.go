@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"quorate/internal/config"
+	"quorate/internal/wake"
+)
+
+const (
+	// A load balancer is taken to be in use if one has asked /readyz within probeMemory.
+	probeMemory = time.Minute
+	// drainPoll is how often a stopping gateway looks whether its clients are done.
+	drainPoll = 20 * time.Millisecond
+	flushTime = 5 * time.Second
+)
+
+// stop gives load balancers notice, then refuses new conversations, and returns once the others have ended or had their time.
+func (rs *routes) stop(server *http.Server, times config.Stop) {
+	rs.stopping.Store(true)
+	if probed := rs.probedAt.Load(); probed != nil && time.Since(*probed) < probeMemory {
+		slog.Info("stopping: /readyz fails, and requests are still served", "for", times.Notice)
+		time.Sleep(times.Notice.Duration)
+	}
+	slog.Info("stopping: waiting for the pushes and fetches in progress", "at_most", times.Drain)
+	ctx, cancel := context.WithTimeout(context.Background(), times.Drain.Duration)
+	defer cancel()
+	drain := &rs.endpoints.Load().parts.drain
+	drain.Close()
+	rs.close()
+	// In this order, as an expected push that arrives goes from the one to the other.
+	for rs.connections.ExpectPush() || !drain.Idle() {
+		if wake.After(ctx, drainPoll) != nil {
+			slog.Warn("stopping: stop.drain has passed, so the requests in progress are cut off")
+			return
+		}
+	}
+	// All that is left is to send the ends of answers. Shutdown would also wait for connections that have yet to ask anything.
+	ctx, cancel = context.WithTimeout(ctx, flushTime)
+	defer cancel()
+	_ = server.Shutdown(ctx)
+}
