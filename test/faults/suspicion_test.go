@@ -54,7 +54,7 @@ func TestANameOfTwoPartsIsNeverAcceptedBesideOneBelowIt(t *testing.T) {
 	work.Git("push", "origin", "main")
 	tip := work.Git("rev-parse", "main")
 	create := func(gateway int, ref string) int {
-		return c.REST(c.Token, gateway).Call("POST /api/v1/repos/app/-/refs", fmt.Sprintf(`{"updates": [{"ref": %q, "new": %q}]}`, ref, tip)).Status
+		return c.REST(c.Token, gateway).Call("POST repos/app/-/refs", fmt.Sprintf(`{"updates": [{"ref": %q, "new": %q}]}`, ref, tip)).Status
 	}
 
 	require.Equal(t, http.StatusOK, create(0, "refs/stash"))
