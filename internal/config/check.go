@@ -72,6 +72,7 @@ func (f *Node) check(c *checker) {
 	c.require(f.Webhooks.Timeout.Duration > 0, "webhooks.timeout", "must be positive")
 	c.require(f.History.Duration >= 48*time.Hour, "history", "must be at least 48h, to outlast idempotency keys")
 	c.require(f.ScrubEvery.Duration > 0, "scrub_every", "must be positive")
+	f.Health.check(c)
 }
 
 func (f *Gateway) check(c *checker) {
@@ -96,6 +97,15 @@ func (f *Gateway) check(c *checker) {
 	c.require(f.Stop.Notice.Duration >= 0, "stop.notice", "must not be negative")
 	c.require(f.Stop.Drain.Duration >= 0, "stop.drain", "must not be negative")
 	f.Limits.check(c)
+	f.Health.check(c)
+}
+
+func (h *Health) check(c *checker) {
+	c.require(h.OverdueAfter.Duration > 0, "health.overdue_after", "must be positive")
+	c.require(h.DownAfter.Duration >= max(h.OverdueAfter.Duration, 100*time.Millisecond), "health.down_after", "must be at least 100ms, and at least health.overdue_after")
+	c.require(h.NetworkMargin.Duration > 0, "health.network_margin", "must be positive")
+	c.require(h.DiskMargin.Duration > 0, "health.disk_margin", "must be positive")
+	c.require(h.SteadyAfter.Duration > 0, "health.steady_after", "must be positive")
 }
 
 func (l *Limits) check(c *checker) {

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net/netip"
 	"time"
+
+	"quorate/internal/consensus/health"
 )
 
 // Process is what every role has. Load makes every path absolute.
@@ -35,6 +37,31 @@ type Tracing struct {
 	Endpoint string `toml:"endpoint"`
 	// Sample is the part of its requests that a gateway traces, of those whose clients have not decided.
 	Sample float64 `toml:"sample"`
+}
+
+// Health says how much delay in a node is worth acting on. Its fields are those of health.Settings.
+type Health struct {
+	OverdueAfter  Duration `toml:"overdue_after"`
+	DownAfter     Duration `toml:"down_after"`
+	NetworkMargin Duration `toml:"network_margin"`
+	DiskMargin    Duration `toml:"disk_margin"`
+	SteadyAfter   Duration `toml:"steady_after"`
+}
+
+// Settings returns h as the monitor takes it.
+func (h Health) Settings() health.Settings {
+	return health.Settings{
+		OverdueAfter: h.OverdueAfter.Duration, DownAfter: h.DownAfter.Duration,
+		NetworkMargin: h.NetworkMargin.Duration, DiskMargin: h.DiskMargin.Duration, SteadyAfter: h.SteadyAfter.Duration,
+	}
+}
+
+func defaultHealth() Health {
+	d := health.Defaults()
+	return Health{
+		OverdueAfter: Duration{d.OverdueAfter}, DownAfter: Duration{d.DownAfter},
+		NetworkMargin: Duration{d.NetworkMargin}, DiskMargin: Duration{d.DiskMargin}, SteadyAfter: Duration{d.SteadyAfter},
+	}
 }
 
 // TLS names the PEM files with which processes prove themselves to each other.
@@ -91,6 +118,7 @@ type Node struct {
 	ScrubEvery Duration `toml:"scrub_every"`
 	// ReserveBytes is the free space below which pushes are refused. Zero lets the store choose.
 	ReserveBytes uint64 `toml:"reserve_bytes"`
+	Health       Health `toml:"health"`
 }
 
 // Gateway configures a process that speaks Git and the API.
@@ -107,6 +135,7 @@ type Gateway struct {
 	Stop     Stop   `toml:"stop"`
 	// Spool is the folder in which large packs wait. Empty is the state folder.
 	Spool    string   `toml:"spool"`
+	Health   Health   `toml:"health"`
 	Webhooks Webhooks `toml:"webhooks"`
 }
 
@@ -192,7 +221,7 @@ func DefaultControl() *Control {
 // DefaultNode returns the settings that a node's file need not give.
 func DefaultNode() *Node {
 	return &Node{
-		Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1, Webhooks: defaultWebhooks(),
+		Process: defaultProcess(), Listen: "127.0.0.1:7440", Weight: 1, Webhooks: defaultWebhooks(), Health: defaultHealth(),
 		History: Duration{14 * 24 * time.Hour}, ScrubEvery: Duration{7 * 24 * time.Hour},
 	}
 }
@@ -208,6 +237,6 @@ func DefaultGateway() *Gateway {
 			SpoolBytes: 64 << 30, QueueTime: Duration{5 * time.Second},
 		},
 		Stop:     Stop{Notice: Duration{10 * time.Second}, Drain: Duration{10 * time.Minute}},
-		Webhooks: defaultWebhooks(),
+		Webhooks: defaultWebhooks(), Health: defaultHealth(),
 	}
 }

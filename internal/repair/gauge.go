@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// manyStale is more than a node finds in passing, while it is on the live stream.
+	manyStale            = 32
 	maxBudget, minBudget = 16, 2
 	// gentleBudget is for repairs that can wait, while pushes are arriving. They share its processors.
 	gentleBudget = 4
@@ -32,6 +34,8 @@ type Gauge struct {
 	// Load is the node's signal for every class of work.
 	Load admission.Load
 
+	// backlog counts the replicas that wait for repair.
+	backlog  atomic.Int64
 	mean     atomic.Int64
 	observed atomic.Pointer[time.Time]
 	// pushedAt is when a push last came. Only the observer uses it.
@@ -68,3 +72,6 @@ func (g *Gauge) Budget(now time.Time) int {
 
 // Busy reports whether live pushes are slow enough that background work should wait.
 func (g *Gauge) Busy(now time.Time) bool { return g.Budget(now) <= maxBudget/4 }
+
+// Repairing reports whether the node has so many stale replicas that others should coordinate and serve.
+func (g *Gauge) Repairing() bool { return g.backlog.Load() >= manyStale }

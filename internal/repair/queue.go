@@ -92,6 +92,7 @@ func (q *Queue) fill() {
 		q.start(repo)
 	}
 	q.starting = false
+	q.gauge.backlog.Store(int64(len(q.state)))
 	backlog.Set(float64(len(q.state)))
 }
 

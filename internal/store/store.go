@@ -189,6 +189,9 @@ func (s *Store) Watermark() *pb.Watermark {
 	return &pb.Watermark{Disk: boot.Disk, Starts: boot.Starts, Writes: s.log.Applied().Writes}
 }
 
+// SyncDelay returns how long the log's write in progress has taken, or zero. It does not block.
+func (s *Store) SyncDelay() time.Duration { return s.log.SyncDelay() }
+
 // Start durably sets the disk id and raises the start counter. Only then does
 // housekeeping begin: its writes raise the watermark, which must stand still while
 // the disk is examined, or peers would hear of a later one and call the disk old.

@@ -39,6 +39,7 @@ type conn struct {
 	// encoding says that the writer has a batch in hand.
 	encoding atomic.Bool
 	// midBatch says that the reader has yet to deliver some of a batch's messages.
+	// If that takes long, the peer's pings wait behind them, and it needs ours.
 	midBatch atomic.Bool
 	// batches counts the headers read.
 	batches atomic.Uint64
@@ -89,20 +90,20 @@ func (c *conn) write() error {
 			p.mu.Unlock()
 			return nil
 		}
-		if !p.due && !closing {
+		if p.dueAt == 0 && !closing {
 			p.mu.Unlock()
 			continue
 		}
 		batch = p.take(batch)
-		h := header{heard: p.heard.Load(), messages: uint32(len(batch)), ping: p.ping}
-		p.due, p.ping = false, false
+		h := p.nextHeader(len(batch))
 		c.encoding.Store(true)
 		p.mu.Unlock()
 
 		// Read after the queue, so that it covers every write that the messages report.
 		watermark := p.t.watermark()
 		h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
-		h.serving = p.t.self.serving.Load()
+		h.serving, h.report = p.t.self.serving.Load(), p.t.report()
+		h.report.PeerRoundTrip = p.t.monitor.RoundTrip()
 		err := writeBatch(c.tls, &h, batch)
 		c.encoding.Store(false)
 		sentBatches.Inc()
@@ -121,6 +122,12 @@ func (c *conn) write() error {
 func (c *conn) read() error {
 	p, opts := c.peer, &c.peer.t.opts
 	r := bufio.NewReaderSize(c.tls, readBufferBytes)
+	var batchAt time.Duration
+	c.socket.onRead = func() {
+		if c.midBatch.Load() && p.t.now()-batchAt > tick/2 {
+			p.watch()
+		}
+	}
 	from := protocol.Peer{Node: p.name}
 	var h header
 	var watermark *pb.Watermark
@@ -137,20 +144,17 @@ func (c *conn) read() error {
 			}
 			opts.Heard(p.name, watermark)
 		}
+		batchAt = p.t.now()
 		p.mu.Lock()
 		current := slices.Contains(p.conns, c)
 		if current {
-			p.hear(&h)
+			p.hear(batchAt, &h, c.toNode)
 		}
 		p.mu.Unlock()
 		if !current {
 			return errReplaced
 		}
-		if h.messages > 0 {
-			// If these take long to read, the peer's pings wait behind them: it needs ours.
-			c.midBatch.Store(true)
-			p.use()
-		}
+		c.midBatch.Store(h.messages > 0)
 		for range h.messages {
 			m, err := readMessage(r)
 			if err != nil {

@@ -17,9 +17,10 @@ const (
 	// alpn tells connections for messages from those for bulk streams.
 	alpn = "quorate-messages"
 
-	redialAfter   = 50 * time.Millisecond
-	slowRedialGap = time.Second
-	redialSpread  = 7 * time.Second
+	redialAfter      = 50 * time.Millisecond
+	redialGapPerPeer = 20 * time.Millisecond
+	slowRedialGap    = time.Second
+	redialSpread     = 7 * time.Second
 	// When a whole fleet starts at once, handshakes queue for the processor. Giving up on them would only add more.
 	handshakeTimeout = 30 * time.Second
 	// TCP sends a lost SYN again only after a second, so a redial gives up and
@@ -48,25 +49,25 @@ type dialer struct {
 
 // beatUnconnected redials, and reports whether the pair needs the next tick. It needs mu.
 func (p *peer) beatUnconnected(r *round) bool {
-	if r.now-p.usedAt < idleBeat && !p.willCall() {
+	if r.now-p.usedAt < idleGap && !p.willCall() {
 		r.absent++
 		p.dialAfter(p.redialGap())
 		return true
 	}
-	p.dialAfter(idleBeat)
+	p.dialAfter(idleGap)
 	return false
 }
 
 // willCall reports whether the peer is a node that is not running, which calls this one as it starts.
 // When a fleet starts, the redials of the first nodes would starve the last. It needs mu.
-func (p *peer) willCall() bool { return p.t.opts.Watermark != nil && p.refusals >= patientAfter }
+func (p *peer) willCall() bool { return p.t.opts.Watermark != nil && p.dialer.refusals >= patientAfter }
 
 // redialGap grows with the number of absent peers, or a lost zone would cost a fleet more dials than it has
 // requests. Each pair has a gap of its own then, so that the zone's return is not all handshakes at once.
 func (p *peer) redialGap() time.Duration {
 	absent := time.Duration(p.t.absent.Load())
 	if absent <= fewPeers {
-		return max(redialAfter, absent*tick)
+		return max(redialAfter, absent*redialGapPerPeer)
 	}
 	return slowRedialGap + time.Duration(p.session%uint64(redialSpread))
 }
@@ -74,27 +75,28 @@ func (p *peer) redialGap() time.Duration {
 // dialAfter dials unless it has done so within pause. It needs mu.
 func (p *peer) dialAfter(pause time.Duration) {
 	now := p.t.now()
-	if p.dialling || now-p.dialledAt < pause {
+	if p.dialer.dialling || now-p.dialer.dialledAt < pause {
 		return
 	}
 	timeout := connectTimeout
-	if p.connectTook > 0 && (p.failures+1)%quickConnectsInARow != 0 {
-		timeout = min(timeout, quickConnectTimeout+2*p.connectTook)
+	if p.dialer.connectTook > 0 && (p.dialer.failures+1)%quickConnectsInARow != 0 {
+		timeout = min(timeout, quickConnectTimeout+2*p.dialer.connectTook)
 	}
-	p.dialledAt = now
-	p.dialling = p.t.spawn(func() {
+	p.dialer.dialledAt = now
+	p.dialer.dialling = p.t.spawn(func() {
 		c, err := p.dial(timeout)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.dialling = false
+		p.dialer.dialling = false
 		switch {
 		case err == nil:
-			p.complaint = ""
+			p.dialer.complaint = ""
 			p.attach(c)
 		case len(p.conns) == 0:
-			p.failures++
-			if p.refusals++; !errors.Is(err, syscall.ECONNREFUSED) {
-				p.refusals = 0
+			p.dialer.failures++
+			p.dialer.refusals++
+			if !errors.Is(err, syscall.ECONNREFUSED) {
+				p.dialer.refusals = 0
 			}
 			p.disconnect(err)
 			p.complain(err)
@@ -108,8 +110,8 @@ func (p *peer) complain(err error) {
 	for errors.Unwrap(cause) != nil {
 		cause = errors.Unwrap(cause)
 	}
-	if cause.Error() != p.complaint && !errors.Is(err, errNoAddress) && p.t.ctx.Err() == nil {
-		p.complaint = cause.Error()
+	if cause.Error() != p.dialer.complaint && !errors.Is(err, errNoAddress) && p.t.ctx.Err() == nil {
+		p.dialer.complaint = cause.Error()
 		p.t.opts.Log.Warn("cannot connect", "peer", p.name, "error", err)
 	}
 }
@@ -126,7 +128,7 @@ func (p *peer) dial(timeout time.Duration) (*conn, error) {
 		return nil, err
 	}
 	p.mu.Lock()
-	p.connectTook = t.now() - start
+	p.dialer.connectTook = t.now() - start
 	p.mu.Unlock()
 
 	config := t.tlsConfig(alpn)

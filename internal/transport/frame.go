@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -38,7 +39,7 @@ func readHello(r io.Reader) (hello, error) {
 }
 
 const (
-	headerBytes = 5*8 + 4 + 1
+	headerBytes = 10*8 + 4 + 1
 	lengthBytes = 4
 	// chunkBytes is how much of a batch is gathered for one write.
 	chunkBytes = 256 << 10
@@ -53,20 +54,44 @@ type header struct {
 	disk, starts, writes uint64
 	// As in peer.
 	serving, heard uint64
-	messages       uint32
+	// stamp is the sender's clock when the batch became due. Unless it is zero, echo is
+	// a stamp of the receiver's, which the sender had held for that long by then.
+	stamp, echo, held time.Duration
+	report            health.Report
+	messages          uint32
 	// ping asks for a batch in return.
 	ping bool
 }
 
+// The bits of a header's last byte.
+const (
+	pingBit = 1 << iota
+	repairingBit
+)
+
+func (h *header) counts() [5]*uint64 {
+	return [...]*uint64{&h.disk, &h.starts, &h.writes, &h.serving, &h.heard}
+}
+
+func (h *header) times() [5]*time.Duration {
+	return [...]*time.Duration{&h.stamp, &h.echo, &h.held, &h.report.SyncDelay, &h.report.PeerRoundTrip}
+}
+
 func (h *header) append(b []byte) []byte {
-	for _, n := range [...]uint64{h.disk, h.starts, h.writes, h.serving, h.heard} {
-		b = order.AppendUint64(b, n)
+	for _, n := range h.counts() {
+		b = order.AppendUint64(b, *n)
 	}
-	b = order.AppendUint32(b, h.messages)
+	for _, d := range h.times() {
+		b = order.AppendUint64(b, uint64(*d))
+	}
+	var bits byte
 	if h.ping {
-		return append(b, 1)
+		bits |= pingBit
 	}
-	return append(b, 0)
+	if h.report.Repairing {
+		bits |= repairingBit
+	}
+	return append(order.AppendUint32(b, h.messages), bits)
 }
 
 func (h *header) read(r *bufio.Reader) error {
@@ -74,10 +99,13 @@ func (h *header) read(r *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	for i, n := range [...]*uint64{&h.disk, &h.starts, &h.writes, &h.serving, &h.heard} {
-		*n = order.Uint64(b[8*i:])
+	for _, n := range h.counts() {
+		*n, b = order.Uint64(b), b[8:]
 	}
-	h.messages, h.ping = order.Uint32(b[headerBytes-5:]), b[headerBytes-1] != 0
+	for _, d := range h.times() {
+		*d, b = time.Duration(order.Uint64(b)), b[8:]
+	}
+	h.messages, h.ping, h.report.Repairing = order.Uint32(b), b[4]&pingBit != 0, b[4]&repairingBit != 0
 	_, err = r.Discard(headerBytes)
 	return err
 }

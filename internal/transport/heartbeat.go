@@ -2,106 +2,100 @@ package transport
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/health"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/wake"
 )
 
+// Ordinary traffic is its own heartbeat, and costs no timer. A pair is pinged
+// only when it is in doubt: a request has gone unanswered, a role asks, the
+// monitor wants a sample, or the pair has long been idle.
+//
 // Silence is counted in ticks that this process has lived through, never by
 // the clock, so that its own pause is not taken for a peer's.
 const (
-	tick      = 20 * time.Millisecond
-	downTicks = 8
-	// A fresh connection recovers sooner than one whose TCP has backed off.
-	closeTicks = 50
-	// With over fewPeers, one that the peer's kernel still serves is kept for longer. The peer is only
+	tick = 10 * time.Millisecond
+	// sweepGap is how often every pair is looked at for a reason to doubt it.
+	sweepGap = 250 * time.Millisecond
+	// A connection is closed after closeFactor times the silence that takes its
+	// peer down. A fresh one recovers sooner than one whose TCP has backed off.
+	closeFactor = 2
+	// With over fewPeers, one that the peer's kernel still serves is kept for keepFor. The peer is only
 	// paused or short of time, and a fleet's handshakes would starve more peers into silence.
-	keepTicks = 30 * closeTicks
-	fewPeers  = 16
+	keepFor  = 30 * time.Second
+	fewPeers = 16
 
-	// A pair is pinged throughout only if it was used in busyTicks of the last recentTicks:
-	// most of a fleet's pairs carry a message now and then, and pings would outnumber those many times.
-	recentTicks = 20
-	busyTicks   = 6
-	// idleBeat is the time between pings, or dials, for a pair that is not in use.
-	idleBeat = 8 * time.Second
+	// idleGap is the time between dials, or pings, for a pair that is not in use.
+	// Pings are further apart by idleGapPerPeer, so that an idle process's work does not grow with the fleet.
+	idleGap        = 8 * time.Second
+	idleGapPerPeer = 250 * time.Millisecond
 )
 
 var errSilent = errors.New("no answer to heartbeats")
 
-// pulse is the state of a pair's heartbeat.
-type pulse struct {
-	// answering says that round trips work.
-	answering bool
-	// echo is the peer's count of what it has heard from this process.
-	echo uint64
-	// echoed says that echo has changed since the last tick.
-	echoed     bool
+// pings is what a pair's present connections have shown.
+type pings struct {
+	liveness health.Liveness
+	// echo is the peer's count of what it has heard from this process. It last rose at answeredAt.
+	echo       uint64
 	answeredAt time.Duration
-	// unanswered counts the ticks since the first ping that has no answer.
-	unanswered int
+	// awaitedAt, unless zero, is when the first request since then was queued.
+	awaitedAt time.Duration
+	// doubted says that a ping has been sent since then, and silence is how long that has gone unanswered.
+	doubted bool
+	silence time.Duration
+	// nextPing is the silence at which another is sent.
+	nextPing time.Duration
 	// heldUp counts the ticks in a row in which the silence was this process's fault.
 	heldUp int
+	// stamp, unless zero, is the oldest of the peer's that has not been echoed, and was read at stampReadAt.
+	stamp, stampReadAt time.Duration
 }
-
-// usage is how a pair has been used lately. It outlasts connections.
-type usage struct {
-	usedAt, notedAt time.Duration
-	// usedIn has a bit for each of the recentTicks up to notedAt.
-	usedIn uint32
-}
-
-func (u *usage) note(now time.Duration, used bool) {
-	passed := max((now-u.notedAt)/tick, 1) // A pair that needs no ticks gets none.
-	if u.notedAt, u.usedIn = now, u.usedIn<<passed&(1<<recentTicks-1); used {
-		u.usedAt, u.usedIn = now, u.usedIn|1
-	}
-}
-
-func (u *usage) busy() bool { return bits.OnesCount32(u.usedIn) >= busyTicks }
 
 // round is what one tick finds.
 type round struct {
 	now time.Duration
-	// absent counts the peers being redialled, and silenced says that one has just stopped answering.
+	// absent counts the peers being redialled, and silenced says that one has just gone down.
 	absent   int64
 	silenced bool
 }
 
-// heartbeat ticks for the pairs that need it, and sleeps while none does. It looks at the rest twice in an idleBeat.
+// heartbeat ticks for the pairs that are in doubt, and otherwise wakes only to sweep.
 func (t *Transport) heartbeat() {
-	timer, sweep := time.NewTimer(tick), time.NewTicker(idleBeat/2)
+	timer, sweep := time.NewTimer(tick), time.NewTicker(sweepGap)
 	defer timer.Stop()
 	defer sweep.Stop()
 	var watched []*peer
-	var calledAt time.Duration
+	var ticking <-chan time.Time
+	var doubtedAllAt time.Duration
 	for {
-		var next <-chan time.Time
-		rouse := t.rouse
-		if watched = append(watched, t.takeRoused()...); len(watched) > 0 {
-			next, rouse = timer.C, nil
+		watched = append(watched, t.takeRoused()...)
+		if len(watched) > 0 && ticking == nil {
+			ticking = timer.C
 			timer.Reset(tick)
 		}
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-rouse:
+		case <-t.rouse:
 		case <-sweep.C:
 			for p := range t.others {
-				p.watch()
+				p.sweep()
 			}
-		case <-next:
+			roundTrip.Set(t.RoundTrip().Seconds())
+		case <-ticking:
+			ticking = nil
 			r := round{now: t.now()}
-			watched = slices.DeleteFunc(append(watched, t.takeRoused()...), func(p *peer) bool { return !p.tick(&r) })
+			watched = slices.DeleteFunc(watched, func(p *peer) bool { return !p.tick(&r) })
 			t.absent.Store(r.absent)
 			// Machines and zones fail whole. Finding out about the rest now spares each of their groups the wait.
-			if r.silenced && r.now-calledAt > idleBeat {
-				calledAt = r.now
+			if r.silenced && r.now-doubtedAllAt > idleGap {
+				doubtedAllAt = r.now
 				for p := range t.others {
-					p.doubted.Store(true)
-					p.watch()
+					t.Ping(p.name)
 				}
 			}
 		}
@@ -125,87 +119,180 @@ func (p *peer) watch() {
 	}
 }
 
+// sweep finds what no message has brought to notice.
+func (p *peer) sweep() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.t.now()
+	idle := idleGap + time.Duration(p.t.count.Load())*idleGapPerPeer
+	switch {
+	case len(p.conns) == 0:
+		p.dialAfter(idleGap)
+	case p.midBatch():
+		p.watch()
+	case now-p.pings.answeredAt >= idle, p.wantsSample(now), p.unansweredFor(now) >= sweepGap:
+		p.doubt(now)
+	}
+}
+
 // tick reports whether the pair is still watched.
 func (p *peer) tick(r *round) bool {
-	p.watched.Store(false) // First, so that a use from here on is not missed.
+	p.watched.Store(false) // First, so that a doubt from here on is not missed.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.conns) == 0 {
+		return p.beatUnconnected(r) && !p.watched.Swap(true)
+	}
 	return p.beat(r) && !p.watched.Swap(true)
 }
 
-// beat pings or dials if that is due, and reports whether the pair needs the next tick too.
-func (p *peer) beat(r *round) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.note(r.now, p.used.Swap(false))
+// The methods below need mu.
+
+// await notes a request. If an earlier one is still unanswered, the pair is in doubt.
+func (p *peer) await(now time.Duration) {
+	if p.pings.awaitedAt == 0 {
+		p.pings.awaitedAt = now
+	} else if p.unansweredFor(now) > tick+p.verdict.RoundTrip {
+		p.doubt(now)
+	}
+}
+
+func (p *peer) unansweredFor(now time.Duration) time.Duration {
+	if p.pings.awaitedAt == 0 {
+		return 0
+	}
+	return now - p.pings.awaitedAt
+}
+
+func (p *peer) wantsSample(now time.Duration) bool {
+	return p.verdict.PingGap > 0 && now-p.pings.answeredAt >= p.verdict.PingGap
+}
+
+// doubt pings the peer, and counts the silence until it answers.
+func (p *peer) doubt(now time.Duration) {
 	if len(p.conns) == 0 {
-		return p.beatUnconnected(r)
+		p.use(now)
+	} else if !p.pings.doubted {
+		p.pings.doubted, p.pings.nextPing = true, p.verdict.OverdueAfter
+		p.flush(true)
+		p.watch()
 	}
-	// Nobody waits to learn that a gateway is down.
-	wanted := p.conns[0].toNode && (p.doubted.Load() || p.busy())
-	midBatch := slices.ContainsFunc(p.conns, func(c *conn) bool { return c.midBatch.Load() })
-	if p.echoed {
-		p.echoed, p.answeredAt, p.heldUp = false, r.now, 0
-		return wanted || midBatch
-	}
-	due := wanted || p.unanswered > 0 || r.now-p.answeredAt >= idleBeat
-	if !due && !midBatch {
+}
+
+func (p *peer) midBatch() bool {
+	return slices.ContainsFunc(p.conns, func(c *conn) bool { return c.midBatch.Load() })
+}
+
+// beat counts a tick of silence, and reports whether the pair needs the next one too.
+func (p *peer) beat(r *round) bool {
+	s := &p.pings
+	if !s.doubted && !p.midBatch() {
 		return false
 	}
 	arriving := slices.ContainsFunc(p.conns, (*conn).arriving)
 	if arriving {
-		p.unanswered = 0
+		s.silence = 0
 	}
-	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || due && p.unanswered <= closeTicks && p.behind() {
+	closeAfter := closeFactor * p.verdict.DownAfter
+	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || s.doubted && s.silence <= closeAfter && p.behind() {
 		// The answer may be behind that batch, or waiting here. If that lasts, show the peer that it is being heard.
-		if p.heldUp++; arriving || p.heldUp%2 == 0 {
+		s.heldUp++
+		if s.heldUp%2 == 0 || arriving {
 			p.heard.Add(1)
 			p.flush(false)
 		}
 		return true
 	}
-	if p.heldUp = 0; !due {
+	s.heldUp = 0
+	if !s.doubted {
 		return true
 	}
+	s.silence += tick
 	// Further pings only help TCP to notice a loss, and a peer that is short of time must answer each.
-	if n := p.unanswered; n != 1 && n&(n-1) == 0 {
+	if s.silence > s.nextPing {
+		s.nextPing = 2 * s.silence
 		p.flush(true)
 	}
-	p.unanswered++
 	switch {
-	case p.unanswered%closeTicks == 0 && !p.worthKeeping():
+	case s.silence > closeAfter && s.silence%time.Second < tick && !p.worthKeeping():
 		p.giveUp(errSilent)
-	case p.unanswered > downTicks:
-		r.silenced = r.silenced || p.answering && p.conns[0].toNode
-		p.answering = false
-		p.judge()
+	case s.silence > p.verdict.DownAfter:
+		r.silenced = r.silenced || p.liveness != health.Down
+		s.liveness = health.Down
+	case s.silence > p.verdict.OverdueAfter:
+		s.liveness = min(s.liveness, health.Overdue)
 	}
+	p.updateUp()
 	return true
 }
 
 func (p *peer) worthKeeping() bool {
-	return p.unanswered < keepTicks && p.t.count.Load() > fewPeers && p.conns[0].socket.acknowledged()
+	return p.pings.silence < keepFor && p.t.count.Load() > fewPeers && p.conns[0].socket.acknowledged()
 }
 
 // behind reports whether this process has yet to write its ping or to read what has come.
 func (p *peer) behind() bool {
-	unwritten := (p.due || p.conns[0].encoding.Load()) && !p.conns[0].socket.writing.Load()
+	unwritten := (p.dueAt != 0 || p.conns[0].encoding.Load()) && !p.conns[0].socket.writing.Load()
 	return unwritten || slices.ContainsFunc(p.conns, (*conn).unread)
 }
 
-// hear takes in the header of a batch. It needs mu.
-func (p *peer) hear(h *header) {
+// nextHeader returns the pair's part of the header of the batch that is due.
+func (p *peer) nextHeader(messages int) header {
+	h := header{heard: p.heard.Load(), messages: uint32(messages), ping: p.ping, stamp: p.dueAt}
+	if h.stamp != 0 {
+		h.echo, h.held = p.pings.stamp, max(h.stamp-p.pings.stampReadAt, 0)
+	}
+	p.dueAt, p.ping, p.pings.stamp = 0, false, 0
+	return h
+}
+
+// hear takes in the header of a batch.
+func (p *peer) hear(now time.Duration, h *header, fromNode bool) {
+	s := &p.pings
 	p.heard.Add(1)
-	if h.heard != p.echo {
-		p.echo, p.echoed, p.unanswered, p.answering = h.heard, true, 0, true
-		p.doubted.Store(false)
+	if s.stamp == 0 {
+		s.stamp, s.stampReadAt = h.stamp, now
+	}
+	if h.heard != s.echo {
+		*s = pings{liveness: health.Answering, echo: h.heard, answeredAt: now, stamp: s.stamp, stampReadAt: s.stampReadAt}
+	}
+	if fromNode {
+		p.measure(now, h)
 	}
 	if h.serving != p.serving.Load() {
 		// There was a break, even if this process never saw it.
 		p.serving.Store(0)
-		p.judge()
+		p.updateUp()
 		p.serving.Store(h.serving)
 	}
-	p.judge()
+	p.updateUp()
 	if h.ping {
 		p.flush(false)
+	}
+}
+
+// measure gives the monitor a sample. A round trip includes the time spent in either side's queue.
+func (p *peer) measure(now time.Duration, h *header) {
+	var took time.Duration
+	if h.echo != 0 {
+		took = max(now-h.echo-h.held, 1)
+	}
+	was, is := p.verdict, p.t.monitor.Observe(now, p.name, took, h.report)
+	p.verdict = is
+	if is.Slow != was.Slow {
+		p.logSlow(was.Slow)
+	}
+	if is.Slow != was.Slow && was.Slow == protocol.Steady || is.Stalled && !was.Stalled {
+		p.announceSlow()
+	}
+}
+
+func (p *peer) logSlow(was protocol.Health) {
+	slowPeers.DeleteLabelValues(p.name, was.String())
+	if v := p.verdict; v.Slow == protocol.Steady {
+		p.t.opts.Log.Info("node is no longer slow", "peer", p.name)
+	} else {
+		slowPeers.WithLabelValues(p.name, v.Slow.String()).Set(1)
+		p.t.opts.Log.Warn("node is slow", "peer", p.name, "cause", v.Slow.String(), "takes", v.Delay, "others_take", v.Median)
 	}
 }

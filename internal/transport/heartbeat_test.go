@@ -92,7 +92,7 @@ func (p *process) awaitIdle(node string) uint64 {
 	require.Eventually(p.t, func() bool {
 		peer.mu.Lock()
 		defer peer.mu.Unlock()
-		return !peer.used.Load() && p.now()-peer.usedAt >= recentTicks*tick
+		return !peer.pings.doubted && p.now()-peer.usedAt >= 2*sweepGap
 	}, timeout, time.Millisecond)
 	return peer.heard.Load()
 }
@@ -106,7 +106,7 @@ func TestOneExchangeIsNotFollowedByAStreamOfPings(t *testing.T) {
 	gateway.Send("node", numbered(1))
 	node.Send("gateway", node.next().message)
 	gateway.next()
-	require.Less(t, gateway.awaitIdle("node")-before, uint64(recentTicks/2))
+	require.Less(t, gateway.awaitIdle("node")-before, uint64(10))
 }
 
 func TestOneSilentNodeHasTheOthersChecked(t *testing.T) {
@@ -120,7 +120,8 @@ func TestOneSilentNodeHasTheOthersChecked(t *testing.T) {
 	a.awaitUp("c")
 	before := a.awaitIdle("c")
 	k.toNode.lost.Store(true)
-	require.Eventually(t, func() bool { return a.UpFor("b") == 0 && a.peer("c").heard.Load() > before }, idleBeat/2, time.Millisecond)
+	a.Send("b", numbered(1))
+	require.Eventually(t, func() bool { return a.UpFor("b") == 0 && a.peer("c").heard.Load() > before }, idleGap/2, time.Millisecond)
 }
 
 func TestNodeThatDialsInReplacesItsDeadConnection(t *testing.T) {
@@ -139,7 +140,7 @@ func TestNodeThatDialsInReplacesItsDeadConnection(t *testing.T) {
 	a.awaitChanges("b", false, true)
 }
 
-// A connection is closed after closeTicks of silence, which would lose these messages.
+// A connection is closed after a second of silence, which would lose these messages.
 
 func TestLongMessageIsNotSilence(t *testing.T) {
 	t.Parallel()
@@ -147,8 +148,8 @@ func TestLongMessageIsNotSilence(t *testing.T) {
 	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
 	k := n.linkToB()
 	a.awaitUp("b")
-	k.toNode.pause.Store(int64(4 * tick)) // It comes in bursts, as on a long path.
-	a.Send("b", carrying(1, make([]byte, closeTicks*3<<10)))
+	k.toNode.pause.Store(int64(80 * time.Millisecond)) // It comes in bursts, as on a long path.
+	a.Send("b", carrying(1, make([]byte, 150<<10)))
 	require.Equal(t, uint64(1), b.next().message.Id)
 }
 
@@ -161,7 +162,7 @@ func TestSlowReceiverIsNotSilence(t *testing.T) {
 		o.Receive = func(from protocol.Peer, m *pb.Message) {
 			receive(from, m)
 			if m.Id == 1 {
-				time.Sleep(2 * closeTicks * tick)
+				time.Sleep(2 * time.Second)
 			}
 		}
 	})

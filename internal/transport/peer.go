@@ -6,7 +6,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"quorate/internal/consensus/health"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/wake"
 )
@@ -32,8 +35,8 @@ type peer struct {
 	// loop is signalled when the queue to this process itself has messages.
 	loop chan struct{}
 
-	// Send and UpFor set both. The next tick clears used, and the next proof of a round trip doubted.
-	used, doubted atomic.Bool
+	// slowed says that Slowed has yet to be told of the peer.
+	slowed atomic.Bool
 	// watched says that the heartbeat has the pair on its list.
 	watched atomic.Bool
 	// upSince is zero while the peer is down. Flips counts its changes, so is odd while it is up.
@@ -53,49 +56,40 @@ type peer struct {
 	holdsLarge bool
 	// overflowed says that messages were dropped since the queue was last emptied.
 	overflowed bool
-	// due says that a batch is to be written even if it is empty, and ping that it asks for one back.
-	due, ping bool
+	// dueAt, unless zero, is since when a batch is to be written, even an empty one. Ping says that it asks for one back.
+	dueAt time.Duration
+	ping  bool
+	// usedAt is when this process last had a use for the peer.
+	usedAt time.Duration
 
 	// conns has two items if both sides dialled at once. Only the first is written to.
 	conns []*conn
 	// session changes whenever this side gives up on its connections, so that
 	// the other side, when dialled anew, knows that the old ones are dead.
 	session uint64
-	dialer
-	pulse
-	usage
+	dialer  dialer
+	pings   pings
+	// liveness is what the monitor was last told: that of pings, unless the peer is not serving or has lost messages.
+	liveness health.Liveness
+	// verdict is the monitor's last. It outlasts connections.
+	verdict health.Verdict
 }
 
 func newPeer(t *Transport, name string) *peer {
-	return &peer{t: t, name: name, loop: make(chan struct{}, 1), session: rand.Uint64()}
+	return &peer{
+		t: t, name: name, loop: make(chan struct{}, 1), session: rand.Uint64(),
+		verdict: health.Verdict{Slow: protocol.Steady, OverdueAfter: t.opts.Health.DownAfter, DownAfter: t.opts.Health.DownAfter},
+	}
 }
 
-// want has the peer pinged until it shows that it is there.
-func (p *peer) want() {
-	if !p.doubted.Load() {
-		p.doubted.Store(true)
-	}
-	p.use()
-}
-
-// use has the heartbeat watch the pair, and dials if need be.
-func (p *peer) use() {
-	if p.used.Load() || p.used.Swap(true) || p == p.t.self {
-		return
-	}
-	p.watch()
+// seek dials the peer if need be.
+func (p *peer) seek() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case len(p.conns) > 0:
-	case p.willCall():
-		p.dialAfter(slowRedialGap) // A firewall refuses too.
-	default:
-		p.dialAfter(p.redialGap())
-	}
+	p.use(p.t.now())
 }
 
-func (p *peer) enqueue(m *pb.Message) {
+func (p *peer) send(m *pb.Message) {
 	size := m.SizeVT()
 	if size > MaxMessageBytes {
 		p.t.opts.Log.Error("dropped a message that is too large", "peer", p.name, "repo", m.Repo, "bytes", size)
@@ -110,7 +104,7 @@ func (p *peer) enqueue(m *pb.Message) {
 	case p.queueBytes+size > maxQueueBytes:
 		dropped.WithLabelValues("overflow").Inc()
 		p.overflowed = true
-		p.judge()
+		p.updateUp()
 		return
 	default:
 		p.queueBytes += size + messageOverheadBytes
@@ -118,19 +112,41 @@ func (p *peer) enqueue(m *pb.Message) {
 	p.queue = append(p.queue, queued{m, size})
 	if p == p.t.self {
 		wake.Signal(p.loop)
-	} else {
-		p.flush(false)
+		return
+	}
+	now := p.t.now()
+	p.use(now)
+	p.flush(false)
+	if protocol.AwaitsAnswer(m) {
+		p.await(now)
 	}
 }
 
 // The methods below need mu.
 
+// use dials the peer if it is not connected, and has the heartbeat go on with that for a while.
+func (p *peer) use(now time.Duration) {
+	p.usedAt = now
+	switch {
+	case len(p.conns) > 0 || p == p.t.self:
+	case p.willCall():
+		p.dialAfter(slowRedialGap) // A firewall refuses too.
+	default:
+		p.dialAfter(p.redialGap())
+		p.watch()
+	}
+}
+
 // flush has the writer send a batch, if there is a connection.
 func (p *peer) flush(ping bool) {
-	if len(p.conns) > 0 {
-		p.due, p.ping = true, p.ping || ping
+	if len(p.conns) == 0 {
+		return
+	}
+	if p.dueAt == 0 {
+		p.dueAt = p.t.now()
 		wake.Signal(p.conns[0].wake)
 	}
+	p.ping = p.ping || ping
 }
 
 // take empties the queue, and lets it reuse spare.
@@ -139,24 +155,44 @@ func (p *peer) take(spare []queued) []queued {
 	p.queue, p.queueBytes, p.holdsLarge = spare[:0], 0, false
 	if p.overflowed {
 		p.overflowed = false
-		p.judge()
+		p.updateUp()
 	}
 	return batch
 }
 
-// judge brings upSince in line with what is known.
-func (p *peer) judge() {
-	up := p.answering && p.serving.Load() != 0 && !p.overflowed
-	if up == (p.upSince.Load() != 0) {
+// updateUp brings upSince and the monitor in line with what is known.
+func (p *peer) updateUp() {
+	liveness := p.pings.liveness
+	if p.serving.Load() == 0 || p.overflowed {
+		liveness = health.Down
+	}
+	if liveness == p.liveness {
 		return
 	}
-	if up {
-		p.upSince.Store(int64(p.t.now()))
-	} else {
+	wasDown := p.liveness == health.Down
+	p.liveness = liveness
+	if p != p.t.self {
+		p.t.monitor.SetLiveness(p.t.now(), p.name, liveness)
+	}
+	switch {
+	case liveness == health.Down:
 		p.upSince.Store(0)
 		downs.Inc()
+	case wasDown:
+		p.upSince.Store(int64(p.t.now()))
+	case liveness == health.Overdue:
+		overdues.Inc()
+		p.announceSlow()
+		return
+	default:
+		return
 	}
 	p.flips.Add(1)
+	wake.Signal(p.t.news)
+}
+
+func (p *peer) announceSlow() {
+	p.slowed.Store(true)
 	wake.Signal(p.t.news)
 }
 
@@ -172,8 +208,9 @@ func (p *peer) attach(c *conn) {
 		return
 	}
 	p.conns = append(p.conns, c)
-	p.failures, p.refusals = 0, 0
+	p.dialer.failures, p.dialer.refusals = 0, 0
 	p.heard.Add(1)
+	p.doubt(p.t.now())
 	p.flush(true)
 }
 
@@ -191,8 +228,7 @@ func (p *peer) disconnect(why error) {
 	for _, c := range p.conns {
 		c.socket.Close()
 	}
-	p.conns, p.due, p.ping = nil, false, false
-	p.pulse = pulse{}
-	p.judge()
+	p.conns, p.dueAt, p.ping, p.pings = nil, 0, false, pings{}
+	p.updateUp()
 	dropped.WithLabelValues("disconnected").Add(float64(len(p.take(nil))))
 }

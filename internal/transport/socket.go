@@ -15,6 +15,8 @@ type socket struct {
 	net.Conn
 	reading, writing atomic.Bool
 	reads            atomic.Uint64
+	// onRead, if set, is called after each read. Only the reader uses it.
+	onRead func()
 
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -27,6 +29,9 @@ func (s *socket) Read(b []byte) (int, error) {
 	n, err := s.Conn.Read(b)
 	s.reading.Store(false)
 	s.reads.Add(1)
+	if s.onRead != nil {
+		s.onRead()
+	}
 	return n, err
 }
 

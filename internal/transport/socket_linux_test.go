@@ -23,9 +23,10 @@ func TestInAFleetASilentPeerWhoseKernelAnswersKeepsItsConnection(t *testing.T) {
 	k.toNode.lost.Store(true)
 	b := a.peer("b")
 	require.Eventually(t, func() bool {
+		a.Ping("b")
 		down := a.UpFor("b") == 0
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		return down && b.unanswered > closeTicks+1
+		return down && b.pings.silence > closeFactor*b.verdict.DownAfter+time.Second+tick
 	}, timeout, time.Millisecond)
 }

@@ -1,5 +1,5 @@
 // Package transport carries messages between processes over mutual TLS, and
-// guesses which nodes are up.
+// measures which nodes are up and which are slow.
 //
 // A message is written at most once, so it is never delivered twice. Each peer
 // has one queue and one goroutine that writes all of it as a batch; when a
@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -30,15 +31,21 @@ type Options struct {
 	Address func(node string) string
 	// Watermark returns how far this node's disk has come. It is nil in a gateway.
 	Watermark func() *pb.Watermark
+	// Report returns what this node says of its own health, apart from PeerRoundTrip. It may be nil.
+	Report func() health.Report
 	// Receive is given each message, in the order of its connection.
 	Receive func(from protocol.Peer, m *pb.Message)
 	// Changed, if set, is told when a node, this one included, goes up or down.
 	Changed func(node string, up bool)
+	// Slowed, if set, is told when a node that is up turns slow or overdue.
+	Slowed func(node string)
 	// Heard, if set, is given a node's watermark before the messages that came with it.
 	Heard func(node string, watermark *pb.Watermark)
 	// Versions is protocol.WireVersions unless set.
 	Versions protocol.Versions
-	Log      *slog.Logger
+	// Health is health.Defaults unless set.
+	Health health.Settings
+	Log    *slog.Logger
 }
 
 // Transport is one process's connections to the others.
@@ -47,6 +54,7 @@ type Transport struct {
 	started time.Time
 	peers   sync.Map // Name to *peer. Never shrinks: the cluster bounds it.
 	self    *peer
+	monitor *health.Monitor
 	// count is the number of peers.
 	count atomic.Int64
 	// rouse wakes the heartbeat from an idle sleep, and news wakes announce.
@@ -68,10 +76,11 @@ type Transport struct {
 func New(opts Options) *Transport {
 	opts.Log = cmp.Or(opts.Log, slog.Default())
 	opts.Versions = cmp.Or(opts.Versions, protocol.WireVersions())
-	t := &Transport{opts: opts, started: time.Now(), rouse: make(chan struct{}, 1), news: make(chan struct{}, 1)}
+	opts.Health = cmp.Or(opts.Health, health.Defaults())
+	t := &Transport{opts: opts, started: time.Now(), monitor: health.New(opts.Health), rouse: make(chan struct{}, 1), news: make(chan struct{}, 1)}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.self = t.peer(opts.Name)
-	t.self.answering = true
+	t.self.pings.liveness = health.Answering
 	t.spawn(t.deliverToSelf)
 	t.spawn(t.heartbeat)
 	t.spawn(t.announce)
@@ -80,26 +89,47 @@ func New(opts Options) *Transport {
 
 // Send queues m for a process, which may be this one. It may be lost. Send
 // neither blocks nor calls back.
-func (t *Transport) Send(to string, m *pb.Message) {
-	p := t.peer(to)
-	if p.enqueue(m); protocol.AwaitsAnswer(m) {
-		p.want()
-	} else {
-		p.use() // Nothing comes back for it, so a ping and its answer would always follow.
-	}
-}
+func (t *Transport) Send(to string, m *pb.Message) { t.peer(to).send(m) }
 
 // UpFor returns how long node has been serving and answering without a break,
 // or zero. It dials a node that is not connected, and neither blocks nor calls back.
 func (t *Transport) UpFor(node string) time.Duration {
 	p := t.peer(node)
-	p.want()
 	since := p.upSince.Load()
 	if since == 0 {
+		p.seek()
 		return 0
 	}
 	return max(t.now()-time.Duration(since), 1)
 }
+
+// Health returns how well node has been answering. Like UpFor, it dials.
+func (t *Transport) Health(node string) protocol.Health {
+	switch {
+	case t.UpFor(node) == 0:
+		return protocol.Down
+	case node != t.opts.Name:
+		return t.monitor.Health(t.now(), node)
+	case t.report().Repairing:
+		return protocol.Recovering
+	default:
+		return protocol.Steady
+	}
+}
+
+// Ping has node show that it is there, unless it just has.
+func (t *Transport) Ping(node string) {
+	if p := t.peer(node); p != t.self {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if now := t.now(); now-p.pings.answeredAt >= tick {
+			p.doubt(now)
+		}
+	}
+}
+
+// RoundTrip returns how long a slow round trip to the median node takes.
+func (t *Transport) RoundTrip() time.Duration { return t.monitor.RoundTrip() }
 
 // SetServing says whether others should count this node as up. Messages flow either way.
 func (t *Transport) SetServing(serving bool) {
@@ -110,7 +140,7 @@ func (t *Transport) SetServing(serving bool) {
 			spell = uint64(t.now())
 		}
 		t.self.serving.Store(spell)
-		t.self.judge()
+		t.self.updateUp()
 	}
 	t.self.mu.Unlock()
 	for p := range t.others {
@@ -158,6 +188,13 @@ func (t *Transport) watermark() *pb.Watermark {
 	return t.opts.Watermark()
 }
 
+func (t *Transport) report() (r health.Report) {
+	if t.opts.Report != nil {
+		r = t.opts.Report()
+	}
+	return r
+}
+
 // spawn runs fn on a goroutine that Close waits for, unless it is too late.
 func (t *Transport) spawn(fn func()) bool {
 	t.gate.Lock()
@@ -183,7 +220,7 @@ func (t *Transport) deliverToSelf() {
 	}
 }
 
-// announce calls Changed, in order and under no lock. If it falls behind it
+// announce calls Changed and Slowed, in order and under no lock. If it falls behind it
 // skips flaps, but never hides that there was one.
 func (t *Transport) announce() {
 	for t.wait(t.news) {
@@ -197,6 +234,9 @@ func (t *Transport) announce() {
 				if t.opts.Changed != nil {
 					t.opts.Changed(p.name, p.announced%2 == 1)
 				}
+			}
+			if p.slowed.Load() && p.slowed.Swap(false) && t.opts.Slowed != nil {
+				t.opts.Slowed(p.name)
 			}
 		}
 	}

@@ -120,7 +120,7 @@ func (p *process) awaitFailedDial(node string) {
 	require.Eventually(p.t, func() bool {
 		peer.mu.Lock()
 		defer peer.mu.Unlock()
-		return peer.failures > 0 && len(peer.queue) == 0
+		return peer.dialer.failures > 0 && len(peer.queue) == 0
 	}, timeout, time.Millisecond)
 }
 

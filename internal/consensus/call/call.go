@@ -13,9 +13,8 @@ import (
 const (
 	// minWake spaces the timers, however many calls fall due.
 	minWake = 2 * time.Millisecond
-	// watchGap is how often the nodes that calls wait for are asked about.
-	// The transport notices silence quickly only in those.
-	watchGap = 40 * time.Millisecond
+	// pingAfter, and a round trip, is how long a call to one node waits before that is pinged, and again between pings.
+	pingAfter = 40 * time.Millisecond
 )
 
 // Call is an open request.
@@ -29,8 +28,8 @@ type Call struct {
 	// Late is called once each time the call falls due. The call stays open.
 	Late func()
 
-	id  uint64
-	due time.Time
+	id            uint64
+	openedAt, due time.Time
 	// place is one more than its index in the table's heap, or zero if it is not due to be late.
 	place int
 }
@@ -57,7 +56,7 @@ func NewTable(env protocol.Env) *Table {
 // Open registers c, which falls due after wait, and returns its id.
 func (t *Table) Open(c *Call, wait time.Duration) uint64 {
 	t.lastID++
-	c.id = t.lastID
+	c.id, c.openedAt = t.lastID, t.env.Now()
 	t.open[c.id] = c
 	t.Wait(c, wait)
 	return c.id
@@ -76,7 +75,9 @@ func (t *Table) Wait(c *Call, wait time.Duration) {
 		heap.Fix(&t.byDue, c.place-1)
 	}
 	t.wakeLater(now)
-	t.watchLater()
+	if c.Node != "" {
+		t.watchLater()
+	}
 }
 
 // Hurry makes c fall due after wait, unless it does sooner.
@@ -158,19 +159,25 @@ func (t *Table) wakeLater(now time.Time) {
 	})
 }
 
+// watchLater has the nodes that calls wait for pinged. One that took in a request and then fell silent would otherwise go unnoticed.
 func (t *Table) watchLater() {
-	if t.watching || len(t.byDue) == 0 {
+	if t.watching {
 		return
 	}
 	t.watching = true
-	t.env.After(watchGap, func() {
-		for _, c := range t.byDue {
-			if c.Node != "" {
-				t.env.UpFor(c.Node)
-			}
-		}
+	gap := pingAfter + t.env.RoundTrip()
+	t.env.After(gap, func() {
 		t.watching = false
-		t.watchLater()
+		now := t.env.Now()
+		for _, c := range t.byDue {
+			if c.Node == "" {
+				continue
+			}
+			if now.Sub(c.openedAt) >= gap/2 {
+				t.env.Ping(c.Node)
+			}
+			t.watchLater()
+		}
 	})
 }
 

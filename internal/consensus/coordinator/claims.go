@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"quorate/internal/consensus/protocol"
@@ -10,7 +9,7 @@ import (
 
 // A group needs a coordinator before its next push or its move can begin, and
 // a claim takes two round trips. So after a start or a failover, the first
-// member that is up claims each group in the background. It holds a pre-vote
+// candidate claims each group in the background. It holds a pre-vote
 // like any claimant, and leaves alone a group that has a coordinator.
 
 const (
@@ -62,9 +61,7 @@ func (c *Coordinator) claimAhead(config *pb.Config) {
 		t.resumeMove()
 		return
 	}
-	nodes := protocol.NodesOf(config)
-	first := slices.IndexFunc(nodes, func(node string) bool { return c.Env.UpFor(node) > 0 })
-	if first < 0 || nodes[first] != c.Self {
+	if !c.isFirstCandidate(config) {
 		return
 	}
 	c.claims.running++

@@ -1,10 +1,11 @@
 package coordinator
 
 import (
-	"quorate/internal/consensus/protocol"
-	"quorate/internal/consensus/protocol/pb"
 	"slices"
 	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // A handover asks another member to claim the group at once, without a
@@ -12,33 +13,53 @@ import (
 // ordinary one, so a handover that is lost, late or repeated does no harm.
 
 const (
-	// steadyFor is how long a group's home must be up before it is given the group back.
-	steadyFor = 5 * time.Second
+	// slowClaimsAfter gives the other members time to find a node slow too, or they would stay loyal to it.
+	slowClaimsAfter = 2 * time.Second
 	// handoverGap spaces the offers to a home that does not take the group.
 	handoverGap = 10 * time.Second
 	// stuckAfter is the gap between resends from which a coordinator looks for an heir.
 	stuckAfter = 500 * time.Millisecond
 )
 
-// offerHome spreads coordination out again after a failover. It waits for a
-// quiet moment, but not for ever: a handover costs the pushes in flight a resolve.
+// isFirstCandidate reports whether a group that needs a coordinator should get this one.
+func (c *Coordinator) isFirstCandidate(config *pb.Config) bool {
+	return slices.Index(protocol.Candidates(config, c.Env), c.Self) == 0
+}
+
+// Slowed tells the coordinator that a node turned slow or overdue. If that lasts, its idle groups are claimed too.
+func (c *Coordinator) Slowed(node string) {
+	c.Env.After(slowClaimsAfter, func() {
+		if c.Env.Health(node).IsSlow() {
+			c.claimAheadLater()
+		}
+	})
+}
+
+// offerHome spreads coordination out again once a group's home is steady. It waits
+// for a quiet moment, but not for ever: a handover costs the pushes in flight a resolve.
 func (t *term) offerHome() {
-	home := t.nodes[0]
+	home, now := t.nodes[0], t.env.Now()
 	if home == t.coordinator.Self || protocol.IsJoint(t.config) {
 		return
 	}
-	steady := t.env.UpFor(home)
-	if steady < steadyFor || t.pushes > 0 && steady < steadyFor+handoverGap || t.env.Now().Before(t.handoverAt) {
+	if t.env.Health(home) != protocol.Steady {
+		t.homeSteadyAt = time.Time{}
 		return
 	}
-	t.handoverAt = t.env.Now().Add(handoverGap)
+	if t.homeSteadyAt.IsZero() {
+		t.homeSteadyAt = now
+	}
+	if t.pushes > 0 && now.Sub(t.homeSteadyAt) < handoverGap || now.Before(t.handoverAt) {
+		return
+	}
+	t.handoverAt = now.Add(handoverGap)
 	t.env.Send(home, leadRequest(t.config, t.epoch, true))
 }
 
 // abdicate offers a group that this node cannot lead to a member that it still reaches.
 // Those members stay loyal to it, and there may be no majority without them.
 func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch) {
-	heirs := slices.DeleteFunc(slices.Clone(protocol.NodesOf(config)), func(node string) bool { return node == c.Self || c.Env.UpFor(node) == 0 })
+	heirs := without(protocol.Candidates(config, c.Env), c.Self)
 	if len(heirs) > 0 {
 		c.Env.Send(heirs[c.Env.Random()%uint64(len(heirs))], leadRequest(config, epoch, true))
 	}

@@ -34,9 +34,10 @@ type term struct {
 	// banned holds the pushes that were resolved before they arrived.
 	banned map[string]bool
 	// pushes counts the unanswered submissions.
-	pushes     int
-	handoverAt time.Time
-	move       moveState
+	pushes int
+	// The group is not offered to its home before handoverAt. That has been steady since homeSteadyAt, unless this is zero.
+	handoverAt, homeSteadyAt time.Time
+	move                     moveState
 }
 
 // leading returns the term in which the node may serve req, or refuses it.
@@ -79,8 +80,8 @@ func (c *Coordinator) lead(req request) {
 	case t == nil:
 		t = c.begin(config)
 		t.askers = []request{req}
+		t.handoverAt = c.Env.Now().Add(handoverGap) // The home may be the one that stepped aside, or that others find slow.
 		if req.GetLead().Handover {
-			t.handoverAt = c.Env.Now().Add(handoverGap) // The home may be the one that stepped aside.
 			t.claim(req.Epoch)
 		} else {
 			t.preVote(req.Epoch)
@@ -101,8 +102,8 @@ func (c *Coordinator) begin(config *pb.Config) *term {
 	return t
 }
 
-// preVote claims the group only if a majority no longer hears its
-// coordinator, so that a node with bad links cannot keep deposing a good one.
+// preVote claims the group only if a majority finds its coordinator
+// down or slow, so that a node with bad links cannot keep deposing a good one.
 func (t *term) preVote(highest *pb.Epoch) {
 	var willing, loyal []protocol.Peer
 	p := t.termPoll(&pb.Message_PreVote{PreVote: &pb.PreVote{}})
@@ -121,7 +122,9 @@ func (t *term) preVote(highest *pb.Epoch) {
 			return false
 		}
 		mayAgree := func(member *pb.Member) bool {
-			return t.env.UpFor(member.Node) > 0 && !protocol.IsAmong(member, loyal)
+			// The coordinator's own replica is loyal to it, and may be slow to say so.
+			awaited := member.Node != highest.GetNode() && t.env.UpFor(member.Node) > 0
+			return protocol.IsAmong(member, willing) || awaited && !protocol.IsAmong(member, loyal)
 		}
 		if protocol.IsQuorum(t.config, willing) {
 			p.close()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -20,6 +21,9 @@ const maxIdleWorkers = 128
 type Network interface {
 	Send(to string, m *pb.Message)
 	UpFor(node string) time.Duration
+	Health(node string) protocol.Health
+	Ping(node string)
+	RoundTrip() time.Duration
 }
 
 // Loop runs events on whichever goroutine brings them, which saves a hand-off for each.

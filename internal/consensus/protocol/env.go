@@ -23,6 +23,12 @@ type Env interface {
 	// UpFor returns how long node has been serving and answering this process
 	// without a break, or zero if it is not. It is a guess, and may be wrong.
 	UpFor(node string) time.Duration
+	// Health returns how well node has been answering this process. It is a guess too.
+	Health(node string) Health
+	// Ping has node show that it is there, so that its silence is soon seen in Health and UpFor.
+	Ping(node string)
+	// RoundTrip returns how long a slow round trip to an ordinary node takes.
+	RoundTrip() time.Duration
 }
 
 // Peer is the sender of a message. A gateway has no disk.

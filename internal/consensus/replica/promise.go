@@ -92,7 +92,9 @@ func (g *group) preVote(req request) {
 	switch {
 	case req.Epoch.Version < g.promised.GetVersion():
 		g.replica.refuse(req, pb.Why_OUTDATED)
-	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node && g.env.UpFor(present) > 0:
+	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node &&
+		!protocol.Avoids(g.replica.Map.Config(g.id), g.env, present):
+		g.env.Ping(present) // The asker may have noticed a silence first, and will ask again.
 		g.replica.refuse(req, pb.Why_LOYAL)
 	default:
 		g.replica.answer(req, protocol.Yes)

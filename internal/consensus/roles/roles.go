@@ -134,6 +134,12 @@ func (s *Set) Changed(node string, up bool) {
 	})
 }
 
+// Slowed tells the roles that a node turned slow or overdue.
+func (s *Set) Slowed(node string) {
+	s.CoordinatorLoop.Do(func() { s.Coordinator.Slowed(node) })
+	s.ClientLoop.Do(func() { s.Client.Slowed(node) })
+}
+
 // MapChanged tells the roles which groups have a new configuration. Call it for all groups at the start.
 func (s *Set) MapChanged(groups []uint32) {
 	s.CoordinatorLoop.Do(func() { s.Coordinator.MapChanged(groups) })

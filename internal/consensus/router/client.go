@@ -1,4 +1,4 @@
-// Package client is the gateway's half of the protocol: it finds a group's
+// Package router is the gateway's half of the protocol: it finds a group's
 // coordinator, submits a push and resolves a lost answer (rules 4 and 11 of
 // docs/protocol.md), and finds a replica that may serve a read (rule 12).
 //
@@ -23,6 +23,9 @@ type Client struct {
 	cluster *protocol.Map
 	calls   *call.Table
 	groups  map[uint32]*group
+	// detours is by coordinator.
+	detours map[string]detour
+	clock   runningClock
 	// locating holds, for each repository being probed, those who came too late for that probe.
 	locating map[string][]locator
 	located  recentPositions
@@ -36,7 +39,7 @@ type Client struct {
 func New(env protocol.Env, cluster *protocol.Map) *Client {
 	return &Client{
 		env: env, cluster: cluster, calls: call.NewTable(env),
-		groups: map[uint32]*group{}, locating: map[string][]locator{},
+		clock: runningClock{env: env}, groups: map[uint32]*group{}, detours: map[string]detour{}, locating: map[string][]locator{},
 	}
 }
 
@@ -56,7 +59,16 @@ func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
 }
 
 // Changed tells the client that a node came up or went down.
-func (c *Client) Changed(node string, up bool) { c.calls.Changed(node, up) }
+func (c *Client) Changed(node string, up bool) {
+	delete(c.detours, node)
+	c.calls.Changed(node, up)
+}
+
+// Slowed tells the client that a node turned slow or overdue. What waits for it seeks another way, as if it were down.
+func (c *Client) Slowed(node string) { c.Changed(node, false) }
+
+// now is the time by which requests are given up.
+func (c *Client) now() time.Time { return c.clock.now() }
 
 // slowAfter stretches a wait while all answers are slow. Asking again would only add to the load that makes them so.
 func (c *Client) slowAfter(calm time.Duration) time.Duration {

@@ -60,6 +60,19 @@ func (s *stage) UpFor(node string) time.Duration {
 	return time.Hour
 }
 
+func (s *stage) Health(node string) protocol.Health {
+	switch {
+	case s.down:
+		return protocol.Down
+	case node == s.returned:
+		return protocol.Recovering
+	}
+	return protocol.Steady
+}
+
+func (*stage) Ping(string)              {}
+func (*stage) RoundTrip() time.Duration { return 0 }
+
 func (s *stage) pass(d time.Duration) {
 	for end := s.now.Add(d); s.now.Before(end); {
 		s.now = s.now.Add(time.Millisecond)
@@ -213,4 +226,17 @@ func TestAReadThatNoReplicaKnowsFailsAtOnce(t *testing.T) {
 		s.Receive(protocol.Peer{Node: s.sent[i].to, Disk: 1}, protocol.Unsupported(s.sent[i].Message))
 	}
 	require.ErrorIs(t, failure, ErrUnsupported)
+}
+
+func TestAGatewayThatWakesFromAPauseAsksBeforeItGivesUp(t *testing.T) {
+	s := newStage(1)
+	served := s.read(t, "r")
+	s.now, s.down, s.sent = s.now.Add(time.Minute), true, nil // The nodes hung up meanwhile.
+	s.Changed("a", false)
+	s.pass(probeGap)
+	s.down = false
+	s.stand(0, 7)
+	s.stand(1, 7)
+	s.Receive(protocol.Peer{Node: "a", Disk: 1}, protocol.AnswerTo(s.sent[len(s.sent)-1].Message, &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 7}}}))
+	require.Equal(t, []uint64{7}, *served)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/eventloop"
+	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/transport"
@@ -63,6 +64,7 @@ type Options struct {
 	Map  *protocol.Map
 	// Address returns a node's host and port.
 	Address func(node string) string
+	Health  health.Settings
 	Log     *slog.Logger
 }
 
@@ -77,9 +79,10 @@ func Connect(o Options) *Connection {
 	b := &Blocking{}
 	// The transport calls nothing before the first Send or UpFor.
 	network := transport.New(transport.Options{
-		Name: o.Name, TLS: o.TLS, Address: o.Address, Log: o.Log,
+		Name: o.Name, TLS: o.TLS, Address: o.Address, Health: o.Health, Log: o.Log,
 		Receive: func(from protocol.Peer, m *pb.Message) { b.loop.Do(func() { b.client.Receive(from, m) }) },
 		Changed: func(node string, up bool) { b.loop.Do(func() { b.client.Changed(node, up) }) },
+		Slowed:  func(node string) { b.loop.Do(func() { b.client.Slowed(node) }) },
 	})
 	b.loop = eventloop.New(network)
 	b.client = New(b.loop, o.Map)

@@ -13,13 +13,21 @@ const (
 	leadTimeout = 500 * time.Millisecond
 	// seekTimeout is how long a search goes on before those who wait are told. They may ask again.
 	seekTimeout = time.Second
-	// relayAfter is how long others must go on hearing a coordinator that this
-	// client cannot, before the fault is taken to be the client's own link.
-	relayAfter = 100 * time.Millisecond
-	// relayFor is how long a relay is used before the search is made again.
-	relayFor = 2 * time.Second
-	seekGap  = 2 * time.Millisecond
+	// stickFor is how long the first candidate is asked again and again, as the members may be about to
+	// find the coordinator silent or slow too. Asking the next at once would have two claims cross.
+	stickFor = 100 * time.Millisecond
+	// detourFor is how long a detour is used before the members are asked again.
+	detourFor = time.Second
+	seekGap   = 2 * time.Millisecond
 )
+
+// detour is the way to a coordinator that this client finds down or slow, but that the members keep.
+// The fault is then in the client's own link, so one detour serves all of that node's groups.
+type detour struct {
+	// via is a relay, or the coordinator if that was the quicker.
+	via   string
+	until time.Time
+}
 
 // group is what the client knows of one group's coordinator.
 type group struct {
@@ -27,9 +35,6 @@ type group struct {
 	id uint32
 	// epoch is the highest heard of, and over one that its node said it does not lead.
 	epoch, over *pb.Epoch
-	// relay, until relayUntil, is a node through which epoch's can be reached.
-	relay      string
-	relayUntil time.Time
 	// lost is set once a read has waited in vain for a majority to be up. Later
 	// ones are refused sooner, or they would crowd out other groups' work.
 	lost bool
@@ -57,21 +62,29 @@ func (g *group) note(epoch *pb.Epoch) { g.epoch = protocol.MaxEpoch(g.epoch, epo
 
 // lead calls done with the way to the group's coordinator, or with nil if none was found for now.
 func (g *group) lead(done func(*route)) {
-	node := g.epoch.GetNode()
-	if node != "" && protocol.CompareEpochs(g.epoch, g.over) != 0 && g.epoch.Version >= g.cluster.Config(g.id).GetVersion() {
-		if g.env.UpFor(node) > 0 {
-			done(&route{g.epoch, node})
-			return
-		}
-		if g.relay != "" && g.env.Now().Before(g.relayUntil) && g.env.UpFor(g.relay) > 0 {
-			done(&route{g.epoch, g.relay})
-			return
-		}
+	if r := g.knownRoute(); r != nil {
+		done(r)
+		return
 	}
-	if g.seekers = append(g.seekers, done); len(g.seekers) == 1 {
-		g.relay = ""
-		(&search{group: g, began: g.env.Now()}).next()
+	g.seekers = append(g.seekers, done)
+	if len(g.seekers) == 1 {
+		(&search{group: g, began: g.now()}).next()
 	}
+}
+
+// knownRoute returns nil if the members must be asked who coordinates.
+func (g *group) knownRoute() *route {
+	node, config := g.epoch.GetNode(), g.cluster.Config(g.id)
+	if node == "" || protocol.CompareEpochs(g.epoch, g.over) == 0 || g.epoch.Version < config.GetVersion() {
+		return nil
+	}
+	if !protocol.Avoids(config, g.env, node) {
+		return &route{g.epoch, node}
+	}
+	if d, ok := g.detours[node]; ok && g.now().Before(d.until) && g.env.UpFor(d.via) > 0 {
+		return &route{g.epoch, d.via}
+	}
+	return nil
 }
 
 // ask sends m to the coordinator, and calls done with its answer or, if none comes, nil.
@@ -93,57 +106,98 @@ func (g *group) send(r *route, m *pb.Message) {
 func (g *group) answered(r *route, answer *pb.Message) {
 	switch why := answer.GetRefusal().GetWhy(); {
 	case answer == nil:
-		g.relay = ""
+		delete(g.detours, r.epoch.Node)
 	case why == pb.Why_NOT_COORDINATOR || why == pb.Why_NO_QUORUM || why == pb.Why_UNCERTAIN:
 		g.over = protocol.MaxEpoch(g.over, r.epoch)
 	}
 }
 
-// search asks the members in turn to lead the group. All clients ask in the
-// same order, the last coordinator first, so that claims seldom cross.
+// search asks the members in turn to lead the group. All clients ask in much the same
+// order, the last coordinator first unless it is down or slow, so that claims seldom cross.
 type search struct {
 	*group
 	began time.Time
-	asked []string
-	pause time.Duration
-	// loyalSince is when a member first said that it still hears the coordinator.
-	loyalSince time.Time
+	// asked lists the nodes asked in this round, and trying those through which an answer is awaited on the side.
+	asked, trying []string
+	pause         time.Duration
+	ended         bool
 }
 
 func (s *search) next() {
+	if s.ended {
+		return
+	}
 	config := s.cluster.Config(s.id)
-	if config == nil || s.env.Now().Sub(s.began) > seekTimeout {
+	if config == nil || s.now().Sub(s.began) > s.slowAfter(seekTimeout) {
 		s.end(nil)
 		return
 	}
-	nodes := protocol.NodesOf(config)
-	if slices.Contains(nodes, s.epoch.GetNode()) {
-		nodes = slices.Insert(nodes, 0, s.epoch.Node)
+	nodes := protocol.Candidates(config, s.env)
+	if last := s.epoch.GetNode(); slices.Contains(nodes, last) && !protocol.Avoids(config, s.env, last) {
+		nodes = slices.Insert(nodes, 0, last)
 	}
-	i := slices.IndexFunc(nodes, func(node string) bool { return !slices.Contains(s.asked, node) && s.env.UpFor(node) > 0 })
+	i := slices.IndexFunc(nodes, func(node string) bool { return !slices.Contains(s.asked, node) })
 	if i < 0 {
 		s.again()
 		return
 	}
 	node := nodes[i]
 	s.asked = append(s.asked, node)
-	m := s.request(config)
-	m.Epoch = s.epoch
-	s.calls.Ask(node, m, leadTimeout, func(answer *pb.Message) {
+	if protocol.Avoids(config, s.env, node) {
+		s.tryOnTheSide(node, node, config)
+		s.next()
+		return
+	}
+	s.calls.Ask(node, s.request(config), s.slowAfter(leadTimeout), func(answer *pb.Message) {
 		switch {
 		case answer.GetDone() != nil:
 			s.end(&route{answer.Epoch, node})
-		case answer.GetRefusal().GetWhy() == pb.Why_LOYAL && s.env.UpFor(s.epoch.GetNode()) == 0:
-			s.relayThrough(node, config)
+		case answer.GetRefusal().GetWhy() == pb.Why_LOYAL && s.epoch != nil && protocol.Avoids(config, s.env, s.epoch.Node):
+			s.loyal(config)
 		default:
 			s.next()
 		}
 	})
 }
 
+// loyal follows a member's word that the group keeps a coordinator which this client finds down or slow.
+func (s *search) loyal(config *pb.Config) {
+	if r := s.knownRoute(); r != nil || s.ended {
+		s.end(r)
+		return
+	}
+	for _, via := range protocol.Candidates(config, s.env) { // The quickest way wins.
+		s.tryOnTheSide(via, s.epoch.Node, config)
+	}
+	if s.now().Sub(s.began) < s.slowAfter(stickFor) {
+		s.again()
+	} else {
+		s.next()
+	}
+}
+
+// tryOnTheSide asks a node that is down or slow to lead, by way of via. The search does not wait for that.
+func (s *search) tryOnTheSide(via, node string, config *pb.Config) {
+	if slices.Contains(s.trying, via) {
+		return
+	}
+	s.trying = append(s.trying, via)
+	m := s.calls.Expect(via, s.request(config), s.slowAfter(leadTimeout), func(answer *pb.Message) {
+		s.trying = slices.DeleteFunc(s.trying, func(other string) bool { return other == via })
+		if answer.GetDone() != nil && !s.ended {
+			s.detours[node] = detour{via: via, until: s.now().Add(detourFor)}
+			s.end(&route{answer.Epoch, via})
+		}
+	})
+	if via != node {
+		m = protocol.Relayed(m, node, false)
+	}
+	s.env.Send(via, m)
+}
+
 func (s *search) request(config *pb.Config) *pb.Message {
 	return &pb.Message{
-		To: pb.Role_COORDINATOR, From: pb.Role_CLIENT, Group: s.id,
+		To: pb.Role_COORDINATOR, From: pb.Role_CLIENT, Group: s.id, Epoch: s.epoch,
 		Body: &pb.Message_Lead{Lead: &pb.Lead{Config: config}},
 	}
 }
@@ -153,26 +207,11 @@ func (s *search) again() {
 	s.env.After(s.pause, s.next)
 }
 
-// relayThrough tries the coordinator by way of node, which hears it or one who does.
-func (s *search) relayThrough(node string, config *pb.Config) {
-	if s.loyalSince.IsZero() {
-		s.loyalSince = s.env.Now()
-	}
-	if s.epoch == nil || s.env.Now().Sub(s.loyalSince) < relayAfter {
-		s.again()
+func (s *search) end(r *route) {
+	if s.ended {
 		return
 	}
-	s.ask(&route{s.epoch, node}, s.request(config), relayAfter, func(answer *pb.Message) {
-		if answer.GetDone() == nil {
-			s.next()
-			return
-		}
-		s.relay, s.relayUntil = node, s.env.Now().Add(relayFor)
-		s.end(&route{answer.Epoch, node})
-	})
-}
-
-func (s *search) end(r *route) {
+	s.ended = true
 	seekers := s.seekers
 	s.seekers = nil
 	for _, done := range seekers {
@@ -192,7 +231,7 @@ func (c *Client) Advance(repo string, position uint64, done func()) {
 				return
 			}
 			m := c.message(pb.Role_COORDINATOR, repo, &pb.Message_Advance{Advance: &pb.Advance{Position: position}})
-			g.ask(r, m, leadTimeout, func(answer *pb.Message) {
+			g.ask(r, m, c.slowAfter(leadTimeout), func(answer *pb.Message) {
 				if answer.GetFenced() == nil && left > 0 {
 					try(left - 1)
 				} else {

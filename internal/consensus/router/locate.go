@@ -16,8 +16,6 @@ const (
 	widenAfter = 2 * time.Millisecond
 	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
 	advanceAfter = 25 * time.Millisecond
-	// warmAfter is how long a node that has returned is asked last. It is busy with repair, and its caches are cold.
-	warmAfter = 10 * time.Second
 	// freshFor is how long a located position spares a push its own probe. It
 	// is short, so that a push is not sent into a quorum lost long before.
 	freshFor = 250 * time.Millisecond
@@ -75,7 +73,8 @@ func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
 	// A probe that is already on its way may miss a push acknowledged since.
 	now := c.env.Now()
 	later, busy := c.locating[repo]
-	if c.locating[repo] = append(later, locator{done, now.Add(readTimeout)}); busy {
+	c.locating[repo] = append(later, locator{done, c.now().Add(readTimeout)})
+	if busy {
 		return
 	}
 	// A busy repository's reads share probes and cached answers, and often meet an entry in flight.
@@ -88,7 +87,7 @@ func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
 }
 
 func (c *Client) newProbe(repo string) *probe {
-	p := &probe{Client: c, repo: repo, began: c.env.Now(), waiting: c.locating[repo]}
+	p := &probe{Client: c, repo: repo, began: c.now(), waiting: c.locating[repo]}
 	c.locating[repo] = nil
 	p.Answer, p.Late = p.heard, p.late
 	return p
@@ -106,7 +105,7 @@ func (p *probe) start() {
 	p.ask(0)
 }
 
-// startLean asks a bare majority, and has the first of them serve piggybacked read as it
+// startLean asks a bare majority, the healthiest, and has the first of them serve a piggybacked read as it
 // answers. A quiet repository's read then takes one round trip and four messages.
 func (p *probe) startLean(piggyback *pb.Read) {
 	if piggyback == nil {
@@ -114,25 +113,15 @@ func (p *probe) startLean(piggyback *pb.Read) {
 	} else {
 		p.open(hedgeAfter)
 	}
-	nodes := p.Among
-	need, turn := len(nodes)/2+1, int(p.env.Random()>>33)
-	var chosen, returned, down []string
-	for i := range nodes {
-		node := nodes[(turn+i)%len(nodes)]
-		switch up := p.env.UpFor(node); {
-		case up >= warmAfter:
-			chosen = append(chosen, node)
-		case up > 0:
-			returned = append(returned, node)
-		default:
-			down = append(down, node)
-		}
-	}
-	if chosen = append(chosen, returned...); len(chosen) < need || protocol.IsJoint(p.config) {
+	need, turn := len(p.Among)/2+1, int(p.env.Random()>>33)%max(len(p.Among), 1)
+	nodes := slices.Concat(p.Among[turn:], p.Among[:turn])
+	protocol.SortByHealth(nodes, p.config, p.env)
+	if len(nodes) == 0 || p.env.Health(nodes[need-1]) < protocol.Recovering || protocol.IsJoint(p.config) {
 		p.start()
 		return
 	}
-	chosen, p.spared = chosen[:need], slices.Concat(chosen[need:], down)
+	chosen := nodes[:need]
+	p.spared = nodes[need:]
 	p.early.Read = piggyback
 	p.env.Send(chosen[0], p.question(0, piggyback))
 	plain := p.question(0, nil)
@@ -225,8 +214,8 @@ func (p *probe) late() {
 	g, reachable := p.group(p.cluster.Group(p.repo)), p.outdated() || protocol.Reachable(p.config, p.env)
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
 	p.strand(!reachable)
-	hopeless := (g.lost || p.stranded > maxStranded) && !reachable && !p.quorate && p.env.Now().Sub(p.began) >= probeGap
-	for ; len(p.waiting) > 0 && (hopeless || p.env.Now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
+	hopeless := (g.lost || p.stranded > maxStranded) && !reachable && !p.quorate && p.now().Sub(p.began) >= probeGap
+	for ; len(p.waiting) > 0 && (hopeless || p.now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
 		g.lost = !reachable
 		p.waiting[0].done(Place{}, errNoMajority)
 	}
@@ -241,6 +230,11 @@ func (p *probe) late() {
 		p.advancing = true
 		p.Advance(p.repo, p.awaited, func() { p.advancing = false })
 		p.ask(p.awaited)
+	}
+	for _, node := range p.Among {
+		if p.unheard(node) && !slices.Contains(p.spared, node) {
+			p.env.Ping(node)
+		}
 	}
 	p.ask(0)
 	p.calls.Wait(&p.Call, p.slowAfter(probeGap))
@@ -276,6 +270,10 @@ func (p *probe) found(position uint64) {
 			place.Nodes[first], place.Nodes[i] = place.Nodes[i], place.Nodes[first]
 			first++
 		}
+	}
+	protocol.SortByHealth(place.Nodes[:first], p.config, p.env)
+	if first < len(place.Nodes) && p.env.Health(place.Nodes[0]).IsSlow() { // Another that is a moment behind will be quicker.
+		protocol.SortByHealth(place.Nodes, p.config, p.env)
 	}
 	if place.Lineage > 0 { // Streams go by name, and a node that has not answered may be on a disk from before the reopening.
 		place.Nodes = slices.DeleteFunc(place.Nodes, p.unheard)

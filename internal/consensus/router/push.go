@@ -34,7 +34,8 @@ type pushing struct {
 	lineage uint64
 	// seenSound is set if a majority was sound and current there.
 	seenSound bool
-	// deadline is when the push stops being submitted.
+	began     time.Time
+	// deadline is when the push stops being submitted, by Client.now.
 	deadline time.Time
 	pause    time.Duration
 	last     *submission
@@ -55,7 +56,7 @@ type submission struct {
 // Push applies push at most once, and calls done with its answer.
 func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)) {
 	now := c.env.Now()
-	p := &pushing{group: c.group(c.cluster.Group(repo)), repo: repo, push: push, pack: pack, done: done, deadline: now.Add(protocol.TimeoutOf(push))}
+	p := &pushing{group: c.group(c.cluster.Group(repo)), repo: repo, push: push, pack: pack, done: done, began: now, deadline: c.now().Add(protocol.TimeoutOf(push))}
 	p.lineage = c.cluster.Config(p.group.id).GetLineage()
 	if known, ok := c.located.get(now, repo); ok && known.lineage == p.lineage {
 		p.since, p.seenSound = known.position, known.sound
@@ -93,7 +94,7 @@ func (p *pushing) later(fn func()) {
 
 func (p *pushing) attempt() {
 	p.lead(func(r *route) {
-		switch left := p.deadline.Sub(p.env.Now()); {
+		switch left := p.deadline.Sub(p.now()); {
 		case left <= 0:
 			p.refuse(errNoMajority)
 		case r == nil:
@@ -119,7 +120,7 @@ func (p *pushing) submit(r *route, timeout time.Duration) {
 		s.heard(m)
 	}
 	m := p.message(pb.Role_COORDINATOR, p.repo, &pb.Message_Submit{Submit: &pb.Submit{
-		Push: protocol.WithID(p.push, id, p.deadline.Add(-protocol.TimeoutOf(p.push))), Pack: p.pack, TimeoutMs: uint32(timeout.Milliseconds()), SeenAt: seenAt,
+		Push: protocol.WithID(p.push, id, p.began), Pack: p.pack, TimeoutMs: uint32(timeout.Milliseconds()), SeenAt: seenAt,
 	}})
 	m.Id = p.calls.Open(&s.Call, p.slowAfter(suspectAfter))
 	p.send(r, m)
@@ -172,7 +173,7 @@ func (s *submission) unknown(reason error) {
 func (s *submission) suspect() {
 	if !s.resolving {
 		resolves.Inc()
-		s.resolving, s.giveUpAt = true, s.env.Now().Add(resolveTimeout)
+		s.resolving, s.giveUpAt = true, s.now().Add(resolveTimeout)
 		s.resolve()
 	}
 }
@@ -181,7 +182,7 @@ func (s *submission) resolve() {
 	if s.closed {
 		return
 	}
-	if s.env.Now().After(s.giveUpAt) {
+	if s.now().After(s.giveUpAt) {
 		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
 		return
 	}
@@ -191,13 +192,13 @@ func (s *submission) resolve() {
 			return
 		}
 		m := s.message(pb.Role_COORDINATOR, s.repo, &pb.Message_Resolve{Resolve: &pb.Resolve{Id: s.id, Epoch: s.epoch}})
-		s.ask(r, m, leadTimeout, func(answer *pb.Message) {
+		s.ask(r, m, s.slowAfter(leadTimeout), func(answer *pb.Message) {
 			switch {
 			case s.closed:
 			case answer.GetFenced() != nil:
 				s.find(answer.GetFenced().Position)
 			case answer.GetRefusal().GetWhy() == pb.Why_BUSY:
-				s.giveUpAt = s.env.Now().Add(resolveTimeout)
+				s.giveUpAt = s.now().Add(resolveTimeout)
 				s.env.After(suspectAfter/2, s.resolve)
 			default:
 				s.later(s.resolve)

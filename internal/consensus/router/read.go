@@ -42,7 +42,7 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 		return
 	}
 	r := &reading{
-		Client: c, done: done, deadline: c.env.Now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
+		Client: c, done: done, deadline: c.now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
 		request: c.message(pb.Role_REPLICA, place.Repo, &pb.Message_Read{Read: &pb.Read{Min: place.Position, What: read.What}}),
 	}
 	r.Answer, r.Late = r.heard, r.next
@@ -51,12 +51,12 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 }
 
 func (r *reading) next() {
-	if r.env.Now().After(r.deadline) {
+	if r.now().After(r.deadline) {
 		r.end(nil, errNoMajority)
 		return
 	}
 	if len(r.left) == 0 {
-		r.left = protocol.NodesOf(r.cluster.Config(r.request.Group))
+		r.left = protocol.Candidates(r.cluster.Config(r.request.Group), r.env)
 	}
 	for asked := false; !asked && len(r.left) > 0; r.left = r.left[1:] {
 		if asked = r.env.UpFor(r.left[0]) > 0; asked {
@@ -102,12 +102,12 @@ func (c *Client) Inspect(repo string, done func(Inspection, error)) {
 	}
 	replicas, left := make([]Replica, len(nodes)), len(nodes)
 	for i, node := range nodes {
-		wait := inspectTimeout
+		wait := c.slowAfter(inspectTimeout)
 		if c.env.UpFor(node) == 0 {
 			wait = probeGap // It may only be that nothing has dialled it yet.
 		}
 		read := &pb.Message_Read{Read: &pb.Read{What: &pb.Read_Inspect{Inspect: &pb.Done{}}}}
-		c.calls.Ask(node, c.message(pb.Role_REPLICA, repo, read), wait, func(answer *pb.Message) {
+		c.askPatiently(node, c.message(pb.Role_REPLICA, repo, read), wait, func(answer *pb.Message) {
 			reading := answer.GetReading()
 			// A member that is being added does not count yet, whatever it holds.
 			joining := slices.ContainsFunc(protocol.Additions(config), func(m *pb.Member) bool { return m.Node == node })
@@ -117,6 +117,24 @@ func (c *Client) Inspect(repo string, done func(Inspection, error)) {
 			}
 		})
 	}
+}
+
+// askPatiently is Table.Ask for an answer that only this node can give, so it goes on waiting if the node turns slow.
+func (c *Client) askPatiently(node string, m *pb.Message, wait time.Duration, done func(*pb.Message)) {
+	deadline, asked := c.now().Add(wait), &call.Call{Node: node}
+	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
+		c.calls.Close(asked)
+		done(answer)
+	}
+	asked.Late = func() {
+		if left := deadline.Sub(c.now()); left > 0 && c.env.UpFor(node) > 0 {
+			c.calls.Wait(asked, left)
+		} else {
+			asked.Answer(protocol.Peer{}, nil)
+		}
+	}
+	m.Id = c.calls.Open(asked, wait)
+	c.env.Send(node, m)
 }
 
 // liveLag is how many entries a replica on the live stream may be behind when all are asked at once.
@@ -140,7 +158,7 @@ func summarize(replicas []Replica, lastCoordinator string) Inspection {
 // is not given up on: that may come of the work that a whole fleet was just asked for.
 func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)) {
 	m := &pb.Message{To: pb.Role_REPAIR, From: pb.Role_CLIENT, Body: &pb.Message_Survey{Survey: survey}}
-	deadline, asked := c.env.Now().Add(surveyTimeout), &call.Call{Node: node}
+	deadline, asked := c.now().Add(surveyTimeout), &call.Call{Node: node}
 	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
 		c.calls.Close(asked)
 		if s := answer.GetSurveyed(); s != nil {
@@ -150,7 +168,7 @@ func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)
 		}
 	}
 	asked.Late = func() {
-		switch left := deadline.Sub(c.env.Now()); {
+		switch left := deadline.Sub(c.now()); {
 		case left <= 0:
 			asked.Answer(protocol.Peer{}, nil)
 		case c.env.UpFor(node) == 0:

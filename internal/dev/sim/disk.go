@@ -93,7 +93,9 @@ type disk struct {
 
 	fsync        time.Duration
 	stalledUntil time.Duration
-	full         int
+	// syncing holds when each durable write in progress began.
+	syncing []time.Duration
+	full    int
 	// old is set from when the disk is put back in time until its node has examined it.
 	old bool
 	// heard is the latest watermark of this disk that reached another node.
@@ -140,7 +142,7 @@ func (d *disk) syncTo(index int) {
 
 // crash keeps a prefix of the writes that were not synced.
 func (d *disk) crash() {
-	d.writing = [maxRepos]bool{}
+	d.writing, d.syncing = [maxRepos]bool{}, nil
 	if unsynced := len(d.images) - 1 - d.synced; unsynced > 0 {
 		d.syncTo(d.synced + pick(d.world, 0, d.rng.IntN(unsynced+1)))
 		d.images = d.images[:d.synced+1]
@@ -185,8 +187,20 @@ func (d *disk) awaitStall() {
 	}
 }
 
+func (d *disk) syncDelay() time.Duration {
+	if len(d.syncing) == 0 {
+		return 0
+	}
+	return d.now - d.syncing[0]
+}
+
 // write blocks. A durable write can be read before it has become so.
 func (d *disk) write(durable bool, edit func(*image) error) error {
+	if durable {
+		began := d.now
+		d.syncing = append(d.syncing, began)
+		defer func() { d.syncing = slices.DeleteFunc(d.syncing, func(at time.Duration) bool { return at == began }) }()
+	}
 	if d.chance(0.5) {
 		d.awaitStall()
 	}

@@ -48,6 +48,7 @@ func maskable() []fault {
 	return []fault{
 		{"crash", blow.crash}, {"stop", blow.stop}, {"pause", blow.pause}, {"cut", blow.cut}, {"isolation", blow.isolate},
 		{"stall", blow.stall}, {"full disk", blow.fill}, {"old disk", blow.rollBack}, {"empty disk", blow.wipe}, {"damage", blow.damage},
+		{"lag", blow.lag}, {"stutter", blow.stutter}, {"slow disk", blow.slowDisk},
 		{"move", blow.move}, {"coup", blow.coup}, {"control down", blow.stopControl}, {"late maps", blow.slowControl},
 	}
 }

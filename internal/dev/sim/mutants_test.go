@@ -79,7 +79,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "consensus/coordinator/poll.go", "p.resend > stuckAfter", "false"},
 	{"nobody abdicates", "consensus/coordinator/term.go", "c.abdicate(config, req.Epoch)", ""},
-	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.env.Now().Sub(p.began) >= probeGap", ""},
+	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.now().Sub(p.began) >= probeGap", ""},
 	{"a snapshot is sought from the next source", "consensus/replica/mend.go", "p.repair.needSnapshot = p.published() == after", "p.repair.needSnapshot, p.repair.unhelpful = p.published() == after, source"},
 	{"an abstention withdraws nothing", "consensus/coordinator/ballot.go", "return v.by == from })", "return v.by == from && vote.Vote != nil })"},
 	{"a run answers another ballot", "consensus/replica/vote.go", " && same.asker.Id == req.Id", ""},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -19,6 +20,7 @@ type network struct {
 	cuts [maxMachines][maxMachines]int
 	// lies makes one machine believe that another is up, if positive, or down.
 	lies   [maxMachines][maxMachines]int
+	lags   lags
 	storms []*storm
 	jams   []*jam
 }
@@ -96,7 +98,7 @@ func (p *process) send(name string, m *pb.Message) {
 	if p.encodes && to != p.machine {
 		m = p.recode(m)
 	}
-	watermark := p.watermark()
+	watermark, sentAt, report := p.watermark(), p.now, p.report()
 	var arrive func()
 	arrive = func() {
 		switch receiver, j := to.process, p.jamOf(p.machine, to, m); {
@@ -108,6 +110,7 @@ func (p *process) send(name string, m *pb.Message) {
 			receiver.after(0, arrive)
 		default:
 			p.traceMessage(to, "gets from", p.machine, m)
+			receiver.measure(p.machine, sentAt, report)
 			receiver.receive(p.machine, watermark, m)
 		}
 	}
@@ -129,7 +132,7 @@ func (p *process) route(to *machine, m *pb.Message) (delay time.Duration, lost b
 	if to == p.machine {
 		return p.hiccup(), false
 	}
-	delay = 50*time.Microsecond + p.upTo(400*time.Microsecond) + p.hiccup()
+	delay = 50*time.Microsecond + p.upTo(400*time.Microsecond) + p.hiccup() + p.lags.delay[p.index][to.index]
 	for _, s := range p.storms {
 		if s.matches(p.machine, to, m) {
 			delay, lost = delay+p.upTo(s.delay), lost || p.chance(s.loss)
@@ -195,10 +198,12 @@ func (p *process) notice(node *machine) {
 	}
 	if b.up != nil { // Even a quick restart shows as a break.
 		b.up = nil
+		p.measuring.monitor.SetLiveness(p.now, node.name, health.Down)
 		p.announce(node, false)
 	}
 	if truth != nil {
 		b.up, b.since = truth, p.now
+		p.measuring.monitor.SetLiveness(p.now, node.name, health.Answering)
 		p.announce(node, true)
 	}
 }

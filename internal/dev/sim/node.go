@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/roles"
@@ -46,9 +47,10 @@ type process struct {
 	pausedUntil time.Duration
 	skew        time.Duration
 	// sluggish delays the start of blocking work.
-	sluggish time.Duration
-	cluster  *protocol.Map
-	beliefs  [maxMachines]belief
+	sluggish  time.Duration
+	cluster   *protocol.Map
+	beliefs   [maxMachines]belief
+	measuring measuring
 
 	clientLoop *loop
 	client     *router.Client
@@ -80,6 +82,7 @@ func (m *machine) watermark() *pb.Watermark {
 func (m *machine) start() {
 	p := &process{machine: m, skew: m.upTo(2*time.Hour) - time.Hour, cluster: protocol.NewMap(uint32(len(m.saved)))}
 	m.earlier, m.process, p.clientLoop = append(m.earlier, m.process), p, &loop{process: p}
+	p.measuring.monitor = health.New(health.Defaults())
 	m.tracef(m.name, "starts")
 	for _, config := range m.saved {
 		p.cluster.Learn(config)

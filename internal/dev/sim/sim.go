@@ -13,6 +13,7 @@
 //
 //	schedule.go  time, processes and blocking work
 //	network.go   messages and the failure detector
+//	health.go    round trips, pings, and the faults that only slow things down
 //	objects.go   toy commits, packs and references
 //	disk.go      a store's writes, and what a crash leaves of them
 //	view.go      its reads

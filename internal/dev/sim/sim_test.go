@@ -49,6 +49,7 @@ func TestSeeds(t *testing.T) {
 		"objects borrowed", "packs copied", "replicas marked diverged", "suspicions cleared",
 		"unvoted records", "unsettled records", "records not confirmed", "moves finished", "moves abandoned",
 		"old disks noticed", "old disks that nobody could notice", "ops that had to succeed after a fault",
+		"nodes found overdue", "nodes found with a slow network", "nodes found with a slow disk",
 	} {
 		require.True(t, total[what] > 0 || *seedCount < fixedSeeds, "no seed reached: %s", what)
 	}

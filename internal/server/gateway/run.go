@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if ctl.Ready(ctx) != nil {
 		return stopCause(ctx)
 	}
-	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Log: slog.Default()})
+	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default()})
 	defer cluster.Close()
 	streams := bulk.NewClient(bulk.ClientOptions{TLS: peers, Address: ctl.Address, Log: slog.Default()})
 	defer streams.Close()

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/eventloop"
+	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/roles"
@@ -146,13 +147,21 @@ func (n *node) diskDamaged(err error) { n.stop(fmt.Errorf("%w: %w", store.ErrDis
 func (n *node) connect(port net.Listener) net.Listener {
 	n.network = transport.New(transport.Options{
 		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Watermark: n.store.Watermark, Log: n.log,
-		Receive: n.receive,
+		Receive: n.receive, Health: n.cfg.Health.Settings(),
+		Report: func() health.Report {
+			return health.Report{SyncDelay: n.store.SyncDelay(), Repairing: n.gauge.Repairing()}
+		},
 		Heard: func(node string, watermark *pb.Watermark) {
 			n.witnessLoop.Do(func() { n.witness.Heard(node, watermark) })
 		},
 		Changed: func(node string, up bool) {
 			if set := n.roles.Load(); set != nil {
 				set.Changed(node, up)
+			}
+		},
+		Slowed: func(node string) {
+			if set := n.roles.Load(); set != nil {
+				set.Slowed(node)
 			}
 		},
 	})

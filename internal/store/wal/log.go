@@ -63,6 +63,8 @@ type Options struct {
 type Log struct {
 	Options
 	applied atomic.Pointer[Point]
+	// writingSince is nil between writes.
+	writingSince atomic.Pointer[time.Time]
 	// urgent and lazy wake the committer, at once or after linger.
 	urgent, lazy chan struct{}
 	stop, done   chan struct{}
@@ -106,6 +108,14 @@ func Open(options Options, from Point) (*Log, error) {
 
 // Applied returns how far the log is both durable and in the database.
 func (l *Log) Applied() Point { return *l.applied.Load() }
+
+// SyncDelay returns how long the write and fsync in progress have taken, or zero.
+func (l *Log) SyncDelay() time.Duration {
+	if began := l.writingSince.Load(); began != nil {
+		return time.Since(*began)
+	}
+	return 0
+}
 
 // End returns the address of the next write.
 func (l *Log) End() uint64 {
@@ -259,7 +269,9 @@ func (l *Log) commitQueue(spare []byte) []byte {
 	l.mu.Unlock()
 
 	began := time.Now()
+	l.writingSince.Store(&began)
 	err := l.write(flight)
+	l.writingSince.Store(nil)
 	l.Synced(len(flight.data), time.Since(began), err)
 	if err == nil {
 		err = l.apply(flight)

@@ -1,0 +1,65 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Health is how well a node has been answering this process, worst first. It
+// decides who is asked to coordinate or to serve, and never what counts toward a majority.
+type Health int
+
+const (
+	// Down means that the node is not serving, or has been silent for long.
+	Down Health = iota
+	// Overdue means that its answer to a ping, or a write to its disk, is late right now.
+	Overdue
+	// SlowNetwork means that round trips to it, or from it to its peers, take far longer than other nodes'.
+	SlowNetwork
+	// SlowDisk means that its durable writes do.
+	SlowDisk
+	// Recovering means that it has just returned, or has many replicas to repair.
+	Recovering
+	// Steady means none of those.
+	Steady
+)
+
+func (h Health) String() string {
+	return [...]string{"down", "overdue", "slow network", "slow disk", "recovering", "steady"}[h]
+}
+
+// IsSlow reports whether the node is up, but should give up what it coordinates.
+func (h Health) IsSlow() bool { return h > Down && h < Recovering }
+
+// Candidates returns the group's nodes that are up, the healthiest first. Among
+// equals the group's home leads, so that all processes tend to choose alike.
+func Candidates(c *pb.Config, env Env) []string {
+	nodes := slices.DeleteFunc(NodesOf(c), func(node string) bool { return env.UpFor(node) == 0 })
+	SortByHealth(nodes, c, env)
+	return nodes
+}
+
+// SortByHealth puts the healthiest of a group's nodes first, and keeps the order of equals.
+func SortByHealth(nodes []string, c *pb.Config, env Env) {
+	slices.SortStableFunc(nodes, func(a, b string) int { return cmp.Compare(HealthIn(c, env, b), HealthIn(c, env, a)) })
+}
+
+// HealthIn is a node's health as a member of a group. One whose disk the group has yet to fill is recovering.
+func HealthIn(c *pb.Config, env Env, node string) Health {
+	health := env.Health(node)
+	if IsJoint(c) && slices.ContainsFunc(Additions(c), func(m *pb.Member) bool { return m.Node == node }) {
+		return min(health, Recovering)
+	}
+	return health
+}
+
+// Avoids reports whether a group is better off without node as its coordinator:
+// it is down, or it is slow while a majority is not.
+func Avoids(c *pb.Config, env Env, node string) bool {
+	if env.UpFor(node) == 0 {
+		return true
+	}
+	return env.Health(node).IsSlow() && HasMajority(c, func(m *pb.Member) bool { return env.Health(m.Node) >= Recovering })
+}
