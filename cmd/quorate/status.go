@@ -71,6 +71,7 @@ func printStatus(w io.Writer, s *report.Status) {
 	if len(full) > 0 {
 		fmt.Fprintf(w, "  nearly full\t%s\n", report.Few(full))
 	}
+	printSlow(w, s.Nodes)
 	fmt.Fprintf(w, "Groups\t%d of %d replicas each; %d moving, %d waiting\n", s.Groups.Total, s.Settings.Replicas, s.Groups.Moving, s.Groups.Waiting)
 	if s.ControlUp {
 		fmt.Fprintf(w, "Replicas\t%d at the last report; %d stale\n", replicas, stale)
@@ -80,5 +81,25 @@ func printStatus(w io.Writer, s *report.Status) {
 	}
 	for _, p := range s.Problems {
 		fmt.Fprintf(w, "\n* %s\n  %s\n", p.What, p.Do)
+	}
+}
+
+// printSlow names the slow nodes, and the slow links between the others. The cluster works round both.
+func printSlow(w io.Writer, nodes []report.NodeStatus) {
+	byCause, isSlow := map[string][]string{}, map[string]bool{}
+	for _, n := range nodes {
+		if n.Slow != "" {
+			byCause[n.Slow], isSlow[n.Name] = append(byCause[n.Slow], n.Name), true
+		}
+	}
+	for _, n := range nodes {
+		for _, peer := range n.SlowPeers {
+			if !isSlow[n.Name] && !isSlow[peer] {
+				byCause["slow link"] = append(byCause["slow link"], n.Name+" to "+peer)
+			}
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(byCause)) {
+		fmt.Fprintf(w, "  %s\t%s\n", cause, report.Few(byCause[cause]))
 	}
 }

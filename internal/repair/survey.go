@@ -44,6 +44,7 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 			stale := slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(repo string) bool { return f.Replica.Reached(repo, targets[repo]) })
 			answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{
 				Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
+				SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.Env.Health(peer).IsLastinglySlow() }),
 			}})
 		}
 		if len(targets) == 0 {

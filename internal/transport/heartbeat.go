@@ -288,11 +288,15 @@ func (p *peer) measure(now time.Duration, h *header) {
 }
 
 func (p *peer) logSlow(was protocol.Health) {
-	slowPeers.DeleteLabelValues(p.name, was.String())
-	if v := p.verdict; v.Slow == protocol.Steady {
-		p.t.opts.Log.Info("node is no longer slow", "peer", p.name)
-	} else {
-		slowPeers.WithLabelValues(p.name, v.Slow.String()).Set(1)
-		p.t.opts.Log.Warn("node is slow", "peer", p.name, "cause", v.Slow.String(), "takes", v.Delay, "others_take", v.Median)
+	if slowPeer.DeleteLabelValues(p.name, was.String()) {
+		slowPeers.Dec()
 	}
+	v := p.verdict
+	if v.Slow == protocol.Steady {
+		p.t.opts.Log.Info("node is no longer slow", "peer", p.name)
+		return
+	}
+	slowPeer.WithLabelValues(p.name, v.Slow.String()).Set(1)
+	slowPeers.Inc()
+	p.t.opts.Log.Warn("node is slow", "peer", p.name, "cause", v.Slow.String(), "takes", v.Delay, "others_take", v.Median)
 }

@@ -13,8 +13,9 @@ var (
 	refused      = promauto.NewCounter(metric("refused_connections_total", "Accepted connections whose handshake failed."))
 	dropped      = promauto.NewCounterVec(metric("dropped_messages_total", "Messages dropped before they were written."), []string{"why"})
 	overdues     = promauto.NewCounter(metric("peer_overdues_total", "Times that a node's answer to a ping was late."))
-	slowPeers    = promauto.NewGaugeVec(prometheus.GaugeOpts(metric("slow_peer", "1 for each node that this process finds slow.")), []string{"peer", "cause"})
+	slowPeer     = promauto.NewGaugeVec(prometheus.GaugeOpts(metric("slow_peer", "1 for each node that this process finds slow.")), []string{"peer", "cause"})
 	roundTrip    = promauto.NewGauge(prometheus.GaugeOpts(metric("round_trip_seconds", "How long a slow round trip to the median node takes.")))
+	slowPeers    = promauto.NewGauge(prometheus.GaugeOpts(metric("slow_peers", "Nodes that this process finds slow. The metric slow_peer names them.")))
 )
 
 func metric(name, help string) prometheus.CounterOpts {

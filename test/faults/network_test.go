@@ -3,12 +3,14 @@ package faults_test
 import (
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,14 +26,27 @@ type network struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	cut     map[link]bool
+	slow    map[link]slowness
 }
+
+// slowness is what is wrong with a link that still carries everything.
+type slowness struct {
+	delay time.Duration
+	// bytesPerSecond is unlimited if zero.
+	bytesPerSecond int
+	// loss is the share of writes that wait for TCP to send them again, with all that follows.
+	loss float64
+}
+
+// retransmitAfter is Linux's least timeout.
+const retransmitAfter = 200 * time.Millisecond
 
 type link struct{ from, to string }
 
 // interpose restarts the nodes behind proxies.
 func (c *trial) interpose() *network {
 	c.t.Helper()
-	n := &network{keys: map[string]*tls.Config{}, cut: map[link]bool{}}
+	n := &network{keys: map[string]*tls.Config{}, cut: map[link]bool{}, slow: map[link]slowness{}}
 	n.changed = sync.NewCond(&n.mu)
 	c.t.Cleanup(n.heal)
 	file := func(name string) string { return filepath.Join(c.Dir, "config", name, "config.toml") }
@@ -93,16 +108,57 @@ func (n *network) connect(caller *tls.Conn, node, address string) {
 // carry holds back what a cut link is sent, its closing too, and delivers it late, as TCP would.
 func (n *network) carry(l link, from, to net.Conn) {
 	defer to.Close()
-	buffer := make([]byte, 32<<10)
-	for {
-		size, err := from.Read(buffer)
+	inFlight := make(chan piece, 1024)
+	go n.takeIn(l, from, inFlight)
+	for p := range inFlight {
+		time.Sleep(time.Until(p.due))
 		n.mu.Lock()
 		for n.cut[l] {
 			n.changed.Wait()
 		}
 		n.mu.Unlock()
-		if _, failed := to.Write(buffer[:size]); err != nil || failed != nil {
+		_, _ = to.Write(p.data) // The other direction notices that it has gone, and ends this one.
+	}
+}
+
+type piece struct {
+	data []byte
+	due  time.Time
+}
+
+// takeIn reads what a link is sent, no faster than it carries it.
+func (n *network) takeIn(l link, from net.Conn, inFlight chan<- piece) {
+	defer close(inFlight)
+	buffer := make([]byte, 32<<10)
+	for free := time.Now(); ; {
+		size, err := from.Read(buffer)
+		n.mu.Lock()
+		slow := n.slow[l]
+		n.mu.Unlock()
+		if now := time.Now(); free.Before(now) {
+			free = now
+		}
+		if slow.bytesPerSecond > 0 {
+			free = free.Add(time.Duration(size) * time.Second / time.Duration(slow.bytesPerSecond))
+		}
+		due := free.Add(slow.delay)
+		if rand.Float64() < slow.loss {
+			due = due.Add(retransmitAfter)
+		}
+		inFlight <- piece{slices.Clone(buffer[:size]), due}
+		if err != nil {
 			return
+		}
+	}
+}
+
+// slowDown sets the slowness of the links between two sets of processes, both ways.
+func (n *network) slowDown(a, b []string, slow slowness) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, from := range a {
+		for _, to := range b {
+			n.slow[link{from, to}], n.slow[link{to, from}] = slow, slow
 		}
 	}
 }
@@ -127,6 +183,7 @@ func (n *network) heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.cut)
+	clear(n.slow)
 	n.changed.Broadcast()
 }
 

@@ -658,6 +658,8 @@ components:
         stale: {$ref: "#/components/schemas/Count"}
         stale_names: {$ref: "#/components/schemas/Names"}
         unchecked: {$ref: "#/components/schemas/Names"}
+        slow: {type: string, enum: [slow network, slow disk]}
+        slow_peers: {$ref: "#/components/schemas/Names"}
     Groups:
       type: object
       additionalProperties: false

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"time"
 
-	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 

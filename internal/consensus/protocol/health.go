@@ -33,6 +33,9 @@ func (h Health) String() string {
 // IsSlow reports whether the node is up, but should give up what it coordinates.
 func (h Health) IsSlow() bool { return h > Down && h < Recovering }
 
+// IsLastinglySlow is IsSlow for more than a moment.
+func (h Health) IsLastinglySlow() bool { return h == SlowNetwork || h == SlowDisk }
+
 // Candidates returns the group's nodes that are up, the healthiest first. Among
 // equals the group's home leads, so that all processes tend to choose alike.
 func Candidates(c *pb.Config, env Env) []string {

@@ -162,7 +162,7 @@ func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)
 	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
 		c.calls.Close(asked)
 		if s := answer.GetSurveyed(); s != nil {
-			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Digests: s.Digests}, nil)
+			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Health: c.env.Health(node), SlowPeers: s.SlowPeers, Digests: s.Digests}, nil)
 		} else {
 			done(Survey{}, ErrNoAnswer)
 		}

@@ -105,6 +105,9 @@ type Survey struct {
 	Names []string
 	// Unchecked lists the peers that it could not compare itself with.
 	Unchecked []string
+	// Health is the node's, as the asker finds it, and SlowPeers names the peers that the node finds slow.
+	Health    protocol.Health
+	SlowPeers []string
 	// Digests answers a glance, by peer.
 	Digests map[string]uint64
 }

@@ -121,6 +121,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []report.NodeS
 			Repositories: c.usage.GetRepositories(), FreeBytes: c.usage.GetFreeBytes(), TotalBytes: c.usage.GetTotalBytes(),
 			NearlyFull: c.full(), ReadOnly: c.usage.GetReadOnly(),
 			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), report.ShownNames)], Unchecked: unchecked[:min(len(unchecked), report.ShownNames)],
+			Slow: slowness(survey.Health), SlowPeers: survey.SlowPeers[:min(len(survey.SlowPeers), report.ShownNames)],
 		})
 	}
 	return nodes
@@ -152,4 +153,11 @@ func pins(v *clustermap.View) (pins []report.PinStatus) {
 	}
 	slices.SortFunc(pins, func(a, b report.PinStatus) int { return strings.Compare(a.Repo, b.Repo) })
 	return pins
+}
+
+func slowness(health protocol.Health) string {
+	if health.IsLastinglySlow() {
+		return health.String()
+	}
+	return ""
 }

@@ -59,6 +59,10 @@ type NodeStatus struct {
 	StaleNames []string `json:"stale_names,omitempty"`
 	// Unchecked has a few of the peers that are up, but that it could not compare itself with.
 	Unchecked []string `json:"unchecked,omitempty"`
+	// Slow is "slow network" or "slow disk" if the gateway finds it so. Other nodes then coordinate and serve in its place.
+	Slow string `json:"slow,omitempty"`
+	// SlowPeers has a few of the peers that it finds slow.
+	SlowPeers []string `json:"slow_peers,omitempty"`
 }
 
 // Groups counts the groups that are not at rest.

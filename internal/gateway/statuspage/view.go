@@ -107,6 +107,8 @@ func describe(n report.NodeStatus) node {
 		return node{n, "cannot write", "bad"}
 	case n.WrongDisk:
 		return node{n, "wrong disk", "warn"}
+	case n.Slow != "":
+		return node{n, n.Slow, "warn"}
 	case n.Stale > 0:
 		return node{n, "repairing", "warn"}
 	case len(n.Unchecked) > 0:

@@ -2939,6 +2939,7 @@ type Surveyed struct {
 	Disk      uint64   `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`
 	// After a glance: for each peer, the sum of the digests of the groups shared with it.
 	Digests       map[string]uint64 `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	SlowPeers     []string          `protobuf:"bytes,30,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3004,6 +3005,13 @@ func (x *Surveyed) GetDisk() uint64 {
 func (x *Surveyed) GetDigests() map[string]uint64 {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *Surveyed) GetSlowPeers() []string {
+	if x != nil {
+		return x.SlowPeers
 	}
 	return nil
 }
@@ -3292,13 +3300,15 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"A\n" +
 	"\x06Survey\x12!\n" +
 	"\fdigests_only\x18\x01 \x01(\bR\vdigestsOnly\x12\x14\n" +
-	"\x05alike\x18\x02 \x03(\tR\x05alike\"\xe7\x01\n" +
+	"\x05alike\x18\x02 \x03(\tR\x05alike\"\x86\x02\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x03(\tR\tunchecked\x12\x12\n" +
 	"\x04disk\x18\x04 \x01(\x04R\x04disk\x12A\n" +
-	"\adigests\x18\x05 \x03(\v2'.quorate.protocol.Surveyed.DigestsEntryR\adigests\x1a:\n" +
+	"\adigests\x18\x05 \x03(\v2'.quorate.protocol.Surveyed.DigestsEntryR\adigests\x12\x1d\n" +
+	"\n" +
+	"slow_peers\x18\x1e \x03(\tR\tslowPeers\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x1c\n" +

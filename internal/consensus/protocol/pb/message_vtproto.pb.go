@@ -1237,6 +1237,11 @@ func (m *Surveyed) CloneVT() *Surveyed {
 		}
 		r.Digests = tmpContainer
 	}
+	if rhs := m.SlowPeers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SlowPeers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3342,6 +3347,15 @@ func (this *Surveyed) EqualVT(that *Surveyed) bool {
 		if !ok {
 			return false
 		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SlowPeers) != len(that.SlowPeers) {
+		return false
+	}
+	for i, vx := range this.SlowPeers {
+		vy := that.SlowPeers[i]
 		if vx != vy {
 			return false
 		}
@@ -6208,6 +6222,17 @@ func (m *Surveyed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlowPeers) > 0 {
+		for iNdEx := len(m.SlowPeers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SlowPeers[iNdEx])
+			copy(dAtA[i:], m.SlowPeers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowPeers[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.Digests) > 0 {
 		for k := range m.Digests {
 			v := m.Digests[k]
@@ -7583,6 +7608,12 @@ func (m *Surveyed) SizeVT() (n int) {
 			_ = v
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + 8
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if len(m.SlowPeers) > 0 {
+		for _, s := range m.SlowPeers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -13852,6 +13883,38 @@ func (m *Surveyed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Digests[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowPeers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowPeers = append(m.SlowPeers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
