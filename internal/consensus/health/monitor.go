@@ -215,7 +215,8 @@ func (m *Monitor) limit(kind measure) time.Duration {
 
 func (m *Monitor) stalled(n *node) bool { return n.report.SyncDelay > m.limit(syncDelay) }
 
-// findMedians takes the lower of two middle values, so that of two peers one can be slow.
+// findMedians takes the higher of two middle values, so that neither half of a cluster in two places is slow.
+// But of only two peers, one can be.
 func (m *Monitor) findMedians(now time.Duration) {
 	m.mediansAt = now
 	estimates := make([]time.Duration, 0, len(m.nodes))
@@ -228,7 +229,7 @@ func (m *Monitor) findMedians(now time.Duration) {
 		}
 		if len(estimates) > 0 {
 			slices.Sort(estimates)
-			m.medians[kind] = estimates[(len(estimates)-1)/2]
+			m.medians[kind] = estimates[max(min(len(estimates)/2, len(estimates)-2), 0)]
 		}
 	}
 }

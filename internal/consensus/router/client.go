@@ -76,7 +76,7 @@ func (c *Client) slowAfter(calm time.Duration) time.Duration {
 }
 
 func (c *Client) observe(roundTrip time.Duration) {
-	c.roundTrip += (min(roundTrip, 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
+	c.roundTrip += (min(max(roundTrip, 0), 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
 }
 
 func (c *Client) message(to pb.Role, repo string, body protocol.Body) *pb.Message {

@@ -25,8 +25,8 @@ const (
 // The fault is then in the client's own link, so one detour serves all of that node's groups.
 type detour struct {
 	// via is a relay, or the coordinator if that was the quicker.
-	via   string
-	until time.Time
+	via     string
+	checkAt time.Time
 }
 
 // group is what the client knows of one group's coordinator.
@@ -64,11 +64,8 @@ func (g *group) note(epoch *pb.Epoch) { g.epoch = protocol.MaxEpoch(g.epoch, epo
 func (g *group) lead(done func(*route)) {
 	if r := g.knownRoute(); r != nil {
 		done(r)
-		return
-	}
-	g.seekers = append(g.seekers, done)
-	if len(g.seekers) == 1 {
-		(&search{group: g, began: g.now()}).next()
+	} else {
+		g.seek(false, done)
 	}
 }
 
@@ -81,10 +78,32 @@ func (g *group) knownRoute() *route {
 	if !protocol.Avoids(config, g.env, node) {
 		return &route{g.epoch, node}
 	}
-	if d, ok := g.detours[node]; ok && g.now().Before(d.until) && g.env.UpFor(d.via) > 0 {
-		return &route{g.epoch, d.via}
+	d, ok := g.detours[node]
+	if !ok || g.env.UpFor(d.via) == 0 {
+		return nil
 	}
-	return nil
+	if now := g.now(); now.After(d.checkAt) {
+		g.detours[node] = detour{via: d.via, checkAt: now.Add(detourFor)}
+		g.env.After(0, func() { g.checkDetour(node) })
+	}
+	return &route{g.epoch, d.via}
+}
+
+// checkDetour asks the members again while the detour is in use. They may have found its node slow by now.
+func (g *group) checkDetour(node string) {
+	g.seek(true, func(r *route) {
+		if r == nil || r.epoch.Node != node {
+			delete(g.detours, node)
+		}
+	})
+}
+
+// seek calls done at the end of the search in progress, or of a new one.
+func (g *group) seek(afresh bool, done func(*route)) {
+	g.seekers = append(g.seekers, done)
+	if len(g.seekers) == 1 {
+		(&search{group: g, began: g.now(), afresh: afresh}).next()
+	}
 }
 
 // ask sends m to the coordinator, and calls done with its answer or, if none comes, nil.
@@ -120,7 +139,8 @@ type search struct {
 	// asked lists the nodes asked in this round, and trying those through which an answer is awaited on the side.
 	asked, trying []string
 	pause         time.Duration
-	ended         bool
+	// afresh says that a known detour will not do.
+	afresh, ended bool
 }
 
 func (s *search) next() {
@@ -162,7 +182,7 @@ func (s *search) next() {
 
 // loyal follows a member's word that the group keeps a coordinator which this client finds down or slow.
 func (s *search) loyal(config *pb.Config) {
-	if r := s.knownRoute(); r != nil || s.ended {
+	if r := s.knownRoute(); r != nil && !s.afresh || s.ended {
 		s.end(r)
 		return
 	}
@@ -185,7 +205,7 @@ func (s *search) tryOnTheSide(via, node string, config *pb.Config) {
 	m := s.calls.Expect(via, s.request(config), s.slowAfter(leadTimeout), func(answer *pb.Message) {
 		s.trying = slices.DeleteFunc(s.trying, func(other string) bool { return other == via })
 		if answer.GetDone() != nil && !s.ended {
-			s.detours[node] = detour{via: via, until: s.now().Add(detourFor)}
+			s.detours[node] = detour{via: via, checkAt: s.now().Add(detourFor)}
 			s.end(&route{answer.Epoch, via})
 		}
 	})

@@ -93,7 +93,7 @@ type disk struct {
 
 	fsync        time.Duration
 	stalledUntil time.Duration
-	// syncing holds when each durable write in progress began.
+	// syncing holds when each write in progress began.
 	syncing []time.Duration
 	full    int
 	// old is set from when the disk is put back in time until its node has examined it.
@@ -196,11 +196,9 @@ func (d *disk) syncDelay() time.Duration {
 
 // write blocks. A durable write can be read before it has become so.
 func (d *disk) write(durable bool, edit func(*image) error) error {
-	if durable {
-		began := d.now
-		d.syncing = append(d.syncing, began)
-		defer func() { d.syncing = slices.DeleteFunc(d.syncing, func(at time.Duration) bool { return at == began }) }()
-	}
+	began := d.now
+	d.syncing = append(d.syncing, began)
+	defer func() { d.syncing = slices.DeleteFunc(d.syncing, func(at time.Duration) bool { return at == began }) }()
 	if d.chance(0.5) {
 		d.awaitStall()
 	}

@@ -120,6 +120,14 @@ func newSteadyScene(t *testing.T, betweenZones time.Duration) *steadyScene {
 			s.slowLinks(node, s.gateways, betweenZones)
 		}
 	}
+	for range 3 { // As the pings of idle pairs would have.
+		for _, m := range s.machines {
+			for _, node := range s.nodes {
+				m.process.ping(node)
+			}
+		}
+		s.wait(time.Second)
+	}
 	s.turmoil--
 	s.write(nil, s.r.head().refs[refX])
 	s.readOn()
