@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
+	"quorate/internal/backup"
 	"quorate/internal/consensus/protocol"
 )
 
@@ -25,6 +26,7 @@ type repoCommand struct {
 	Undelete  repoUndelete  `cmd:"" help:"Bring a deleted repository back."`
 	Purge     repoPurge     `cmd:"" help:"Delete a repository and destroy its contents, for good."`
 	Prune     repoPrune     `cmd:"" help:"Destroy a repository's unreachable objects, for good."`
+	Erase     repoErase     `cmd:"" help:"Prune, wait until a leaked secret is gone from every replica, and say where copies remain."`
 	Settings  repoSettings  `cmd:"" help:"Show a repository's settings, after changing those given."`
 	Protect   repoProtect   `cmd:"" help:"Restrict the references that match a pattern. Earlier restrictions stay."`
 	Unprotect repoUnprotect `cmd:"" help:"Remove the rule with a pattern."`
@@ -138,7 +140,35 @@ type repoPrune struct {
 }
 
 func (c *repoPrune) Run(s *session) error {
-	return s.done(s.Prune(s.ctx, c.Name), "Each replica of "+c.Name+" will now destroy its unreachable objects")
+	return s.done(s.Prune(s.ctx, c.Name), "Each replica of "+c.Name+" will now destroy its unreachable objects. To wait for that, use: quorate repo erase")
+}
+
+type repoErase struct {
+	repoName
+	Objects []string `arg:"" name:"object" help:"The full ids of the secret's blobs or commits. First rewrite the references that reach them."`
+	irreversible
+	Backup  []string      `sep:"none" type:"existingdir" placeholder:"DIR" help:"Look in this backup too. It may be repeated."`
+	Timeout time.Duration `default:"1h" help:"How long to wait for the nodes."`
+}
+
+func (c *repoErase) Run(s *session) error {
+	t := &backup.Transfer{Client: s.Client, Progress: os.Stderr}
+	copies, err := t.Erase(s.ctx, backup.Erasure{Repo: c.Name, Objects: c.Objects, Backups: c.Backup, Timeout: c.Timeout})
+	if err != nil {
+		return err
+	}
+	if len(copies) > 0 {
+		err = errors.New("copies remain")
+	}
+	return errors.Join(err, output(s.json, map[string][]backup.Copy{"copies": copies}, func(w io.Writer) {
+		for _, found := range copies {
+			fmt.Fprintf(w, "%s\t%s\n", found.Where, found.Why)
+		}
+		if len(copies) == 0 {
+			fmt.Fprintln(w, "The objects are gone from every replica of", c.Name)
+		}
+		fmt.Fprintln(w, "Not searched: clones, other repositories, backups not given with --backup, and disks that have left the cluster. Change the secret too.")
+	}))
 }
 
 type repoSettings struct {

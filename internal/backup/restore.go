@@ -15,6 +15,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/git"
 )
 
 // A restore keeps its repository blocked, with policy.RestoringHead as its default branch. The entry that
@@ -226,12 +227,17 @@ func (r remote) unbundle(ctx context.Context, f folder, m manifest, present refs
 			return err
 		}
 	}
-	return withScratch(r.format, policy.RestoringHead, func(scratch local) error {
+	return f.withUnbundled(ctx, m, r.format, func(scratch local) error { return send(ctx, scratch, r, present, updates) })
+}
+
+// withUnbundled calls use with a temporary repository that has the objects of m's bundles.
+func (f folder) withUnbundled(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
+	return withScratch(format, policy.RestoringHead, func(scratch local) error {
 		for _, b := range m.Bundles {
 			if err := f.readBundle(m.Name, b, func(_ refs, pack *io.SectionReader) error { return scratch.takeIn(ctx, pack) }); err != nil {
 				return err
 			}
 		}
-		return send(ctx, scratch, r, present, updates)
+		return use(scratch)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/store"
 )
 
 const (
@@ -166,4 +167,22 @@ func (s *service) Tables(request *bulkpb.TablesRequest, stream grpc.ServerStream
 		}
 	}
 	return nil
+}
+
+// Remains asks a node what it has left of a repository's pruned or purged objects. Now is the repository's present state.
+func (c *Client) Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (remains store.Remains, err error) {
+	err = c.call(ctx, route{node, narrow}, func(ctx context.Context, stub bulkpb.BulkClient) error {
+		r, err := stub.Remains(ctx, &bulkpb.RemainsRequest{Repo: repo, Now: now, Objects: objects})
+		remains = store.Remains{State: r.GetState(), Purging: r.GetPurging(), Objects: r.GetObjects(), Quarantined: r.GetQuarantined()}
+		return err
+	})
+	return remains, err
+}
+
+func (s *service) Remains(_ context.Context, request *bulkpb.RemainsRequest) (*bulkpb.Remnants, error) {
+	if err := protocol.ValidRepoName(request.Repo); err != nil {
+		return nil, err
+	}
+	r, err := s.Store.Remains(request.Repo, request.Now, request.Objects)
+	return &bulkpb.Remnants{State: r.State, Purging: r.Purging, Objects: r.Objects, Quarantined: r.Quarantined}, err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -168,4 +169,45 @@ func TestAPurgeReachesTheSetAsideDiskOfAFormerMember(t *testing.T) {
 	require.NotEmpty(t, l.traces(c))
 	c.Quorate("repo", "purge", "app", "--yes")
 	l.awaitNoTrace(t, c)
+}
+
+func TestEraseEndsWhenTheSecretIsGoneAndNamesEachCopy(t *testing.T) {
+	t.Parallel()
+	c, backups := harness.Start(t), t.TempDir()
+	work := c.NewRepo("app")
+	work.Commit("clean", "a", "1")
+	l := leak{text: noise(1000)}
+	l.commit, l.blob = work.Commit("oops", "secret", l.text).String(), work.ID("HEAD:secret").String()
+	work.Git("push", "origin", "main", "main:refs/tags/forgotten")
+	c.NewRepo("app~fork")
+	work.Git("push", c.Remote(0, "app~fork"), "main")
+	c.Quorate("backup", backups)
+	work.Git("push", "--force", "origin", "main~:main")
+
+	erase := func(name string, flags ...string) harness.Result {
+		return c.Try(append([]string{"repo", "erase", name, l.blob, "--yes"}, flags...)...)
+	}
+	result := erase("app", "--backup", backups)
+	result.Fails(t, "copies remain")
+	for _, place := range []string{"a reference reaches it", "app~fork", filepath.Join(backups, "app.git")} {
+		require.Contains(t, result.Stdout, place)
+	}
+
+	work.Git("push", "origin", ":refs/tags/forgotten")
+	c.Quorate("repo", "delete", "app~fork")
+	erase("app~fork").Fails(t, "undelete it or purge it")
+	c.Converge("app")
+	c.Kill("node3")
+	c.Quorate("repo", "purge", "app~fork", "--yes")
+	result = erase("app", "--timeout=1s")
+	result.Fails(t, "copies remain")
+	require.Regexp(t, `node3 +it does not answer`, result.Stdout)
+	c.REST(c.Token, 0).Call("GET repos/app/-/remains?object="+l.blob, "").Is(http.StatusOK, `"state":"down"`)
+
+	c.Up()
+	c.Quorate("backup", backups)
+	erase("app~fork")
+	erase("app", "--backup", backups).OK(t)
+	require.Empty(t, l.traces(c), "the command ended before the secret was gone")
+	require.Zero(t, l.fetches(t, c))
 }

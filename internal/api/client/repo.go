@@ -52,6 +52,11 @@ func (c *Client) Prune(ctx context.Context, repo string) error {
 	return c.Do(ctx, http.MethodPost, path(repo, "prune"), nil, nil)
 }
 
+// Remains returns how far each node is with a repository's prunes and purges, and which of objects it holds.
+func (c *Client) Remains(ctx context.Context, repo string, objects []string) (types.Remains, error) {
+	return fetch[types.Remains](ctx, c, http.MethodGet, path(repo, "remains?"+url.Values{"object": objects}.Encode()), nil)
+}
+
 // Settings returns a repository's settings.
 func (c *Client) Settings(ctx context.Context, repo string) (types.Settings, error) {
 	return fetch[types.Settings](ctx, c, http.MethodGet, path(repo, "settings"), nil)

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/planner"
 	"quorate/internal/gateway/request"
+	"quorate/internal/store"
 )
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
@@ -36,6 +37,7 @@ type Repos interface {
 type Nodes interface {
 	ListRepos(ctx context.Context, node string, listing bulk.Listing) (bulk.Page, error)
 	Verify(ctx context.Context, node string, repos []bulk.Source) ([]bulk.Verified, error)
+	Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (store.Remains, error)
 }
 
 // Options is what the API is built on.
@@ -77,6 +79,7 @@ func New(o Options) *Server {
 		repoPath + "/-/undelete":    {"POST": {auth.Admin, s.perform(pb.Op_OP_UNDELETE)}},
 		repoPath + "/-/purge":       {"POST": {auth.Admin, s.perform(pb.Op_OP_PURGE)}},
 		repoPath + "/-/prune":       {"POST": {auth.Admin, s.perform(pb.Op_OP_PRUNE)}},
+		repoPath + "/-/remains":     {"GET": {auth.Admin, s.remains}},
 		repoPath + "/-/settings":    {"GET": {auth.Admin, s.settings}, "PATCH": {auth.Admin, s.patchSettings}},
 		repoPath + "/-/description": {"GET": {auth.Admin, s.description}},
 		repoPath + "/-/protections": {"PUT": {auth.Admin, s.protect}, "PATCH": {auth.Admin, s.tighten}, "DELETE": {auth.Admin, s.unprotect}},

@@ -68,6 +68,7 @@ func newHistory(pushes int) *history {
 // world is a cluster that stands still.
 type world struct {
 	Repos
+	Nodes
 	*testing.T
 	groups *protocol.Map
 	repos  map[string]*history

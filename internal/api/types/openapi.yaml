@@ -72,6 +72,17 @@ paths:
       summary: Have every replica destroy the objects that no reference reaches.
       x-scope: admin
       responses: *done
+  /repos/{name}/-/remains:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: showRemains
+      summary: Ask every node how far it is with the repository's prunes and purges.
+      x-scope: admin
+      parameters:
+        - {name: object, in: query, description: Ids of objects to look for., schema: {type: array, items: {$ref: "#/components/schemas/ID"}}}
+      responses:
+        "200": {description: "Every replica, and any other node that has a copy or does not answer.", content: {application/json: {schema: {$ref: "#/components/schemas/Remains"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/settings:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
@@ -452,6 +463,23 @@ components:
         ok: {type: boolean}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         error: {type: string}
+    Remains:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [node, replica, state]
+            properties:
+              node: {type: string}
+              replica: {type: boolean}
+              state: {type: string, enum: [erased, erasing, stale, down]}
+              objects: {type: array, description: Those asked about that it holds., items: {$ref: "#/components/schemas/ID"}}
+              quarantined: {type: array, description: Folders within its data folder that have a copy which was set aside., items: {type: string}}
     RepoPage:
       type: object
       additionalProperties: false

@@ -895,9 +895,11 @@ func (x *TablesRequest) GetDigest() uint64 {
 }
 
 type RemainsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Objects       [][]byte               `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Repo    string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Objects [][]byte               `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	// The repository's state in the cluster.
+	Now           *pb.State `protobuf:"bytes,3,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +948,14 @@ func (x *RemainsRequest) GetObjects() [][]byte {
 	return nil
 }
 
+func (x *RemainsRequest) GetNow() *pb.State {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+// Remnants is a store.Remains.
 type Remnants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         *pb.State              `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -1077,10 +1087,11 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\"'\n" +
 	"\rTablesRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\">\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\"i\n" +
 	"\x0eRemainsRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\fR\aobjects\"\x8f\x01\n" +
+	"\aobjects\x18\x02 \x03(\fR\aobjects\x12)\n" +
+	"\x03now\x18\x03 \x01(\v2\x17.quorate.protocol.StateR\x03now\"\x8f\x01\n" +
 	"\bRemnants\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x18\n" +
 	"\apurging\x18\x02 \x01(\bR\apurging\x12\x18\n" +
@@ -1149,38 +1160,39 @@ var file_internal_bulk_bulkpb_bulk_proto_depIdxs = []int32{
 	4,  // 6: quorate.bulk.VerifyRequest.repos:type_name -> quorate.bulk.ReadRequest
 	20, // 7: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
 	12, // 8: quorate.bulk.Repos.items:type_name -> quorate.bulk.Repo
-	20, // 9: quorate.bulk.Remnants.state:type_name -> quorate.protocol.State
-	0,  // 10: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
-	0,  // 11: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
-	2,  // 12: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
-	5,  // 13: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
-	4,  // 14: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
-	6,  // 15: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
-	4,  // 16: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
-	7,  // 17: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
-	7,  // 18: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
-	10, // 19: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
-	11, // 20: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
-	14, // 21: quorate.bulk.Bulk.Tables:input_type -> quorate.bulk.TablesRequest
-	15, // 22: quorate.bulk.Bulk.Remains:input_type -> quorate.bulk.RemainsRequest
-	0,  // 23: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
-	0,  // 24: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
-	3,  // 25: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
-	1,  // 26: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
-	21, // 27: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
-	1,  // 28: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
-	21, // 29: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
-	9,  // 30: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
-	1,  // 31: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
-	13, // 32: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
-	13, // 33: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
-	1,  // 34: quorate.bulk.Bulk.Tables:output_type -> quorate.bulk.Chunk
-	16, // 35: quorate.bulk.Bulk.Remains:output_type -> quorate.bulk.Remnants
-	23, // [23:36] is the sub-list for method output_type
-	10, // [10:23] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	20, // 9: quorate.bulk.RemainsRequest.now:type_name -> quorate.protocol.State
+	20, // 10: quorate.bulk.Remnants.state:type_name -> quorate.protocol.State
+	0,  // 11: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
+	0,  // 12: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
+	2,  // 13: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
+	5,  // 14: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
+	4,  // 15: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
+	6,  // 16: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
+	4,  // 17: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
+	7,  // 18: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
+	7,  // 19: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
+	10, // 20: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
+	11, // 21: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
+	14, // 22: quorate.bulk.Bulk.Tables:input_type -> quorate.bulk.TablesRequest
+	15, // 23: quorate.bulk.Bulk.Remains:input_type -> quorate.bulk.RemainsRequest
+	0,  // 24: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
+	0,  // 25: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
+	3,  // 26: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
+	1,  // 27: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
+	21, // 28: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
+	1,  // 29: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
+	21, // 30: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
+	9,  // 31: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
+	1,  // 32: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
+	13, // 33: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
+	13, // 34: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
+	1,  // 35: quorate.bulk.Bulk.Tables:output_type -> quorate.bulk.Chunk
+	16, // 36: quorate.bulk.Bulk.Remains:output_type -> quorate.bulk.Remnants
+	24, // [24:37] is the sub-list for method output_type
+	11, // [11:24] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_bulk_bulkpb_bulk_proto_init() }

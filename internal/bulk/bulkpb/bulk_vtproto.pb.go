@@ -392,6 +392,13 @@ func (m *RemainsRequest) CloneVT() *RemainsRequest {
 		}
 		r.Objects = tmpContainer
 	}
+	if rhs := m.Now; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
+			r.Now = vtpb.CloneVT()
+		} else {
+			r.Now = proto.Clone(rhs).(*pb.State)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -890,6 +897,13 @@ func (this *RemainsRequest) EqualVT(that *RemainsRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if equal, ok := interface{}(this.Now).(interface{ EqualVT(*pb.State) bool }); ok {
+		if !equal.EqualVT(that.Now) {
+			return false
+		}
+	} else if !proto.Equal(this.Now, that.Now) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1822,6 +1836,28 @@ func (m *RemainsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Now != nil {
+		if vtmsg, ok := interface{}(m.Now).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Now)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Objects) > 0 {
 		for iNdEx := len(m.Objects) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Objects[iNdEx])
@@ -2264,6 +2300,16 @@ func (m *RemainsRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Now != nil {
+		if size, ok := interface{}(m.Now).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Now)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4332,6 +4378,50 @@ func (m *RemainsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Objects = append(m.Objects, make([]byte, postIndex-iNdEx))
 			copy(m.Objects[len(m.Objects)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Now", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Now == nil {
+				m.Now = &pb.State{}
+			}
+			if unmarshal, ok := interface{}(m.Now).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Now); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

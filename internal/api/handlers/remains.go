@@ -1,0 +1,68 @@
+package handlers
+
+import (
+	"cmp"
+	"encoding/hex"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/store"
+)
+
+// remains asks every node, as one that has left the group may have set a copy aside.
+func (s *Server) remains(c *call) error {
+	now, _, err := s.state(c.Context(), c.repo)
+	if err != nil || now.GetPosition() == 0 {
+		return cmp.Or[error](err, errNoRepo)
+	}
+	var objects [][]byte
+	for _, text := range c.URL.Query()["object"] {
+		id, _ := parseID(text)
+		if len(id) == 0 || now.Meta.StorageId != 0 && len(id) != git.Format(now.Meta.Format).Size() {
+			return invalid("%q is not a full id of an object of this repository's format", text)
+		}
+		objects = append(objects, id)
+	}
+	members, nodes := protocol.NodesOf(s.Map.Config(s.Map.Group(c.repo))), s.Control.View().Nodes()
+	found := make([]types.NodeRemains, len(nodes))
+	var asking errgroup.Group
+	asking.SetLimit(4 * listReads)
+	for i, node := range nodes {
+		asking.Go(func() error {
+			name := node.Info.Name
+			found[i] = types.NodeRemains{Node: name, Replica: slices.Contains(members, name), State: types.Down}
+			if r, err := s.Bulk.Remains(c.Context(), name, c.repo, now, objects); err == nil {
+				describeRemains(&found[i], r, now)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // A node that fails is reported as down.
+	found = slices.DeleteFunc(found, func(n types.NodeRemains) bool {
+		return !n.Replica && n.State == types.Erased && len(n.Objects)+len(n.Quarantined) == 0
+	})
+	return reply(c, http.StatusOK, types.Remains{Nodes: found})
+}
+
+func describeRemains(n *types.NodeRemains, r store.Remains, now *pb.State) {
+	theirs := r.State.GetMeta()
+	heard := theirs.GetStorageId() == now.Meta.StorageId && theirs.GetPurgedMs() >= now.Meta.PurgedMs
+	switch {
+	case !heard && (n.Replica || r.State.GetPosition() > 0):
+		n.State = types.Stale
+	case r.Purging:
+		n.State = types.Erasing
+	default:
+		n.State = types.Erased
+	}
+	n.Quarantined = r.Quarantined
+	for _, id := range r.Objects {
+		n.Objects = append(n.Objects, hex.EncodeToString(id))
+	}
+}

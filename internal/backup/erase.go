@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
+	"quorate/internal/wake"
+)
+
+const erasePoll = 250 * time.Millisecond
+
+// Erasure is a leak to get rid of.
+type Erasure struct {
+	Repo string
+	// Objects are the ids that must be gone.
+	Objects []string
+	// Backups are folders to look in. They are not changed.
+	Backups []string
+	// Timeout bounds the wait for the nodes.
+	Timeout time.Duration
+}
+
+// Copy is a place that has, or may have, what was to be erased.
+type Copy struct {
+	Where string `json:"where"`
+	Why   string `json:"why"`
+}
+
+// Erase prunes a repository unless it is purged, waits until every replica has destroyed the objects, and returns the copies that remain.
+func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
+	before, err := t.Client.Remains(ctx, e.Repo, e.Objects)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range e.Objects {
+		if !slices.ContainsFunc(before.Nodes, func(n types.NodeRemains) bool { return slices.Contains(n.Objects, strings.ToLower(id)) }) {
+			fmt.Fprintf(t.Progress, "No replica serves %s. Unless it was pruned before, check the id.\n", id)
+		}
+	}
+	if err := t.prune(ctx, e.Repo); err != nil {
+		return nil, err
+	}
+	remains, err := t.awaitErasure(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	copies, err := t.inRelatives(ctx, e)
+	for _, n := range remains.Nodes {
+		copies = append(copies, onNode(n)...)
+	}
+	for _, dir := range e.Backups {
+		found, failure := inBackup(ctx, dir, e)
+		copies, err = append(copies, found...), errors.Join(err, failure)
+	}
+	return copies, err
+}
+
+// prune leaves a purged repository as it is.
+func (t *Transfer) prune(ctx context.Context, repo string) error {
+	if err := t.Client.Prune(ctx, repo); !absent(err) {
+		return err
+	}
+	deleted, err := t.list(ctx, repo, true)
+	if err == nil && !deleted[repo].Purged {
+		err = errors.New("the repository is deleted, and keeps all that it held: undelete it or purge it, and run this again")
+	}
+	return err
+}
+
+// awaitErasure waits for every replica, and for the other nodes that answer. It returns the last that it heard.
+func (t *Transfer) awaitErasure(ctx context.Context, e Erasure) (types.Remains, error) {
+	for end, told := time.Now().Add(e.Timeout), time.Now(); ; {
+		remains, err := t.Client.Remains(ctx, e.Repo, e.Objects)
+		var awaited []string
+		for _, n := range remains.Nodes {
+			if n.State != types.Erased && (n.Replica || n.State != types.Down) {
+				awaited = append(awaited, n.Node+" is "+n.State)
+			}
+		}
+		if len(awaited) == 0 && !transient(err) || time.Now().After(end) {
+			return remains, err
+		}
+		if err == nil && time.Since(told) > progressGap {
+			fmt.Fprintf(t.Progress, "Waiting: %s.\n", strings.Join(awaited, ", "))
+			told = time.Now()
+		}
+		if err := wake.After(ctx, erasePoll); err != nil {
+			return remains, err
+		}
+	}
+}
+
+func onNode(n types.NodeRemains) (copies []Copy) {
+	switch {
+	case n.State == types.Down:
+		return []Copy{{n.Node, "it does not answer; it erases whatever it has when it returns"}}
+	case n.State != types.Erased:
+		return []Copy{{n.Node, "it has not finished"}}
+	}
+	for _, id := range n.Objects {
+		copies = append(copies, Copy{n.Node, id + " is kept because a reference reaches it, perhaps a tag or a hidden one: rewrite or delete that, and run this again"})
+	}
+	for _, dir := range n.Quarantined {
+		copies = append(copies, Copy{n.Node + ":" + dir, "this copy was set aside: delete the folder"})
+	}
+	return copies
+}
+
+// inRelatives looks for the objects in the repositories whose names differ only after ~, which are each other's forks.
+func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _ error) {
+	copies = []Copy{}
+	root, _, _ := strings.Cut(e.Repo, "~")
+	live, liveErr := t.list(ctx, root+"~", false)
+	relatives, err := t.list(ctx, root+"~", true)
+	if err = cmp.Or(liveErr, err); client.Status(err) == http.StatusForbidden {
+		return []Copy{{root + "~*", "this token may not look in forks"}}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	maps.Copy(relatives, live)
+	relatives[root] = types.Summary{}
+	delete(relatives, e.Repo)
+	for _, name := range slices.Sorted(maps.Keys(relatives)) {
+		remains, err := t.Client.Remains(ctx, name, e.Objects)
+		if absent(err) || client.Status(err) == http.StatusBadRequest { // Its objects are of another format.
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		if slices.ContainsFunc(remains.Nodes, func(n types.NodeRemains) bool { return len(n.Objects) > 0 }) {
+			copies = append(copies, Copy{name, "this related repository has the objects too: erase them there"})
+		}
+	}
+	return copies, nil
+}
+
+// inBackup returns the manifests of a repository whose bundles have any of the objects.
+func inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ error) {
+	f, err := openFolder(dir, syscall.LOCK_SH)
+	if err != nil {
+		return nil, err
+	}
+	defer f.close()
+	paths, err := fs.Glob(f.FS(), fileOf(e.Repo, "manifest*.json"))
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		name, advice := filepath.Base(path), "delete them and the manifest"
+		if name == manifestName {
+			advice = "run quorate backup, which replaces them, or delete the folder if the repository is gone"
+		}
+		switch held, err := f.holds(ctx, e.Repo, name, e.Objects); {
+		case err != nil:
+			copies = append(copies, Copy{filepath.Join(dir, path), fmt.Sprintf("its bundles cannot be searched: %v", err)})
+		case held:
+			copies = append(copies, Copy{filepath.Join(dir, path), "its bundles have the objects: " + advice})
+		}
+	}
+	return copies, nil
+}
+
+// holds reports whether the bundles of a manifest have any of objects.
+func (f folder) holds(ctx context.Context, repo, manifest string, objects []string) (bool, error) {
+	m, err := f.readManifest(repo, manifest)
+	if err != nil {
+		return false, err
+	}
+	format, err := parseFormat(m.ObjectFormat)
+	if err != nil {
+		return false, err
+	}
+	var held []string
+	err = f.withUnbundled(ctx, m, format, func(scratch local) (err error) {
+		held, err = scratch.holds(ctx, objects)
+		return err
+	})
+	return len(held) > 0, err
+}

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// Remains is what a store still has of a repository's pruned or purged objects.
+type Remains struct {
+	// State is the replica's. Its position is zero if the store has none.
+	State *pb.State
+	// Purging says that the store has yet to finish destroying them.
+	Purging bool
+	// Objects are those asked about that the replica holds.
+	Objects [][]byte
+	// Quarantined names the folders, within the data folder, that have a copy which was set aside.
+	Quarantined []string
+}
+
+// Remains looks for what is left of a repository whose state in the cluster is now.
+func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, error) {
+	// Each step of a purge is noted before the one before it is forgotten, so they are read in that order.
+	row, err := s.Row(repo)
+	if err != nil {
+		return Remains{}, err
+	}
+	r, orphaned := Remains{State: row.State}, row.State.Position == 0
+	copies, err := os.ReadDir(s.path(quarantineDir))
+	if err != nil {
+		return r, err
+	}
+	for _, child := range copies {
+		dir := filepath.Join(quarantineDir, child.Name())
+		held := strings.HasPrefix(child.Name(), fileName(repo))
+		if isQuarantinedDisk(child) {
+			repos, err := readCensus(s.path(dir))
+			level, listed := repos[repo]
+			r.Purging = r.Purging || orphaned && (err != nil || listed && level.doomedBy(now))
+			_, err = os.Stat(s.path(dir, packsDir, fileName(repo)))
+			held = err == nil
+		} else if held && orphaned {
+			r.Purging = r.Purging || purgeLevel{}.doomedBy(now)
+		}
+		if held {
+			r.Quarantined = append(r.Quarantined, dir)
+		}
+	}
+	r.Purging = r.Purging || s.purgeOf(repo) != nil
+
+	if meta := row.State.Meta; meta.GetStorageId() != 0 && len(objects) > 0 {
+		lacking, err := s.Lacks(repo, meta.StorageId, meta.Format, objects)
+		if err != nil {
+			return r, err
+		}
+		r.Objects = slices.DeleteFunc(slices.Clone(objects), func(id []byte) bool {
+			return slices.ContainsFunc(lacking, func(other []byte) bool { return bytes.Equal(id, other) })
+		})
+	}
+	return r, nil
+}
