@@ -173,18 +173,21 @@ func (c *repoErase) Run(s *session) error {
 
 type repoSettings struct {
 	repoName
-	DefaultBranch *refName  `placeholder:"BRANCH" help:"The branch that HEAD points to."`
-	Landing       *bool     `negatable:"" help:"Let the server land pushes on a branch that has moved."`
-	ReadOnly      *bool     `negatable:"" help:"Refuse pushes."`
-	Blocked       *bool     `negatable:"" help:"Refuse pushes and reads."`
-	Hidden        []refName `sep:"none" placeholder:"PREFIX,..." help:"Prefixes that pushers neither see nor write. Empty for none."`
-	PreReceive    *string   `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
-	PostReceive   *string   `placeholder:"URL" help:"The webhook that is told after each push, signed likewise. Empty for none."`
+	DefaultBranch       *refName  `placeholder:"BRANCH" help:"The branch that HEAD points to."`
+	Landing             *bool     `negatable:"" help:"Let the server land pushes on a branch that has moved."`
+	LandingStrict       *bool     `negatable:"" help:"Refuse a landing whose files have changed on the branch, and merge no lines."`
+	LandingMergeCommits *bool     `negatable:"" help:"Land signed commits and merges under a merge commit, which keeps their ids."`
+	ReadOnly            *bool     `negatable:"" help:"Refuse pushes."`
+	Blocked             *bool     `negatable:"" help:"Refuse pushes and reads."`
+	Hidden              []refName `sep:"none" placeholder:"PREFIX,..." help:"Prefixes that pushers neither see nor write. Empty for none."`
+	PreReceive          *string   `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
+	PostReceive         *string   `placeholder:"URL" help:"The webhook that is told after each push, signed likewise. Empty for none."`
 }
 
 func (c *repoSettings) Run(s *session) error {
 	patch := types.Settings{
-		DefaultBranch: (*string)(c.DefaultBranch), Landing: c.Landing, ReadOnly: c.ReadOnly, Blocked: c.Blocked,
+		DefaultBranch: (*string)(c.DefaultBranch), ReadOnly: c.ReadOnly, Blocked: c.Blocked,
+		Landing: c.Landing, LandingStrict: c.LandingStrict, LandingMergeCommits: c.LandingMergeCommits,
 		PreReceive: webhook(c.PreReceive), PostReceive: webhook(c.PostReceive),
 	}
 	if c.Hidden != nil {
@@ -215,8 +218,8 @@ func (s *session) printSettings(settings types.Settings, err error) error {
 		return err
 	}
 	return output(s.json, settings, func(w io.Writer) {
-		fmt.Fprintf(w, "default branch\t%s\nlanding\t%t\nread-only\t%t\nblocked\t%t\nhidden\t%s\npre-receive\t%s\npost-receive\t%s\n",
-			*settings.DefaultBranch, *settings.Landing, *settings.ReadOnly, *settings.Blocked,
+		fmt.Fprintf(w, "default branch\t%s\nlanding\t%t\nlanding strict\t%t\nlanding merge commits\t%t\nread-only\t%t\nblocked\t%t\nhidden\t%s\npre-receive\t%s\npost-receive\t%s\n",
+			*settings.DefaultBranch, *settings.Landing, *settings.LandingStrict, *settings.LandingMergeCommits, *settings.ReadOnly, *settings.Blocked,
 			strings.Join(*settings.Hidden, ","), settings.PreReceive.URL, settings.PostReceive.URL)
 		for _, p := range *settings.Protections {
 			fmt.Fprintf(w, "protected\t%s\tno-force=%t no-delete=%t pushers=%q\n", p.Pattern, p.NoForce, p.NoDelete, p.Pushers)

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -11,7 +12,8 @@ import (
 )
 
 const (
-	refsPerPart = 2048
+	refsPerPart    = 2048
+	rewindsPerPart = 32
 	// windowBytes of a snapshot's entries are held in memory. Earlier ones go to the store as they come.
 	windowBytes = 32 << 20
 )
@@ -21,14 +23,19 @@ func soundSnapshot(view *store.View) (*pb.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !protocol.MatchesDigest(snapshot.State, snapshot.Refs) {
+	if !protocol.MatchesSnapshot(snapshot) {
 		return nil, fmt.Errorf("%w: its references do not match their digest", git.ErrDamaged)
 	}
 	return snapshot, nil
 }
 
-// sendSnapshot sends the references and then the state, which ends a snapshot.
+// sendSnapshot sends the rewinds, the references and then the state, which ends a snapshot.
 func sendSnapshot(snapshot *pb.Snapshot, send func(*pb.Snapshot) error) error {
+	for part := range slices.Chunk(snapshot.Rewinds, rewindsPerPart) {
+		if err := send(&pb.Snapshot{Rewinds: part}); err != nil {
+			return err
+		}
+	}
 	refs := snapshot.Refs
 	for ; len(refs) > refsPerPart; refs = refs[refsPerPart:] {
 		if err := send(&pb.Snapshot{Refs: refs[:refsPerPart]}); err != nil {
@@ -64,6 +71,7 @@ func receiveSnapshot(next func() (*pb.Snapshot, error), h *history) (*pb.Snapsho
 	whole := &pb.Snapshot{}
 	if err := each(next, func(part *pb.Snapshot) (err error) {
 		whole.State, whole.Refs = part.State, append(whole.Refs, part.Refs...)
+		whole.Rewinds = append(whole.Rewinds, part.Rewinds...)
 		for i := 0; h != nil && err == nil && i < len(part.Entries); i++ {
 			err = h.add(part.Entries[i])
 			whole.Entries = h.chain
@@ -78,5 +86,5 @@ func receiveSnapshot(next func() (*pb.Snapshot, error), h *history) (*pb.Snapsho
 // whole reports whether a snapshot's state vouches for its references, and its chain of entries leads to it.
 func whole(s *pb.Snapshot) bool {
 	n := len(s.Entries)
-	return (n == 0 || bytes.Equal(s.Entries[n-1].Id, s.State.GetId())) && protocol.IsSealed(s.State) && protocol.MatchesDigest(s.State, s.Refs)
+	return (n == 0 || bytes.Equal(s.Entries[n-1].Id, s.State.GetId())) && protocol.IsSealed(s.State) && protocol.MatchesSnapshot(s)
 }

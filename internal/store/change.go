@@ -26,8 +26,8 @@ type change struct {
 	was   *head
 	batch db.Batch
 
-	// refChange changes head.refs.
-	refChange refs.Change
+	// refChange changes head.refs, and rewindChange head.rewinds.
+	refChange, rewindChange refs.Change
 	// entry is the one that it publishes, if any.
 	entry *db.StoredEntry
 	// added is a new list of recent objects.
@@ -51,6 +51,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 
 	c := s.begin(r, b)
 	defer c.refChange.Cancel()
+	defer c.rewindChange.Cancel()
 	var end uint64
 	if err = build(c); err == nil {
 		if how == durably {
@@ -73,7 +74,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 func (s *Store) begin(r *repo, b db.Batch) *change {
 	was := r.head.Load()
 	c := &change{head: *was, s: s, r: r, was: was, batch: b}
-	c.refChange = c.refs.Change(b)
+	c.refChange, c.rewindChange = c.refs.Change(b), c.rewinds.Change(b)
 	return c
 }
 
@@ -87,8 +88,10 @@ func (c *change) show(end uint64) {
 		c.remember(c.entry, end, s.log.Applied().Address)
 	}
 	c.refChange.Keep()
+	c.rewindChange.Keep()
 	if end <= s.log.Applied().Address {
 		c.refs.Applied()
+		c.rewinds.Applied()
 	}
 	r.written.Store(end)
 	next := c.head // A copy, which lets go of the change and the heads before it.
@@ -232,6 +235,7 @@ func (c *change) setPurge(purge *db.StoredPurge) {
 func (c *change) adopt(meta *pb.Meta) {
 	if meta.GetStorageId() != c.storageId() && c.storageId() != 0 {
 		c.refChange.Clear()
+		c.rewindChange.Clear()
 		c.dropObjects(meta.GetStorageId())
 		c.purgeNow(&db.StoredPurge{})
 	}

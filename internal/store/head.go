@@ -20,7 +20,7 @@ type head struct {
 	// recordedChecks is what Record was given; nil if that was before the head was loaded.
 	recordedChecks []*checked
 
-	refs refs.Set
+	refs, rewinds refs.Set
 	// newest holds the last published entries: those that the database lacks,
 	// and those that readers are likely to ask for. Updates counts theirs.
 	newest  []loggedEntry
@@ -77,7 +77,7 @@ func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
 
 // weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.
 func (h *head) weight() int {
-	weight := 2<<10 + h.refs.MemoryBytes() + 170*len(h.recents.objects) + 600*h.updates
+	weight := 2<<10 + h.refs.MemoryBytes() + 4*h.rewinds.MemoryBytes() + 170*len(h.recents.objects) + 600*h.updates
 	for _, p := range h.packs {
 		weight += 16<<10 + pack.FilterBytes(p.Objects)
 	}
@@ -106,6 +106,9 @@ func (s *Store) loadHead(r *repo) (*head, error) {
 	h := &head{
 		row: stored.Row, listed: found, recordedPacks: stored.Packs,
 		refs: refs.New(s.db, r.keys), recents: newRecents(0), era: s.eras.Load(),
+	}
+	if err == nil {
+		err = s.loadRewinds(r, h)
 	}
 	if err != nil {
 		return nil, err

@@ -13,10 +13,14 @@ import (
 // historyPageBytes of entries are read at a time. A busy repository keeps gigabytes.
 const historyPageBytes = 1 << 20
 
-// Snapshot returns the state and the references, with no entries.
+// Snapshot returns the state, the references and the rewinds, with no entries.
 func (v *View) Snapshot() (*pb.Snapshot, error) {
 	all, err := v.h.refs.All()
-	return &pb.Snapshot{State: v.h.row.State, Refs: all}, err
+	if err != nil {
+		return nil, err
+	}
+	rewinds, err := v.allRewinds()
+	return &pb.Snapshot{State: v.h.row.State, Refs: all, Rewinds: rewinds}, err
 }
 
 // History calls each for pages of the entries past after that are still kept.
@@ -88,6 +92,10 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if err := c.refChange.Replace(snapshot.Refs); err != nil {
 			return err
 		}
+		c.rewindChange.Clear()
+		if err := c.setRewinds(snapshot.Rewinds); err != nil {
+			return err
+		}
 		position, id := state.Position, state.Id
 		if entries := snapshot.Entries; len(entries) > 0 {
 			position, id = entries[0].Position-1, entries[0].Parent
@@ -108,7 +116,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 func (c *change) addHistory(position uint64, id []byte, entries []*pb.Entry) error {
 	if state := c.row.State; !bytes.Equal(id, state.Id) {
 		var before db.StoredEntry
-		lower, upper, stale := c.r.keys.Part(db.EntryPart, 0), db.PrefixEnd(c.r.keys), state.Position > 0
+		lower, upper, stale := c.r.keys.Part(db.EntryPart, 0), c.r.keys.Part(db.KeyedPart+1, 0), state.Position > 0
 		_, err := c.s.db.Get(c.r.keys.Numbered(db.EntryPart, position), &before)
 		if err == nil && !stale { // Spare the copy of an idle repository a range deletion.
 			err = c.s.db.Between(lower, upper, func(_, _ []byte) error { stale = true; return db.ErrStop })

@@ -137,12 +137,12 @@ func TestALandingStoresTheObjectsThatItMade(t *testing.T) {
 	push.Op = pb.Op_OP_LAND
 	check, err := n.view(demo).Check(push, data, nil)
 	require.NoError(t, err)
-	landed, err := check.Land(tip.Bytes())
+	outcome, err := check.Land(tip.Bytes(), nil, nil)
 	require.NoError(t, err)
-	n.propose(demo, push, &pb.Outcome{Landed: &pb.Update{Ref: main, Old: tip.Bytes(), New: landed}}, check).commit()
+	n.propose(demo, push, outcome, check).commit()
 
 	n.restart()
-	require.Equal(t, git.IDOf(landed), n.ref(demo, main))
+	require.Equal(t, git.IDOf(outcome.Landed.New), n.ref(demo, main))
 	n.requireSound(demo)
 }
 

@@ -26,6 +26,9 @@ func (v *View) Verify(ctx context.Context) error {
 	if err := v.verifyRefs(); err != nil {
 		return err
 	}
+	if err := v.verifyRewinds(); err != nil {
+		return err
+	}
 	return v.verifyReachable(ctx)
 }
 

@@ -55,6 +55,9 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 				return err
 			}
 		}
+		if err := c.setRewinds(protocol.RewindsSetBy(entry)); err != nil {
+			return err
+		}
 		c.entry = &db.StoredEntry{Entry: entry, Packs: packs}
 		c.putEntry(c.entry)
 		c.setRow(&pb.Row{State: state, Diverged: c.row.Diverged}, nil, nil)
@@ -224,11 +227,13 @@ func (s *Store) Drop(group uint32) error {
 		defer r.writing.Unlock()
 		c := s.begin(r, b)
 		defer c.refChange.Cancel()
+		defer c.rewindChange.Cancel()
 		c.dropObjects(0)
 		pending := s.purgeOf(r.name)
 		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})
 		c.refChange.Clear()
-		c.head = head{row: emptyRow(), refs: c.refs, recents: newRecents(0), era: c.era}
+		c.rewindChange.Clear()
+		c.head = head{row: emptyRow(), refs: c.refs, rewinds: c.rewinds, recents: newRecents(0), era: c.era}
 		b.Delete(s.rowKey(r.name))
 		b.Delete(db.NamedKey(db.NameKeys, r.name))
 		changes = append(changes, c)

@@ -33,7 +33,8 @@ func describeSettings(meta *pb.Meta) types.Settings {
 	}
 	return types.Settings{
 		DefaultBranch: new(strings.TrimPrefix(types.EscapeRef(meta.Head), branches)),
-		Landing:       &s.Landing, ReadOnly: &s.ReadOnly, Blocked: &s.Blocked,
+		Landing:       &s.Landing, LandingStrict: &s.LandingStrict, LandingMergeCommits: &s.LandingMergeCommits,
+		ReadOnly: &s.ReadOnly, Blocked: &s.Blocked,
 		Hidden: &hidden, Protections: &protections,
 		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
 	}
@@ -144,6 +145,8 @@ func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 		}
 	}
 	s.Landing = *cmp.Or(patch.Landing, &s.Landing)
+	s.LandingStrict = *cmp.Or(patch.LandingStrict, &s.LandingStrict)
+	s.LandingMergeCommits = *cmp.Or(patch.LandingMergeCommits, &s.LandingMergeCommits)
 	s.ReadOnly = *cmp.Or(patch.ReadOnly, &s.ReadOnly)
 	s.Blocked = *cmp.Or(patch.Blocked, &s.Blocked)
 	if patch.Hidden != nil {

@@ -493,6 +493,8 @@ components:
       properties:
         default_branch: {type: string}
         landing: {type: boolean}
+        landing_strict: {type: boolean, description: A landing merges no lines.}
+        landing_merge_commits: {type: boolean, description: Signed commits and merges land under a merge commit.}
         read_only: {type: boolean}
         blocked: {type: boolean}
         hidden: {type: array, description: Prefixes that Git pushers neither see nor write., items: {type: string}}

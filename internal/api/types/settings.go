@@ -2,14 +2,16 @@ package types
 
 // Settings is a repository's settings. An answer has every field; a request has those to change.
 type Settings struct {
-	DefaultBranch *string       `json:"default_branch,omitempty"`
-	Landing       *bool         `json:"landing,omitempty"`
-	ReadOnly      *bool         `json:"read_only,omitempty"`
-	Blocked       *bool         `json:"blocked,omitempty"`
-	Hidden        *[]string     `json:"hidden,omitempty"`
-	Protections   *[]Protection `json:"protections,omitempty"`
-	PreReceive    *Webhook      `json:"pre_receive,omitempty"`
-	PostReceive   *Webhook      `json:"post_receive,omitempty"`
+	DefaultBranch       *string       `json:"default_branch,omitempty"`
+	Landing             *bool         `json:"landing,omitempty"`
+	LandingStrict       *bool         `json:"landing_strict,omitempty"`
+	LandingMergeCommits *bool         `json:"landing_merge_commits,omitempty"`
+	ReadOnly            *bool         `json:"read_only,omitempty"`
+	Blocked             *bool         `json:"blocked,omitempty"`
+	Hidden              *[]string     `json:"hidden,omitempty"`
+	Protections         *[]Protection `json:"protections,omitempty"`
+	PreReceive          *Webhook      `json:"pre_receive,omitempty"`
+	PostReceive         *Webhook      `json:"post_receive,omitempty"`
 }
 
 // Protection restricts the references that match a pattern, in which * matches any run of characters.

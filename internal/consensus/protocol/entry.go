@@ -23,20 +23,23 @@ func Exists(s *pb.State) bool {
 func IsSealed(s *pb.State) bool { return s.GetPosition() == 0 || bytes.Equal(s.Id, seal(s)) }
 
 func seal(s *pb.State) []byte {
-	h := make(hasher, 0, 256)
-	return h.number(s.Position).number(s.Born).bytes(s.Body).bytes(s.Digest).message(s.Meta).sum()
+	h := make(hasher, 0, 256).number(s.Position).number(s.Born).bytes(s.Body).bytes(s.Digest).message(s.Meta)
+	if len(s.RewindsDigest) > 0 { // States of version 1 have none, and keep their ids.
+		h = h.bytes(s.RewindsDigest)
+	}
+	return h.sum()
 }
 
 // NextEntry returns the entry that applies pushes to s, and the state that it leads to.
 func NextEntry(s *pb.State, pushes []*pb.Voted, timeMs int64) (*pb.Entry, *pb.State) {
-	next := &pb.State{Position: s.GetPosition() + 1, Meta: s.GetMeta(), Born: s.GetBorn()}
+	next := &pb.State{Position: s.GetPosition() + 1, Meta: s.GetMeta(), Born: s.GetBorn(), RewindsDigest: s.GetRewindsDigest()}
 	digest := ParseDigest(s.GetDigest())
 	body := make(hasher, 0, 256).bytes(s.GetId()).number(uint64(timeMs))
 	for _, v := range pushes {
 		body = body.bytes(v.Vote)
 		if meta := v.Outcome.Meta; meta != nil {
 			if meta.StorageId != next.Meta.GetStorageId() {
-				digest = Digest{}
+				digest, next.RewindsDigest = Digest{}, nil
 			}
 			if meta.Generation != next.Meta.GetGeneration() {
 				next.Born = next.Position
@@ -46,6 +49,7 @@ func NextEntry(s *pb.State, pushes []*pb.Voted, timeMs int64) (*pb.Entry, *pb.St
 		for _, u := range AppliedUpdates(v) {
 			digest.Change(u.Ref, u.Old, u.New)
 		}
+		next.RewindsDigest = nextRewindsDigest(next.RewindsDigest, v.Outcome)
 	}
 	if next.Meta != s.GetMeta() && owesNothing(next, s, pushes) {
 		next.Meta = next.Meta.CloneVT()
@@ -146,7 +150,11 @@ func VoteOn(repo string, generation uint64, p *pb.Push, o *pb.Outcome) []byte {
 			h = h.message(r)
 		}
 	}
-	return h.message(o.Landed).message(o.Meta).number(o.FirstPosition).sum()
+	h = h.message(o.Landed).message(o.Meta).number(o.FirstPosition)
+	if o.LandedBefore != nil || len(o.Rewound) > 0 { // Votes of version 1 have neither, and stay the same.
+		h = h.message(&pb.Outcome{LandedBefore: o.LandedBefore, Rewound: o.Rewound})
+	}
+	return h.sum()
 }
 
 // VoteOnAll folds the votes on a run's pushes into one.

@@ -93,7 +93,8 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 			return o, err
 		}
 	}
-	if !slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return len(u.New) > 0 }) && push.Pack == nil {
+	needsObjects := func(u *pb.Update) bool { return len(u.New) > 0 || policy.MayRewind(e.meta, push, u) }
+	if !slices.ContainsFunc(push.Updates, needsObjects) && push.Pack == nil {
 		return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, nil
 	}
 	if protocol.IsInline(push.Pack) && !protocol.DescribesPack(push.Pack, pack) {
@@ -106,7 +107,32 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 	if v.checked, err = e.view.Check(push, pack, nil); err != nil {
 		return nil, err
 	}
-	return policy.CheckTargets(e.meta.Settings, push, v.checked)
+	outcome, err := policy.CheckTargets(e.meta.Settings, push, v.checked)
+	if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
+		outcome.Rewound, err = e.rewound(push, v.checked)
+	}
+	return outcome, err
+}
+
+// rewound returns what a push takes off the branches on which commits may land.
+func (e *evaluator) rewound(push *pb.Push, objects Checked) (changes []*pb.Rewound, err error) {
+	for _, u := range push.Updates {
+		if !policy.MayRewind(e.meta, push, u) {
+			continue
+		}
+		before, err := e.view.Rewinds(u.Ref)
+		if err != nil {
+			return nil, err
+		}
+		after, err := objects.Rewind(u, before, policy.RewindLimit(push, u))
+		if err != nil {
+			return nil, err
+		}
+		if after != nil {
+			changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(before), New: after})
+		}
+	}
+	return changes, nil
 }
 
 // repeated returns the first outcome of a push whose key has been used.
@@ -139,6 +165,9 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 	if isCommit, _, err := v.checked.Target(u.New); err != nil || !isCommit {
 		return &pb.Outcome{Verdict: pb.Verdict_INVALID, Ref: u.Ref, Reason: "only a commit can land"}, err
 	}
-	landed, err := v.checked.Land(tip)
-	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Landed: &pb.Update{Ref: u.Ref, Old: tip, New: landed}}, err
+	rewinds, err := e.view.Rewinds(u.Ref)
+	if err != nil {
+		return nil, err
+	}
+	return v.checked.Land(tip, e.meta.Settings, rewinds)
 }

@@ -234,7 +234,7 @@ func (p *repo) snapshot(source string, sources int) {
 		if err != nil {
 			return err
 		}
-		if state = snapshot.State; !protocol.IsSealed(state) || !protocol.MatchesDigest(state, snapshot.Refs) || state.GetPosition() < mine.State.GetPosition() {
+		if state = snapshot.State; !protocol.IsSealed(state) || !protocol.MatchesSnapshot(snapshot) || state.GetPosition() < mine.State.GetPosition() {
 			return errUnsound
 		}
 		if contradicts(snapshot, mine.State) {

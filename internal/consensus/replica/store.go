@@ -23,7 +23,7 @@ type Store interface {
 	// invisible, and what they rely on is not pruned. Checked has one item a
 	// push, nil where the push brings and needs no objects.
 	Record(repo string, recorded *pb.Recorded, checked []Checked) error
-	// Publish applies the entry that leads to state: its references, its
+	// Publish applies the entry that leads to state: its references and rewinds, its
 	// objects and the history. It drops the recorded entry, which may be
 	// another or none. It need not be durable. For some minutes View.Pack can
 	// still return the entry's packs.
@@ -61,6 +61,8 @@ type View interface {
 	Refs(prefix string, each func(*pb.Ref) bool) error
 	// RefsFrom is Refs without the names that sort before from.
 	RefsFrom(prefix, from string, each func(*pb.Ref) bool) error
+	// Rewinds returns what has been forced off a branch, or nil.
+	Rewinds(branch string) (*pb.Rewinds, error)
 	// Entries calls each for the published entries past after, in order, until
 	// it returns false. It returns ErrTrimmed if the first of them is gone.
 	Entries(after uint64, each func(*pb.Entry) bool) error
@@ -93,8 +95,10 @@ type Checked interface {
 	// Reaches reports whether ancestor is the commit tip or one of its ancestors.
 	Reaches(tip, ancestor []byte) (bool, error)
 	// Land replays on tip the commits of the push that tip does not reach, adds
-	// the objects that this makes, and returns the new tip.
-	Land(tip []byte) ([]byte, error)
+	// the objects that this makes, and returns the accepted outcome.
+	Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (*pb.Outcome, error)
+	// Rewind returns a branch's rewinds with up to limit commits that u takes off it, or nil if it takes none.
+	Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewinds, error)
 	// Bytes estimates the memory held.
 	Bytes() int
 }

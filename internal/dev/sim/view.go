@@ -207,7 +207,7 @@ func (c *checked) Reaches(tip, ancestor []byte) (bool, error) {
 	return c.w.objects.find(tip).history.has(c.w.objects.find(ancestor)), nil
 }
 
-func (c *checked) Land(id []byte) ([]byte, error) {
+func (c *checked) Land(id []byte, _ *pb.Settings, _ *pb.Rewinds) (*pb.Outcome, error) {
 	objects := &c.w.objects
 	tip := objects.find(id)
 	if !c.below.covers(tip.history) {
@@ -218,7 +218,11 @@ func (c *checked) Land(id []byte) ([]byte, error) {
 	}
 	landed := objects.replay(tip, c.pushed)
 	c.relied, c.brought = c.relied.with(tip), c.brought.plus(landed.history.minus(tip.history))
-	return landed.id, nil
+	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Landed: update(refMain, tip, landed)}, nil
 }
+
+// The simulated landings need no rewinds, so none are kept.
+func (*checked) Rewind(*pb.Update, *pb.Rewinds, int) (*pb.Rewinds, error) { return nil, nil }
+func (view) Rewinds(string) (*pb.Rewinds, error)                          { return nil, nil }
 
 func (c *checked) Bytes() int { return len(c.pack) }

@@ -62,5 +62,8 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	if answer.Outcome.GetVerdict() == pb.Verdict_STALE {
 		svc.Advertiser.Lost(s)
 	}
+	if w.canLand {
+		w.message = joinLines(w.message, landingHint(p.Updates, answer.Outcome))
+	}
 	return report(s, p, answer, w.message)
 }

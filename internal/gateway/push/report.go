@@ -6,9 +6,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
@@ -33,10 +35,36 @@ func report(s *gateway.Session, p *wire.Push, answer router.Answer, message stri
 			return errors.New("push failed: " + reasonOf(answer))
 		}
 	case answer.Outcome.Landed != nil:
-		r.Landed = answer.Outcome.Landed
-		r.Message = strings.TrimLeft(fmt.Sprintf("%s\nlanded on %s as %x", strings.TrimSpace(message), r.Landed.Ref, r.Landed.New), "\n")
+		r.Landed = cmp.Or(answer.Outcome.LandedBefore, answer.Outcome.Landed)
+		r.Message = joinLines(message, answer.Outcome.Reason, fmt.Sprintf("landed on %s as %x", r.Landed.Ref, r.Landed.New))
 	}
 	return s.Answer(p.AppendReport(make([]byte, 0, 256), r))
+}
+
+// joinLines puts those texts that are not empty one below another.
+func joinLines(texts ...string) (joined string) {
+	for _, text := range texts {
+		joined = strings.TrimSpace(joined + "\n" + text)
+	}
+	return joined
+}
+
+var plainName = regexp.MustCompile(`^[\w./+@-]+$`)
+
+// landingHint tells a pusher who has lost the race for a branch how to land instead. It is empty for any other end.
+func landingHint(updates []*pb.Update, o *pb.Outcome) string {
+	if len(updates) != 1 || len(o.GetSeen()) != 1 || len(o.Seen[0].Id) == 0 || len(atOwnValue(updates, o)) > 0 {
+		return ""
+	}
+	branch, isBranch := strings.CutPrefix(updates[0].Ref, policy.Branches)
+	if !isBranch || len(updates[0].New) == 0 {
+		return ""
+	}
+	refspec := "HEAD:" + policy.Landings + branch
+	if !plainName.MatchString(branch) {
+		refspec = "'" + strings.ReplaceAll(refspec, "'", `'\''`) + "'"
+	}
+	return "hint: another push came first. To have the server rebase your commits, run:\nhint:   git push origin " + refspec
 }
 
 const alreadyThere = "already at your value: an earlier send of this push may have applied; fetch to see"

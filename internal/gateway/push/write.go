@@ -37,6 +37,8 @@ type write struct {
 	approved *pb.Webhook
 	// message is that webhook's word to the pusher.
 	message string
+	// canLand says that the repository allowed landing when w was last checked.
+	canLand bool
 	// submitting, unless nil, is called before each submission.
 	submitting func()
 }

@@ -5,33 +5,46 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"quorate/internal/cache"
 	"quorate/internal/git"
+	"quorate/internal/memory"
 )
 
 const (
-	maxLineCommits  = 1 << 16
-	maxCacheCommits = 1 << 19
+	// MaxLineCommits is how far back from its tip a line can be read.
+	MaxLineCommits = 1 << 16
 	// maxGapCommits is how far a tip may have moved before its line starts afresh.
 	maxGapCommits = 1 << 13
 	// milestoneReadCommits is how much of a line's past one call of Milestones reads.
 	milestoneReadCommits = 1 << 14
+	// commitBytes is what a commit takes in a line, with its place in the index.
+	commitBytes = 160
 )
 
 // Cache remembers the first-parent history of busy branches, for all
 // repositories of a process. It is bounded and safe for concurrent use.
 // What it holds follows from the commits' ids, so it is never out of date.
 type Cache struct {
-	mu      sync.Mutex
-	lines   *simplelru.LRU[string, *Line]
+	lines *cache.Cache[string, cached]
+	// keptCommits bounds one line between its uses, so that it always fits.
+	keptCommits int
+}
+
+// cached is a line with its weight, which the cache can read without the line's lock.
+type cached struct {
+	line    *Line
 	commits int
 }
 
 // NewCache returns an empty cache.
 func NewCache() *Cache {
-	lines, _ := simplelru.NewLRU[string, *Line](math.MaxInt, nil) // Fails only for a size of zero.
-	return &Cache{lines: lines}
+	bytes := memory.Ancestry.Bytes()
+	return &Cache{
+		keptCommits: min(MaxLineCommits, int(bytes/2/commitBytes)),
+		lines: cache.New(cache.Options[string, cached]{Bytes: bytes, Size: func(branch string, c cached) int64 {
+			return int64(len(branch) + (c.commits+4)*commitBytes)
+		}}),
+	}
 }
 
 // Line is a run of commits, each the first parent of the next. A commit keeps
@@ -39,24 +52,36 @@ func NewCache() *Cache {
 type Line struct {
 	mu sync.Mutex
 	// stops holds the commits from height floor up.
-	stops   []stop
+	stops   []Stop
 	floor   int
 	heights map[git.ID]int
 	// below is the first parent of the lowest commit, and floorTime that commit's date.
-	below     stop
+	below     Stop
 	floorTime int64
-	// charged is what the cache has counted for this line.
-	charged int
+	// merged counts the commits in the stops' summaries.
+	merged int
 
 	// source and tip, the height in question, are set during Cache.With.
 	source git.Source
 	tip    int
 }
 
-type stop struct {
-	id git.ID
+// Stop is a commit of a line, or one that a merge on the line brought in.
+type Stop struct {
+	ID git.ID
 	// merges rises by one at each merge.
 	merges int32
+	Summary
+}
+
+// Summary is what landings have worked out about a commit, kept for the next one.
+type Summary struct {
+	// Paths and Origin are short hashes by which to pass over most commits. Paths is zero until both are known.
+	Paths, Origin uint32
+	// Patch is a hash of the commit's change, or zero until one is needed.
+	Patch uint32
+	// Merged is set by Line.SetMerged.
+	Merged *[]Stop
 }
 
 // Branch returns the name under which a cache keeps a repository's reference.
@@ -69,10 +94,7 @@ func (c *Cache) With(source git.Source, branch string, tip git.ID, use func(*Lin
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.source = source
-	defer func() {
-		l.source = nil
-		c.charge(branch, l)
-	}()
+	defer c.release(branch, l)
 	if err := l.follow(tip); err != nil {
 		return err
 	}
@@ -83,36 +105,31 @@ func (c *Cache) line(branch string) *Line {
 	if c == nil {
 		return &Line{}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	l, found := c.lines.Get(branch)
-	if !found {
-		l = &Line{}
-		c.lines.Add(branch, l)
-	}
-	return l
+	return c.lines.Update(branch, func(kept cached, found bool) cached {
+		if !found {
+			kept.line = &Line{}
+		}
+		return kept
+	}).line
 }
 
-func (c *Cache) charge(branch string, l *Line) {
-	const overheadCommits = 8
+// release cuts a line down to what may be kept, and charges for it.
+func (c *Cache) release(branch string, l *Line) {
+	l.source = nil
 	if c == nil {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if kept, _ := c.lines.Peek(branch); kept == l {
-		size := len(l.stops) + overheadCommits
-		c.commits, l.charged = c.commits+size-l.charged, size
+	for len(l.stops) > 1 && len(l.stops)+l.merged > c.keptCommits {
+		l.forget(l.stops[:1])
+		l.below, l.floorTime = Stop{ID: l.stops[0].ID, merges: l.stops[0].merges}, math.MaxInt64
+		l.stops, l.floor = l.stops[1:], l.floor+1
 	}
-	for c.commits > maxCacheCommits {
-		_, oldest, _ := c.lines.RemoveOldest()
-		c.commits -= oldest.charged
-	}
+	c.lines.Add(branch, cached{l, len(l.stops) + l.merged})
 }
 
 // follow puts tip on the line, in place of whatever led elsewhere.
 func (l *Line) follow(tip git.ID) error {
-	var gap []stop // Newest first. Merges holds one for a merge.
+	var gap []Stop // Newest first. Merges holds one for a merge.
 	var header git.CommitHeader
 	next := tip
 	height, joins := l.heights[next]
@@ -121,32 +138,33 @@ func (l *Line) follow(tip git.ID) error {
 		if header, err = git.ReadCommit(l.source, next); err != nil {
 			return err
 		}
-		gap, next = append(gap, stop{id: next, merges: mergeCount(header)}), header.FirstParent()
+		gap, next = append(gap, Stop{ID: next, merges: mergeCount(header)}), header.FirstParent()
 		height, joins = l.heights[next]
 	}
-	if l.tip = height; len(gap) == 0 {
+	l.tip = height
+	if len(gap) == 0 {
 		return nil
 	}
 	var merges int32
 	if joins {
 		merges = l.at(height).merges
-		l.forget(l.stops[height-l.floor+1:])
-		l.stops = l.stops[:height-l.floor+1]
+		l.cutAbove(height)
 	} else {
-		l.stops, l.heights, l.below, l.floorTime = nil, map[git.ID]int{}, stop{id: next}, header.Time()
+		l.merged = 0
+		l.stops, l.heights, l.below, l.floorTime = nil, map[git.ID]int{}, Stop{ID: next}, header.Time()
 	}
 	for _, s := range slices.Backward(gap) {
 		merges += s.merges
 		l.tip = l.floor + len(l.stops)
-		l.heights[s.id] = l.tip
-		l.stops = append(l.stops, stop{id: s.id, merges: merges})
-	}
-	if excess := len(l.stops) - maxLineCommits; excess > 0 {
-		l.forget(l.stops[:excess])
-		l.below, l.floorTime = l.stops[excess-1], 0
-		l.stops, l.floor = l.stops[excess:], l.floor+excess
+		l.heights[s.ID] = l.tip
+		l.stops = append(l.stops, Stop{ID: s.ID, merges: merges})
 	}
 	return nil
+}
+
+func (l *Line) cutAbove(height int) {
+	l.forget(l.stops[height-l.floor+1:])
+	l.stops = l.stops[:height-l.floor+1]
 }
 
 func mergeCount(header git.CommitHeader) int32 {
@@ -156,36 +174,39 @@ func mergeCount(header git.CommitHeader) int32 {
 	return 0
 }
 
-func (l *Line) at(height int) stop { return l.stops[height-l.floor] }
+func (l *Line) at(height int) *Stop { return &l.stops[height-l.floor] }
 
-func (l *Line) forget(stops []stop) {
+func (l *Line) forget(stops []Stop) {
 	for _, s := range stops {
-		delete(l.heights, s.id)
+		delete(l.heights, s.ID)
+		if s.Merged != nil {
+			l.merged -= len(*s.Merged)
+		}
 	}
 }
 
 // Deepen reads count more commits of the line's past, and on to before the date
-// since, as far as there is room.
+// since, as far as MaxLineCommits from the tip.
 func (l *Line) Deepen(count int, since int64) error {
-	var older []stop
+	var older []Stop
 	defer func() {
 		if len(older) > 0 {
 			slices.Reverse(older)
 			l.stops = append(older, l.stops...)
 		}
 	}()
-	for !l.below.id.IsZero() && len(l.stops)+len(older) < maxLineCommits {
+	for !l.below.ID.IsZero() && l.tip-l.floor+1 < MaxLineCommits {
 		if len(older) >= count && l.floorTime < since {
 			break
 		}
-		header, err := git.ReadCommit(l.source, l.below.id)
+		header, err := git.ReadCommit(l.source, l.below.ID)
 		if err != nil {
 			return err
 		}
 		l.floor--
-		l.heights[l.below.id] = l.floor
+		l.heights[l.below.ID] = l.floor
 		older = append(older, l.below)
-		l.below = stop{id: header.FirstParent(), merges: l.below.merges - mergeCount(header)}
+		l.below = Stop{ID: header.FirstParent(), merges: l.below.merges - mergeCount(header)}
 		l.floorTime = header.Time()
 	}
 	return nil
@@ -201,6 +222,15 @@ func (l *Line) Find(id git.ID) (found, straight bool) {
 	return true, l.at(height).merges == l.at(l.tip).merges
 }
 
+// After returns the commits that follow one of the line, up to the tip. The caller may fill in their summaries.
+func (l *Line) After(id git.ID) []Stop { return l.stops[l.heights[id]-l.floor+1 : l.tip-l.floor+1] }
+
+// SetMerged notes the commits that a merge on the line brought in.
+func (l *Line) SetMerged(merge *Stop, merged []Stop) {
+	merge.Merged = &merged
+	l.merged += len(merged)
+}
+
 // Milestones returns first-parent ancestors of tip, each about a quarter
 // farther than the last. Branch is as for With. The first calls for a long
 // history each reach farther back than the one before.
@@ -209,9 +239,10 @@ func (c *Cache) Milestones(source git.Source, branch string, tip git.ID) (ids []
 		if err := l.Deepen(milestoneReadCommits, math.MaxInt64); err != nil {
 			return err
 		}
-		for height := l.tip; height > l.floor; {
-			height = max(l.floor, height-1-(l.tip-height)/4)
-			ids = append(ids, l.at(height).id)
+		floor := max(l.floor, l.tip-MaxLineCommits+1)
+		for height := l.tip; height > floor; {
+			height = max(floor, height-1-(l.tip-height)/4)
+			ids = append(ids, l.at(height).ID)
 		}
 		return nil
 	})

@@ -3,7 +3,9 @@
 package graph
 
 import (
+	"cmp"
 	"container/heap"
+	"slices"
 
 	"quorate/internal/git"
 )
@@ -83,6 +85,30 @@ func (w *Walk) Step() error {
 		}
 	}
 	return nil
+}
+
+// Difference returns the commits that shown reach and hidden do not, in order of date, the newest
+// first. Where dates are wrong it may add some that hidden reach, always the same ones. If it
+// has to pass more than limit of them it stops there, and whole is false.
+func Difference(source git.Source, shown, hidden []git.ID, limit int) (commits []*Node, whole bool, err error) {
+	w := NewWalk(source)
+	for i, id := range slices.Concat(hidden, shown) {
+		if err := w.Add(id, i < len(hidden)); err != nil {
+			return nil, false, err
+		}
+	}
+	for !w.Done() && len(commits) <= limit {
+		if next := w.queue[0]; !next.Hidden {
+			commits = append(commits, next)
+		}
+		if err := w.Step(); err != nil {
+			return nil, false, err
+		}
+	}
+	whole = len(commits) <= limit
+	commits = slices.DeleteFunc(commits, func(n *Node) bool { return n.Hidden })
+	slices.SortStableFunc(commits, func(a, b *Node) int { return cmp.Compare(b.time, a.time) })
+	return commits, whole, nil
 }
 
 // Reaches reports whether ancestor is tip or one of its ancestors. Tip must be

@@ -8,7 +8,6 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
-	"quorate/internal/git/land"
 	"quorate/internal/git/pack"
 )
 
@@ -233,73 +232,4 @@ func (c *Checked) Reaches(tip, ancestor []byte) (bool, error) {
 		return false, err
 	}
 	return graph.Reaches(&c.all, id, git.IDOf(ancestor))
-}
-
-// Land replays on tip the commits of the push that tip does not reach, and
-// returns the new tip. An empty tip is a branch that does not exist yet.
-func (c *Checked) Land(tip []byte) ([]byte, error) {
-	if len(c.push.Updates) != 1 {
-		return nil, git.Invalid("a landing names one branch")
-	}
-	update := c.push.Updates[0]
-	head, err := c.needCommit(update.New)
-	if err != nil || len(tip) == 0 {
-		return head.Append(nil), err
-	}
-	onto, err := c.needCommit(tip)
-	if err != nil {
-		return nil, err
-	}
-	landed, err := land.Landing{
-		Objects: lander{&c.all, c}, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
-		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth),
-	}.Land(head, onto)
-	return landed.Append(nil), err
-}
-
-func (c *Checked) needCommit(raw []byte) (git.ID, error) {
-	id, kind, err := c.need(raw)
-	if err == nil && kind != git.Commit {
-		return git.ID{}, git.Invalid("only commits can land, and %s is a %s", id, kind)
-	}
-	return id, err
-}
-
-// lander implements land.Objects.
-type lander struct {
-	*pack.Source
-	checked *Checked
-}
-
-func (l lander) Fresh(id git.ID) bool {
-	_, found := l.checked.index[id]
-	return found
-}
-
-func (l lander) Add(object git.Object, base git.ID, delta []byte) (git.ID, error) {
-	if err := fitsReaders(object.Kind, uint64(len(object.Data))); err != nil {
-		return git.ID{}, err
-	}
-	id, err := l.ObjectFormat.Hash(object.Kind, object.Data)
-	if err != nil {
-		return git.ID{}, err
-	}
-	if kind, err := l.Kind(id); kind != git.None || err != nil {
-		l.checked.rely(id)
-		return id, err
-	}
-	packed, content := git.Packed{Kind: object.Kind}, object.Data
-	if !base.IsZero() && len(delta) < len(content) {
-		from, err := l.Load(base)
-		if err != nil {
-			return git.ID{}, err
-		}
-		from.Free()
-		l.checked.rely(base)
-		packed.Base, packed.Depth, content = base, from.Depth+1, delta
-	}
-	packed.Size, packed.Deflated = uint64(len(content)), pack.Deflate(content)
-	l.checked.bytes += len(packed.Deflated)
-	l.checked.keep(id, packed, pack.Buffer{Data: object.Data})
-	return id, nil
 }

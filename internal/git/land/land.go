@@ -1,13 +1,18 @@
-// Package land replays a push's commits on a branch that has moved on. The
-// result depends only on the commits, the tip, the pusher and the push's time.
+// Package land replays a push's commits on a branch that has moved on.
+//
+// Invariants:
+//   - The result depends only on the Landing's settings and on commits, trees and
+//     blobs by their ids. What is cached, or stored but unreachable, changes only the cost.
+//   - Under version 2 of the rules, the new tip has the tree that git pull --rebase
+//     would give. Wherever that is in doubt, the landing is refused.
+//   - No commit is left out without a word to the pusher.
+//   - Replicas vote on the result, so a change to it needs a new protocol.RulesVersion.
 package land
 
 import (
-	"bytes"
 	"fmt"
+	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -17,6 +22,8 @@ import (
 const (
 	// MaxCommits is the most that one landing replays. A fast-forward has no limit.
 	MaxCommits = 1000
+	// MaxBehind is how many commits, by first parents, the branch may have gained since a landing's base.
+	MaxBehind = 50_000
 	// A walk that has not met the branch after trustDatesCommits doubts their
 	// dates, and reads deepenCommits more of the branch's past at each step.
 	trustDatesCommits = 8
@@ -26,9 +33,11 @@ const (
 // Objects is where a landing reads objects and puts those that it makes.
 type Objects interface {
 	git.Source
+	// Size returns the length of a stored object.
+	Size(id git.ID) (uint64, error)
 	// Fresh reports whether the push is the first to bring an object, so that no branch reaches it.
 	Fresh(id git.ID) bool
-	// Add adds an object, which delta makes from base unless that is zero.
+	// Add adds an object, which delta makes from base unless either is zero.
 	Add(object git.Object, base git.ID, delta []byte) (git.ID, error)
 }
 
@@ -41,6 +50,18 @@ type Landing struct {
 	Pusher       string
 	TimeMs       int64
 	MaxTreeDepth int
+	// Settings are the repository's, and Rewinds the branch's. Either may be nil.
+	Settings *pb.Settings
+	Rewinds  *pb.Rewinds
+}
+
+// Result is what a landing did.
+type Result struct {
+	Tip git.ID
+	// Before is set if all of the push was on the branch already, and says how it got there.
+	Before struct{ Old, New git.ID }
+	// Skipped has a sentence for each commit that was left out.
+	Skipped []string
 }
 
 type commit struct {
@@ -48,87 +69,9 @@ type commit struct {
 	git.CommitHeader
 }
 
-// Land returns the tip after the commits that head reaches and tip does not
-// have been put on tip. Both must be stored commits.
-func (l Landing) Land(head, tip git.ID) (git.ID, error) {
-	var commits []commit
-	err := l.Graph.With(l.Objects, l.Branch, tip, func(line *graph.Line) (err error) {
-		commits, err = l.unreached(line, head, tip)
-		return err
-	})
-	if err != nil || len(commits) == 0 {
-		return tip, err
-	}
-	base := commits[len(commits)-1].FirstParent()
-	merges := slices.ContainsFunc(commits, commit.IsMerge)
-	forward := base == tip
-	if !forward && (merges || len(commits) > MaxCommits) {
-		if forward, err = graph.Reaches(l.Objects, head, tip); err != nil {
-			return git.ID{}, err
-		}
-	}
-	switch {
-	case forward:
-		return head, nil
-	case len(commits) > MaxCommits:
-		return git.ID{}, conflict("more than %d commits land only by fast-forward", MaxCommits)
-	case merges:
-		return git.ID{}, conflict("a merge lands only by fast-forward")
-	case base.IsZero():
-		return git.ID{}, conflict("the commits share no history with the branch")
-	case slices.ContainsFunc(commits, commit.signed):
-		return git.ID{}, conflict("a signed commit lands only by fast-forward")
-	default:
-		return l.replay(commits, base, tip)
-	}
-}
-
-// unreached returns head and its first-parent ancestors, for as long as tip
-// does not reach them, up to one more than MaxCommits.
-func (l Landing) unreached(line *graph.Line, head, tip git.ID) ([]commit, error) {
-	var commits []commit
-	straight := false
-	for id := head; !id.IsZero() && len(commits) <= MaxCommits; {
-		var found bool
-		if found, straight = line.Find(id); found {
-			break
-		}
-		header, err := git.ReadCommit(l.Objects, id)
-		if err == nil && !l.Objects.Fresh(id) {
-			err = line.Deepen(deepenCommits*min(1, len(commits)/trustDatesCommits), header.Time())
-		}
-		if err != nil {
-			return nil, err
-		}
-		commits, id = append(commits, commit{id, header}), header.FirstParent()
-	}
-	// Deepening may have brought the last of them onto the line.
-	for i, c := range commits {
-		if found, noMerge := line.Find(c.id); found {
-			commits, straight = commits[:i], noMerge
-			break
-		}
-	}
-	if straight {
-		return commits, nil // Only a merge since the base could have brought in any of them.
-	}
-	// Tip reaches all that come after the first that it reaches.
-	low, high := 0, len(commits)
-	for low < high {
-		middle, reached := (low+high)/2, false
-		if id := commits[middle].id; !l.Objects.Fresh(id) {
-			var err error
-			if reached, err = graph.Reaches(l.Objects, tip, id); err != nil {
-				return nil, err
-			}
-		}
-		if reached {
-			high = middle
-		} else {
-			low = middle + 1
-		}
-	}
-	return commits[:low], nil
+func (l *Landing) readCommit(id git.ID) (commit, error) {
+	header, err := git.ReadCommit(l.Objects, id)
+	return commit{id, header}, err
 }
 
 func (c commit) signed() bool {
@@ -137,45 +80,163 @@ func (c commit) signed() bool {
 	return sha1 != nil || sha256 != nil
 }
 
-// replay puts commits, which are newest first and start from base, on tip.
-func (l Landing) replay(commits []commit, base, tip git.ID) (git.ID, error) {
-	from, err := git.ReadCommit(l.Objects, base)
-	if err != nil {
-		return git.ID{}, err
+func (l *Landing) newReader() reader { return reader{objects: l.Objects, maxDepth: l.MaxTreeDepth} }
+
+func (l *Landing) newMerger() *merger {
+	if l.Settings.GetLandingStrict() {
+		return &merger{reader: l.newReader(), rule: byContent}
 	}
-	onto, err := git.ReadCommit(l.Objects, tip)
-	if err != nil {
-		return git.ID{}, err
-	}
-	m := merger{objects: l.Objects, maxDepth: l.MaxTreeDepth}
-	before, tree := from.Tree, onto.Tree
-	for _, c := range slices.Backward(commits) {
-		if tree, err = m.root(before, c.Tree, tree); err != nil {
-			return git.ID{}, err
-		}
-		if tip, err = l.Objects.Add(git.Object{Kind: git.Commit, Data: l.rewrite(c, tree, tip)}, git.ID{}, nil); err != nil {
-			return git.ID{}, err
-		}
-		before = c.Tree
-	}
-	return tip, nil
+	return &merger{reader: l.newReader(), rule: byLine}
 }
 
-var identityCleaner = strings.NewReplacer("<", "", ">", "", "\n", " ", "\x00", "")
+// Land puts on tip the commits that head reaches and tip does not. Both must be stored commits.
+func (l *Landing) Land(head, tip git.ID) (result Result, err error) {
+	err = l.Graph.With(l.Objects, l.Branch, tip, func(line *graph.Line) error {
+		result, err = l.land(line, head, tip)
+		return err
+	})
+	return result, err
+}
 
-// rewrite returns c with another tree, parent and committer.
-func (l Landing) rewrite(c commit, tree, parent git.ID) []byte {
-	pusher := strings.TrimSpace(identityCleaner.Replace(l.Pusher))
-	if pusher == "" {
-		pusher = "unknown"
+func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
+	chain, err := l.descend(line, head)
+	if err != nil {
+		return Result{}, err
 	}
-	committer, at := c.Field("committer ")
-	return bytes.Join([][]byte{
-		[]byte("tree " + tree.String() + "\nparent " + parent.String() + "\n"),
-		c.Rest[:at],
-		[]byte("committer " + pusher + " <" + pusher + "> " + strconv.FormatInt(max(l.TimeMs, 0)/1000, 10) + " +0000\n"),
-		c.Rest[at+len(committer):],
-	}, nil)
+	commits, err := l.unreached(line, chain, tip)
+	if err != nil {
+		return Result{}, err
+	}
+	forward, err := l.isForward(commits, tip)
+	if err != nil {
+		return Result{}, err
+	}
+	if forward {
+		return Result{Tip: head}, l.refuseRewound(commits, tip)
+	}
+	since, err := l.sinceFork(line, chain, head)
+	if err != nil {
+		return Result{}, err
+	}
+	branch := &upstream{landing: l, line: line, since: since, head: head, tip: tip}
+	switch {
+	case len(commits) == 0:
+		return branch.reachedBefore()
+	case len(commits) > MaxCommits:
+		return Result{}, conflict("more than %d commits land only by fast-forward", MaxCommits)
+	case slices.ContainsFunc(commits, commit.IsMerge):
+		return l.landMerges(branch, commits)
+	case commits[len(commits)-1].FirstParent().IsZero():
+		return Result{}, conflict("the commits share no history with the branch")
+	default:
+		return l.rebase(branch, commits)
+	}
+}
+
+// descend returns head and its first-parent ancestors, as far as they are
+// not known to be on the line, and up to one more than MaxCommits.
+func (l *Landing) descend(line *graph.Line, head git.ID) ([]commit, error) {
+	var chain []commit
+	for id := head; !id.IsZero() && len(chain) <= MaxCommits; {
+		if found, _ := line.Find(id); found {
+			break
+		}
+		c, err := l.readCommit(id)
+		if err == nil && !l.Objects.Fresh(id) {
+			err = line.Deepen(deepenCommits*min(1, len(chain)/trustDatesCommits), c.Time())
+		}
+		if err != nil {
+			return nil, err
+		}
+		chain, id = append(chain, c), c.FirstParent()
+	}
+	return offLine(line, chain), nil
+}
+
+// offLine cuts a chain at the first commit that deepening has brought onto the line.
+func offLine(line *graph.Line, chain []commit) []commit {
+	for i, c := range chain {
+		if found, _ := line.Find(c.id); found {
+			return chain[:i]
+		}
+	}
+	return chain
+}
+
+// unreached returns the start of a chain, for as long as tip does not reach it.
+func (l *Landing) unreached(line *graph.Line, chain []commit, tip git.ID) ([]commit, error) {
+	if len(chain) == 0 {
+		return nil, nil
+	}
+	if _, straight := line.Find(chain[len(chain)-1].FirstParent()); straight {
+		return chain, nil // Only a merge since the base could have brought in any of them.
+	}
+	// Tip reaches all that come after the first that it reaches.
+	low, high := 0, len(chain)
+	for low < high {
+		middle := (low + high) / 2
+		reached, err := l.reaches(tip, chain[middle].id)
+		if err != nil {
+			return nil, err
+		}
+		if reached {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return chain[:low], nil
+}
+
+// reaches reports whether the branch's tip reaches a commit of the push.
+func (l *Landing) reaches(tip, id git.ID) (bool, error) {
+	if l.Objects.Fresh(id) {
+		return false, nil
+	}
+	return graph.Reaches(l.Objects, tip, id)
+}
+
+// isForward reports whether the unreached commits lead on from tip.
+func (l *Landing) isForward(commits []commit, tip git.ID) (bool, error) {
+	switch {
+	case len(commits) == 0:
+		return false, nil
+	case commits[len(commits)-1].FirstParent() == tip:
+		return true, nil
+	case isLinear(commits):
+		return false, nil
+	default:
+		return graph.Reaches(l.Objects, commits[0].id, tip)
+	}
+}
+
+// isLinear reports whether unreached first parents are all that a push adds.
+func isLinear(commits []commit) bool {
+	return len(commits) <= MaxCommits && !slices.ContainsFunc(commits, commit.IsMerge)
+}
+
+// sinceFork returns the line from where head's first parents meet it, or
+// nil if that is over MaxBehind or MaxCommits away, or nowhere.
+func (l *Landing) sinceFork(line *graph.Line, chain []commit, head git.ID) ([]graph.Stop, error) {
+	fork := func() (git.ID, bool) {
+		id := head
+		if off := offLine(line, chain); len(off) > 0 {
+			id = off[len(off)-1].FirstParent()
+		}
+		found, _ := line.Find(id)
+		return id, found
+	}
+	id, found := fork()
+	if !found { // The dates may have misled descend.
+		if err := line.Deepen(MaxBehind, math.MaxInt64); err != nil {
+			return nil, err
+		}
+		id, found = fork()
+	}
+	if !found || len(line.After(id)) > MaxBehind {
+		return nil, nil
+	}
+	return line.After(id), nil
 }
 
 func conflict(format string, args ...any) error {

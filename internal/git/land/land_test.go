@@ -1,10 +1,8 @@
 package land_test
 
 import (
+	"errors"
 	"fmt"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,181 +11,237 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/git/graph"
-	"quorate/internal/git/intake"
+	"quorate/internal/git/land"
 )
 
-func landing(head git.ID) *pb.Push {
-	return &pb.Push{
-		Op: pb.Op_OP_LAND, Pusher: "bot", TimeMs: 1800000000_999,
-		Updates: []*pb.Update{{Ref: "refs/heads/main", New: head.Bytes()}},
-	}
+// diverged returns a branch that has moved on from base.
+func diverged(t *testing.T) (b *branch, base git.ID) {
+	b = newBranch(t, git.SHA1, files{"text": numbered(), "dir/a": "a\n"})
+	base = b.tip
+	b.push(b.commit(base, files{"other": "1\n"}))
+	return b, base
 }
 
-// scene is a repository in which branch mine is to land on main.
-type scene struct {
-	*gittest.Repo
-	t *testing.T
+func TestLinesMergeUnlessTheRepositoryIsStrict(t *testing.T) {
+	b, base := diverged(t)
+	b.push(b.commit(b.tip, files{"text": "#!" + numbered(2)}))
+	b.refuses(b.commit(base, files{"text": numbered(3)}), `"text" (the same lines)`)
+	mine := b.commit(base, files{"text": numbered(10)})
+	b.settings.LandingStrict = true
+	b.refuses(mine, `since your base: "text"`)
+	b.settings.LandingStrict = false
+	b.land(mine)
+	require.Equal(t, "#!"+numbered(2, 10), b.files(b.tip)["text"])
 }
 
-// newScene starts both branches from one commit, and leaves main checked out.
-func newScene(t *testing.T, format git.Format, pathsAndContents ...string) scene {
-	s := scene{gittest.New(t, format), t}
-	s.Commit("base", pathsAndContents...)
-	s.Git("branch", "mine")
-	return s
-}
-
-// change commits to a branch. An edit is "path=content", or "-path" to remove one.
-func (s scene) change(branch string, edits ...string) {
-	s.Git("checkout", "--quiet", branch)
-	var files []string
-	for _, edit := range edits {
-		if path, content, writes := strings.Cut(edit, "="); writes {
-			files = append(files, path, content)
-		} else {
-			require.NoError(s.t, os.RemoveAll(filepath.Join(s.Dir, edit[1:])))
-		}
-	}
-	s.Commit(fmt.Sprint(branch, edits), files...)
-}
-
-// land lands mine on a server that has main, and requires the same of one that has mine already.
-func (s scene) land() (git.ID, error) {
-	s.t.Helper()
-	attempt := func(store *gittest.Store) ([]byte, error) {
-		checked, err := intake.Repo{Source: &store.Source, Graph: graph.NewCache()}.Check(landing(s.ID("mine")), s.Pack("mine", "^main"), nil)
-		require.NoError(s.t, err)
-		return checked.Land(s.ID("main").Bytes())
-	}
-	tip, err := attempt(s.Store("main"))
-	again, againErr := attempt(s.Store("main", "mine"))
-	require.Equal(s.t, err, againErr)
-	require.Equal(s.t, tip, again)
-	return git.IDOf(tip), err
-}
-
-func (s scene) requireLandsAt(want git.ID) {
-	s.t.Helper()
-	tip, err := s.land()
-	require.NoError(s.t, err)
-	require.Equal(s.t, want, tip)
-}
-
-// rebase returns what git rebase makes of mine, as the same committer.
-func (s scene) rebase() git.ID {
-	s.Env = []string{"GIT_COMMITTER_NAME=bot", "GIT_COMMITTER_EMAIL=bot", "GIT_COMMITTER_DATE=1800000000 +0000"}
-	defer func() { s.Env = nil }()
-	s.Git("-c", "merge.renames=false", "rebase", "--quiet", "main", s.ID("mine").String())
-	return s.ID("HEAD")
-}
-
-func (s scene) requireConflict(reason string) {
-	s.t.Helper()
-	_, err := s.land()
-	var rejection *git.Rejection
-	require.ErrorAs(s.t, err, &rejection)
-	require.Equal(s.t, pb.Verdict_CONFLICT, rejection.Verdict)
-	require.True(s.t, strings.HasSuffix(rejection.Reason, reason), rejection.Reason)
-}
-
-func TestALandingGivesTheVeryCommitsThatGitRebaseGives(t *testing.T) {
-	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
-		for seed := range uint64(10) {
-			random := rand.New(rand.NewPCG(seed, uint64(format)))
-			// The branches share folders, but each has its own files.
-			path := func(branch string) string {
-				return []string{"", "a/", "a/b/", "a/b/c/", "a.b/", "d/"}[random.IntN(6)] + branch + fmt.Sprint(random.IntN(2))
-			}
-			s := newScene(t, format, path("main"), "0", path("main"), "0", path("mine"), "0", path("mine"), "0")
-			for n := range 6 {
-				branch := []string{"main", "mine"}[n%2]
-				s.change(branch, "-"+path(branch), "-"+path(branch), fmt.Sprintf("%s=%d", path(branch), n+1))
-			}
-			s.requireLandsAt(s.rebase())
-		}
-	})
-}
-
-func TestFoldersComeAndGoAsWithGitRebase(t *testing.T) {
-	for name, edits := range map[string][2][]string{
-		"both make one folder":          {{"new/a=1"}, {"new/b=1"}},
-		"each removes half of one":      {{"-dir/a"}, {"-dir/b"}},
-		"one removes, one adds":         {{"-dir"}, {"dir/c=1"}},
-		"one adds, one removes":         {{"dir/c=1"}, {"-dir"}},
-		"nothing is left":               {{"-dir"}, {"-file"}},
-		"a file becomes a folder":       {{"dir/a=1"}, {"-file", "file/x=1"}},
-		"a commit that changes nothing": {{"file=1"}, {}},
+func TestWhatIsNotMergedIsNamed(t *testing.T) {
+	large := strings.Repeat("x", land.MaxFileBytes) + "\n"
+	for reason, test := range map[string]struct{ base, main, mine files }{
+		`"f" (binary)`:             {files{"f": "\x00" + numbered()}, files{"f": "\x00" + numbered(2)}, files{"f": "\x00" + numbered(9)}},
+		`"f" (too large to merge)`: {files{"f": large + numbered()}, files{"f": large + numbered(2)}, files{"f": large + numbered(9)}},
+		`"link"`:                   {files{"link": "->" + numbered()}, files{"link": "->" + numbered(2)}, files{"link": "->" + numbered(9)}},
+		`"d" (perhaps renamed)`:    {files{"d/a": "a"}, files{"d/a": "", "e/a": "a"}, files{"d/b": "b"}},
+		`"a" (perhaps renamed)`:    {files{"a": "a"}, files{"a": "", "b": "a"}, files{"a": "", "c": "a"}},
+		`".gitmodules" (gitmodulesUrl`: {
+			files{".gitmodules": "[other]\npath = a\nbranch = b\n"},
+			files{".gitmodules": "[submodule \"s\"]\npath = a\nbranch = b\n"},
+			files{".gitmodules": "[other]\npath = a\nbranch = b\nurl = -option\n"},
+		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newScene(t, git.SHA1, "file", "0", "dir/a", "0", "dir/b", "0")
-			s.change("main", edits[0]...)
-			s.change("mine", edits[1]...)
-			s.requireLandsAt(s.rebase())
-		})
+		b := newBranch(t, git.SHA1, test.base)
+		mine := b.commit(b.tip, test.mine)
+		b.push(b.commit(b.tip, test.main))
+		b.refuses(mine, reason)
 	}
 }
 
-func TestAPathChangedOnBothSidesIsNamed(t *testing.T) {
-	for name, test := range map[string]struct {
-		main, mine []string
-		paths      string
-	}{
-		"two files":                   {[]string{"file=1", "dir/a=1", "dir/b=1"}, []string{"file=2", "dir/a=2"}, `"dir/a", "file"`},
-		"the same change":             {[]string{"file=1"}, []string{"file=1"}, `"file"`},
-		"removed and edited":          {[]string{"-dir"}, []string{"dir/a=2"}, `"dir/a"`},
-		"a new folder and a file":     {[]string{"new/a=1", "new.txt=1"}, []string{"new=2"}, `"new"`},
-		"a new file and a folder":     {[]string{"dir/new=1"}, []string{"dir/new/a=2"}, `"dir/new"`},
-		"a folder that became a file": {[]string{"-dir", "dir=1"}, []string{"dir/c=2"}, `"dir"`},
-		"a name with a newline":       {[]string{"a\nb=1"}, []string{"a\nb=2"}, `"a\nb"`},
+func TestAttributesAreReadAsGitReadsThem(t *testing.T) {
+	const path = "a/b/c.lock"
+	for _, attributes := range []files{
+		{".gitattributes": "*.lock -merge"},
+		{".gitattributes": "*.lock binary\r\n"},
+		{".gitattributes": "*.lock merge=union"},
+		{".gitattributes": "*.lock text eol=lf -diff"},
+		{".gitattributes": "# *.lock -merge\n*.txt -merge"},
+		{".gitattributes": "* -merge\n*.lock merge"},
+		{".gitattributes": "* -merge\n*.lock merge b@d"},
+		{".gitattributes": "*.lock binary merge=text"},
+		{".gitattributes": "* -merge", "a/.gitattributes": "c.* !merge"},
+		{".gitattributes": "* merge", "a/b/.gitattributes": "/c.lock merge=ours"},
+		{".gitattributes": "[attr]outer inner\n[attr]inner -merge", "a/.gitattributes": "*.lock outer"},
+		{".gitattributes": "/c.lock -merge\nb/c.lock -merge\na -merge\na/ -merge\na/* -merge\na/b/c.lock/** -merge"},
+		{".gitattributes": "a/** -merge"},
+		{".gitattributes": "**/b/*.lock -merge"},
+		{".gitattributes": "a/**/b/**/c.lock -merge"},
+		{".gitattributes": "[a-c].l?ck -merge"},
+		{".gitattributes": "[!c].lock -merge"},
+		{".gitattributes": "[[:alpha:]].lock -merge"},
+		{".gitattributes": `"c\056lock" -merge`},
+		{"d/.gitattributes": "* -merge"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newScene(t, git.SHA1, "file", "0", "dir/a", "0", "dir/b", "0")
-			s.change("main", test.main...)
-			s.change("mine", test.mine...)
-			s.requireConflict(": " + test.paths)
-		})
+		repo := gittest.New(t, git.SHA1)
+		for name, content := range attributes {
+			repo.Commit("attributes", name, content)
+		}
+		said := strings.TrimPrefix(repo.Git("check-attr", "merge", path), path+": merge: ")
+
+		b := newBranch(t, git.SHA1, attributes)
+		base := b.commit(b.tip, files{path: numbered()})
+		b.push(b.commit(base, files{path: numbered(2)}))
+		_, refusal := b.try(b.commit(base, files{path: numbered(9)}))
+		require.Equal(t, said == "set" || said == "unspecified" || said == "text", refusal == "", "%q: Git says %s; %s", attributes, said, refusal)
 	}
 }
 
-func TestAFastForwardKeepsItsIDsAndWhatIsReachedChangesNothing(t *testing.T) {
-	s := newScene(t, git.SHA1)
-	s.requireLandsAt(s.ID("main"))
-	s.change("mine", "a=1")
-	s.requireLandsAt(s.ID("mine"))
-
-	s.change("main", "b=1")
-	s.Git("merge", "--quiet", "--no-edit", "mine")
-	s.requireLandsAt(s.ID("main"))
-
-	s.change("mine", "a=2") // Only this is new, and its base is not on main's first-parent line.
-	s.requireLandsAt(s.rebase())
+func TestTheCommitterIsThePushersOwn(t *testing.T) {
+	b, base := diverged(t)
+	tip, tree := b.tip, b.header(base).Tree
+	mine := b.add(git.Object{Kind: git.Commit, Data: fmt.Appendf(nil,
+		"tree %s\nparent %s\nauthor Ada <ada@example.com> 1 +0100\ncommitter Cy Twombly <cy@example.com> 2 -0500\nencoding latin1\n\nlanded-from me\n", tree, base)})
+	b.land(mine)
+	require.Equal(t, fmt.Sprintf(
+		"tree %s\nparent %s\nauthor Ada <ada@example.com> 1 +0100\ncommitter Cy Twombly <cy@example.com> 1800000000 -0500\nencoding latin1\nlanded-from %s\n\nlanded-from me\n",
+		b.header(tip).Tree, tip, mine), string(b.read(b.tip, git.Commit)))
 }
 
-func TestAMergeLandsOnlyByFastForward(t *testing.T) {
-	s := newScene(t, git.SHA1)
-	s.change("main", "a=1")
-	s.change("mine", "b=1")
-	s.Git("merge", "--quiet", "--no-edit", "main")
-	s.requireLandsAt(s.ID("mine"))
-	s.change("main", "c=1")
-	s.requireConflict("a merge lands only by fast-forward")
+func TestARevertedCommitStaysReverted(t *testing.T) {
+	b, base := diverged(t)
+	first := b.commit(base, files{"text": numbered(5)})
+	b.land(first)
+	b.push(b.revert(b.tip))
+	outcome := b.land(b.commit(first, files{"second": "2\n"}))
+	require.Equal(t, files{"text": numbered(), "dir/a": "a\n", "other": "1\n", "second": "2\n"}, b.files(b.tip))
+	require.Contains(t, outcome.Reason, "skipped "+first.String())
+
+	// Git knows a commit by its patch, which a merge with the next lines has changed.
+	near := b.commit(base, files{"text": numbered(12)})
+	b.push(b.commit(b.tip, files{"text": numbered(14)}))
+	b.land(near)
+	b.push(b.revert(b.tip))
+	b.refuses(b.commit(near, files{"third": "3\n"}), near.String()+" has landed as")
+
+	// Whoever has seen the revert may make the change again.
+	again := b.commit(b.tip, files{"text": numbered(5, 14)})
+	b.push(b.commit(b.tip, files{"other": "2\n"}))
+	b.land(again)
+	require.Equal(t, numbered(5, 14), b.files(b.tip)["text"])
 }
 
-func TestASignedCommitLandsOnlyByFastForward(t *testing.T) {
-	s := newScene(t, git.SHA1)
-	s.change("mine", "a=1")
-	signed := strings.Replace(s.Git("cat-file", "commit", "mine"), "\n\n", "\ngpgsig -----BEGIN-----\n -----END-----\n\n", 1)
-	s.Git("reset", "--quiet", strings.TrimSpace(string(s.Pipe([]byte(signed), "hash-object", "-w", "-t", "commit", "--stdin"))))
-	s.requireLandsAt(s.ID("mine"))
-	s.change("main", "b=1")
-	s.requireConflict("a signed commit lands only by fast-forward")
+func TestALandingSentAgainGetsItsFirstAnswer(t *testing.T) {
+	b, base := diverged(t)
+	b.settings.LandingMergeCommits = true
+	side := b.commit(base, files{"side": "1\n"})
+	for name, head := range map[string]func() git.ID{
+		"an empty commit": func() git.ID { return b.commit(base, nil) },
+		"two commits": func() git.ID {
+			return b.commit(b.commit(base, files{"text": numbered(1)}), files{"text": numbered(1, 2)})
+		},
+		"a fast-forward":  func() git.ID { return b.commit(b.tip, files{"forward": "1\n"}) },
+		"a signed commit": func() git.ID { return b.signed(b.commit(base, files{"signed": "1\n"})) },
+		"a merge":         func() git.ID { return b.commitTree(b.header(side).Tree, b.commit(base, nil), side) },
+	} {
+		head := head()
+		first := b.land(head)
+		require.Nil(t, first.LandedBefore, name)
+		tip := b.push(b.revert(b.tip))
+		require.True(t, first.Landed.EqualVT(b.land(head).LandedBefore), name)
+		require.Equal(t, tip, b.tip, name)
+	}
 }
 
-func TestUnrelatedHistoryDoesNotLand(t *testing.T) {
-	s := newScene(t, git.SHA1)
-	s.Git("branch", "--force", "mine", s.Git("commit-tree", "-m", "another root", "main^{tree}"))
-	s.requireConflict("share no history with the branch")
+func TestACommitThatWasForcedOffIsRefusedByName(t *testing.T) {
+	b, base := diverged(t)
+	clean := b.tip
+	secret := b.push(b.commit(clean, files{"secret": "hunter2\n"}))
+	later := b.push(b.commit(secret, files{"later": "1\n"}))
+	landed := b.commit(base, files{"landed": "1\n"})
+	b.land(landed)
+	b.push(clean)
+
+	for range 2 { // By fast-forward, and then by replay.
+		b.refuses(b.commit(later, files{"mine": "1\n"}), secret.String()+" was forced off")
+		b.refuses(b.commit(landed, files{"mine": "1\n"}), landed.String()+" was forced off")
+		b.settings.LandingMergeCommits = true
+		b.refuses(b.commitTree(b.header(secret).Tree, b.commit(b.tip, nil), secret), secret.String()+" was forced off")
+		b.push(b.commit(b.tip, files{"other": "2\n"}))
+	}
+	b.land(b.commit(clean, files{"later": "1\n"})) // The innocent change, picked anew.
+
+	b.push(secret) // Part of what went is put back on purpose.
+	b.refuses(b.commit(later, nil), later.String()+" was forced off")
+	b.land(b.commit(secret, files{"mine": "1\n"}))
+}
+
+func TestWhatIsForgottenOfARewindIsRefusedByItsDate(t *testing.T) {
+	b, _ := diverged(t)
+	clean := b.tip
+	secret := b.commit(clean, files{"secret": "hunter2\n"})
+	head := secret
+	for range land.MaxRewound {
+		head = b.commitTree(b.header(secret).Tree, head)
+	}
+	b.push(head)
+	b.push(clean)
+	require.Len(t, b.rewinds.Commits, land.MaxRewound)
+	b.refuses(b.commit(secret, nil), secret.String()+" is too old to tell")
+	b.land(b.commit(clean, files{"new": "1\n"}))
+}
+
+func TestABaseTooFarBehindIsRefusedWhateverIsCached(t *testing.T) {
+	b, base := diverged(t)
+	next, tree := b.tip, b.header(b.tip).Tree
+	for range land.MaxBehind {
+		b.tip = b.commitTree(tree, b.tip)
+	}
+	b.refuses(b.commit(base, files{"new": "1\n"}), "too old to tell")
+	b.land(b.commit(next, files{"new": "1\n"}))
+}
+
+func TestSignedCommitsAndMergesKeepTheirIDsWhereAllowed(t *testing.T) {
+	b, base := diverged(t)
+	signed := b.signed(b.commit(base, files{"text": numbered(1)}))
+	left, right := b.commit(base, files{"left": "1\n"}), b.commit(base, files{"right": "1\n"})
+	merge := b.commitTree(b.header(b.commit(left, files{"right": "1\n"})).Tree, left, right)
+	b.refuses(signed, signed.String()+" lands only by fast-forward")
+	b.refuses(merge, merge.String()+" lands only by fast-forward")
+
+	b.settings.LandingMergeCommits = true
+	for _, head := range []git.ID{signed, merge, b.signed(b.commit(signed, files{"text": numbered(1, 2)}))} {
+		tip := b.tip
+		b.land(head)
+		require.Contains(t, string(b.read(b.tip, git.Commit)), fmt.Sprintf("\nparent %s\nparent %s\n", tip, head))
+	}
+	require.Equal(t, files{"text": numbered(1, 2), "dir/a": "a\n", "other": "1\n", "left": "1\n", "right": "1\n"}, b.files(b.tip))
+
+	// Neither may bring back what has landed and been reverted.
+	first := b.commit(base, files{"first": "1\n"})
+	b.land(first)
+	b.push(b.revert(b.tip))
+	b.refuses(b.signed(b.commit(first, files{"second": "1\n"})), "give different trees")
+	b.refuses(b.commitTree(b.header(first).Tree, b.commit(base, nil), first), first.String()+" is on the branch already")
+}
+
+var errDisk = errors.New("the disk failed")
+
+// failing cannot tell whether it has a folder that a landing makes.
+type failing struct{ *gittest.Store }
+
+func (failing) Fresh(git.ID) bool { return false }
+
+func (f failing) Add(object git.Object, _ git.ID, _ []byte) (git.ID, error) {
+	if id := gittest.Hash(git.SHA1, object); strings.Contains(string(object.Data), "100644 mine\x00") {
+		return id, errDisk
+	}
+	return f.Store.Add(object), nil
+}
+
+func TestAFailedReadFailsTheLanding(t *testing.T) {
+	b, base := diverged(t)
+	b.push(b.commit(b.tip, files{"dir/theirs": "1\n"}))
+	mine := b.commit(base, files{"dir/mine": "1\n"})
+	l := land.Landing{Objects: failing{b.store}, MaxTreeDepth: 10, Settings: &pb.Settings{}}
+	_, err := l.Land(mine, b.tip)
+	require.ErrorIs(t, err, errDisk)
+	_, err = l.LandVersion1(mine, b.tip)
+	require.ErrorIs(t, err, errDisk)
 }

@@ -11,26 +11,47 @@ import (
 	"quorate/internal/git/pack"
 )
 
-const (
-	maxNamedPaths = 20
-	// maxMergeBytes bounds the trees that one landing reads, as a small tree can name one folder a million times.
-	maxMergeBytes = 1 << 30
-	// treeCostBytes is what the smallest tree counts for.
-	treeCostBytes = 16 << 10
-)
+const maxNamedPaths = 20
 
 // merger applies the difference between two trees to a third. The zero ID is a
 // folder that is not there.
 type merger struct {
-	objects   Objects
-	maxDepth  int
-	readBytes int
-	path      [][]byte
+	reader
+	rule rule
+	// folders holds the trees being merged, from the root down.
+	folders   []versions
 	conflicts []string
+	// removed holds paths that one side removed where it matters whether that was a rename.
+	removed struct{ byMine, byTip []string }
 }
 
+// rule says what becomes of a file that both sides changed.
+type rule int
+
+const (
+	// byPath makes it a conflict, and takes no account of renames. It is version 1 of the rules.
+	byPath rule = iota
+	// byContent takes it if both sides have the same content, and refuses what a rename could change.
+	byContent
+	// byLine merges its lines too.
+	byLine
+)
+
+// versions are the three trees of one folder.
+type versions struct{ base, mine, tip []byte }
+
 func (m *merger) root(base, mine, tip git.ID) (git.ID, error) {
+	if m.rule != byPath && mine == tip {
+		return tip, nil
+	}
 	tree, err := m.merge(base, mine, tip)
+	if err == nil {
+		err = m.refuseRenames(base, mine, m.removed.byMine)
+	}
+	if err == nil {
+		err = m.refuseRenames(base, tip, m.removed.byTip)
+	}
+	m.removed.byMine, m.removed.byTip = nil, nil
 	switch {
 	case err != nil:
 		return git.ID{}, err
@@ -43,12 +64,32 @@ func (m *merger) root(base, mine, tip git.ID) (git.ID, error) {
 	}
 }
 
+// refuseRenames makes conflicts of paths that a side removed, if it added a file that one of them may have become.
+// Git would follow such a rename, and so find a conflict that the paths alone do not show.
+func (m *merger) refuseRenames(base, side git.ID, removed []string) error {
+	if len(removed) == 0 || len(m.conflicts) > 0 {
+		return nil
+	}
+	added := false
+	err := m.eachFile(base, side, func(was, _ git.Entry) (bool, error) {
+		added = !was.Exists()
+		return !added, nil
+	})
+	for i := 0; added && err == nil && i < len(removed); i++ {
+		err = m.addConflict(removed[i] + " (perhaps renamed)")
+	}
+	return err
+}
+
 func (m *merger) rejection(more string) error {
 	return conflict("changed on the branch since your base: %s%s", strings.Join(m.conflicts, ", "), more)
 }
 
-func (m *merger) conflictAt(name []byte) error {
-	path := strconv.Quote(string(bytes.Join(append(m.path, name), []byte("/"))))
+func (m *merger) quote(name []byte) string { return strconv.Quote(m.pathTo(name)) }
+
+func (m *merger) conflictAt(name []byte) error { return m.addConflict(m.quote(name)) }
+
+func (m *merger) addConflict(path string) error {
 	if slices.Contains(m.conflicts, path) {
 		return nil
 	}
@@ -57,22 +98,6 @@ func (m *merger) conflictAt(name []byte) error {
 	}
 	m.conflicts = append(m.conflicts, path)
 	return nil
-}
-
-func (m *merger) read(ids ...git.ID) (trees [3][]byte, err error) {
-	if len(m.path) > m.maxDepth {
-		return trees, git.Invalid("the depth of a tree is over the limit of %d (max_tree_depth)", m.maxDepth)
-	}
-	for i, id := range ids {
-		if trees[i], err = git.ReadAs(m.objects, id, git.Tree); err != nil {
-			return trees, err
-		}
-		m.readBytes += len(trees[i])
-	}
-	if m.readBytes += treeCostBytes; m.readBytes > maxMergeBytes {
-		return trees, conflict("a change to so many folders lands only by fast-forward")
-	}
-	return trees, nil
 }
 
 // merge returns tip with what changed from base to mine.
@@ -87,13 +112,12 @@ func (m *merger) merge(base, mine, tip git.ID) (git.ID, error) {
 	if err != nil {
 		return git.ID{}, err
 	}
+	m.folders = append(m.folders, versions{trees[0], trees[1], trees[2]})
+	defer func() { m.folders = m.folders[:len(m.folders)-1] }()
 	format := m.objects.Format()
 	edit := splice{tree: trees[2], at: format.Entries(trees[2])}
 	for was, now := range format.Changes(trees[0], trees[1]) {
-		key := now
-		if !key.Exists() {
-			key = was
-		}
+		key := either(was, now)
 		present := edit.at.Seek(key)
 		result, err := m.entry(key, was, now, present)
 		if err != nil {
@@ -109,13 +133,21 @@ func (m *merger) entry(key, was, now, present git.Entry) ([]byte, error) {
 	if bytes.Equal(was.Raw, present.Raw) {
 		return now.Raw, nil
 	}
+	if m.rule != byPath && was.Exists() {
+		if !now.Exists() {
+			m.removed.byMine = append(m.removed.byMine, m.quote(key.Name()))
+		}
+		if !present.Exists() {
+			m.removed.byTip = append(m.removed.byTip, m.quote(key.Name()))
+		}
+	}
 	if key.Kind() != git.Tree {
-		return present.Raw, m.conflictAt(key.Name())
+		return m.file(key.Name(), was, now, present)
 	}
 	m.path = append(m.path, key.Name())
 	tree, err := m.merge(was.ID(), now.ID(), present.ID())
 	m.path = m.path[:len(m.path)-1]
-	if tree.IsZero() {
+	if err != nil || tree.IsZero() {
 		return nil, err
 	}
 	return tree.Append(slices.Concat([]byte("40000 "), key.Name(), []byte{0})), nil

@@ -78,9 +78,9 @@ func (s *storm) run(pushes []push) {
 	for _, p := range pushes {
 		checked, err := s.repo.Check(p.Push, p.data, earlier)
 		require.NoError(s.t, err)
-		tip, err := checked.Land(s.tip.Bytes())
+		outcome, err := checked.Land(s.tip.Bytes(), nil, nil)
 		require.NoError(s.t, err)
-		s.tip, earlier, all = git.IDOf(tip), checked, append(all, checked)
+		s.tip, earlier, all = git.IDOf(outcome.Landed.New), checked, append(all, checked)
 	}
 	for _, checked := range all {
 		s.store.Publish(checked.Objects())
@@ -132,18 +132,19 @@ func TestVeryManyCommitsLandOnlyByFastForward(t *testing.T) {
 	}
 	checked, err := s.repo.Check(landing(head), nil, nil)
 	require.NoError(t, err)
-	tip, err := checked.Land(s.base.Bytes())
+	outcome, err := checked.Land(s.base.Bytes(), nil, nil)
 	require.NoError(t, err)
-	require.Equal(t, head.Bytes(), tip)
+	require.Equal(t, head.Bytes(), outcome.Landed.New)
 
 	s.run(s.next(1))
-	_, err = checked.Land(s.tip.Bytes())
+	_, err = checked.Land(s.tip.Bytes(), nil, nil)
 	require.ErrorContains(t, err, "more than 1000 commits")
 }
 
 func TestAPushersNameCannotForgeACommitsHeader(t *testing.T) {
 	s := newStorm(t, 2)
 	pushes := s.next(2)
+	pushes[1].Rules.Version = 1
 	pushes[1].Pusher = "a> 1 +0000\ngpgsig <b"
 	s.run(pushes)
 	commit, err := git.ReadAs(s.store, s.tip, git.Commit)

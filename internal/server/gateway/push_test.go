@@ -49,6 +49,19 @@ func TestALoserIsToldTheWinnerAndItsPackGoesNowhere(t *testing.T) {
 	r.requireNothingHeld()
 }
 
+func TestALoserIsToldHowToLandWhereItMay(t *testing.T) {
+	r := newRig(t)
+	lose := func(ref string) string {
+		r.set(ref, id(0xab))
+		return r.push(smallPack, &pb.Update{Ref: ref, Old: id(2), New: id(3)})
+	}
+	require.NotContains(t, lose(trunk), "hint")
+	r.configure(&pb.Settings{Landing: true})
+	require.Contains(t, lose(trunk), "git push origin HEAD:refs/land/main\n")
+	require.Contains(t, lose("refs/heads/$(x)"), "git push origin 'HEAD:refs/land/$(x)'\n")
+	require.NotContains(t, lose("refs/tags/v1"), "hint")
+}
+
 func TestAnOldViewNeverRejectsAPush(t *testing.T) {
 	r := newRig(t)
 	r.configure(&pb.Settings{ReadOnly: true})

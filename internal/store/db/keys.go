@@ -26,6 +26,8 @@ const (
 	RefPart    = 3 // name → id, and peeled id if any
 	EntryPart  = 4 // position → StoredEntry
 	KeyedPart  = 5 // hash of an idempotency key, position → nothing
+	// RewindsPart has contents of its own, in which a RefPart has branch → protocol.Rewinds.
+	RewindsPart = 9
 )
 
 // GroupKey returns the start of the keys of one kind for one group.

@@ -864,7 +864,9 @@ type State struct {
 	// The position at which the generation began.
 	Born uint64 `protobuf:"varint,5,opt,name=born,proto3" json:"born,omitempty"`
 	// The hash of that entry's parent and votes.
-	Body          []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
+	Body []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
+	// The Digest of the branches' Rewinds. Empty if there are none.
+	RewindsDigest []byte `protobuf:"bytes,20,opt,name=rewinds_digest,json=rewindsDigest,proto3" json:"rewinds_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +943,13 @@ func (x *State) GetBody() []byte {
 	return nil
 }
 
+func (x *State) GetRewindsDigest() []byte {
+	if x != nil {
+		return x.RewindsDigest
+	}
+	return nil
+}
+
 type Ref struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1002,6 +1011,132 @@ func (x *Ref) GetPeeled() []byte {
 	return nil
 }
 
+// Rewinds remembers the commits that forced pushes and deletes took off one branch, so that
+// no landing brings them back. It stands in for a client's reflog, and keeps no object alive.
+type Rewinds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// The first eight bytes of each commit's id, and its date, the newest first.
+	Commits []uint64 `protobuf:"fixed64,2,rep,packed,name=commits,proto3" json:"commits,omitempty"`
+	Dates   []int64  `protobuf:"varint,3,rep,packed,name=dates,proto3" json:"dates,omitempty"`
+	// Commits dated before this may have been left out.
+	WholeFrom     int64 `protobuf:"varint,4,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rewinds) Reset() {
+	*x = Rewinds{}
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rewinds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rewinds) ProtoMessage() {}
+
+func (x *Rewinds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
+func (*Rewinds) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Rewinds) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *Rewinds) GetCommits() []uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *Rewinds) GetDates() []int64 {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
+func (x *Rewinds) GetWholeFrom() int64 {
+	if x != nil {
+		return x.WholeFrom
+	}
+	return 0
+}
+
+// Rewound is a change of a branch's Rewinds.
+type Rewound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of what they were, or empty.
+	Old           []byte   `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
+	New           *Rewinds `protobuf:"bytes,2,opt,name=new,proto3" json:"new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rewound) Reset() {
+	*x = Rewound{}
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rewound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rewound) ProtoMessage() {}
+
+func (x *Rewound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
+func (*Rewound) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Rewound) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *Rewound) GetNew() *Rewinds {
+	if x != nil {
+		return x.New
+	}
+	return nil
+}
+
 type Update struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ref           string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
@@ -1013,7 +1148,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1160,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1173,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Update) GetRef() string {
@@ -1075,7 +1210,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1222,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1235,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -1140,7 +1275,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1287,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1300,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -1242,7 +1377,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1389,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1402,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Push) GetId() []byte {
@@ -1386,7 +1521,7 @@ func (x *Push) GetExpiryQuorum() uint32 {
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=quorate.protocol.Verdict" json:"verdict,omitempty"`
-	// For people. Not voted on, as two Git versions may word it differently.
+	// For people: why the push failed, or what a landing left out. Not voted on, as two Git versions may word it differently.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The reference at fault, if it is one.
 	Ref string `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
@@ -1400,13 +1535,16 @@ type Outcome struct {
 	Meta          *Meta    `protobuf:"bytes,7,opt,name=meta,proto3" json:"meta,omitempty"`
 	First         *Outcome `protobuf:"bytes,8,opt,name=first,proto3" json:"first,omitempty"`
 	FirstPosition uint64   `protobuf:"varint,9,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// For a landing of what has landed before, what it did then.
+	LandedBefore  *Update    `protobuf:"bytes,20,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
+	Rewound       []*Rewound `protobuf:"bytes,21,rep,name=rewound,proto3" json:"rewound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1556,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1569,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -1497,6 +1635,20 @@ func (x *Outcome) GetFirstPosition() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetLandedBefore() *Update {
+	if x != nil {
+		return x.LandedBefore
+	}
+	return nil
+}
+
+func (x *Outcome) GetRewound() []*Rewound {
+	if x != nil {
+		return x.Rewound
+	}
+	return nil
+}
+
 type Voted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Push          *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
@@ -1508,7 +1660,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1672,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1685,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -1572,7 +1724,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1736,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1749,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -1653,7 +1805,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1817,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1830,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -1709,7 +1861,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1873,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1886,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Row) GetState() *State {
@@ -1765,14 +1917,15 @@ type Snapshot struct {
 	// In order of name.
 	Refs []*Ref `protobuf:"bytes,2,rep,name=refs,proto3" json:"refs,omitempty"`
 	// Consecutive entries that end at state.position.
-	Entries       []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries       []*Entry   `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Rewinds       []*Rewinds `protobuf:"bytes,20,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1937,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1950,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -1817,6 +1970,13 @@ func (x *Snapshot) GetRefs() []*Ref {
 func (x *Snapshot) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRewinds() []*Rewinds {
+	if x != nil {
+		return x.Rewinds
 	}
 	return nil
 }
@@ -1878,18 +2038,28 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tpurged_ms\x18\a \x01(\x03R\bpurgedMs\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x1d\n" +
 	"\n" +
-	"expired_by\x18\x14 \x03(\tR\texpiredBy\"\x9f\x01\n" +
+	"expired_by\x18\x14 \x03(\tR\texpiredBy\"\xc6\x01\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12*\n" +
 	"\x04meta\x18\x04 \x01(\v2\x16.quorate.protocol.MetaR\x04meta\x12\x12\n" +
 	"\x04born\x18\x05 \x01(\x04R\x04born\x12\x12\n" +
-	"\x04body\x18\x06 \x01(\fR\x04body\"A\n" +
+	"\x04body\x18\x06 \x01(\fR\x04body\x12%\n" +
+	"\x0erewinds_digest\x18\x14 \x01(\fR\rrewindsDigest\"A\n" +
 	"\x03Ref\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
-	"\x06peeled\x18\x03 \x01(\fR\x06peeled\">\n" +
+	"\x06peeled\x18\x03 \x01(\fR\x06peeled\"j\n" +
+	"\aRewinds\x12\x10\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
+	"\acommits\x18\x02 \x03(\x06R\acommits\x12\x14\n" +
+	"\x05dates\x18\x03 \x03(\x03R\x05dates\x12\x1d\n" +
+	"\n" +
+	"whole_from\x18\x04 \x01(\x03R\twholeFrom\"H\n" +
+	"\aRewound\x12\x10\n" +
+	"\x03old\x18\x01 \x01(\fR\x03old\x12+\n" +
+	"\x03new\x18\x02 \x01(\v2\x19.quorate.protocol.RewindsR\x03new\">\n" +
 	"\x06Update\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12\x10\n" +
@@ -1926,7 +2096,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\vreceived_ms\x18\x14 \x01(\x03R\n" +
 	"receivedMs\x125\n" +
 	"\brejected\x18\x15 \x01(\v2\x19.quorate.protocol.OutcomeR\brejected\x12#\n" +
-	"\rexpiry_quorum\x18\x16 \x01(\rR\fexpiryQuorum\"\xf4\x02\n" +
+	"\rexpiry_quorum\x18\x16 \x01(\rR\fexpiryQuorum\"\xe8\x03\n" +
 	"\aOutcome\x123\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
@@ -1936,7 +2106,9 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x06landed\x18\x06 \x01(\v2\x18.quorate.protocol.UpdateR\x06landed\x12*\n" +
 	"\x04meta\x18\a \x01(\v2\x16.quorate.protocol.MetaR\x04meta\x12/\n" +
 	"\x05first\x18\b \x01(\v2\x19.quorate.protocol.OutcomeR\x05first\x12%\n" +
-	"\x0efirst_position\x18\t \x01(\x04R\rfirstPosition\"|\n" +
+	"\x0efirst_position\x18\t \x01(\x04R\rfirstPosition\x12=\n" +
+	"\rlanded_before\x18\x14 \x01(\v2\x18.quorate.protocol.UpdateR\flandedBefore\x123\n" +
+	"\arewound\x18\x15 \x03(\v2\x19.quorate.protocol.RewoundR\arewound\"|\n" +
 	"\x05Voted\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x12\n" +
@@ -1954,11 +2126,12 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x03Row\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x126\n" +
 	"\brecorded\x18\x02 \x01(\v2\x1a.quorate.protocol.RecordedR\brecorded\x12\x1a\n" +
-	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\x97\x01\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\xcc\x01\n" +
 	"\bSnapshot\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12)\n" +
 	"\x04refs\x18\x02 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x121\n" +
-	"\aentries\x18\x03 \x03(\v2\x17.quorate.protocol.EntryR\aentries*$\n" +
+	"\aentries\x18\x03 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x123\n" +
+	"\arewinds\x18\x14 \x03(\v2\x19.quorate.protocol.RewindsR\arewinds*$\n" +
 	"\fObjectFormat\x12\b\n" +
 	"\x04SHA1\x10\x00\x12\n" +
 	"\n" +
@@ -2007,7 +2180,7 @@ func file_internal_consensus_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),  // 0: quorate.protocol.ObjectFormat
 	(Op)(0),            // 1: quorate.protocol.Op
@@ -2022,16 +2195,18 @@ var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(*Meta)(nil),       // 10: quorate.protocol.Meta
 	(*State)(nil),      // 11: quorate.protocol.State
 	(*Ref)(nil),        // 12: quorate.protocol.Ref
-	(*Update)(nil),     // 13: quorate.protocol.Update
-	(*Pack)(nil),       // 14: quorate.protocol.Pack
-	(*Rules)(nil),      // 15: quorate.protocol.Rules
-	(*Push)(nil),       // 16: quorate.protocol.Push
-	(*Outcome)(nil),    // 17: quorate.protocol.Outcome
-	(*Voted)(nil),      // 18: quorate.protocol.Voted
-	(*Entry)(nil),      // 19: quorate.protocol.Entry
-	(*Recorded)(nil),   // 20: quorate.protocol.Recorded
-	(*Row)(nil),        // 21: quorate.protocol.Row
-	(*Snapshot)(nil),   // 22: quorate.protocol.Snapshot
+	(*Rewinds)(nil),    // 13: quorate.protocol.Rewinds
+	(*Rewound)(nil),    // 14: quorate.protocol.Rewound
+	(*Update)(nil),     // 15: quorate.protocol.Update
+	(*Pack)(nil),       // 16: quorate.protocol.Pack
+	(*Rules)(nil),      // 17: quorate.protocol.Rules
+	(*Push)(nil),       // 18: quorate.protocol.Push
+	(*Outcome)(nil),    // 19: quorate.protocol.Outcome
+	(*Voted)(nil),      // 20: quorate.protocol.Voted
+	(*Entry)(nil),      // 21: quorate.protocol.Entry
+	(*Recorded)(nil),   // 22: quorate.protocol.Recorded
+	(*Row)(nil),        // 23: quorate.protocol.Row
+	(*Snapshot)(nil),   // 24: quorate.protocol.Snapshot
 }
 var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	3,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
@@ -2042,34 +2217,38 @@ var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	0,  // 5: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
 	9,  // 6: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
 	10, // 7: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	1,  // 8: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	13, // 9: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	14, // 10: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	15, // 11: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	10, // 12: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	9,  // 13: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	17, // 14: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	2,  // 15: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	12, // 16: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	12, // 17: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	13, // 18: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	10, // 19: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	17, // 20: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	16, // 21: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	17, // 22: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	18, // 23: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	5,  // 24: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	19, // 25: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	11, // 26: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	20, // 27: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	11, // 28: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	12, // 29: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	19, // 30: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	13, // 8: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 9: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	15, // 10: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	16, // 11: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	17, // 12: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	10, // 13: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	9,  // 14: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	19, // 15: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	2,  // 16: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	12, // 17: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	12, // 18: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	15, // 19: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	10, // 20: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	19, // 21: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	15, // 22: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	14, // 23: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	18, // 24: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	19, // 25: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	20, // 26: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	5,  // 27: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	21, // 28: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	11, // 29: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	22, // 30: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	11, // 31: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	12, // 32: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	21, // 33: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	13, // 34: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }
@@ -2083,7 +2262,7 @@ func file_internal_consensus_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_state_proto_rawDesc), len(file_internal_consensus_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

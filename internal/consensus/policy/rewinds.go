@@ -1,0 +1,31 @@
+package policy
+
+import (
+	"bytes"
+	"strings"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// rewindCommits is how many commits a push reads of all that it takes off its branches.
+	rewindCommits = 4096
+	// deleteCommits is how many a deleted branch is remembered by. All its history goes, and most never come back.
+	deleteCommits = 32
+)
+
+// MayRewind reports whether what an update takes off its branch, if anything, must be remembered for landings.
+// The default branch is always watched, so that landing can be turned on later.
+func MayRewind(meta *pb.Meta, push *pb.Push, u *pb.Update) bool {
+	watched := u.Ref == meta.Head || meta.Settings.GetLanding() && strings.HasPrefix(u.Ref, Branches)
+	return watched && !Version1(push) && len(u.Old) > 0 && !bytes.Equal(u.Old, u.New)
+}
+
+// RewindLimit returns how many commits of such an update are remembered by name. The rest are known by their date.
+func RewindLimit(push *pb.Push, u *pb.Update) int {
+	limit := max(1, rewindCommits/len(push.Updates))
+	if len(u.New) == 0 {
+		return min(limit, deleteCommits)
+	}
+	return limit
+}

@@ -1,0 +1,109 @@
+package intake
+
+import (
+	"fmt"
+	"strings"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/land"
+	"quorate/internal/git/pack"
+)
+
+// maxSkippedNamed bounds what a landing's outcome, which is stored, says of the commits that it left out.
+const maxSkippedNamed = 20
+
+// Land replays on tip the commits of the push that tip does not reach, by the push's version of the rules.
+func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (*pb.Outcome, error) {
+	if len(c.push.Updates) != 1 {
+		return nil, git.Invalid("a landing names one branch")
+	}
+	update := c.push.Updates[0]
+	head, err := c.needCommit(update.New)
+	if err != nil {
+		return nil, err
+	}
+	onto, err := c.needCommit(tip)
+	if err != nil {
+		return nil, err
+	}
+	landing := land.Landing{
+		Objects: lander{&c.all, c}, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
+		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings, Rewinds: rewinds,
+	}
+	var result land.Result
+	if c.push.Rules.GetVersion() < 2 {
+		result.Tip, err = landing.LandVersion1(head, onto)
+	} else {
+		result, err = landing.Land(head, onto)
+	}
+	if err != nil {
+		return nil, err
+	}
+	outcome := &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Landed: &pb.Update{Ref: update.Ref, Old: tip, New: result.Tip.Append(nil)}}
+	if before := result.Before; !before.New.IsZero() {
+		outcome.LandedBefore = &pb.Update{Ref: update.Ref, Old: before.Old.Append(nil), New: before.New.Append(nil)}
+	}
+	if earlier := len(result.Skipped) - maxSkippedNamed; earlier > 0 {
+		result.Skipped = append(result.Skipped[earlier:], fmt.Sprintf("skipped %d earlier commits, which the branch has had too", earlier))
+	}
+	outcome.Reason = strings.Join(result.Skipped, "\n")
+	return outcome, nil
+}
+
+// Rewind returns a branch's rewinds with up to limit commits that u takes off it, or nil if it takes none.
+func (c *Checked) Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewinds, error) {
+	after, err := land.Rewind(&c.all, rewinds, git.IDOf(u.Old), git.IDOf(u.New), limit)
+	if after != nil {
+		after.Ref = u.Ref
+	}
+	return after, err
+}
+
+func (c *Checked) needCommit(raw []byte) (git.ID, error) {
+	id, kind, err := c.need(raw)
+	if err == nil && kind != git.Commit {
+		return git.ID{}, git.Invalid("only commits can land, and %s is a %s", id, kind)
+	}
+	return id, err
+}
+
+// lander implements land.Objects.
+type lander struct {
+	*pack.Source
+	checked *Checked
+}
+
+func (l lander) Fresh(id git.ID) bool {
+	_, found := l.checked.index[id]
+	return found
+}
+
+func (l lander) Add(object git.Object, base git.ID, delta []byte) (git.ID, error) {
+	if err := fitsReaders(object.Kind, uint64(len(object.Data))); err != nil {
+		return git.ID{}, err
+	}
+	id, err := l.ObjectFormat.Hash(object.Kind, object.Data)
+	if err != nil {
+		return git.ID{}, err
+	}
+	if kind, err := l.Kind(id); kind != git.None || err != nil {
+		l.checked.rely(id)
+		return id, err
+	}
+	packed, content := git.Packed{Kind: object.Kind}, object.Data
+	if !base.IsZero() && len(delta) < len(content) {
+		from, err := l.Load(base)
+		if err != nil {
+			return git.ID{}, err
+		}
+		from.Free()
+		l.checked.rely(base)
+		packed.Base, packed.Depth, content = base, from.Depth+1, delta
+	}
+	packed.Size, packed.Deflated = uint64(len(content)), pack.Deflate(content)
+	l.checked.bytes += len(packed.Deflated)
+	l.checked.keep(id, packed, pack.Buffer{Data: object.Data})
+	return id, nil
+}

@@ -1,0 +1,188 @@
+package land_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/intake"
+)
+
+// files maps a path to its content. Content that starts with "#!" is executable, and "->" is a symbolic link.
+type files map[string]string
+
+// branch is main on a server, which has every commit that the test makes.
+type branch struct {
+	t        *testing.T
+	store    *gittest.Store
+	graph    *graph.Cache
+	tip      git.ID
+	settings pb.Settings
+	rewinds  *pb.Rewinds
+	// made lists the objects in the order in which they came.
+	made []git.ID
+}
+
+func newBranch(t *testing.T, format git.Format, first files) *branch {
+	b := &branch{t: t, store: gittest.NewStore(t, format), graph: graph.NewCache()}
+	b.tip = b.commitTree(b.tree(first))
+	return b
+}
+
+func (b *branch) add(object git.Object) git.ID {
+	b.made = append(b.made, b.store.Add(object))
+	return b.made[len(b.made)-1]
+}
+
+func (b *branch) tree(all files) git.ID {
+	entries, folders := map[string][]byte{}, map[string]files{}
+	for path, content := range all {
+		if folder, rest, nested := strings.Cut(path, "/"); nested {
+			if folders[folder] == nil {
+				folders[folder] = files{}
+			}
+			folders[folder][rest] = content
+			continue
+		}
+		mode := "100644 "
+		if rest, executable := strings.CutPrefix(content, "#!"); executable {
+			mode, content = "100755 ", rest
+		} else if target, link := strings.CutPrefix(content, "->"); link {
+			mode, content = "120000 ", target
+		}
+		entries[path] = gittest.Entry(mode+path, b.add(gittest.Blob(content)))
+	}
+	for name, inside := range folders {
+		delete(entries, name)
+		entries[name+"/"] = gittest.Entry("40000 "+name, b.tree(inside))
+	}
+	var sorted [][]byte
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		sorted = append(sorted, entries[name])
+	}
+	return b.add(gittest.Tree(sorted...))
+}
+
+func (b *branch) read(id git.ID, kind git.Kind) []byte {
+	data, err := git.ReadAs(b.store, id, kind)
+	require.NoError(b.t, err)
+	return data
+}
+
+func (b *branch) header(commit git.ID) git.CommitHeader {
+	header, err := git.ReadCommit(b.store, commit)
+	require.NoError(b.t, err)
+	return header
+}
+
+func (b *branch) files(commit git.ID) files {
+	all := files{}
+	var visit func(prefix string, tree git.ID)
+	visit = func(prefix string, tree git.ID) {
+		for e := b.store.Format().Entries(b.read(tree, git.Tree)); e.Exists(); e.Next() {
+			if path := prefix + string(e.Name()); e.Kind() == git.Tree {
+				visit(path+"/", e.ID())
+			} else {
+				all[path] = map[string]string{"100755": "#!", "120000": "->"}[string(e.Raw[:6])] + string(b.read(e.ID(), git.Blob))
+			}
+		}
+	}
+	visit("", b.header(commit).Tree)
+	return all
+}
+
+// commitTree makes a commit unlike any other.
+func (b *branch) commitTree(tree git.ID, parents ...git.ID) git.ID {
+	return b.add(gittest.Commit(tree, 1000+len(b.made), fmt.Sprint("change ", len(b.made)), parents...))
+}
+
+// commit makes a child of parent. An empty content removes a path.
+func (b *branch) commit(parent git.ID, changes files) git.ID {
+	all := b.files(parent)
+	maps.Copy(all, changes)
+	maps.DeleteFunc(all, func(_, content string) bool { return content == "" })
+	return b.commitTree(b.tree(all), parent)
+}
+
+// push moves the branch by a plain push, forced or not. It returns the new tip.
+func (b *branch) push(to git.ID) git.ID {
+	checked, err := intake.Repo{Source: &b.store.Source}.Check(&pb.Push{}, nil, nil)
+	require.NoError(b.t, err)
+	rewinds, err := checked.Rewind(&pb.Update{Old: b.tip.Bytes(), New: to.Bytes()}, b.rewinds, 4096)
+	require.NoError(b.t, err)
+	if rewinds != nil {
+		b.rewinds = rewinds
+	}
+	b.tip = to
+	return to
+}
+
+// try lands head, and requires the same of a replica that has nothing cached. It returns the outcome, or why not.
+func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
+	b.t.Helper()
+	attempt := func(cache *graph.Cache) (*intake.Checked, *pb.Outcome, error) {
+		checked, err := intake.Repo{Source: &b.store.Source, Graph: cache}.Check(landing(head), nil, nil)
+		require.NoError(b.t, err)
+		outcome, err := checked.Land(b.tip.Bytes(), &b.settings, b.rewinds)
+		return checked, outcome, err
+	}
+	_, cold, coldErr := attempt(nil)
+	checked, outcome, err := attempt(b.graph)
+	require.Equal(b.t, coldErr, err)
+	require.True(b.t, cold.EqualVT(outcome))
+	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
+		require.Equal(b.t, pb.Verdict_CONFLICT, rejection.Verdict)
+		return nil, rejection.Reason
+	}
+	require.NoError(b.t, err)
+	b.store.Publish(checked.Objects())
+	for id := range checked.Objects() {
+		b.made = append(b.made, id)
+	}
+	b.tip = git.IDOf(outcome.Landed.New)
+	return outcome, ""
+}
+
+func (b *branch) land(head git.ID) *pb.Outcome {
+	b.t.Helper()
+	outcome, refusal := b.try(head)
+	require.Empty(b.t, refusal)
+	return outcome
+}
+
+func (b *branch) refuses(head git.ID, reason string) {
+	b.t.Helper()
+	_, refusal := b.try(head)
+	require.Contains(b.t, refusal, reason)
+}
+
+// revert returns a commit that undoes another, on top of that one.
+func (b *branch) revert(commit git.ID) git.ID {
+	return b.commitTree(b.header(b.header(commit).FirstParent()).Tree, commit)
+}
+
+func (b *branch) signed(commit git.ID) git.ID {
+	data := strings.Replace(string(b.read(commit, git.Commit)), "\n\n", "\ngpgsig -----BEGIN-----\n -----END-----\n\n", 1)
+	return b.add(git.Object{Kind: git.Commit, Data: []byte(data)})
+}
+
+// numbered returns twenty lines, with the given ones edited.
+func numbered(edited ...int) string {
+	var text strings.Builder
+	for n := range 20 {
+		if slices.Contains(edited, n) {
+			text.WriteString("edited ")
+		}
+		fmt.Fprintln(&text, "line", n)
+	}
+	return text.String()
+}

@@ -1,0 +1,108 @@
+package land
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/git"
+)
+
+// step is a commit that stays, with its tree on the new base.
+type step struct {
+	commit
+	tree git.ID
+}
+
+// rebase lands commits, which are newest first and have one parent each.
+func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
+	branch.direct, _ = branch.line.Find(commits[len(commits)-1].FirstParent())
+	all, err := branch.lookFor(commits)
+	if err != nil {
+		return Result{}, err
+	}
+	if !all[0].landedAs.id.IsZero() {
+		return branch.firstAnswer(all), nil
+	}
+	steps, skipped, err := l.replay(branch, all)
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{Tip: branch.tip, Skipped: skipped}
+	if i := slices.IndexFunc(steps, step.signed); i >= 0 {
+		result.Tip, err = l.keepSignatures(branch.tip, commits, steps[i].id, steps[len(steps)-1].tree)
+		return result, err
+	}
+	signature := l.signature(commits[0])
+	for _, s := range steps {
+		result.Tip, err = l.addCommit(s.tree, rewritten(s.commit, signature), result.Tip)
+		if err != nil {
+			return Result{}, err
+		}
+	}
+	return result, nil
+}
+
+// startingTrees returns the tree from which commits start, and the tip's.
+func (l *Landing) startingTrees(commits []commit, tip git.ID) (base, onto git.ID, err error) {
+	base, err = l.parentTree(commits[len(commits)-1])
+	if err != nil {
+		return git.ID{}, git.ID{}, err
+	}
+	header, err := git.ReadCommit(l.Objects, tip)
+	return base, header.Tree, err
+}
+
+// replay applies each commit that the branch does not have yet, the oldest first.
+func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skipped []string, err error) {
+	before, tree, err := l.startingTrees([]commit{all[len(all)-1].commit}, branch.tip)
+	if err != nil {
+		return nil, nil, err
+	}
+	m := l.newMerger()
+	for _, p := range slices.Backward(all) {
+		next, why, err := l.pick(branch, m, p, before, tree)
+		if err != nil {
+			return nil, nil, err
+		}
+		before, tree = p.Tree, next
+		if why == "" {
+			steps = append(steps, step{p.commit, tree})
+		} else {
+			skipped = append(skipped, fmt.Sprintf("skipped %s: %s", p.id, why))
+		}
+	}
+	return steps, skipped, nil
+}
+
+// pick returns tree with the change from before to p. If the commit is to be left out, it says why.
+func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.ID) (next git.ID, skip string, err error) {
+	landed := !p.landedAs.id.IsZero()
+	if landed {
+		skip = "it has landed as " + p.landedAs.id.String()
+	} else if err := l.checkRewound(p.commit); err != nil {
+		return git.ID{}, "", err
+	}
+	if before == p.Tree { // Git keeps a commit that was meant to be empty.
+		return tree, skip, nil
+	}
+	twin, err := branch.samePatch(p)
+	switch {
+	case err != nil:
+		return git.ID{}, "", err
+	case !twin.IsZero() && landed:
+		return tree, skip, nil
+	case !twin.IsZero():
+		return tree, twin.String() + " has made the same change", nil
+	}
+	next, err = m.root(before, p.Tree, tree)
+	_, refused := errors.AsType[*git.Rejection](err)
+	switch {
+	// Merging changed its patch, so Git would not know it again: it would stop here, or undo a revert.
+	case landed && (refused || err == nil && next != tree):
+		return git.ID{}, "", conflict("%s has landed as %s, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id, p.landedAs.id)
+	case err == nil && next == tree && !landed:
+		skip = "the branch has its changes already"
+	}
+	return next, skip, err
+}

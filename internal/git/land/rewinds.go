@@ -1,0 +1,100 @@
+package land
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+)
+
+// MaxRewound is how many commits a branch's Rewinds name. The oldest are then known only by their date.
+const MaxRewound = 1024
+
+func rewindID(id git.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes()) }
+
+// Rewind returns a branch's rewinds with what a move takes off it, or nil if that is
+// nothing. A zero to is a delete. It reads about limit of those commits at most.
+func Rewind(source git.Source, before *pb.Rewinds, from, to git.ID, limit int) (*pb.Rewinds, error) {
+	var kept []git.ID
+	if !to.IsZero() {
+		if forward, err := graph.Reaches(source, to, from); forward || err != nil {
+			return nil, err
+		}
+		kept = append(kept, to)
+	}
+	nodes, whole, err := graph.Difference(source, []git.ID{from}, kept, limit)
+	if err != nil {
+		return nil, err
+	}
+	dates := map[uint64]int64{}
+	for i, id := range before.GetCommits() {
+		dates[id] = before.Dates[i]
+	}
+	for _, node := range nodes {
+		dates[rewindID(node.ID)] = node.Time()
+		// Whoever pushed the commit still has it under its first id.
+		if origin := originOf(source.Format(), node.CommitHeader); !origin.IsZero() {
+			dates[rewindID(origin)] = node.Time()
+		}
+	}
+	rewinds := &pb.Rewinds{WholeFrom: before.GetWholeFrom()}
+	if !whole && len(nodes) > 0 {
+		rewinds.WholeFrom = max(rewinds.WholeFrom, nodes[len(nodes)-1].Time()+1)
+	}
+	for id := range dates {
+		rewinds.Commits = append(rewinds.Commits, id)
+	}
+	slices.SortFunc(rewinds.Commits, func(a, b uint64) int { return cmp.Or(cmp.Compare(dates[b], dates[a]), cmp.Compare(a, b)) })
+	if len(rewinds.Commits) > MaxRewound {
+		rewinds.WholeFrom = max(rewinds.WholeFrom, dates[rewinds.Commits[MaxRewound]]+1)
+		rewinds.Commits = rewinds.Commits[:MaxRewound]
+	}
+	for _, id := range rewinds.Commits {
+		rewinds.Dates = append(rewinds.Dates, dates[id])
+	}
+	return rewinds, nil
+}
+
+// checkRewound refuses a commit, which the branch does not reach, if it once did or may have.
+func (l *Landing) checkRewound(c commit) error {
+	switch {
+	case l.Rewinds == nil:
+		return nil
+	case slices.Contains(l.Rewinds.Commits, rewindID(c.id)):
+		return conflict("%s was forced off the branch: leave it out (git pull --rebase, or git rebase --onto), and land again", c.id)
+	case c.Time() < l.Rewinds.WholeFrom:
+		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)
+	default:
+		return nil
+	}
+}
+
+// refuseRewound is checkRewound for all that a fast-forward adds to tip. Firsts are its first parents.
+func (l *Landing) refuseRewound(firsts []commit, tip git.ID) error {
+	if l.Rewinds == nil {
+		return nil
+	}
+	commits := firsts
+	if !isLinear(firsts) {
+		nodes, _, err := graph.Difference(l.Objects, []git.ID{firsts[0].id}, []git.ID{tip}, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		commits = nil
+		for _, node := range nodes {
+			commits = append(commits, commit{node.ID, node.CommitHeader})
+		}
+	}
+	for _, c := range slices.Backward(commits) {
+		if refusal := l.checkRewound(c); refusal != nil {
+			if reached, err := l.reaches(tip, c.id); !reached {
+				return cmp.Or(err, refusal)
+			}
+		}
+	}
+	return nil
+}
