@@ -1,11 +1,11 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/refs"
 )
 
@@ -26,15 +26,13 @@ type change struct {
 	was   *head
 	batch db.Batch
 
-	// refChange changes head.refs, and rewindChange head.rewinds.
+	// These change head.refs, head.rewinds and head.objects.
 	refChange, rewindChange refs.Change
+	objectChange            objects.Change
 	// entry is the one that it publishes, if any.
-	entry *db.StoredEntry
-	// added is a new list of recent objects.
-	added []recent
-	// made and retired are the packs that it lists and unlists.
-	made, retired []packFile
-	purge         *db.StoredPurge
+	entry   *db.StoredEntry
+	purge   *db.StoredPurge
+	planned [tasks]bool
 }
 
 // update makes one change to a repository.
@@ -54,6 +52,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	defer c.rewindChange.Cancel()
 	var end uint64
 	if err = build(c); err == nil {
+		c.planPacking()
 		if how == durably {
 			end, err = s.log.Commit("", b.Bytes())
 		} else {
@@ -63,9 +62,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	if err == nil {
 		c.show(end)
 	} else if how == lazily { // A durable write that failed may yet be found after a crash.
-		for _, p := range c.made {
-			removePack(s.baseOf(r, p))
-		}
+		c.objectChange.Discard()
 	}
 	return err
 }
@@ -75,15 +72,13 @@ func (s *Store) begin(r *repo, b db.Batch) *change {
 	was := r.head.Load()
 	c := &change{head: *was, s: s, r: r, was: was, batch: b}
 	c.refChange, c.rewindChange = c.refs.Change(b), c.rewinds.Change(b)
+	c.objectChange = c.objects.Change(b, r.keys)
 	return c
 }
 
 // show makes the change visible, once the log has it up to end.
 func (c *change) show(end uint64) {
 	s, r := c.s, c.r
-	if len(c.added) > 0 {
-		c.recents.add(c.recents.next, c.added)
-	}
 	if c.entry != nil {
 		c.remember(c.entry, end, s.log.Applied().Address)
 	}
@@ -94,21 +89,21 @@ func (c *change) show(end uint64) {
 		c.rewinds.Applied()
 	}
 	r.written.Store(end)
-	next := c.head // A copy, which lets go of the change and the heads before it.
-	s.setHead(r, &next)
+	retired := c.objectChange.Keep(func() {
+		next := c.head // A copy, which lets go of the change and the heads before it.
+		r.head.Store(&next)
+	})
+	s.retire(retired, end)
 	if c.row.State != c.was.row.State {
 		s.account(r.name, c.was.row.State, c.row.State)
-	}
-	for _, p := range c.retired {
-		s.retire(s.baseOf(r, p), end)
 	}
 	if c.purge != nil {
 		s.notePurge(r.name, c.purge)
 	}
-	if len(c.made) > 0 {
-		s.plan(r.name, &next)
-	} else if next.wantsFold() {
-		s.keeper.folds.add(r.name)
+	for t := range tasks {
+		if c.planned[t] {
+			s.keeper.queues[t].Add(r.name)
+		}
 	}
 }
 
@@ -141,82 +136,19 @@ func (c *change) putEntry(stored *db.StoredEntry) {
 	}
 }
 
-// replacePacks unlists the packs for which doomed holds, and lists made.
-func (c *change) replacePacks(doomed func(packFile) bool, made ...packFile) {
-	var kept []packFile
-	for _, p := range c.packs {
-		if doomed(p) {
-			c.retired = append(c.retired, p)
-		} else {
-			kept = append(kept, p)
-		}
-	}
-	if len(kept) == len(c.packs) && len(made) == 0 {
-		return
-	}
-	c.packs, c.made = slices.Concat(kept, made), append(c.made, made...)
-	var stored db.StoredPacks
-	for _, p := range c.packs {
-		stored.Packs = append(stored.Packs, p.StoredPack)
-	}
-	c.batch.Put(c.r.keys.Part(db.PacksPart, 0), &stored)
-}
-
-func (c *change) addPack(p packFile) { c.replacePacks(among(nil), p) }
-
-func among(packs []packFile) func(packFile) bool {
-	return func(p packFile) bool {
-		return slices.ContainsFunc(packs, func(q packFile) bool { return q.Name == p.Name })
-	}
-}
-
-// addRecents adds a list of objects, which are in the log already. A change adds at most one.
-func (c *change) addRecents(objects []recent) {
-	if c.added = objects; len(objects) == 0 {
-		return
-	}
-	c.batch.Set(c.r.keys.Numbered(db.RecentPart, c.recents.next), appendRecents(make([]byte, 0, 64*len(objects)), objects))
-	var live int64
-	for i := range objects {
-		zone := objects[i].address / c.s.options.zoneBytes
-		live += objects[i].liveBytes()
-		if i+1 == len(objects) || objects[i+1].address/c.s.options.zoneBytes != zone {
-			c.batch.Add(db.LiveKey(zone), live)
-			live = 0
-		}
-	}
-}
-
-// dropRecents removes the lists of recent objects before one.
-func (c *change) dropRecents(before uint64) {
-	first, before := c.recents.first, min(before, c.recents.next)
-	if first >= before {
-		return
-	}
-	// Range deletions slow every read until they are flushed, so small repositories make none.
-	if before-first > 64 {
-		c.batch.DeleteRange(c.r.keys.Numbered(db.RecentPart, first), c.r.keys.Numbered(db.RecentPart, before))
-	} else {
-		for list := first; list < before; list++ {
-			c.batch.Delete(c.r.keys.Numbered(db.RecentPart, list))
-		}
-	}
-	objects, next, freed := c.recents.objects, c.recents.next, map[uint64]int64{}
-	for ; len(objects) > 0 && objects[0].list < before; objects = objects[1:] {
-		freed[objects[0].address/c.s.options.zoneBytes] += objects[0].liveBytes()
-	}
-	c.recents = newRecents(before)
-	c.recents.next = next
-	c.recents.insert(objects)
-	for zone, bytes := range freed {
-		c.batch.Add(db.LiveKey(zone), -bytes)
+// addPack lists a pack that came from outside. A large one gets its bitmap before anyone clones it.
+func (c *change) addPack(p objects.Pack) {
+	c.objectChange.AddPack(p)
+	if p.Objects >= bitmapObjects && c.wantsBitmap() {
+		c.plan(repackTask)
 	}
 }
 
 // dropObjects removes every object but the packs brought for another storage id, and starts an era.
 func (c *change) dropObjects(keptStorageId uint64) {
-	c.dropRecents(allLists)
-	c.replacePacks(func(p packFile) bool { return p.StorageId != keptStorageId })
+	c.setAncestors(nil)
+	c.objectChange.DropRecents()
+	c.objectChange.ReplacePacks(func(p objects.Pack) bool { return p.StorageId != keptStorageId })
 	c.era = c.s.eras.Add(1)
 }
 
@@ -241,5 +173,9 @@ func (c *change) adopt(meta *pb.Meta) {
 	}
 	if meta.GetPurgedMs() > c.meta().GetPurgedMs() {
 		c.purgeNow(&db.StoredPurge{Prune: true})
+		c.forgetAncestors()
+	}
+	if meta.GetHead() != c.meta().GetHead() && c.storageId() != 0 {
+		c.forgetAncestors()
 	}
 }

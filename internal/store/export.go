@@ -3,14 +3,16 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/objects"
 )
 
 // Exported describes what Export wrote.
@@ -43,7 +45,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if !protocol.Exists(row.State) {
 		return Exported{}, fmt.Errorf("%s holds no repository %q", dir, repo)
 	}
-	if err := v.layOut(out, copyFile); err != nil {
+	if err := v.layOut(out, func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }); err != nil {
 		return Exported{}, err
 	}
 	if err := renamePacks(out, v.h.format()); err != nil {
@@ -64,31 +66,20 @@ func renamePacks(dir string, format git.Format) error {
 		return err
 	}
 	for _, file := range files {
-		name, isPack := strings.CutSuffix(file.Name(), packExt)
+		name, isPack := strings.CutSuffix(file.Name(), objects.PackExt)
 		if !isPack {
 			continue
 		}
 		base := filepath.Join(folder, name)
-		p, err := pack.Open(base+packExt, format)
+		p, err := pack.Open(base+objects.PackExt, format)
 		if err != nil {
 			return err
 		}
-		named := filepath.Join(folder, fmt.Sprintf("pack-%x", p.Checksum()))
-		if err := errors.Join(p.Close(), linkPack(base, named, os.Rename)); err != nil {
+		checksum, err := p.Checksum()
+		named := filepath.Join(folder, fmt.Sprintf("pack-%x", checksum))
+		if err := errors.Join(err, p.Close(), objects.Link(base, named, os.Rename)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func copyFile(from, to string) error {
-	file, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return writeFile(to, func(w io.Writer) error {
-		_, err := io.Copy(w, file)
-		return err
-	})
 }

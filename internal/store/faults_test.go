@@ -2,9 +2,7 @@ package store
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,29 +19,26 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/store/wal"
+	"quorate/internal/store/disk/disktest"
 )
 
-// faultyDisk is a disk in memory that can lose power, and whose operations a test can fail or hold.
+// faultyDisk can lose power, and a test can fail or hold its operations.
 type faultyDisk struct {
-	*vfs.MemFS
+	*disktest.FS
 	fault atomic.Pointer[errorfs.InjectorFunc]
 }
 
 var roomy = vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}
 
-func newFaultyDisk(mem *vfs.MemFS) *faultyDisk {
-	mem.TestingSetDiskUsage(roomy)
-	return &faultyDisk{MemFS: mem}
-}
-
-func (d *faultyDisk) fs() vfs.FS {
-	return errorfs.Wrap(d.MemFS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+// under returns options for a store on the disk.
+func (d *faultyDisk) under(options Options) Options {
+	options.Dir, options.fs = d.Root, errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := d.fault.Load(); fault != nil {
 			return (*fault)(op)
 		}
 		return nil
 	}))
+	return options
 }
 
 // onLog has fault decide each operation of one kind on the log.
@@ -62,23 +57,14 @@ func (d *faultyDisk) failSyncs() {
 }
 
 func onFaultyDisk(t *testing.T, options Options) (*node, *gittest.Repo, *faultyDisk) {
-	disk := newFaultyDisk(vfs.NewCrashableMem())
-	options.Dir = t.TempDir()
-	require.NoError(t, disk.MkdirAll(options.Dir, 0o700))
-	for dir := options.Dir; dir != "/"; {
-		dir = filepath.Dir(dir)
-		require.NoError(t, wal.SyncPath(disk, dir))
-	}
-	options.fs = disk.fs()
-	n, client := started(t, options)
+	disk := &faultyDisk{FS: disktest.New(t)}
+	n, client := started(t, disk.under(options))
 	return n, client, disk
 }
 
 // afterPowerLoss opens what the disk would hold if the power went now, and some share of what was not synced stayed.
 func (n *node) afterPowerLoss(disk *faultyDisk, percent int, seed uint64) *node {
-	options := n.options
-	options.fs = newFaultyDisk(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(seed, 0))})).fs()
-	return newNode(n.t, options)
+	return newNode(n.t, (&faultyDisk{FS: disk.PowerCut(percent, seed)}).under(n.options))
 }
 
 func TestPowerLossKeepsEveryRecordAndNeverLowersTheMark(t *testing.T) {
@@ -190,7 +176,7 @@ func TestANearlyFullDiskRefusesPushesButStillPromises(t *testing.T) {
 	n, client, disk := onFaultyDisk(t, Options{ReserveBytes: 1 << 20})
 	client.Commit("too much", "new", "too much")
 	p := n.runHead(demo, client)
-	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 19, TotalBytes: 1 << 40})
+	disk.Usage.Store(&vfs.DiskUsage{AvailBytes: 1 << 19, TotalBytes: 1 << 40})
 	require.NoError(t, n.measureSpace())
 	require.ErrorIs(t, p.record(), ErrFull)
 	_, err := n.check(demo, p.push(), n.packFor(demo, client))
@@ -199,7 +185,7 @@ func TestANearlyFullDiskRefusesPushesButStillPromises(t *testing.T) {
 	require.False(t, n.Usage().Writable)
 	require.NoError(t, n.Promise(1, epoch))
 
-	disk.TestingSetDiskUsage(roomy)
+	disk.Usage.Store(&roomy)
 	require.NoError(t, n.measureSpace())
 	p.commit()
 }
@@ -311,16 +297,21 @@ func (n *node) copyFrom(source *node) {
 	snapshot := snapshotOf(n.t, v, n.row(demo).State.Position)
 	var data strings.Builder
 	mine := n.view(demo).h
-	require.NoError(n.t, v.WritePack(n.t.Context(), &data, must(v.h.tips()), mine.held(must(mine.tips()))))
+	require.NoError(n.t, v.WritePack(n.t.Context(), &data, must(v.h.tips()), must(sift(mine.source(), must(mine.tips()), true))))
 	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.storageId(), v.h.meta().Format, strings.NewReader(data.String())))
 	require.NoError(n.t, n.Install(demo, snapshot))
 }
 
 func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
 	for name, damage := range map[string]func(*node){
-		"a flipped bit in a pack": func(n *node) { flip(n.t, n.glob("packs/*/*.pack")[0], middle) },
-		"a missing pack":          func(n *node) { require.NoError(n.t, os.Remove(n.glob("packs/*/*.pack")[0])) },
-		"a truncated index":       func(n *node) { require.NoError(n.t, os.Truncate(n.glob("packs/*/*.idx")[0], 0)) },
+		"a flipped bit in a pack":      func(n *node) { flip(n.t, n.glob("packs/*/*.pack")[0], middle) },
+		"a missing pack":               func(n *node) { require.NoError(n.t, os.Remove(n.glob("packs/*/*.pack")[0])) },
+		"a truncated index":            func(n *node) { require.NoError(n.t, os.Truncate(n.glob("packs/*/*.idx")[0], 0)) },
+		"a flipped bit in a thin pack": func(n *node) { flip(n.t, n.glob("packs/*/*.thin")[0], at("a folded object")) },
+		"a flipped bit in its records": func(n *node) {
+			flip(n.t, n.glob("packs/*/*.thin")[0], func(data []byte) int { return len(data) - 40 })
+		},
+		"a missing thin pack": func(n *node) { require.NoError(n.t, os.Remove(n.glob("packs/*/*.thin")[0])) },
 		"a flipped bit in the log": func(n *node) {
 			flip(n.t, n.filesWith("a recent object")[0], at("a recent object"))
 		},
@@ -331,15 +322,19 @@ func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {
 			n.copyFrom(peer)
 			n.create("other", git.SHA1)
 			plain(client)
-			client.Commit("recent", "new", "a recent object")
-			p := peer.runHead(demo, client).commit()
-			p, err := n.check(demo, p.push(), n.packFor(demo, client))
-			require.NoError(t, err)
-			p.commit()
+			for _, text := range []string{"a folded object", "a recent object"} {
+				n.foldNow(demo)
+				client.Commit("more", "new", text)
+				p := peer.runHead(demo, client).commit()
+				p, err := n.check(demo, p.push(), n.packFor(demo, client))
+				require.NoError(t, err)
+				p.commit()
+			}
 			n.restart()
 			require.NoError(t, n.view(demo).Verify(t.Context()))
 
 			damage(n)
+			n.disk.Close() // A file that is open outlives its name.
 			require.ErrorIs(t, n.view(demo).Verify(t.Context()), git.ErrDamaged)
 			n.restart()
 			require.ErrorIs(t, n.scrub(demo), git.ErrDamaged)
@@ -413,8 +408,8 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 	require.NoError(t, n.runHead(demo, client).record())
 	watermark := n.Watermark()
 
-	disk = newFaultyDisk(disk.CrashClone(vfs.CrashCloneCfg{}))
-	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: roomy.TotalBytes})
+	disk = &faultyDisk{FS: disk.PowerCut(0, 0)}
+	disk.Usage.Store(&vfs.DiskUsage{TotalBytes: roomy.TotalBytes})
 	refuse := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt {
 			return syscall.ENOSPC
@@ -422,7 +417,7 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 		return nil
 	})
 	disk.fault.Store(&refuse)
-	n.options.fs = disk.fs()
+	n.options = disk.under(n.options)
 	n.open()
 	require.ErrorIs(t, n.Start(8), ErrFull, "a new id must be written")
 	require.NoError(t, n.Start(7))
@@ -438,7 +433,7 @@ func TestAFullDiskOpensReadOnlyWithAllItHeldAndSaysWhenThereIsRoom(t *testing.T)
 	require.False(t, n.Usage().Writable)
 
 	disk.fault.Store(nil)
-	disk.TestingSetDiskUsage(roomy)
+	disk.Usage.Store(&roomy)
 	<-told
 	n.restart()
 	n.grow(demo, client, 1)

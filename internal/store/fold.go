@@ -1,72 +1,53 @@
 package store
 
 import (
-	"time"
+	"slices"
+
+	"quorate/internal/store/objects"
 )
 
-const (
-	// A repository is folded at this many recent objects or bytes. They bound
-	// the cost of loading it, and of laying it out for stock Git.
-	foldObjects = 2048
-	foldBytes   = 8 << 20
-	// One that was folded within foldGap waits for hotFoldFactor times as much.
-	// Each fold rewrites the deltas whose bases it lacks, and makes a pack to merge.
-	foldGap       = time.Second
-	hotFoldFactor = 4
-)
-
-func (h *head) wantsFold() bool { return h.foldsWorth() > 0 }
-
-func (h *head) foldsWorth() int {
-	return max(len(h.recents.objects)/foldObjects, h.recents.bytes/foldBytes)
-}
+// foldSize is the most recent objects that a repository has before they are folded. It bounds the cost of loading it.
+var foldSize = objects.Size{Objects: 1024, Bytes: 8 << 20}
 
 func (s *Store) foldIfDue(name string) error {
+	return s.foldIf(name, func(h *head) bool { return h.objects.RecentSize().Exceeds(foldSize) })
+}
+
+func (s *Store) foldIf(name string, due func(*head) bool) error {
 	r, err := s.pin(name)
 	if err != nil {
 		return err
 	}
 	defer r.unpin()
-	if !r.folding.TryLock() { // Whoever has it plans again when done.
+	r.folding.Lock()
+	defer r.folding.Unlock()
+	h := r.head.Load()
+	if !due(h) {
 		return nil
 	}
-	h := r.head.Load()
-	due := h.wantsFold() && time.Since(r.foldedAt) >= foldGap || h.foldsWorth() >= hotFoldFactor
-	if due {
-		_, err = s.fold(r, h)
-	}
-	if due && err == nil {
-		r.foldedAt = time.Now()
-		time.AfterFunc(foldGap, func() { s.keeper.folds.add(name) })
-	}
-	r.folding.Unlock()
-	if err != nil || !due {
+	if _, err := s.fold(r, h); err != nil {
 		return err
 	}
-	s.plan(name, r.head.Load())
 	return s.trim(name)
 }
 
-// fold moves a head's recent objects into a pack, and returns that, if any.
+// fold moves a head's recent objects into a thin pack, and returns that head's packs as they then are.
 // The caller has held r.folding since h was the newest.
-func (s *Store) fold(r *repo, h *head) ([]packFile, error) {
-	if len(h.recents.objects) == 0 {
-		return nil, nil
+func (s *Store) fold(r *repo, h *head) ([]objects.Pack, error) {
+	size := h.objects.RecentSize()
+	if size.Objects == 0 {
+		return h.objects.Packs, nil
 	}
-	if err := s.space.above(s.space.reserve.Load()/2 + int64(h.recents.bytes)); err != nil {
+	if err := s.space.above(s.space.reserve.Load()/2 + int64(size.Bytes)); err != nil {
 		return nil, err
 	}
-	source, err := s.source(r, h, h.storageId(), h.format())
+	thin, err := h.objects.Fold(h.storageId(), h.format(), objects.Among(slices.Concat(r.claimed, r.completing)))
 	if err != nil {
-		return nil, err
+		return nil, h.source().Explain(err)
 	}
-	p, err := s.newPack(r, h.storageId(), h.format(), func(base string) error { return writePack(base, source, h.recents.ids()) })
-	if err != nil {
-		return nil, err
-	}
-	return []packFile{p}, s.update(r.name, lazily, func(c *change) error {
-		c.addPack(p)
-		c.dropRecents(h.recents.next)
+	others := h.objects.Where(func(p objects.Pack) bool { return p.Name != thin.Name }).Packs
+	return append(slices.Clip(others), thin), s.update(r.name, lazily, func(c *change) error {
+		c.objectChange.Fold(&h.objects, thin)
 		return c.follows(h)
 	})
 }

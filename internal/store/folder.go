@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -11,13 +10,14 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
 
-	"quorate/internal/store/wal"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // formatVersion rises when an older build could no longer read the folder.
-const formatVersion = 1
+const formatVersion = 2
 
 // What a data folder holds.
 const (
@@ -60,6 +60,7 @@ func InUse(dir string) bool {
 func (s *Store) checkStamp() error {
 	file, err := s.options.fs.Open(s.path(stampFile))
 	if errors.Is(err, fs.ErrNotExist) {
+		s.format = formatVersion
 		return s.writeStamp()
 	} else if err != nil {
 		return err
@@ -79,7 +80,7 @@ func (s *Store) checkStamp() error {
 	case s.options.Groups != 0 && s.options.Groups != groups:
 		return fmt.Errorf("it belongs to a cluster of %d groups, not %d", groups, s.options.Groups)
 	}
-	s.options.Groups = groups
+	s.options.Groups, s.format = groups, version
 	return nil
 }
 
@@ -87,11 +88,11 @@ func (s *Store) writeStamp() error {
 	if s.options.Groups == 0 {
 		return errors.New("it is not a node's data folder")
 	}
-	disk, draft := s.options.fs, s.path(stampFile+".new")
-	if err := errors.Join(disk.MkdirAll(s.path(logDir), 0o700), disk.MkdirAll(s.path(databaseDir), 0o700)); err != nil {
+	system, draft := s.disk.FS, s.path(stampFile+".new")
+	if err := errors.Join(system.MkdirAll(s.path(logDir), 0o700), system.MkdirAll(s.path(databaseDir), 0o700)); err != nil {
 		return err
 	}
-	file, err := disk.Create(draft, vfs.WriteCategoryUnspecified)
+	file, err := system.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -99,14 +100,40 @@ func (s *Store) writeStamp() error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := disk.Rename(draft, s.path(stampFile)); err != nil {
+	if err := system.Rename(draft, s.path(stampFile)); err != nil {
 		return err
 	}
 	// A parent that the node may not read is not one in which it has just made the folder.
-	if err := wal.SyncPath(disk, filepath.Dir(s.path())); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := s.disk.Sync(filepath.Dir(s.path())); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	return wal.SyncPath(disk, s.path())
+	return s.disk.Sync(s.path())
+}
+
+// upgrade takes a folder of format 1 to the present one, which only adds to it.
+// It has the ancestors of every repository traced, which that format did not store.
+func (s *Store) upgrade() error {
+	if s.format == formatVersion {
+		return nil
+	}
+	b := s.db.NewBatch()
+	defer b.Close()
+	err := s.db.Scan([]byte{db.NameKeys}, func(name, _ []byte) error {
+		b.Set(db.TaskKey(byte(ancestryTask), string(name)), nil)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// An older build must refuse the folder before it holds anything new.
+	if err := s.writeStamp(); err != nil {
+		return err
+	}
+	if _, err := s.log.Commit("", b.Bytes()); err != nil {
+		return err
+	}
+	s.format = formatVersion
+	return s.loadTasks()
 }
 
 // makeFolders empties the scratch folder but keeps it, as a full disk might not give it back.
@@ -115,16 +142,10 @@ func (s *Store) makeFolders() error {
 	for _, dir := range []string{packsDir, stagedDir, tempDir, quarantineDir} {
 		err = errors.Join(err, os.MkdirAll(s.path(dir), 0o700))
 	}
-	return errors.Join(err, syncPath(s.path()))
+	return errors.Join(err, s.disk.Sync(s.path()))
 }
 
-func uniqueName() string {
-	var b [16]byte
-	rand.Read(b[:])
-	return hex.EncodeToString(b[:])
-}
-
-func syncPath(path string) error { return wal.SyncPath(vfs.Default, path) }
+func syncPath(path string) error { return disk.Sync(vfs.Default, path) }
 
 // syncTree syncs a folder, all that is in it, and its parent.
 func syncTree(dir string) error {
@@ -150,13 +171,4 @@ func removeIn(dir string, doomed func(fs.DirEntry) bool) error {
 		err = errors.Join(err, syncPath(dir))
 	}
 	return err
-}
-
-// writeFile makes a new file from what fill writes. It does not sync it.
-func writeFile(path string, fill func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(fill(file), file.Close())
 }

@@ -36,13 +36,19 @@ func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
 		n := newNode(t, Options{Dir: dir})
 		require.Equal(t, string(held), n.describe())
 
+		require.NoError(t, n.Start(7))
+		require.Contains(t, string(must(os.ReadFile(n.path(stampFile)))), fmt.Sprintf(versionLine, formatVersion))
 		require.NotEmpty(t, n.Unfinished())
 		for _, name := range n.Unfinished() {
 			n.publishRecorded(name)
 		}
 		require.NoError(t, n.purge())
 		n.restart()
+		require.True(t, version > 1 || n.keeper.queues[ancestryTask].Has("team/sha1"))
+		require.NoError(t, n.traceAncestors("team/sha1"))
+		require.NotEmpty(t, must(n.view("team/sha1").Ancestors(main)))
 		for _, name := range n.names() {
+			n.foldNow(name)
 			n.requireSound(name)
 		}
 	}
@@ -97,7 +103,7 @@ func (n *node) describeRepo(out io.Writer, name string) {
 	defer v.Close()
 	row := v.Row()
 	fmt.Fprintf(out, "\n%s: group %d exists %t wrong %t purging %t packs %d recent %d\n",
-		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purgeOf(name) != nil, len(v.h.packs), len(v.h.recents.objects))
+		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purgeOf(name) != nil, len(v.h.objects.Packs), v.h.objects.RecentSize().Objects)
 	for _, ref := range snapshotOf(n.t, v, 0).Refs {
 		fmt.Fprintf(out, "ref %s %x^%x\n", ref.Name, ref.Id, ref.Peeled)
 	}
@@ -146,7 +152,11 @@ func writeFrozen(t *testing.T, to string) {
 	for _, format := range []git.Format{git.SHA1, git.SHA256} {
 		name := "team/" + format.String()
 		client := begin(name, format)
-		n.foldNow(name)
+		n.packNow(name)
+		for range 8 {
+			n.grow(name, client, 1)
+			n.foldNow(name)
+		}
 		client.Commit("large", "large", "staged")
 		n.stageHead(name, client).commit()
 		client.Git("tag", "--message=release", "v1")

@@ -3,16 +3,20 @@ package store
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/disk"
+	"quorate/internal/store/objects"
 )
 
 // GitDir is a throw-away bare repository with one view's references, HEAD and
@@ -23,8 +27,30 @@ type GitDir struct {
 	ScatteredBytes uint64
 }
 
-// GitDir lays the view out for stock Git. It outlives the view, which should be closed early.
+// maxTemporaryPack is the most in a thin pack that is rewritten for each run of stock Git. A larger one is completed for good.
+var maxTemporaryPack = objects.Size{Objects: 2048, Bytes: 8 << 20}
+
+func largeThinPack(p objects.Pack) bool { return p.Size().Exceeds(maxTemporaryPack) }
+
+// GitDir lays the view out for stock Git. It outlives the view, which should be closed
+// early. It may have objects that were published after the view.
+//
+// This use is what makes a repository worth the work of packing it well.
 func (v *View) GitDir() (*GitDir, error) {
+	// If either fails, as on a full disk, Git is only slower.
+	_ = v.s.run("complete", v.r.name, func() error { return v.s.complete(v.r.name, largeThinPack) })
+	now := v.r.head.Load()
+	if now.wantsBitmap() {
+		_ = v.s.request(repackTask, v.r.name)
+	}
+	h := *v.h
+	if now.era == h.era && now.storageId() == h.storageId() {
+		h.objects = now.objects
+	}
+	return v.of(&h).checkedGitDir()
+}
+
+func (v *View) checkedGitDir() (*GitDir, error) {
 	if err := v.verifyRefs(); err != nil {
 		return nil, err
 	}
@@ -33,12 +59,12 @@ func (v *View) GitDir() (*GitDir, error) {
 
 func (v *View) uncheckedGitDir() (*GitDir, error) {
 	var largest uint64
-	for _, p := range v.h.packsOn(v.h.storageId()) {
+	published := v.h.published()
+	for _, p := range published.Packs {
 		largest = max(largest, p.Bytes)
 	}
-	_, bytes := v.h.size()
-	dir := &GitDir{v.s.path(tempDir, uniqueName()), bytes - largest}
-	if err := v.layOut(dir.Path, os.Link); err != nil {
+	dir := &GitDir{v.s.path(tempDir, disk.UniqueName()), published.Size().Bytes - largest}
+	if err := v.layOut(dir.Path, v.s.disk.FS.Link); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
 	return dir, nil
@@ -50,9 +76,32 @@ func (d *GitDir) Close() error { return os.RemoveAll(d.Path) }
 // git syncs nothing. The store syncs what it keeps, and more gently.
 func (d *GitDir) git() stock.Git { return stock.Git{Dir: d.Path, Config: []string{"core.fsync=none"}} }
 
+// runOn runs a Git command at low priority on what write gives it, and returns its output.
+func (d *GitDir) runOn(ctx context.Context, write func(*bufio.Writer) error, args ...string) (string, error) {
+	input, err := os.CreateTemp(d.Path, "input")
+	if err != nil {
+		return "", err
+	}
+	defer input.Close()
+	w := bufio.NewWriter(io.NewOffsetWriter(input, 0))
+	if err := errors.Join(write(w), w.Flush()); err != nil {
+		return "", err
+	}
+	var output strings.Builder
+	cmd := d.git().Command(ctx, args...)
+	cmd.Stdin, cmd.Stdout = input, &output
+	err = stock.RunNice(cmd)
+	return strings.TrimSpace(output.String()), err
+}
+
+// writeID writes a line. Flush returns the first error.
+func writeID(w *bufio.Writer, id git.ID) {
+	_, _ = w.Write(append(id.AppendHex(w.AvailableBuffer()), '\n'))
+}
+
 // Touch returns once the disk has taken or refused a write such as GitDir's.
 func (s *Store) Touch() {
-	dir := s.path(tempDir, uniqueName())
+	dir := s.path(tempDir, disk.UniqueName())
 	if os.Mkdir(dir, 0o700) == nil {
 		_ = os.Remove(dir) // What is left here goes at the next start.
 	}
@@ -63,30 +112,27 @@ func (v *View) layOut(dir string, place func(from, to string) error) error {
 	if err := stock.Init(dir, v.h.format(), cmp.Or(v.h.meta().GetHead(), "refs/heads/main")); err != nil {
 		return err
 	}
-	if err := writeFile(filepath.Join(dir, "packed-refs"), v.writeRefs); err != nil {
+	if err := v.s.disk.Create(filepath.Join(dir, "packed-refs"), v.writeRefs); err != nil {
 		return err
 	}
 	var errs []error
-	packs := filepath.Join(dir, "objects", "pack")
-	for _, p := range v.h.packsOn(v.h.storageId()) {
+	packs, published, source := filepath.Join(dir, "objects", "pack"), v.h.published(), v.h.source()
+	source.Cache = pack.NewCache(privateCacheBytes) // The store's cache could hide damage.
+	for _, p := range published.Packs {
 		base := filepath.Join(packs, p.Name)
-		err := linkPack(v.s.baseOf(v.r, p), base, place)
-		if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(v.r.head.Load().packs, among([]packFile{p})) {
-			return errOutdated
+		if p.Thin() {
+			errs = append(errs, published.Only(p).WritePack(base, source))
+			continue
 		}
-		errs = append(errs, asDamage(err), p.damage)
+		errs = append(errs, pack.AsDamage(objects.Link(v.r.folder.Base(p), base, place)), p.Probe())
 		if p.Bitmap {
-			_ = os.Rename(base+graphExt, filepath.Join(dir, "objects", "info", "commit-graph")) // Git does without.
+			_ = os.Rename(base+objects.GraphExt, filepath.Join(dir, "objects", "info", "commit-graph")) // Git does without.
 		}
 	}
-	if len(v.h.recents.objects) > 0 {
-		source, err := v.source()
-		if err == nil {
-			err = writePack(filepath.Join(packs, "pack-recent"), source, v.h.recents.ids())
-		}
-		errs = append(errs, err)
+	if recent := published.Where(func(objects.Pack) bool { return false }); recent.Size().Objects > 0 {
+		errs = append(errs, recent.WritePack(filepath.Join(packs, "pack-recent"), source))
 	}
-	return errors.Join(errs...)
+	return source.Explain(errors.Join(errs...))
 }
 
 func (v *View) writeRefs(file io.Writer) error {

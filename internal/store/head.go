@@ -1,12 +1,11 @@
 package store
 
 import (
-	"errors"
-
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/refs"
 )
 
@@ -26,9 +25,10 @@ type head struct {
 	newest  []loggedEntry
 	updates int
 
-	// packs holds the published storage id's, and any brought for a later one.
-	packs   []packFile
-	recents recents
+	// objects has the published storage id's, and any packs brought for a later one.
+	objects objects.Set
+	// ancestors may be nil, or behind the default branch.
+	ancestors *db.StoredAncestors
 	// era changes whenever objects are removed, which voids earlier checks.
 	era uint64
 }
@@ -75,13 +75,23 @@ func (h *head) meta() *pb.Meta     { return h.row.State.GetMeta() }
 func (h *head) storageId() uint64  { return h.meta().GetStorageId() }
 func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
 
-// weight estimates the memory held. A pack's stands for its mappings, of which a process has only so many.
-func (h *head) weight() int {
-	weight := 2<<10 + h.refs.MemoryBytes() + 4*h.rewinds.MemoryBytes() + 170*len(h.recents.objects) + 600*h.updates
-	for _, p := range h.packs {
-		weight += 16<<10 + pack.FilterBytes(p.Objects)
+// published returns the objects of the published storage id.
+func (h *head) published() objects.Set { return h.objectsOn(h.storageId()) }
+
+func (h *head) objectsOn(storageId uint64) objects.Set {
+	set := h.objects.Where(func(p objects.Pack) bool { return p.StorageId == storageId })
+	if storageId != h.storageId() {
+		return set.Only(set.Packs...)
 	}
-	return weight
+	return set
+}
+
+// source reads the published objects.
+func (h *head) source() *pack.Source { return h.published().Source(h.format()) }
+
+// memoryBytes estimates the memory held.
+func (h *head) memoryBytes() int64 {
+	return int64(2<<10 + h.refs.MemoryBytes() + h.objects.MemoryBytes() + 64*len(h.ancestors.GetIds()) + 600*h.updates)
 }
 
 // tips returns the references' values.
@@ -105,7 +115,7 @@ func (s *Store) loadHead(r *repo) (*head, error) {
 	stored, found, err := s.loadRow(r.name)
 	h := &head{
 		row: stored.Row, listed: found, recordedPacks: stored.Packs,
-		refs: refs.New(s.db, r.keys), recents: newRecents(0), era: s.eras.Load(),
+		refs: refs.New(s.db, r.keys), objects: r.folder.NewSet(), era: s.eras.Load(),
 	}
 	if err == nil {
 		err = s.loadRewinds(r, h)
@@ -115,14 +125,18 @@ func (s *Store) loadHead(r *repo) (*head, error) {
 	}
 	return h, s.db.Between(r.keys, r.keys.Part(db.EntryPart, 0), func(key, value []byte) error {
 		switch key[len(r.keys)] {
+		case db.AncestorsPart:
+			h.ancestors = &db.StoredAncestors{}
+			return s.db.Decode(value, h.ancestors)
 		case db.PacksPart:
-			return s.loadPacks(r, h, value)
+			var packs db.StoredPacks
+			err := s.db.Decode(value, &packs)
+			h.objects.LoadPacks(&packs)
+			return err
 		case db.RecentPart:
-			objects, ok := parseRecents(value)
-			if !ok {
-				return s.db.Damaged(errors.New("a list of recent objects is malformed"))
+			if err := h.objects.LoadRecents(db.NumberOfKey(key), value); err != nil {
+				return s.db.Damaged(err)
 			}
-			h.recents.add(db.NumberOfKey(key), objects)
 		case db.RefPart:
 			return h.refs.Load(key, value)
 		}

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/objects"
 )
 
 const (
@@ -85,7 +86,7 @@ func (n *node) ref(repo, name string) git.ID {
 func (n *node) has(id git.ID) bool {
 	v := n.view(demo)
 	defer v.Close()
-	return v.h.holds(v.h.storageId(), id)
+	return must(v.h.source().Has(id))
 }
 
 // proposal is an entry that has been run.
@@ -226,10 +227,13 @@ func snapshotOf(t testing.TB, v *View, after uint64) *pb.Snapshot {
 }
 
 func (n *node) foldNow(repo string) {
-	v := n.view(repo)
-	defer v.Close()
-	_, err := n.fold(v.r, v.h)
-	require.NoError(n.t, err)
+	require.NoError(n.t, n.foldIf(repo, func(*head) bool { return true }))
+}
+
+// packNow moves all of a repository's recent objects to a pack of Git's.
+func (n *node) packNow(repo string) {
+	n.foldNow(repo)
+	require.NoError(n.t, n.complete(repo, func(objects.Pack) bool { return true }))
 }
 
 // requireSound has both the store and stock Git check a repository.

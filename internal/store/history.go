@@ -128,6 +128,8 @@ func (v *View) Pack(position uint64, push *pb.Push) ([]byte, error) {
 // trim removes the entries that are older than the history that is kept.
 func (s *Store) trim(name string) error {
 	cutoff := time.Now().Add(-s.options.History).UnixMilli()
+	// Each trim is a range deletion, which slows the database for a while. So it waits until it has much to do.
+	overdue := cutoff - s.options.History.Milliseconds()/64
 	for {
 		v, err := s.Read(name)
 		if err != nil {
@@ -142,7 +144,7 @@ func (s *Store) trim(name string) error {
 			return len(old) < trimBatch
 		})
 		v.Close()
-		if err != nil || len(old) == 0 {
+		if err != nil || len(old) == 0 || policy.KeptFromMs(old[0]) >= overdue {
 			return err
 		}
 		if err := s.update(name, lazily, func(c *change) error { return c.trim(old) }); err != nil || len(old) < trimBatch {

@@ -1,37 +1,65 @@
 package store
 
 import (
-	"context"
 	"errors"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/memory"
 	"quorate/internal/store/db"
+	"quorate/internal/store/maintenance"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/refs"
 	"quorate/internal/wake"
 )
 
+// task is a kind of maintenance that a repository waits for. The database has a
+// key for each wait, so a restart forgets none. The numbers are part of the stored format.
+type task byte
+
 const (
-	// retiredLifetime lets views finish with a file that housekeeping has replaced.
-	retiredLifetime = 10 * time.Second
-	// yieldStep and maxYield pace housekeeping while live work is slow. It never stops, or it would not keep up.
-	yieldStep = 50 * time.Millisecond
-	maxYield  = time.Second
-	// maxWaiting bounds a queue. What does not fit is planned again by the next push or the scrub.
-	maxWaiting = 1 << 16
+	foldTask task = iota
+	mergeTask
+	repackTask
+	ancestryTask
+	// pruneTask is a repack that is due for garbage, however the repository is packed.
+	pruneTask
+	tasks
 )
 
-// errOvertaken says that a repository changed under a chore, which left it as it was.
+func (t task) String() string {
+	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage"}[t]
+}
+
+const (
+	// retryAfter is how long a task waits after it has failed, or was overtaken.
+	retryAfter = 15 * time.Second
+	// restStep is how long reading through the log rests between segments while live work is slowSlowdown times slower than usual.
+	restStep     = 50 * time.Millisecond
+	slowSlowdown = 2
+	// bytesPerRepack of the memory budget allow for one more run of stock Git at a time.
+	bytesPerRepack = 512 << 20
+)
+
+// errOvertaken says that a repository changed under a task, which left it as it was.
 var errOvertaken = errors.New("the repository changed meanwhile")
 
-// keeper is the state of housekeeping.
+// notYet is the error of a task that may not run for so long.
+type notYet time.Duration
+
+func (d notYet) Error() string { return "it must wait for " + time.Duration(d).String() }
+
+// keeper is the state of maintenance.
 type keeper struct {
-	folds, merges, repacks queue
+	queues [tasks]*maintenance.Queue
 	// stuck says when cleaning last failed to empty a zone.
-	stuck map[uint64]time.Time
-	// garbage has the names among repacks in which the scrub found something to prune.
-	garbage sync.Map
+	stuck     map[uint64]time.Time
+	retention maintenance.Retention
 	// purgeDue wakes the purger.
 	purgeDue chan struct{}
 
@@ -40,159 +68,176 @@ type keeper struct {
 	purges  map[string]*db.StoredPurge
 }
 
-// retiredPack is deleted once the write that unlisted it is durable, and a while has passed.
+// retiredPack is deleted once the log is durable up to end, and no view needs it.
 type retiredPack struct {
-	base string
-	end  uint64
-	at   time.Time
+	objects.Retired
+	end uint64
 }
 
 func (k *keeper) init() {
-	k.folds.init("fold")
-	k.merges.init("merge")
-	k.repacks.init("repack")
+	for t := range tasks {
+		k.queues[t] = maintenance.NewQueue(choresWaiting.WithLabelValues(t.String()))
+	}
 	k.stuck = map[uint64]time.Time{}
 	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*db.StoredPurge{}
 }
 
-// queue holds each repository that waits for one chore once, in order.
-type queue struct {
-	chore string
-	wake  chan struct{}
-
-	mu      sync.Mutex
-	order   []string
-	waiting map[string]bool
+func (s *Store) loadTasks() error {
+	return s.db.Scan([]byte{db.TaskKeys}, func(rest, _ []byte) error {
+		s.keeper.queues[rest[0]].Add(string(rest[1:]))
+		return nil
+	})
 }
 
-func (q *queue) init(chore string) {
-	q.chore, q.wake, q.waiting = chore, make(chan struct{}, 1), map[string]bool{}
-}
-
-func (q *queue) add(name string) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if !q.waiting[name] && len(q.order) < maxWaiting {
-		q.waiting[name], q.order = true, append(q.order, name)
-		choresWaiting.WithLabelValues(q.chore).Inc()
-		wake.Signal(q.wake)
+// plan has a task follow the change.
+func (c *change) plan(t task) {
+	if !c.planned[t] && !c.s.keeper.queues[t].Has(c.r.name) {
+		c.planned[t] = true
+		c.batch.Set(db.TaskKey(byte(t), c.r.name), nil)
 	}
 }
 
-// next waits for a repository, and returns how many wait behind it.
-func (q *queue) next(ctx context.Context) (name string, behind int, ok bool) {
-	for ctx.Err() == nil {
-		q.mu.Lock()
-		if ok = len(q.order) > 0; ok {
-			name, q.order = q.order[0], q.order[1:]
-			delete(q.waiting, name)
-			choresWaiting.WithLabelValues(q.chore).Dec()
-		}
-		behind = len(q.order)
-		q.mu.Unlock()
-		if ok {
-			return name, behind, true
-		}
-		select {
-		case <-q.wake:
-		case <-ctx.Done():
-		}
+// planPacking plans the folds and merges that the change calls for.
+func (c *change) planPacking() {
+	if c.objectChange.RecentSize().Exceeds(foldSize) {
+		c.plan(foldTask)
 	}
-	return "", 0, false
+	if c.objectChange.ChangesPacks() && c.wantsMerge() {
+		c.plan(mergeTask)
+	}
 }
 
-// plan queues the chores that a head calls for.
-func (s *Store) plan(name string, h *head) {
-	if h.wantsFold() {
-		s.keeper.folds.add(name)
+// request has a task run for a repository.
+func (s *Store) request(t task, name string) error {
+	if s.keeper.queues[t].Has(name) {
+		return nil
 	}
-	if len(h.mergeable(nil)) > 0 {
-		s.keeper.merges.add(name)
-	}
-	if h.wantsBitmap() {
-		s.keeper.repacks.add(name)
-	}
+	return s.update(name, lazily, func(c *change) error {
+		c.plan(t)
+		return nil
+	})
 }
 
 func (s *Store) startHousekeeping() {
-	for range 2 { // One waits for the disk while the other works.
-		s.workers.Go(func() { s.serve(&s.keeper.folds, s.foldIfDue) })
-		s.workers.Go(func() { s.serve(&s.keeper.merges, s.merge) })
-	}
-	s.workers.Go(s.repackLoop)
+	// Folds keep pace with pushes and wait for nothing: putting one off would only make the next push dearer.
+	// The heavy tasks take turns, of which there are more while the machine is calm.
+	const foldWorkers, lightWorkers = 4, 2
+	heavyWorkers := max(1, min(runtime.GOMAXPROCS(0)/2, int(memory.Budget()/bytesPerRepack)))
+	s.serve(foldTask, foldWorkers, s.foldIfDue)
+	s.serve(ancestryTask, lightWorkers, s.traceAncestors)
+	s.serve(mergeTask, min(lightWorkers, heavyWorkers), func(name string) error { return s.inTurn(name, s.merge) })
+	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*head).wantsBitmap) })
+	s.serve(pruneTask, 1, func(name string) error { return s.repackIfDue(name, func(*head) bool { return true }) })
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
 	s.every(time.Second, "measure", s.measureSpace)
 	s.every(idleLifetime, "forget", s.forgetIdle)
 	s.every(5*time.Second, "expire", func() error {
-		s.deleteRetired(time.Now().Add(-retiredLifetime))
+		s.deleteRetired(objects.Retired.Held)
 		return s.expireStaged(s.space.cutoff(stagedLifetime))
 	})
 }
 
-func (s *Store) serve(q *queue, chore func(name string) error) {
-	for {
-		name, behind, ok := q.next(s.ctx)
-		if !ok || s.yield(maxYield/time.Duration(1+behind)) != nil {
-			return
+// inTurn does heavy work once the process has room for it.
+func (s *Store) inTurn(name string, work func(name string) error) error {
+	turn, err := s.options.Queue.Acquire(s.ctx, admission.Work{Class: admission.Upkeep, Repo: name})
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	if err := work(name); err != nil {
+		return err
+	}
+	return turn.Yield(s.ctx)
+}
+
+func (s *Store) serve(t task, workers int, work func(name string) error) {
+	attempt := func(name string) time.Duration {
+		err := s.run(t.String(), name, func() error { return work(name) })
+		if wait, waits := errors.AsType[notYet](err); waits {
+			return time.Duration(wait)
 		}
-		s.run(q.chore, name, func() error { return chore(name) })
+		if err == nil || errors.Is(err, git.ErrDamaged) { // Repair replaces the objects.
+			err = s.update(name, lazily, func(c *change) error {
+				if !s.keeper.queues[t].Has(name) {
+					c.batch.Delete(db.TaskKey(byte(t), name))
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return retryAfter
+		}
+		return 0
+	}
+	for range workers {
+		s.workers.Go(func() { s.keeper.queues[t].Serve(s.ctx, attempt) })
 	}
 }
 
 func (s *Store) every(period time.Duration, chore string, work func() error) {
 	s.workers.Go(func() {
 		for s.sleep(period) == nil {
-			s.run(chore, "", work)
+			_ = s.run(chore, "", work) // It comes round again.
 		}
 	})
 }
 
-// run does a chore, reports how it failed, and returns how long it took.
-func (s *Store) run(chore, repo string, work func() error) time.Duration {
+// overtaken reports whether work failed only because the repository changed under it.
+func overtaken(err error) bool {
+	return errors.Is(err, errOvertaken) || errors.Is(err, pack.ErrOutdated) || errors.Is(err, refs.ErrReplaced)
+}
+
+// run does a chore, and reports how it failed.
+func (s *Store) run(chore, repo string, work func() error) error {
 	began := time.Now()
 	err := work()
-	took := time.Since(began)
-	choreSeconds.WithLabelValues(chore).Add(took.Seconds())
-	if err == nil || s.ctx.Err() != nil || errors.Is(err, errOvertaken) || errors.Is(err, errOutdated) || errors.Is(err, refs.ErrReplaced) {
-		return took
+	choreSeconds.WithLabelValues(chore).Add(time.Since(began).Seconds())
+	if err == nil || s.ctx.Err() != nil || overtaken(err) || errors.As(err, new(notYet)) {
+		return err
 	}
 	choreFailures.WithLabelValues(chore).Inc()
 	s.options.Log.Warn("housekeeping failed", "chore", chore, "repo", repo, "error", err)
 	if repo != "" && errors.Is(err, git.ErrDamaged) {
 		s.options.Unsound(repo)
 	}
-	_ = s.sleep(yieldStep) // The next may fail alike.
-	return took
+	_ = s.sleep(restStep) // The next may fail alike.
+	return err
 }
 
 // sleep returns an error if the store closes.
 func (s *Store) sleep(d time.Duration) error { return wake.After(s.ctx, d) }
 
-// yield waits while live work is slow, up to a limit.
-func (s *Store) yield(limit time.Duration) error {
-	for ; limit > 0 && s.options.Busy() && s.ctx.Err() == nil; limit -= yieldStep {
-		_ = s.sleep(min(limit, yieldStep))
+// pace rests a little while live work is slow. It is for work that must not wait for a turn behind a repack.
+func (s *Store) pace() error {
+	if s.options.Queue.Load().Slowdown(time.Now()) > slowSlowdown {
+		return s.sleep(restStep)
 	}
 	return s.ctx.Err()
 }
 
-func (s *Store) retire(base string, end uint64) {
-	s.keeper.mu.Lock()
-	defer s.keeper.mu.Unlock()
-	s.keeper.retired = append(s.keeper.retired, retiredPack{base, end, time.Now()})
+func (s *Store) retire(packs []objects.Retired, end uint64) {
+	for _, p := range packs {
+		s.keeper.mu.Lock()
+		s.keeper.retired = append(s.keeper.retired, retiredPack{p, end})
+		s.keeper.mu.Unlock()
+	}
 }
 
-func (s *Store) deleteRetired(before time.Time) {
-	k, n := &s.keeper, 0
+// deleteRetired deletes the packs that no crash can bring back, unless they are needed.
+func (s *Store) deleteRetired(needed func(objects.Retired) bool) {
+	k := &s.keeper
+	var due []retiredPack
 	k.mu.Lock()
-	for n < len(k.retired) && !k.retired[n].at.After(before) && k.retired[n].end <= s.log.Applied().Address {
-		n++
-	}
-	due := k.retired[:n]
-	k.retired = k.retired[n:]
+	k.retired = slices.DeleteFunc(k.retired, func(p retiredPack) bool {
+		if p.end > s.log.Applied().Address || needed(p.Retired) {
+			return false
+		}
+		due = append(due, p)
+		return true
+	})
 	k.mu.Unlock()
 	for _, p := range due {
-		removePack(p.base)
+		p.Remove()
 	}
 }

@@ -20,20 +20,21 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/objects"
 	"quorate/internal/wake"
 )
 
 const timeout = 25 * time.Second
 
-func TestFoldedPacksAreMergedAndTheOldFilesGo(t *testing.T) {
+func TestSmallPacksAreMergedAndTheOldFilesGo(t *testing.T) {
 	n, client := started(t, Options{})
 	for range maxLoosePacks + 1 {
 		n.grow(demo, client, 1)
-		n.foldNow(demo)
+		n.packNow(demo)
 	}
 	n.grow(demo, client, 1)
 	require.NoError(t, n.merge(demo))
-	require.Len(t, n.view(demo).h.packs, 1)
+	require.Len(t, n.view(demo).h.objects.Packs, 1)
 
 	n.restart()
 	require.Len(t, n.glob("packs/*/*.pack"), 1)
@@ -49,11 +50,11 @@ func TestARepackFindsTheDeltasBetweenFolds(t *testing.T) {
 	for i := range maxLoosePacks + 1 {
 		client.Commit("more", "file", fmt.Sprint(text.String(), i))
 		n.runHead(demo, client).commit()
-		n.foldNow(demo)
+		n.packNow(demo)
 	}
 	require.NoError(t, n.merge(demo))
 	require.NoError(t, n.repack(demo, nil))
-	require.Less(t, n.view(demo).h.packs[0].Bytes, uint64(2*text.Len()))
+	require.Less(t, n.view(demo).h.objects.Packs[0].Bytes, uint64(2*text.Len()))
 	n.requireSound(demo)
 }
 
@@ -61,16 +62,13 @@ func TestGitMergesWhatIsTooLargeForTheNode(t *testing.T) {
 	n, client := started(t, Options{})
 	for range 3 {
 		n.grow(demo, client, 1)
-		n.foldNow(demo)
+		n.packNow(demo)
 	}
 	v := n.view(demo)
-	source, err := v.source()
+	inputs := v.h.published()
+	merged, err := inputs.NewPack(v.h.storageId(), v.h.format(), func(base string) error { return v.mergeByGit(base, inputs) })
 	require.NoError(t, err)
-	merged, err := n.newPack(v.r, v.h.storageId(), v.h.format(), func(base string) error { return v.mergeByGit(base, source) })
-	require.NoError(t, err)
-	objects, _ := v.h.size()
-	require.Equal(t, objects, merged.Objects)
-	require.NoError(t, eachPacked(source, func(id git.ID) { require.True(t, merged.file.Has(id)) }))
+	require.ElementsMatch(t, must(inputs.IDs()), must(merged.IDs()))
 }
 
 func TestAGitDirOutlivesARepack(t *testing.T) {
@@ -83,8 +81,9 @@ func TestAGitDirOutlivesARepack(t *testing.T) {
 	require.NoError(t, n.repack(demo, nil))
 	require.NoError(t, n.sweep(demo))
 	requireFsck(t, dir.Path)
+	n.disk.Close()
 	_, err = v.GitDir()
-	require.ErrorIs(t, err, errOutdated, "an old view must not be taken for damage")
+	require.ErrorIs(t, err, pack.ErrOutdated, "an old view must not be taken for damage")
 }
 
 func TestReplacedFilesStayUntilThatIsDurable(t *testing.T) {
@@ -94,7 +93,7 @@ func TestReplacedFilesStayUntilThatIsDurable(t *testing.T) {
 	require.NoError(t, n.Sync())
 	disk.failSyncs()
 	require.NoError(t, n.repack(demo, nil))
-	n.deleteRetired(time.Now())
+	n.deleteRetired(func(objects.Retired) bool { return false })
 	require.Error(t, n.sweep(demo))
 	n.afterPowerLoss(disk, 0, 0).requireSound(demo)
 }
@@ -145,7 +144,7 @@ func TestAPruneKeepsWhatHistoryNames(t *testing.T) {
 	require.NoError(t, n.Sync())
 
 	require.NoError(t, n.scrub(demo))
-	require.Equal(t, []string{demo}, n.keeper.repacks.order)
+	require.True(t, n.keeper.queues[pruneTask].Has(demo))
 	require.NoError(t, n.repack(demo, nil))
 	require.False(t, n.has(old))
 	require.True(t, n.has(young))
@@ -256,6 +255,8 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 			n.runHead("other", client).commit()
 			n.runHead(demo, client).commit()
 			n.forceAway(client, secret+" in a pack", n.runHead)
+			n.packNow(demo)
+			n.forceAway(client, secret+" in a thin pack", n.runHead)
 			n.foldNow(demo)
 			n.forceAway(client, secret+" staged", n.stageHead)
 			n.forceAway(client, secret+" in the log", n.runHead)
@@ -292,11 +293,11 @@ func TestMergesGoOnDuringARepack(t *testing.T) {
 	require.NoError(t, err)
 	for range maxLoosePacks + 1 {
 		n.grow(demo, client, 1)
-		n.foldNow(demo)
+		n.packNow(demo)
 	}
 	require.NoError(t, n.merge(demo))
-	require.Len(t, r.head.Load().packs, 2)
-	require.Equal(t, began.h.packs[0].Name, r.head.Load().packs[0].Name)
+	require.Len(t, r.head.Load().objects.Packs, 2)
+	require.Equal(t, began.h.objects.Packs[0].Name, r.head.Load().objects.Packs[0].Name)
 }
 
 func TestDropDestroysAGroupAndKeepsItsPromise(t *testing.T) {
@@ -339,7 +340,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 	odd := client.Pipe(fmt.Appendf(nil, atTheEndOfTime, client.ID("HEAD^{tree}"), client.ID("HEAD")), "hash-object", "-w", "--literally", "-t", "commit", "--stdin")
 	client.Git("update-ref", "HEAD", client.Git("commit-tree", "-m", "later", "-p", string(bytes.TrimSpace(odd)), "HEAD^{tree}"))
 	n.stageHead(demo, client).commit()
-	require.Eventually(t, func() bool { return n.view(demo).h.packs[0].Bitmap }, timeout, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return n.view(demo).h.objects.Packs[0].Bitmap }, timeout, 20*time.Millisecond)
 
 	v := n.view(demo)
 	dir, err := v.GitDir()
@@ -359,12 +360,12 @@ func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
 	unsound := make(chan struct{}, 1)
 	n, client := started(t, Options{ScrubEvery: time.Millisecond, Unsound: func(string) { wake.Signal(unsound) }})
 	for i := range 2 * maxLoosePacks {
-		commitMany(client, fmt.Sprint("round", i), foldObjects/2)
+		commitMany(client, fmt.Sprint("round", i), int(foldSize.Objects/2))
 		n.runHead(demo, client).commit()
 	}
 	require.Eventually(t, func() bool {
 		h := n.view(demo).h
-		return !h.wantsFold() && len(h.packs) <= maxLoosePacks
+		return !h.objects.RecentSize().Exceeds(foldSize) && len(h.objects.Packs) <= maxLoosePacks
 	}, timeout, 20*time.Millisecond)
 	n.requireSound(demo)
 	require.Empty(t, unsound)
@@ -387,10 +388,12 @@ func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
 		func() error { return cmp.Or(n.purge(), n.cleanLog(time.Now(), 0)) },
 		func() error { return n.repack(demo, nil) },
 		func() error { return cmp.Or(n.merge(demo), n.scrub(demo)) },
+		func() error { return cmp.Or(n.foldIf(demo, func(*head) bool { return true }), n.traceAncestors(demo)) },
+		func() error { return n.complete(demo, func(p objects.Pack) bool { return len(p.Indexes) > 1 }) },
 	} {
 		chores.Go(func() {
 			for !done.Load() {
-				if err := chore(); err != nil && !errors.Is(err, errOvertaken) && !errors.Is(err, errOutdated) {
+				if err := chore(); err != nil && !overtaken(err) {
 					t.Error(err)
 				}
 			}
@@ -412,7 +415,7 @@ func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
 			}
 		}
 		if next > now && data == nil && errors.As(err, new(*git.Missing)) ||
-			errors.Is(err, replica.ErrRecheck) || errors.Is(err, errOutdated) {
+			errors.Is(err, replica.ErrRecheck) || errors.Is(err, pack.ErrOutdated) {
 			continue
 		}
 		require.NoError(t, err)

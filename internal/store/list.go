@@ -11,8 +11,9 @@ import (
 
 // Row implements replica.Store. Its State is never nil.
 func (s *Store) Row(repo string) (*pb.Row, error) {
-	if h := s.repos.peek(repo); h != nil {
-		return h.row, nil
+	// If it is not in memory, the database is up to date.
+	if r, found := s.repos.Peek(repo); found && r.head.Load() != nil {
+		return r.head.Load().row, nil
 	}
 	stored, _, err := s.loadRow(repo)
 	if err != nil {

@@ -1,34 +1,40 @@
 package store
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
-	"strings"
 
-	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/objects"
 )
 
 const (
-	// A merge of more than this is left to stock Git, whose memory is not the node's.
-	maxOwnMergeObjects = 1 << 17
-	maxOwnMergeBytes   = 512 << 20
-	// maxLoosePacks is how many packs a repository has before any are merged.
+	// maxLoosePacks is how many packs of Git's a repository has before any are merged.
 	maxLoosePacks = 8
+	// privateCacheBytes is for work that reads all of a repository, and would empty the store's cache.
+	privateCacheBytes = 8 << 20
 )
 
-// mergeable returns the smallest packs, so many that each of the others is at
-// least twice as large as they are together, or none. It leaves out the claimed.
-func (h *head) mergeable(claimed []packFile) []packFile {
-	packs := slices.DeleteFunc(h.packsOn(h.storageId()), func(p packFile) bool { return p.Bitmap || among(claimed)(p) })
+// maxOwnMerge is the most that is merged in process. More is left to stock Git, whose memory is not the node's.
+var maxOwnMerge = objects.Size{Objects: 1 << 16, Bytes: 32 << 20}
+
+func fullThinPack(p objects.Pack) bool { return p.Thin() && p.Size().Exceeds(objects.FullThinPack) }
+
+func (h *head) wantsMerge() bool {
+	return slices.ContainsFunc(h.objects.Packs, fullThinPack) || len(h.mergeable(nil)) > 0
+}
+
+// mergeable returns the smallest packs of Git's, so many that each of the others
+// is at least twice as large as they are together, or none. It leaves out the claimed.
+func (h *head) mergeable(claimed []objects.Pack) []objects.Pack {
+	packs := h.published().Where(func(p objects.Pack) bool { return !p.Thin() && !p.Bitmap && !objects.Among(claimed)(p) }).Packs
 	if len(packs) <= maxLoosePacks {
 		return nil
 	}
-	slices.SortFunc(packs, func(a, b packFile) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	packs = slices.SortedFunc(slices.Values(packs), func(a, b objects.Pack) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	var bytes uint64
 	count := 0
 	for i, p := range packs {
@@ -40,95 +46,110 @@ func (h *head) mergeable(claimed []packFile) []packFile {
 	return packs[:count]
 }
 
-// merge copies a repository's small packs into one. It keeps every object.
+// merge completes a repository's full thin packs, and copies its small packs into one. It keeps every object.
 func (s *Store) merge(name string) error {
+	if err := s.complete(name, fullThinPack); err != nil {
+		return err
+	}
 	r, err := s.pin(name)
 	if err != nil {
 		return err
 	}
 	defer r.unpin()
-	if !r.merging.TryLock() { // Whoever has it plans again when done.
-		return nil
+	r.merging.Lock()
+	defer r.merging.Unlock()
+	v := r.view()
+	defer v.Close()
+	if inputs := v.h.mergeable(r.claimed); len(inputs) > 0 {
+		return v.rewrite(inputs)
 	}
-	h := r.head.Load()
-	inputs := h.mergeable(r.claimed)
-	if len(inputs) > 0 {
-		err = s.mergePacks(r, h, inputs)
-	}
-	r.merging.Unlock()
-	if err == nil && len(inputs) > 0 {
-		s.plan(name, r.head.Load())
-	}
-	return err
+	return nil
 }
 
-func (s *Store) mergePacks(r *repo, h *head, inputs []packFile) error {
-	merged, err := s.newPack(r, h.storageId(), h.format(), func(base string) error { return s.writeMerged(base, r, h, inputs) })
+// complete replaces each thin pack for which due holds by one that stock Git can read.
+func (s *Store) complete(name string, due func(objects.Pack) bool) error {
+	r, err := s.pin(name)
 	if err != nil {
 		return err
 	}
-	merged.Merged = true
-	for _, p := range inputs {
-		merged.BorrowedMs = max(merged.BorrowedMs, p.BorrowedMs)
+	defer r.unpin()
+	wanted := func(p objects.Pack) bool { return p.Thin() && due(p) }
+	if !slices.ContainsFunc(r.head.Load().objects.Packs, wanted) {
+		return nil
 	}
-	return s.update(r.name, lazily, func(c *change) error {
-		c.replacePacks(among(inputs), merged)
-		return c.follows(h)
+	r.merging.Lock()
+	defer r.merging.Unlock()
+	r.folding.Lock()
+	v := r.view()
+	defer v.Close()
+	inputs := v.h.published().Where(func(p objects.Pack) bool { return wanted(p) && !objects.Among(r.claimed)(p) }).Packs
+	r.completing = inputs
+	r.folding.Unlock()
+	defer func() {
+		r.folding.Lock()
+		defer r.folding.Unlock()
+		r.completing = nil
+	}()
+	for i := range inputs {
+		if err := v.rewrite(inputs[i : i+1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewrite replaces some of the view's packs by one of Git's. The caller holds r.merging.
+func (v *View) rewrite(inputs []objects.Pack) error {
+	set := v.h.objects.Only(inputs...)
+	if err := v.s.space.admit(set.Size().Bytes); err != nil {
+		return err
+	}
+	made, err := v.h.objects.NewPack(v.h.storageId(), v.h.format(), func(base string) error {
+		if !inputs[0].Thin() && set.Size().Exceeds(maxOwnMerge) {
+			return v.mergeByGit(base, set)
+		}
+		source := set.Source(v.h.format())
+		if inputs[0].Thin() { // Its bases may be anywhere.
+			source = v.h.source()
+		}
+		source.Cache = pack.NewCache(privateCacheBytes)
+		return set.WritePack(base, source)
+	})
+	if err != nil {
+		return err
+	}
+	made.Merged = true
+	for _, p := range inputs {
+		made.BorrowedMs = max(made.BorrowedMs, p.BorrowedMs)
+	}
+	return v.s.update(v.r.name, lazily, func(c *change) error {
+		c.objectChange.ReplacePacks(objects.Among(inputs), made)
+		return c.follows(v.h)
 	})
 }
 
-func (s *Store) writeMerged(base string, r *repo, h *head, inputs []packFile) error {
-	v := &View{s: s, r: r, h: &head{row: h.row, packs: inputs, recents: newRecents(0)}}
-	objects, bytes := v.h.size()
-	if err := s.space.admit(bytes); err != nil {
-		return err
-	}
-	source, err := v.source()
-	if err != nil {
-		return err
-	}
-	large := func(p packFile) bool { return p.Objects > pack.MaxOrderedObjects }
-	if objects > maxOwnMergeObjects || bytes > maxOwnMergeBytes || slices.ContainsFunc(inputs, large) {
-		return v.mergeByGit(base, source)
-	}
-	ids, seen := make([]git.ID, 0, objects), make(map[git.ID]bool, objects)
-	if err := eachPacked(source, func(id git.ID) {
-		if !seen[id] {
-			ids, seen[id] = append(ids, id), true
-		}
-	}); err != nil {
-		return err
-	}
-	source.Cache = nil
-	return writePack(base, source, ids)
-}
-
-func (v *View) mergeByGit(base string, source *pack.Source) error {
-	dir, err := v.uncheckedGitDir()
+func (v *View) mergeByGit(base string, inputs objects.Set) error {
+	only := v.of(&head{row: v.h.row, objects: inputs})
+	dir, err := only.uncheckedGitDir()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
 	// Given the packs' names instead, Git would walk every tree in them.
-	var lines []byte
-	if err := eachPacked(source, func(id git.ID) { lines = append(id.AppendHex(lines), '\n') }); err != nil {
-		return err
-	}
-	made := filepath.Join(dir.Path, "new")
-	sum, err := dir.git().Output(v.s.ctx, lines, "pack-objects", "--quiet", "--delta-base-offset", "--window=0", made)
-	if err != nil {
-		return errors.Join(err, v.verifyObjects(v.s.ctx, nil)) // Which tells whether damage is the cause.
-	}
-	return linkPack(made+"-"+strings.TrimSpace(string(sum)), base, os.Link)
-}
-
-// eachPacked visits the objects of a source's packs, some perhaps twice.
-func eachPacked(source *pack.Source, visit func(git.ID)) (err error) {
-	defer pack.Guard(debug.SetPanicOnFault(true), &err)
-	for _, file := range source.Files {
-		for id := range file.IDs() {
-			visit(id)
+	output, err := dir.runOn(v.s.ctx, func(w *bufio.Writer) error {
+		for _, p := range inputs.Packs {
+			ids, err := p.IDs()
+			if err != nil {
+				return err
+			}
+			for _, id := range ids {
+				writeID(w, id)
+			}
 		}
+		return nil
+	}, "pack-objects", "--quiet", "--delta-base-offset", "--window=0", filepath.Join(dir.Path, "new"))
+	if err != nil {
+		return errors.Join(err, only.verifyObjects(v.s.ctx, nil)) // Which tells whether damage is the cause.
 	}
-	return nil
+	return objects.Link(filepath.Join(dir.Path, "new-"+output), base, v.s.disk.FS.Link)
 }

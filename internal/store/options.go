@@ -7,8 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/memory"
 )
 
 // minHistory leaves a margin for clocks that differ.
@@ -31,8 +33,10 @@ type Options struct {
 	// Undelivered is told of each state that has events for a webhook, at Open
 	// too, and of the state that follows one. It must not block.
 	Undelivered func(repo string, state *pb.State)
-	// Busy reports that live latency is high, so that housekeeping yields.
-	Busy func() bool
+	// Queue gives heavy housekeeping its turns. The default is one that sees no other work.
+	Queue *admission.Queue
+	// MemberDown reports whether a node that shares a group with this one is down. The log is kept for it meanwhile.
+	MemberDown func() bool
 	// Turn returns this node's index among a repository's replicas, and their
 	// number. Replicas start heavy housekeeping in turns.
 	Turn func(repo string) (index, replicas int)
@@ -45,9 +49,10 @@ type Options struct {
 	// default is 1 GiB, or a twentieth of a smaller disk.
 	ReserveBytes uint64
 
-	// fs holds the log and the database. Packs are mapped and read by stock Git, so they are real files.
-	fs                    vfs.FS
-	zoneBytes, cacheBytes uint64
+	// fs takes every sync. Stock Git reads and writes packs, so its files are real ones.
+	fs         vfs.FS
+	zoneBytes  uint64
+	cacheBytes int64
 	// still turns background work off.
 	still bool
 	// readOnly leaves the log and the database as they are. Open sets it on a full disk.
@@ -60,7 +65,7 @@ func (o Options) withDefaults() Options {
 	o.ScrubEvery = cmp.Or(o.ScrubEvery, 7*24*time.Hour)
 	o.fs = cmp.Or(o.fs, vfs.Default)
 	o.zoneBytes = cmp.Or(o.zoneBytes, 32<<20)
-	o.cacheBytes = cmp.Or(o.cacheBytes, 96<<20)
+	o.cacheBytes = cmp.Or(o.cacheBytes, memory.Repositories.Bytes())
 	if o.Damaged == nil {
 		o.Damaged = func(error) {}
 	}
@@ -73,8 +78,11 @@ func (o Options) withDefaults() Options {
 	if o.Purged == nil {
 		o.Purged = func(string) {}
 	}
-	if o.Busy == nil {
-		o.Busy = func() bool { return false }
+	if o.Queue == nil {
+		o.Queue = admission.NewQueue(&admission.Load{}, admission.NodePolicies())
+	}
+	if o.MemberDown == nil {
+		o.MemberDown = func() bool { return false }
 	}
 	if o.Turn == nil {
 		o.Turn = func(string) (int, int) { return 0, 1 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
@@ -13,7 +12,10 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/intake"
+	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/disk"
+	"quorate/internal/store/objects"
 )
 
 // inProcess bounds the work that is done for a peer or a check without stock Git.
@@ -22,12 +24,12 @@ var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 // Import durably adds a peer's pack, which may be thin, to a storage id, which need
 // not be the published one. It fails unless all that the pack refers to is in it or on that storage id.
 func (s *Store) Import(ctx context.Context, repo string, storageId uint64, format pb.ObjectFormat, data io.Reader) error {
-	raw := s.path(tempDir, uniqueName())
-	spooled, err := os.OpenFile(raw+packExt, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	raw := s.path(tempDir, disk.UniqueName())
+	spooled, err := os.OpenFile(raw+objects.PackExt, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	defer removePack(raw)
+	defer s.objects.Remove(raw)
 	_, err = s.spool(spooled, data)
 	if err := errors.Join(err, spooled.Close()); err != nil {
 		return err
@@ -37,30 +39,26 @@ func (s *Store) Import(ctx context.Context, repo string, storageId uint64, forma
 		return err
 	}
 	defer v.Close()
-	source, err := s.source(v.r, v.h, storageId, git.Format(format))
-	if err != nil {
-		return err
-	}
+	source := v.h.objectsOn(storageId).Source(git.Format(format))
 	checker := s.intake(repo, source)
-	if err := checker.Stage(ctx, intake.Trusted, raw+packExt); err != nil {
+	if err := checker.Stage(ctx, intake.Trusted, raw+objects.PackExt); err != nil {
 		return err
 	}
-	file, err := mapPack(raw, source.Format())
-	if err != nil {
+	file := s.objects.File(raw, source.Format())
+	if count, err := file.Len(); count == 0 {
 		return err
-	}
-	defer file.Close()
-	if file.Len() == 0 {
-		return nil
 	}
 	if _, err := checker.CheckStaged(&pb.Push{Rules: intake.Trusted}, file, nil); err != nil {
+		return err
+	}
+	if err := s.syncChecked(raw); err != nil { // Now, as the repository's writes wait during the change.
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
 		if c.era != v.h.era {
 			return replica.ErrRecheck
 		}
-		p, err := s.newPack(c.r, storageId, source.Format(), func(base string) error { return linkPack(raw, base, os.Link) })
+		p, err := c.objects.NewPack(storageId, source.Format(), func(base string) error { return objects.Link(raw, base, s.disk.FS.Link) })
 		if err != nil {
 			return err
 		}
@@ -79,30 +77,35 @@ func (s *Store) Lacks(repo string, storageId uint64, format pb.ObjectFormat, ids
 		return nil, err
 	}
 	defer v.Close()
-	if _, err := s.source(v.r, v.h, storageId, git.Format(format)); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return v.h.holds(storageId, git.IDOf(id)) }), nil
+	return sift(v.h.objectsOn(storageId).Source(git.Format(format)), ids, false)
 }
 
-// held returns those of ids that are published.
-func (h *head) held(ids [][]byte) [][]byte {
-	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return !h.holds(h.storageId(), git.IDOf(id)) })
+// sift returns those of ids that a source holds, or those that it does not.
+func sift(source *pack.Source, ids [][]byte, held bool) (result [][]byte, err error) {
+	for _, id := range ids {
+		if has, err := source.Has(git.IDOf(id)); err != nil {
+			return nil, err
+		} else if has == held {
+			result = append(result, id)
+		}
+	}
+	return result, nil
 }
 
 // WritePack writes a thin pack of what wants reach and haves do not. Haves
 // that are not here are ignored; wants that are not give a *git.Missing.
 func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte) error {
-	source, err := v.source()
+	source := v.h.source()
+	missing, err := sift(source, wants, false)
+	if len(missing) > 0 {
+		return &git.Missing{IDs: missing[:1]}
+	}
+	if err == nil {
+		haves, err = sift(source, haves, true)
+	}
 	if err != nil {
 		return err
 	}
-	for _, id := range wants {
-		if !v.h.holds(v.h.storageId(), git.IDOf(id)) {
-			return &git.Missing{IDs: [][]byte{id}}
-		}
-	}
-	haves = v.h.held(haves)
 	fetched, err := fetch.Answer(source, &pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true}, nil, inProcess)
 	if err == nil {
 		_, err = w.Write(fetched.Pack)

@@ -15,6 +15,7 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/wal"
 	"quorate/internal/wake"
 )
@@ -60,7 +61,7 @@ func (s *Store) purge() error {
 	due, before := map[string]*db.StoredPurge{}, map[string]uint64{}
 	for _, name := range names {
 		if purge := s.purgeOf(name); purge.Prune {
-			s.run("prune", name, func() error { return s.repack(name, purge) })
+			_ = s.run("prune", name, func() error { return s.repack(name, purge) }) // It stays due.
 		}
 		if purge := s.purgeOf(name); !purge.Prune {
 			due[name], before[name] = purge, purge.Before
@@ -96,8 +97,6 @@ func (s *Store) purge() error {
 	}
 	return nil
 }
-
-func (s *Store) pace() error { return s.yield(yieldStep) }
 
 // purgeFiles deletes the repositories' unlisted packs, staged packs and set-aside copies.
 func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
@@ -143,7 +142,6 @@ func (s *Store) sweep(name string) error {
 	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	defer func() { s.plan(name, r.head.Load()) }() // Chores that found a lock taken have left.
 	for _, lock := range []*sync.Mutex{&r.repacking, &r.merging, &r.folding} {
 		lock.Lock()
 		defer lock.Unlock()
@@ -155,7 +153,7 @@ func (s *Store) sweep(name string) error {
 	strays := map[string]bool{}
 	for _, child := range children {
 		base := strings.TrimSuffix(child.Name(), filepath.Ext(child.Name()))
-		if !slices.ContainsFunc(h.packs, func(p packFile) bool { return p.Name == base }) {
+		if !slices.ContainsFunc(h.objects.Packs, func(p objects.Pack) bool { return p.Name == base }) {
 			strays[child.Name()] = true
 		}
 	}
@@ -165,7 +163,7 @@ func (s *Store) sweep(name string) error {
 	if err != nil {
 		return err
 	}
-	if err := removeIn(folder, func(child fs.DirEntry) bool { return strays[child.Name()] }); err != nil {
+	if err := s.disk.RemoveIn(folder, func(name string) bool { return strays[name] }); err != nil {
 		return err
 	}
 	r.writing.Lock()

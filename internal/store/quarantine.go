@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/store/disk"
 )
 
 const (
@@ -38,7 +39,7 @@ func Quarantine(dir string) error {
 
 // quarantinePath returns a new name under which to set something aside.
 func quarantinePath(dir, what string) string {
-	return filepath.Join(dir, quarantineDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+uniqueName()[:6])
+	return filepath.Join(dir, quarantineDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+disk.UniqueName()[:6])
 }
 
 func isQuarantinedDisk(child fs.DirEntry) bool {
@@ -66,9 +67,11 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 	if err != nil {
 		return err
 	}
-	err = v.verifyObjects(ctx, v.h.held(tips))
-	for _, p := range v.h.packs {
-		err = errors.Join(err, p.damage)
+	if tips, err = sift(v.h.source(), tips, true); err == nil {
+		err = v.verifyObjects(ctx, tips)
+	}
+	for _, p := range v.h.objects.Packs {
+		err = errors.Join(err, v.h.source().Explain(p.Probe()))
 	}
 	if !errors.Is(err, git.ErrDamaged) {
 		return err

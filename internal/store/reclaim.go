@@ -6,30 +6,39 @@ import (
 	"time"
 
 	"quorate/internal/store/db"
+	"quorate/internal/store/maintenance"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/wal"
 )
 
-const (
-	// logLifetime is how long the log keeps every pack, for peers that are catching up.
-	logLifetime = 3 * time.Minute
-	// Recent objects in the way of cleaning are folded if they are this many, or this large. Fewer are moved.
-	evictObjects = 256
-	evictBytes   = 512 << 10
-)
+// Recent objects in the way of cleaning are folded if there are more than this.
+// Fewer are moved within the log, so that a small idle repository needs no file.
+var maxMovedSize = objects.Size{Objects: 64, Bytes: 16 << 10}
 
 // reclaimLoop purges and cleans the log. One goroutine does both, so that
 // cleaning never copies or removes what a purge is erasing.
 func (s *Store) reclaimLoop() {
 	// A purge reads the whole log, so those that come meanwhile share the next.
 	for took := time.Duration(0); s.sleep(min(time.Second/4+4*took, time.Minute)) == nil; {
-		took = s.run("purge", "", s.purge)
-		s.run("clean", "", func() error { return s.cleanLog(s.space.cutoff(logLifetime), time.Second) })
+		began := time.Now()
+		_ = s.run("purge", "", s.purge) // Both come round again.
+		took = time.Since(began)
+		_ = s.run("clean", "", func() error { return s.cleanLog(s.logCutoff(), time.Second) })
 		select {
 		case <-s.keeper.purgeDue:
 		case <-time.After(5 * time.Second):
 		case <-s.ctx.Done():
 		}
 	}
+}
+
+// logCutoff returns the time before which peers need nothing of the log, or there is no room for it.
+func (s *Store) logCutoff() time.Time {
+	cutoff := s.keeper.retention.Cutoff(time.Now(), s.options.MemberDown())
+	if s.space.tight() {
+		return s.space.cutoff(maintenance.LogLifetime)
+	}
+	return cutoff
 }
 
 // cleanLog removes the zones from before a time that are less than half in
@@ -71,7 +80,7 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 }
 
 func (s *Store) emptyZone(zone wal.Zone) (empty bool, err error) {
-	if err := errors.Join(s.yield(yieldStep), s.space.admitSmall()); err != nil {
+	if err := errors.Join(s.pace(), s.space.admitSmall()); err != nil {
 		return false, err
 	}
 	owners, err := s.log.Owners(zone)
@@ -80,11 +89,9 @@ func (s *Store) emptyZone(zone wal.Zone) (empty bool, err error) {
 	}
 	empty = true
 	for name := range owners {
-		s.run("evict", name, func() error {
-			err := s.evict(name, zone)
-			empty = empty && err == nil
-			return err
-		})
+		if s.run("evict", name, func() error { return s.evict(name, zone) }) != nil {
+			empty = false
+		}
 		if s.ctx.Err() != nil {
 			return false, s.ctx.Err()
 		}
@@ -104,7 +111,7 @@ func (s *Store) removeZones(zones []wal.Zone, grace time.Duration) error {
 	if _, err := s.log.Commit("", b.Bytes()); err != nil {
 		return err
 	}
-	err := errors.Join(s.db.Flush(s.ctx), s.sleep(grace))
+	err := errors.Join(s.db.FlushThrough(s.ctx, zones[len(zones)-1].To), s.sleep(grace))
 	for _, zone := range zones {
 		if err == nil {
 			err = s.log.Remove(zone)
@@ -129,27 +136,16 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 	switch {
 	case slices.ContainsFunc(h.recordedPacks, inZone):
 		return errOvertaken
-	case !slices.ContainsFunc(h.recents.objects, func(o recent) bool { return inZone(o.address) }):
+	case !h.objects.UsesLog(zone.From, zone.To):
 		return nil
-	case len(h.recents.objects) >= evictObjects || h.recents.bytes >= evictBytes:
-		_, err := s.fold(r, h)
-		return err
+	case h.objects.RecentSize().Exceeds(maxMovedSize):
+		if _, err := s.fold(r, h); err != nil {
+			return err
+		}
+		return s.trim(name)
 	}
 	return s.update(name, lazily, func(c *change) error {
-		objects := slices.Clone(c.recents.objects)
-		var data []byte
-		var moved []int
-		for i := range objects {
-			// Those in later zones come too, or each of these would rewrite the list again.
-			if o := &objects[i]; o.address >= zone.From {
-				offset := uint64(len(data))
-				if data, err = s.appendDeflated(data, o); err != nil {
-					return err
-				}
-				o.address, moved = offset, append(moved, i)
-			}
-		}
-		c.dropRecents(allLists)
-		return c.addRecentsWith(objects, data, moved)
+		// Those in later zones come too, or each of these would rewrite the list again.
+		return c.objectChange.MoveRecents(zone.From, func(data []byte) (uint64, error) { return s.log.Put(name, data) })
 	})
 }

@@ -2,20 +2,20 @@ package store
 
 import (
 	"bufio"
-	"context"
+	"cmp"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
 	"quorate/internal/store/db"
+	"quorate/internal/store/objects"
 )
 
 const (
@@ -27,17 +27,17 @@ const (
 	borrowedLifetime = 30 * time.Minute
 	// turnLength is how long one replica may start repacks before the next does.
 	turnLength = time.Minute
-	// repackRest is how many times its length the node rests after a repack.
-	repackRest = 9
+	// checksPerTurn is how often in a turn a repack asks whether its own has come.
+	checksPerTurn = 4
 )
 
 // wantsBitmap reports whether a quarter of a large repository's packed objects are outside its bitmap.
 func (h *head) wantsBitmap() bool {
 	var covered, loose uint64
-	for _, p := range h.packs {
+	for _, p := range h.objects.Packs {
 		if p.Bitmap {
 			covered += p.Objects
-		} else {
+		} else if !p.Thin() {
 			loose += p.Objects
 		}
 	}
@@ -46,7 +46,7 @@ func (h *head) wantsBitmap() bool {
 
 // pruning collects which of the objects that a prune began with are relied on by later pushes.
 type pruning struct {
-	began   *head
+	began   *pack.Source
 	relied  map[git.ID]bool
 	spoiled bool
 }
@@ -61,7 +61,12 @@ func (p *pruning) rely(one *checked) {
 }
 
 func (p *pruning) relyOn(id git.ID) {
-	if p != nil && p.began.holds(p.began.storageId(), id) {
+	if p == nil || p.relied[id] {
+		return
+	}
+	if held, err := p.began.Has(id); err != nil {
+		p.spoil()
+	} else if held {
 		p.relied[id] = true
 	}
 }
@@ -73,41 +78,31 @@ func (p *pruning) spoil() {
 	}
 }
 
-func (s *Store) repackLoop() {
-	for passed := 0; ; {
-		name, behind, ok := s.keeper.repacks.next(s.ctx)
-		if !ok {
-			return
-		}
-		wanted, allowed := s.considerRepack(name)
-		switch {
-		case wanted && !allowed:
-			s.keeper.repacks.add(name)
-			if passed++; passed > behind {
-				passed, _ = 0, s.sleep(turnLength/4)
-			}
-		case wanted && s.yield(turnLength/2) == nil:
-			s.keeper.garbage.Delete(name)
-			_ = s.sleep(repackRest * s.run("repack", name, func() error { return s.repack(name, nil) }))
-		}
+// repackIfDue repacks a repository once it is this replica's turn, so that the others stay quick.
+func (s *Store) repackIfDue(name string, due func(*head) bool) error {
+	if index, replicas := s.options.Turn(name); replicas > 1 && int(time.Now().UnixNano()/int64(turnLength))%replicas != index {
+		return notYet(turnLength / checksPerTurn)
 	}
-}
-
-func (s *Store) considerRepack(name string) (wanted, allowed bool) {
 	v, err := s.Read(name)
 	if err != nil {
-		return false, false
+		return err
 	}
-	defer v.Close()
-	_, garbage := s.keeper.garbage.Load(name)
-	index, replicas := s.options.Turn(name)
-	turn := replicas <= 1 || int(time.Now().UnixNano()/int64(turnLength))%replicas == index
-	return garbage || v.h.wantsBitmap(), turn && !v.h.borrowing()
+	v.Close()
+	if !due(v.h) || v.h.row.Diverged {
+		return nil
+	}
+	if wait := v.h.borrowingFor(); wait > 0 {
+		return notYet(wait)
+	}
+	return s.inTurn(name, func(name string) error { return s.repack(name, nil) })
 }
 
-func (h *head) borrowing() bool {
-	since := time.Now().Add(-borrowedLifetime).UnixMilli()
-	return slices.ContainsFunc(h.packs, func(p packFile) bool { return p.BorrowedMs > since })
+// borrowingFor returns how much longer objects from a peer are safe from a prune, or zero.
+func (h *head) borrowingFor() (wait time.Duration) {
+	for _, p := range h.objects.Packs {
+		wait = max(wait, time.Until(time.UnixMilli(p.BorrowedMs).Add(borrowedLifetime)))
+	}
+	return wait
 }
 
 // repack has stock Git rewrite a repository as one pack, which leaves out what
@@ -127,32 +122,33 @@ func (s *Store) repack(name string, purge *db.StoredPurge) error {
 	if err != nil {
 		return err
 	}
+	defer v.Close()
 	return s.completePrune(v, purge, folded)
 }
 
 // completePrune replaces the packs of the view that beginPrune gave.
 func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) error {
 	r, name := v.r, v.r.name
-	var result []packFile
-	if len(v.h.packsOn(v.h.storageId())) > 0 {
-		p, err := s.newPack(r, v.h.storageId(), v.h.format(), v.writeReachable)
+	var result []objects.Pack
+	if len(v.h.published().Packs) > 0 {
+		p, err := v.h.objects.NewPack(v.h.storageId(), v.h.format(), v.writeReachable)
 		if err != nil {
 			return err
 		}
 		if p.Objects > 0 {
 			result = append(result, p)
 		} else {
-			removePack(s.baseOf(r, p))
+			s.objects.Remove(r.folder.Base(p))
 		}
 	}
 	return s.update(name, lazily, func(c *change) error {
-		c.replacePacks(among(v.h.packs), result...) // Those of other storage ids were never installed.
+		c.objectChange.ReplacePacks(objects.Among(v.h.objects.Packs), result...) // Those of other storage ids were never installed.
 		c.era = s.eras.Add(1)
 		// A later pack may have a copy of such an object, as a delta's base, without what it refers to.
-		kept := head{row: v.h.row, packs: result, recents: newRecents(0)}
+		kept := v.h.objects.Only(result...).Source(v.h.format())
 		for id := range r.pruning.relied {
-			if !kept.holds(kept.storageId(), id) {
-				return errOvertaken
+			if held, err := kept.Has(id); !held {
+				return cmp.Or(err, errOvertaken)
 			}
 		}
 		if r.pruning.spoiled || purge != nil && s.purgeOf(name) != purge {
@@ -174,7 +170,7 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 	defer r.folding.Unlock()
 	r.writing.Lock()
 	h, folded := *r.head.Load(), s.log.End()
-	r.pruning = &pruning{began: r.head.Load(), relied: map[git.ID]bool{}}
+	r.pruning = &pruning{began: h.source(), relied: map[git.ID]bool{}}
 	for i, one := range h.recordedChecks {
 		r.pruning.rely(one)
 		if address := h.recordedPacks[i]; address != 0 {
@@ -182,13 +178,17 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 		}
 	}
 	r.writing.Unlock()
-	if h.row.Diverged || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowing() {
+	if h.row.Diverged || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowingFor() > 0 {
 		return nil, 0, errOvertaken
 	}
-	made, err := s.fold(r, &h)
-	h.packs, h.recents = append(slices.Clip(h.packs), made...), newRecents(0)
-	r.claimed = h.packs
-	return &View{s: s, r: r, h: &h}, folded, err
+	packs, err := s.fold(r, &h)
+	if err != nil {
+		return nil, 0, err
+	}
+	v := r.view()
+	// Later objects are left out, and only a change of era, which voids the prune, can have taken any of these packs away.
+	h.objects, v.h, r.claimed = v.h.objects.Only(packs...), &h, packs
+	return v, folded, nil
 }
 
 func (s *Store) endPrune(r *repo) {
@@ -196,23 +196,27 @@ func (s *Store) endPrune(r *repo) {
 	r.pruning = nil
 	r.writing.Unlock()
 	r.merging.Lock()
+	r.folding.Lock()
 	r.claimed = nil
+	r.folding.Unlock()
 	r.merging.Unlock()
-	s.keeper.merges.add(r.name)
+	if r.head.Load().wantsMerge() { // A merge may have passed over the claimed packs.
+		_ = s.request(mergeTask, r.name) // Or the next pack asks again.
+	}
 }
 
 // writeReachable writes a pack of what the references and the history reach.
 func (v *View) writeReachable(base string) error {
-	objects, size := v.h.size()
-	if err := v.s.space.above(v.s.space.reserve.Load()/2 + int64(size)); err != nil {
+	size := v.h.published().Size()
+	if err := v.s.space.above(v.s.space.reserve.Load()/2 + int64(size.Bytes)); err != nil {
 		return err
 	}
-	dir, err := v.GitDir()
+	dir, err := v.checkedGitDir()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	ctx, large := v.s.ctx, objects >= bitmapObjects
+	ctx, large := v.s.ctx, size.Objects >= bitmapObjects
 	var flags []string
 	if large {
 		flags = []string{"--write-bitmap-index"}
@@ -231,22 +235,22 @@ func (v *View) writeReachable(base string) error {
 		if err := stock.RunNice(graph.Command(ctx, "commit-graph", "write", "--reachable", "--no-progress")); err != nil {
 			return err
 		}
-		_ = os.Rename(filepath.Join(dir.Path, "objects", "info", "commit-graph"), made+graphExt) // There is none without commits.
+		_ = os.Rename(filepath.Join(dir.Path, "objects", "info", "commit-graph"), made+objects.GraphExt) // There is none without commits.
 	}
-	return linkPack(made, base, os.Link)
+	return objects.Link(made, base, v.s.disk.FS.Link)
 }
 
-// searchMerged replaces the merged packs in dir by one with deltas found anew.
-// Each fold holds a whole copy of the files that it changes, and Git tries no
+// searchMerged replaces the packs in dir that were made of pushes by one with deltas found anew.
+// They hold many whole copies of the files that change often, and Git tries no
 // delta between whole objects of one pack: it takes that for done.
 func (v *View) searchMerged(dir *GitDir) error {
 	packs, flags := filepath.Join(dir.Path, "objects", "pack"), []string{"--no-reuse-delta"}
 	var merged []string
-	for _, p := range v.h.packsOn(v.h.storageId()) {
-		if p.Merged && p.Bytes <= maxSearchedBytes {
+	for _, p := range v.h.published().Packs {
+		if (p.Merged || p.Thin()) && p.Bytes <= maxSearchedBytes {
 			merged = append(merged, filepath.Join(packs, p.Name))
 		} else {
-			flags = append(flags, "--keep-pack="+p.Name+packExt)
+			flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
 		}
 	}
 	if merged == nil {
@@ -254,7 +258,7 @@ func (v *View) searchMerged(dir *GitDir) error {
 	}
 	_, err := v.packReachable(dir, filepath.Join(packs, "pack"), flags)
 	for _, base := range merged {
-		removePack(base)
+		v.s.objects.Remove(base)
 	}
 	return err
 }
@@ -262,46 +266,31 @@ func (v *View) searchMerged(dir *GitDir) error {
 // packReachable has Git pack what the references and the history reach, and returns what it adds to the name base.
 func (v *View) packReachable(dir *GitDir, base string, flags []string) (string, error) {
 	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
-	return v.walk(v.s.ctx, dir, slices.Concat(args, flags, []string{base})...)
-}
-
-// walk runs a Git command whose input is the objects that the history names, and returns its output.
-func (v *View) walk(ctx context.Context, dir *GitDir, args ...string) (string, error) {
-	path := filepath.Join(dir.Path, uniqueName())
-	if err := writeFile(path, v.writeNamed); err != nil {
-		return "", err
-	}
-	roots, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer roots.Close()
-	var output strings.Builder
-	cmd := dir.git().Command(ctx, args...)
-	cmd.Stdin, cmd.Stdout = roots, &output
-	err = stock.RunNice(cmd)
-	return strings.TrimSpace(output.String()), err
+	return dir.runOn(v.s.ctx, v.writeNamed, slices.Concat(args, flags, []string{base})...)
 }
 
 // writeNamed lists the stored objects that references held in the kept entries
 // since the last purge. Each new value is a later old one, or a reference's still.
-func (v *View) writeNamed(file io.Writer) error {
+func (v *View) writeNamed(w *bufio.Writer) error {
 	purged, err := v.lastPurge()
 	if err != nil {
 		return err
 	}
-	w := bufio.NewWriter(file)
+	source := v.h.source()
+	var failure error
 	err = v.kept(purged, func(stored *db.StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
 			for _, u := range protocol.AppliedUpdates(voted) {
-				if id := git.IDOf(u.Old); !id.IsZero() && v.h.holds(v.h.storageId(), id) {
-					_, _ = w.Write(append(id.AppendHex(w.AvailableBuffer()), '\n')) // Flush returns the first error.
+				held, err := source.Has(git.IDOf(u.Old))
+				if held {
+					writeID(w, git.IDOf(u.Old))
 				}
+				failure = cmp.Or(failure, err)
 			}
 		}
-		return v.s.ctx.Err() == nil
+		return failure == nil && v.s.ctx.Err() == nil
 	})
-	return errors.Join(err, w.Flush(), v.s.ctx.Err())
+	return errors.Join(err, failure, v.s.ctx.Err())
 }
 
 // lastPurge returns the position of the last kept entry that purged unreachable objects, or zero.

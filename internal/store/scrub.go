@@ -28,10 +28,11 @@ func (s *Store) scrubLoop() {
 			}
 			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), scrubRest*took, 10*time.Millisecond) - time.Since(began)
 		}
-		if s.yield(10*maxYield) != nil {
-			return
-		}
-		took = s.run("scrub", "", func() error { return s.scrubNext(&place) })
+		_ = s.inTurn("", func(string) error { // The next round goes on, or finds the store closed.
+			began = time.Now()
+			defer func() { took = time.Since(began) }()
+			return s.run("scrub", "", func() error { return s.scrubNext(&place) })
+		})
 	}
 }
 
@@ -47,7 +48,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 	if place.After = next; next == "" {
 		return s.expireQuarantine(time.Now().Add(-s.options.History))
 	}
-	s.run("visit", next, func() error { return s.scrub(next) })
+	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.
 	b := s.db.NewBatch()
 	defer b.Close()
 	b.Put([]byte{db.ScrubKey}, place)
@@ -57,7 +58,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 
 // scrub checks one repository, and does whatever housekeeping an idle one misses.
 func (s *Store) scrub(name string) error {
-	if err := errors.Join(s.trim(name), s.sweep(name)); err != nil {
+	if err := errors.Join(s.trim(name), s.sweep(name), s.complete(name, largeThinPack)); err != nil {
 		return err
 	}
 	v, err := s.Read(name)
@@ -73,8 +74,7 @@ func (s *Store) scrub(name string) error {
 	}
 	garbage, err := s.hasGarbage(name)
 	if garbage {
-		s.keeper.garbage.Store(name, true)
-		s.keeper.repacks.add(name)
+		return s.request(pruneTask, name)
 	}
 	return err
 }
@@ -86,16 +86,20 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 		return false, err
 	}
 	defer v.Close()
-	stored, _ := v.h.size()
-	if abandoned := len(v.h.packsOn(v.h.storageId())) < len(v.h.packs); abandoned || stored == 0 {
+	published := v.h.published()
+	stored := published.Size().Objects
+	if abandoned := len(published.Packs) < len(v.h.objects.Packs); abandoned || stored == 0 {
 		return abandoned, nil
 	}
-	dir, err := v.GitDir()
+	if v.h.wantsBitmap() { // That repack prunes too.
+		return false, s.request(repackTask, name)
+	}
+	dir, err := v.checkedGitDir()
 	if err != nil {
 		return false, err
 	}
 	defer dir.Close()
-	output, err := v.walk(s.ctx, dir, "rev-list", "--objects", "--count", "--all", "--stdin")
+	output, err := dir.runOn(s.ctx, v.writeNamed, "rev-list", "--objects", "--count", "--all", "--stdin")
 	if err != nil {
 		return false, err
 	}

@@ -60,7 +60,7 @@ func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
 
 // AddedHistory is History for what AddHistory has stored, up to a position.
 func (v *View) AddedHistory(last uint64, each func([]*pb.Entry) error) error {
-	ahead := View{s: v.s, r: v.r, h: &head{row: &pb.Row{State: &pb.State{Position: last}}}}
+	ahead := v.of(&head{row: &pb.Row{State: &pb.State{Position: last}}})
 	return ahead.History(v.h.row.State.Position, each)
 }
 
@@ -74,12 +74,15 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if state == nil {
 			state = &pb.State{}
 		}
+		source := c.objectsOn(state.Meta.GetStorageId()).Source(git.Format(state.Meta.GetFormat()))
 		for _, ref := range snapshot.Refs {
-			if len(ref.Id) > 0 && !c.holds(state.Meta.GetStorageId(), git.IDOf(ref.Id)) {
+			if held, err := source.Has(git.IDOf(ref.Id)); err != nil {
+				return err
+			} else if !held && len(ref.Id) > 0 {
 				return fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
 			}
 		}
-		if objects, _ := c.size(); old.Diverged && objects > 0 {
+		if old.Diverged && c.published().Size().Objects > 0 {
 			if err := s.quarantine(c.r, c.was); err != nil {
 				return err
 			}
@@ -89,6 +92,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 			c.purgeNow(&db.StoredPurge{}) // That copy may have missed the purge.
 		}
 		c.adopt(state.Meta)
+		c.forgetAncestors()
 		if err := c.refChange.Replace(snapshot.Refs); err != nil {
 			return err
 		}

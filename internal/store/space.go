@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"quorate/internal/store/disk"
 )
 
 // space refuses writes before the disk is really full, as the database cannot
@@ -39,9 +41,11 @@ func (p *space) has(need int64) error {
 	return nil
 }
 
+func (p *space) tight() bool { return p.has(max(2*p.reserve.Load(), p.total.Load()/10)) != nil }
+
 // cutoff returns the time before which something with that lifetime is over. On a tight disk it lasts a tenth as long.
 func (p *space) cutoff(lifetime time.Duration) time.Time {
-	if p.has(max(2*p.reserve.Load(), p.total.Load()/10)) != nil {
+	if p.tight() {
 		lifetime /= 10
 	}
 	return time.Now().Add(-lifetime)
@@ -65,7 +69,7 @@ func (s *Store) room() error {
 		return err
 	}
 	// Free bytes say nothing of inodes and quotas.
-	probe := s.path(tempDir, uniqueName())
+	probe := s.path(tempDir, disk.UniqueName())
 	defer os.Remove(probe)
 	if err := asFull(os.WriteFile(probe, make([]byte, 4<<10), 0o600)); errors.Is(err, ErrFull) {
 		return err
@@ -84,7 +88,7 @@ func asFull(err error) error {
 // awaitRoom is all the housekeeping of a read-only store.
 func (s *Store) awaitRoom() {
 	for s.sleep(time.Second/2) == nil {
-		s.run("expire", "", func() error { return errors.Join(s.expireStaged(s.space.cutoff(stagedLifetime)), s.measureSpace()) })
+		_ = s.run("expire", "", func() error { return errors.Join(s.expireStaged(s.space.cutoff(stagedLifetime)), s.measureSpace()) })
 		if s.room() == nil {
 			s.options.Roomy()
 			return

@@ -14,6 +14,9 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/disk"
+	"quorate/internal/store/objects"
 )
 
 // spoolStepBytes of a pack are synced at a time. One sync of gigabytes would
@@ -46,7 +49,7 @@ func (s *Store) Received(ctx context.Context, repo string, pack *pb.Pack) (uint6
 	}
 	defer p.release()
 	if p.partial != "" {
-		if info, err := os.Stat(p.partial + packExt); err == nil {
+		if info, err := os.Stat(p.partial + objects.PackExt); err == nil {
 			return min(uint64(info.Size()), pack.Size-1), nil
 		}
 	}
@@ -82,11 +85,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 	if v.h.storageId() == 0 { // This replica is behind, and does not know the object format.
 		return &git.Missing{IDs: [][]byte{push.Pack.Hash}}
 	}
-	source, err := v.source()
-	if err != nil {
-		return err
-	}
-	return v.finishStaging(s.intake(repo, source), push, p)
+	return v.finishStaging(s.intake(repo, v.h.source()), push, p)
 }
 
 // receive adds data to the first offset bytes of p's partial file, and makes that its raw one.
@@ -95,8 +94,8 @@ func (s *Store) receive(p *stagedPack, pack *pb.Pack, offset uint64, data io.Rea
 		p.dropPartial()
 		return err
 	}
-	p.partial = cmp.Or(p.partial, s.path(tempDir, uniqueName()))
-	file, err := os.OpenFile(p.partial+packExt, os.O_RDWR|os.O_CREATE, 0o600)
+	p.partial = cmp.Or(p.partial, s.path(tempDir, disk.UniqueName()))
+	file, err := os.OpenFile(p.partial+objects.PackExt, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -137,26 +136,39 @@ func (s *Store) spool(file *os.File, data io.Reader) (size uint64, _ error) {
 
 // finishStaging checks a raw pack. It goes on if the sender leaves, as the run will want the result.
 func (v *View) finishStaging(repo intake.Repo, push *pb.Push, p *stagedPack) error {
-	err := repo.Stage(v.s.ctx, push.Rules, p.raw+packExt)
+	err := repo.Stage(v.s.ctx, push.Rules, p.raw+objects.PackExt)
 	if missing := (*git.Missing)(nil); errors.As(err, &missing) {
-		_, _ = os.Remove(p.raw+indexExt), os.Remove(p.raw+edgeExt)
+		_, _ = os.Remove(p.raw+objects.IndexExt), os.Remove(p.raw+objects.EdgeExt)
 		return err
 	}
 	p.storageId, p.format = v.h.storageId(), v.h.format()
 	p.ready = v.s.path(stagedDir, fmt.Sprintf("%s-%x-%d", p.key, p.storageId, p.format))
+	if err == nil {
+		err = v.s.syncChecked(p.raw)
+	}
 	for _, ext := range stagedExts {
 		if err == nil {
-			err = os.Rename(p.raw+ext, p.ready+ext)
+			err = v.s.disk.FS.Rename(p.raw+ext, p.ready+ext)
 		}
 	}
 	if err == nil {
-		err = syncPath(v.s.path(stagedDir))
+		err = v.s.disk.Sync(v.s.path(stagedDir))
 	}
 	if err != nil {
 		p.discard()
 	}
 	p.raw = ""
 	return err
+}
+
+// syncChecked syncs the files that intake has made of a large pack.
+func (s *Store) syncChecked(base string) error {
+	for _, ext := range stagedExts {
+		if _, err := s.disk.SyncLarge(base + ext); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Checked, result *checked) error {
@@ -173,23 +185,21 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 	if p.ready == "" || p.storageId != v.h.storageId() {
 		return replica.ErrNoPack
 	}
-	file, err := mapPack(p.ready, p.format)
-	if err == nil {
-		result.staged, result.file = p, file
-		result.Checked, err = repo.CheckStaged(push, file, earlier)
+	result.staged, result.file = p, v.s.objects.File(p.ready, p.format)
+	if _, err := result.file.Len(); errors.Is(err, git.ErrDamaged) {
+		p.discard()
+		return replica.ErrNoPack
 	}
+	result.Checked, err = repo.CheckStaged(push, result.file, earlier)
 	if errors.Is(err, git.ErrDamaged) {
 		p.discard()
-		if file == nil {
-			return replica.ErrNoPack
-		}
 	}
 	return err
 }
 
 // Staged returns a staged pack as the client sent it, or replica.ErrNoPack. It waits for a Stage in progress.
-func (s *Store) Staged(ctx context.Context, repo string, pack *pb.Pack) (io.ReadCloser, error) {
-	p, err := s.staging.take(ctx, repo, pack)
+func (s *Store) Staged(ctx context.Context, repo string, described *pb.Pack) (io.ReadCloser, error) {
+	p, err := s.staging.take(ctx, repo, described)
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +207,7 @@ func (s *Store) Staged(ctx context.Context, repo string, pack *pb.Pack) (io.Read
 	if p.ready == "" {
 		return nil, replica.ErrNoPack
 	}
-	file, err := mapPack(p.ready, p.format)
+	file, err := pack.Open(p.ready+objects.PackExt, p.format) // Its own descriptors outlast an expiry.
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", replica.ErrNoPack, err.Error())
 	}

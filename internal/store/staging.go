@@ -14,18 +14,20 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/store/objects"
 )
 
 // stagedLifetime is how long a staged pack that is not recorded stays after its last use.
 const stagedLifetime = 10 * time.Minute
 
-var stagedExts = []string{indexExt, edgeExt, packExt}
+var stagedExts = []string{objects.IndexExt, objects.EdgeExt, objects.PackExt}
 
 // stagedPack is a large pack, from when it starts to arrive until it expires.
 type stagedPack struct {
 	// key is the repository's file name and the pack's hash.
 	key     string
 	arrived time.Time
+	files   *objects.Shared
 	// turn is held by whoever works on it, and guards the next five fields.
 	turn chan struct{}
 	// raw is the name of a pack in the scratch folder that arrived whole, but
@@ -47,7 +49,7 @@ func (p *stagedPack) release() { <-p.turn }
 func (p *stagedPack) discard() {
 	for _, base := range []string{p.partial, p.raw, p.ready} {
 		if base != "" {
-			removePack(base)
+			p.files.Remove(base)
 		}
 	}
 	p.partial, p.raw, p.ready = "", "", ""
@@ -55,12 +57,14 @@ func (p *stagedPack) discard() {
 
 func (p *stagedPack) dropPartial() {
 	if p.partial != "" {
-		removePack(p.partial)
+		p.files.Remove(p.partial)
 	}
 	p.partial = ""
 }
 
 type staging struct {
+	files *objects.Shared
+
 	mu    sync.Mutex
 	byKey map[string]*stagedPack
 }
@@ -75,7 +79,7 @@ func (g *staging) take(ctx context.Context, repo string, pack *pb.Pack) (*staged
 		g.mu.Lock()
 		p := g.byKey[key]
 		if p == nil {
-			p = &stagedPack{key: key, arrived: time.Now(), turn: make(chan struct{}, 1)}
+			p = &stagedPack{key: key, files: g.files, arrived: time.Now(), turn: make(chan struct{}, 1)}
 			g.byKey[key] = p
 		}
 		p.repo, p.used = repo, time.Now()
@@ -102,14 +106,14 @@ func (g *staging) touch(p *stagedPack) bool {
 
 // loadStaged finds the packs that were staged before the start, and deletes any that is not whole.
 func (s *Store) loadStaged() error {
-	s.staging.byKey = map[string]*stagedPack{}
+	s.staging.files, s.staging.byKey = s.objects, map[string]*stagedPack{}
 	recorded := map[string]string{}
 	for _, name := range s.unfinished {
 		recorded[fileName(name)] = name
 	}
-	return removeIn(s.path(stagedDir), func(file fs.DirEntry) bool {
-		name, _, _ := strings.Cut(file.Name(), ".")
-		p := &stagedPack{turn: make(chan struct{}, 1), ready: s.path(stagedDir, name), used: time.Now()}
+	return s.disk.RemoveIn(s.path(stagedDir), func(file string) bool {
+		name, _, _ := strings.Cut(file, ".")
+		p := &stagedPack{files: s.objects, turn: make(chan struct{}, 1), ready: s.path(stagedDir, name), used: time.Now()}
 		var repo, hash string
 		if _, err := fmt.Sscanf(strings.ReplaceAll(name, "-", " "), "%s %s %x %d", &repo, &hash, &p.storageId, &p.format); err != nil {
 			return true

@@ -5,9 +5,8 @@
 // which each write replaces and never changes. So a view is a pointer, and
 // reads wait for no write.
 //
-// A small push's pack stays where the log put it, and its objects are called
-// recent until housekeeping folds them into a pack file. A file belongs to a
-// repository only while the database lists it. docs/storage.md has the layout.
+// Package objects has the way of an object from the log to a pack, and package
+// refs the references. docs/storage.md has the layout.
 package store
 
 import (
@@ -22,12 +21,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"quorate/internal/cache"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
+	"quorate/internal/memory"
 	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/wal"
 )
 
@@ -40,20 +44,21 @@ var (
 	errReadOnly = fmt.Errorf("%w: the store is read-only until there is room", ErrFull)
 )
 
-const objectCacheBytes = 96 << 20
-
 // Store implements replica.Store.
 type Store struct {
 	options Options
 	temp    string
+	// format is the version in the folder's stamp.
+	format  uint32
+	disk    *disk.Disk
 	lock    *pebble.Lock
 	db      *db.DB
 	log     *wal.Log
 	space   space
-	repos   repoCache
+	repos   *cache.Cache[string, *repo]
 	staging staging
 	keeper  keeper
-	objects *pack.Cache
+	objects *objects.Shared
 	graph   *graph.Cache
 
 	// ctx ends at Close.
@@ -81,12 +86,15 @@ var _ replica.Store = (*Store)(nil)
 func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{},
-		objects: pack.NewCache(objectCacheBytes), graph: graph.NewCache(),
+		graph: graph.NewCache(),
 	}
-	s.temp = s.path(tempDir)
+	s.temp, s.disk = s.path(tempDir), disk.New(s.options.fs)
+	s.objects = &objects.Shared{
+		Disk: s.disk, Log: logReader{s}, ZoneBytes: s.options.zoneBytes, Cache: pack.NewCache(memory.Objects.Bytes()), Scratch: pack.Scratch(s.temp),
+	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
-	s.repos.init(int(s.options.cacheBytes))
+	s.repos = s.newRepoCache()
 	s.keeper.init()
 	if err := s.open(); err != nil {
 		_ = s.Close() // The first error says more.
@@ -128,19 +136,33 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.log, err = wal.Open(wal.Options{
-		FS: s.options.fs, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
+		Disk: s.disk, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
 		Refusal: s.space.refusal,
 	}, from)
 	if err != nil {
 		return err
 	}
-	for _, step := range []func() error{s.loadNode, s.loadRows, s.loadPurges, s.loadStaged} {
+	for _, step := range []func() error{s.loadNode, s.loadRows, s.loadPurges, s.loadTasks, s.loadStaged} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	s.db.Serve()
 	return nil
+}
+
+// logReader reads recent objects.
+type logReader struct{ store *Store }
+
+func (l logReader) ReadAt(p []byte, address int64) (int, error) {
+	switch err := l.store.log.ReadAt(p, uint64(address)); {
+	case err == nil:
+		return len(p), nil
+	case errors.Is(err, wal.ErrGone):
+		return 0, fmt.Errorf("%w: %w", git.ErrDamaged, err)
+	default:
+		return 0, err
+	}
 }
 
 func (s *Store) loadNode() error {
@@ -207,6 +229,9 @@ func (s *Store) Start(disk uint64) error {
 		return asFull(err)
 	}
 	s.boot.Store(boot)
+	if err := s.upgrade(); err != nil {
+		return asFull(err)
+	}
 	if !s.options.still {
 		s.startHousekeeping()
 	}
@@ -267,11 +292,12 @@ func (s *Store) shutDown() (err error) {
 	s.workers.Wait()
 	if s.log != nil {
 		err = s.log.Close()
-		s.deleteRetired(time.Now())
+		s.deleteRetired(func(objects.Retired) bool { return false })
 	}
 	if s.db != nil {
 		err = errors.Join(err, s.db.Close())
 	}
+	s.disk.Close()
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())
 	}

@@ -241,7 +241,7 @@ func TestASmallCacheLosesNothing(t *testing.T) {
 	for i := range 50 {
 		require.Equal(t, tip, n.ref(fmt.Sprint(i), main))
 	}
-	require.Less(t, len(n.repos.byName), 20)
+	require.Less(t, n.repos.Len(), 20)
 }
 
 func TestAStagedPackComesBackAsItWasSentUntilItExpires(t *testing.T) {
@@ -366,7 +366,7 @@ func TestOpenRefusesANewerFormatAndAnotherCluster(t *testing.T) {
 	_, err := Open(Options{Dir: n.path(), Groups: testGroups + 1})
 	require.ErrorContains(t, err, "cluster of 4 groups")
 
-	require.NoError(t, os.WriteFile(n.path(stampFile), []byte("quorate store 2\nanything"), 0o600))
+	require.NoError(t, os.WriteFile(n.path(stampFile), []byte("quorate store 3\nanything"), 0o600))
 	_, err = Open(n.options)
 	require.ErrorContains(t, err, "run a newer one")
 	require.NotErrorIs(t, err, ErrDiskDamaged)

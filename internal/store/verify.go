@@ -18,6 +18,7 @@ import (
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/objects"
 )
 
 // Verify recomputes the digest from the references, and checks every object's
@@ -59,9 +60,10 @@ func (v *View) verifyRefs() error {
 
 // verifyObjects checks the hashes of the published objects, and that all that tips reach is here.
 func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
-	v = &View{s: v.s, r: v.r, h: v.h, cache: pack.NewCache(8 << 20)} // The store's cache could hide damage.
-	if objects, bytes := v.h.size(); len(v.h.packsOn(v.h.storageId())) == 0 && objects < uint64(inProcess.Objects) && bytes < uint64(inProcess.Bytes) {
-		if err := v.verifyRecents(tips); !errors.Is(err, git.ErrLarge) {
+	published := v.h.published()
+	small := !published.Size().Exceeds(objects.Size{Objects: uint64(inProcess.Objects), Bytes: uint64(inProcess.Bytes)})
+	if small && !slices.ContainsFunc(published.Packs, func(p objects.Pack) bool { return !p.Thin() }) {
+		if err := v.verifySingles(tips); !errors.Is(err, git.ErrLarge) {
 			return err
 		}
 	}
@@ -70,12 +72,11 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 		return err
 	}
 	defer dir.Close()
-	objects := filepath.Join(dir.Path, "objects")
-	err = filepath.WalkDir(objects, func(path string, file os.DirEntry, err error) error {
+	err = filepath.WalkDir(filepath.Join(dir.Path, "objects"), func(path string, file os.DirEntry, err error) error {
 		switch ext := filepath.Ext(path); {
-		case err != nil || file.IsDir() || ext == indexExt:
+		case err != nil || file.IsDir() || ext == objects.IndexExt:
 			return err
-		case ext == packExt:
+		case ext == objects.PackExt:
 			return dir.judge(ctx, stock.RunNice(dir.git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
 		default:
 			return verifyTrailer(path, v.h.format())
@@ -89,13 +90,15 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	return dir.judge(ctx, stock.RunNice(cmd))
 }
 
-// verifyRecents is verifyObjects for a repository without packs, with no process.
-func (v *View) verifyRecents(tips [][]byte) error {
-	source, err := v.source()
+// verifySingles is verifyObjects for a repository without packs of Git's, with no process.
+func (v *View) verifySingles(tips [][]byte) error {
+	source := v.h.source()
+	source.Cache = pack.NewCache(privateCacheBytes) // The store's cache could hide damage.
+	ids, err := v.h.published().IDs()
 	if err != nil {
 		return err
 	}
-	for _, id := range v.h.recents.ids() {
+	for _, id := range ids {
 		object, err := source.Read(id)
 		if err != nil {
 			return err

@@ -1,25 +1,25 @@
 package store
 
 import (
-	"strings"
+	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
-	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/objects"
 )
 
-// View implements replica.View. One that stays open for more than some seconds
-// may find that housekeeping has moved objects, and then returns an error.
+// View implements replica.View. The packs that it reads stay while it is open, unless they are
+// purged. One that stays open for minutes may find that the log has been cleaned, and then returns an error.
 type View struct {
 	s *Store
 	r *repo
 	h *head
-	// cache, if set, is used in place of the store's.
-	cache  *pack.Cache
+	// held is its hold on the repository's folder.
+	held   uint64
 	ahead  *intake.Ahead
 	closed bool
 }
@@ -39,14 +39,26 @@ func (s *Store) Read(repo string) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &View{s: s, r: r, h: r.head.Load()}, nil
+	defer r.pins.Add(-1)
+	return r.view(), nil
 }
+
+// view returns a pinned repository as it is now.
+func (r *repo) view() *View {
+	r.pins.Add(1)
+	held := r.folder.Hold() // First, so that it covers the head.
+	return &View{s: r.store, r: r, h: r.head.Load(), held: held}
+}
+
+// of returns a view of another head, which needs no closing and is valid while v is.
+func (v *View) of(h *head) *View { return &View{s: v.s, r: v.r, h: h, closed: true} }
 
 // Close implements replica.View. It may be called twice.
 func (v *View) Close() {
 	if !v.closed {
 		v.closed = true
 		v.ahead.Stop()
+		v.r.folder.Release(v.held)
 		v.r.unpin()
 	}
 }
@@ -70,14 +82,6 @@ func (v *View) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
 	return v.h.refs.Each(prefix, from, each)
 }
 
-func (v *View) source() (*pack.Source, error) {
-	source, err := v.s.source(v.r, v.h, v.h.storageId(), v.h.format())
-	if err == nil && v.cache != nil {
-		source.Cache = v.cache
-	}
-	return source, err
-}
-
 func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 	return intake.Repo{Name: repo, Source: source, Graph: s.graph}
 }
@@ -87,20 +91,20 @@ type checked struct {
 	*intake.Checked
 	// What it was made against.
 	storageId, era uint64
-	packs          []packFile
+	packs          []objects.Pack
 	// stacked says that it was made on top of an earlier one.
 	stacked bool
 	// pack is the inline pack, if any.
 	pack []byte
-	// staged is the staged pack, if any, and file its mapping.
+	// staged is the staged pack, if any, and file reads it.
 	staged *stagedPack
 	file   *pack.File
 }
 
 // Expect implements replica.View.
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
-	if source, err := v.source(); err == nil && v.ahead == nil { // Check meets the error again.
-		v.ahead = intake.ScanAhead(source, pushes, packs)
+	if v.ahead == nil {
+		v.ahead = intake.ScanAhead(v.h.source(), pushes, packs)
 	}
 }
 
@@ -112,11 +116,9 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 			return nil, err
 		}
 	}
-	source, err := v.source()
-	if err != nil {
-		return nil, err
-	}
-	result, repo := &checked{storageId: v.h.storageId(), era: v.h.era, packs: v.h.packs}, v.s.intake(v.r.name, source)
+	v.r.inFlightUntil.Store(time.Now().Add(flightTime).UnixNano())
+	result, repo := &checked{storageId: v.h.storageId(), era: v.h.era, packs: v.h.objects.Packs}, v.s.intake(v.r.name, v.h.source())
+	var err error
 	var before *intake.Checked
 	if earlier != nil {
 		own := earlier.(*checked)
@@ -145,28 +147,7 @@ func (v *View) FetchLarger(request *pb.Fetch) (*pb.Fetched, error) {
 }
 
 func (v *View) fetch(request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	source, err := v.source()
-	if err != nil {
-		return nil, err
-	}
-	return fetch.Answer(source, request, v.tags, budget)
-}
-
-// Ancestors implements replica.View.
-func (v *View) Ancestors(branch string) (ids [][]byte, err error) {
-	tip, err := v.Ref(branch)
-	if tip == nil || !strings.HasPrefix(branch, "refs/heads/") {
-		return nil, err
-	}
-	source, err := v.source()
-	if err != nil {
-		return nil, err
-	}
-	milestones, err := v.s.graph.Milestones(source, graph.Branch(v.r.name, branch), git.IDOf(tip))
-	for _, id := range milestones {
-		ids = append(ids, id.Bytes())
-	}
-	return ids, err
+	return fetch.Answer(v.h.source(), request, v.tags, budget)
 }
 
 func (v *View) tags(each func(tag, peeled git.ID)) error {

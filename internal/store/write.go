@@ -2,10 +2,10 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"unsafe"
 
@@ -15,7 +15,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
-	"quorate/internal/store/wal"
+	"quorate/internal/store/objects"
 )
 
 // Record implements replica.Store.
@@ -50,7 +50,11 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 			return err
 		}
 		c.adopt(state.Meta)
+		var defaultBranch *pb.Ref
 		for ref := range protocol.RefsSetBy(entry) {
+			if ref.Name == state.Meta.GetHead() {
+				defaultBranch = ref
+			}
 			if err := c.refChange.Set(ref); err != nil {
 				return err
 			}
@@ -61,7 +65,14 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 		c.entry = &db.StoredEntry{Entry: entry, Packs: packs}
 		c.putEntry(c.entry)
 		c.setRow(&pb.Row{State: state, Diverged: c.row.Diverged}, nil, nil)
-		return c.publishObjects(own)
+		if err := c.publishObjects(own); err != nil {
+			return err
+		}
+		if defaultBranch != nil {
+			c.followHead(defaultBranch.Id)
+		}
+		c.r.inFlightUntil.Store(0)
+		return nil
 	})
 }
 
@@ -78,7 +89,10 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 			continue
 		}
 		one := checks[i].(*checked)
-		if !c.upholds(one) || one.staged != nil && !c.s.staging.touch(one.staged) {
+		if err := c.upholds(one); err != nil {
+			return nil, nil, err
+		}
+		if one.staged != nil && !c.s.staging.touch(one.staged) {
 			return nil, nil, replica.ErrRecheck
 		}
 		own[i] = one
@@ -97,11 +111,22 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 	return own, packs, nil
 }
 
-// upholds reports whether all that a check relied on is still here. The edge
-// of a check made on top of another is not the whole of that.
-func (h *head) upholds(one *checked) bool {
-	lost := func(id git.ID) bool { return !h.holds(one.storageId, id) }
-	return one.storageId == h.storageId() && (one.era == h.era || !one.stacked && !slices.ContainsFunc(one.Edge(), lost))
+// upholds returns replica.ErrRecheck unless all that a check relied on is still
+// here. The edge of a check made on top of another is not the whole of that.
+func (h *head) upholds(one *checked) error {
+	switch {
+	case one.storageId != h.storageId(), one.era != h.era && one.stacked:
+		return replica.ErrRecheck
+	case one.era == h.era:
+		return nil
+	}
+	source := h.source()
+	for _, id := range one.Edge() {
+		if held, err := source.Has(id); !held {
+			return cmp.Or(err, replica.ErrRecheck)
+		}
+	}
+	return nil
 }
 
 // recordedPack returns the address of a push's inline pack if the recorded
@@ -135,7 +160,7 @@ func (c *change) trusts(address uint64, one *checked) bool {
 // publishObjects adds the objects of c.entry's accepted pushes. An object that
 // is stored already is left alone, as two forms of it could make a cycle of deltas.
 func (c *change) publishObjects(checks []*checked) error {
-	added := make([]recent, 0, 6*len(checks))
+	added := make([]objects.Single, 0, 6*len(checks))
 	var apart []byte // The bytes of those that are not in a pack as it came: landed ones.
 	var apartAt []int
 	seen := map[git.ID]bool{}
@@ -143,55 +168,60 @@ func (c *change) publishObjects(checks []*checked) error {
 		if one == nil || c.entry.Entry.Pushes[i].Outcome.Verdict != pb.Verdict_ACCEPTED {
 			continue
 		}
-		if one.staged != nil {
-			p, err := c.s.newPack(c.r, c.storageId(), c.format(), func(base string) error {
-				return linkPack(pack.Sibling(one.file.Path(), ""), base, os.Link)
-			})
-			if errors.Is(err, fs.ErrNotExist) { // The staged files have gone.
-				return replica.ErrRecheck
-			} else if err != nil {
-				return err
-			}
-			c.addPack(p)
+		if err := c.publishStaged(one); err != nil {
+			return err
 		}
 		// The check has looked in its own packs, which is the costly part.
-		samePacks := slices.EqualFunc(one.packs, c.packs, func(a, b packFile) bool { return a.file == b.file })
+		samePacks := c.objects.SamePacks(one.packs)
 		for id, packed := range one.Objects() {
 			offset, inside := offsetIn(one.pack, packed.Deflated)
-			if seen[id] || c.recents.find(id) != nil || (!inside || !samePacks) && c.holds(c.storageId(), id) {
+			stored := seen[id] || c.objects.IsRecent(id)
+			if !stored && (!inside || !samePacks) {
+				var err error
+				if stored, err = c.source().Has(id); err != nil {
+					return err
+				}
+			}
+			if stored {
 				c.r.pruning.relyOn(id)
 				continue
 			}
 			seen[id] = true
-			o := recent{
-				id: id, base: packed.Base, kind: packed.Kind, depth: packed.Depth, size: packed.Size,
-				length: uint32(len(packed.Deflated)), sum: wal.Checksum(packed.Deflated),
-			}
-			if inside {
-				o.address = c.entry.Packs[i] + offset
-			} else {
-				o.address = uint64(len(apart))
+			address := c.entry.Packs[i] + offset
+			if !inside {
+				address = uint64(len(apart))
 				apart, apartAt = append(apart, packed.Deflated...), append(apartAt, len(added))
 			}
-			added = append(added, o)
+			added = append(added, objects.NewSingle(id, packed, address))
 		}
 	}
-	return c.addRecentsWith(added, apart, apartAt)
-}
-
-// addRecentsWith is addRecents where the objects at some indexes are in data, at their addresses.
-func (c *change) addRecentsWith(objects []recent, data []byte, indexes []int) error {
-	if len(indexes) > 0 {
-		address, err := c.s.log.Put(c.r.name, data)
+	if len(apart) > 0 {
+		address, err := c.s.log.Put(c.r.name, apart)
 		if err != nil {
 			return err
 		}
-		for _, i := range indexes {
-			objects[i].address += address
+		for _, i := range apartAt {
+			added[i].Address += address
 		}
 	}
-	c.addRecents(objects)
+	c.objectChange.AddRecents(added)
 	return nil
+}
+
+// publishStaged gives the repository a check's staged pack, if it has one.
+func (c *change) publishStaged(one *checked) error {
+	if one.staged == nil {
+		return nil
+	}
+	p, err := c.objects.NewPack(c.storageId(), c.format(), func(base string) error {
+		return objects.Link(pack.Sibling(one.file.Path(), ""), base, c.s.disk.FS.Link)
+	})
+	if errors.Is(err, fs.ErrNotExist) { // The staged files have gone.
+		return replica.ErrRecheck
+	} else if err == nil {
+		c.addPack(p)
+	}
+	return err
 }
 
 // offsetIn returns where part starts in whole, if it is a slice of it.
@@ -233,7 +263,7 @@ func (s *Store) Drop(group uint32) error {
 		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})
 		c.refChange.Clear()
 		c.rewindChange.Clear()
-		c.head = head{row: emptyRow(), refs: c.refs, rewinds: c.rewinds, recents: newRecents(0), era: c.era}
+		c.head = head{row: emptyRow(), refs: c.refs, rewinds: c.rewinds, objects: c.objects, era: c.era}
 		b.Delete(s.rowKey(r.name))
 		b.Delete(db.NamedKey(db.NameKeys, r.name))
 		changes = append(changes, c)

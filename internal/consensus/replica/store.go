@@ -81,7 +81,8 @@ type View interface {
 	Expect(pushes []*pb.Push, packs [][]byte)
 	// Fetch answers a small fetch from published objects, or returns git.ErrLarge.
 	Fetch(*pb.Fetch) (*pb.Fetched, error)
-	// Ancestors returns commits at growing distances behind a branch's tip, if it has one.
+	// Ancestors returns stored commits at growing distances behind the default branch's tip. It reads no
+	// object. For some seconds after a large or forced push they may be those of the tip before, or none.
 	Ancestors(branch string) ([][]byte, error)
 	Close()
 }

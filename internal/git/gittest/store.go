@@ -27,11 +27,9 @@ type Store struct {
 func NewStore(t testing.TB, format git.Format) *Store {
 	s := &Store{records: map[git.ID]git.Packed{}, t: t}
 	s.Source = pack.Source{ObjectFormat: format, Cache: pack.NewCache(128 << 20), Scratch: pack.Scratch(t.TempDir())}
-	s.Stream = func(id git.ID) ([]byte, error) { return s.records[id].Deflated, nil }
 	s.Recent = func(id git.ID) (git.Packed, bool) {
 		s.Lookups++
 		packed, found := s.records[id]
-		packed.Deflated = nil
 		return packed, found
 	}
 	return s

@@ -3,6 +3,7 @@ package graph_test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -109,34 +110,16 @@ func TestALineTellsTheTruthHoweverItsTipJumps(t *testing.T) {
 	})
 }
 
-func TestMilestonesAreNeverFarBehindAnyCommitAndCostOnlyWhatIsNew(t *testing.T) {
-	h, cache := newHistory(t), graph.NewCache()
-	_, err := cache.Milestones(h, "main", h.extend(3000))
-	require.NoError(t, err)
-
-	tip := h.extend(5)
-	h.Lookups = 0
-	milestones, err := cache.Milestones(h, "main", tip)
-	require.NoError(t, err)
-	require.Equal(t, 5, h.Lookups)
-	require.Less(t, len(milestones), 40)
-	last := 0
-	for _, id := range milestones {
-		distance := len(h.ids) - 1 - slices.Index(h.ids, id)
-		require.Greater(t, distance, last)
-		require.LessOrEqual(t, distance, last+1+last/4)
-		last = distance
-	}
-	require.Equal(t, h.ids[0], milestones[len(milestones)-1])
-}
-
 func TestALineForgetsItsOldestCommits(t *testing.T) {
 	h, cache := newHistory(t), graph.NewCache()
-	var milestones []git.ID
 	for range 17 {
-		var err error
-		milestones, err = cache.Milestones(h, "main", h.extend(4000))
-		require.NoError(t, err)
+		require.NoError(t, cache.With(h, "main", h.extend(4000), func(l *graph.Line) error { return l.Deepen(4000, math.MaxInt64) }))
 	}
-	require.Equal(t, h.ids[len(h.ids)-1<<16], milestones[len(milestones)-1])
+	require.NoError(t, cache.With(h, "main", h.ids[len(h.ids)-1], func(l *graph.Line) error {
+		oldest, _ := l.Find(h.ids[len(h.ids)-1<<16])
+		older, _ := l.Find(h.ids[len(h.ids)-1<<16-1])
+		require.True(t, oldest)
+		require.False(t, older)
+		return nil
+	}))
 }

@@ -15,8 +15,6 @@ const (
 	MaxLineCommits = 1 << 16
 	// maxGapCommits is how far a tip may have moved before its line starts afresh.
 	maxGapCommits = 1 << 13
-	// milestoneReadCommits is how much of a line's past one call of Milestones reads.
-	milestoneReadCommits = 1 << 14
 	// commitBytes is what a commit takes in a line, with its place in the index.
 	commitBytes = 160
 )
@@ -229,22 +227,4 @@ func (l *Line) After(id git.ID) []Stop { return l.stops[l.heights[id]-l.floor+1 
 func (l *Line) SetMerged(merge *Stop, merged []Stop) {
 	merge.Merged = &merged
 	l.merged += len(merged)
-}
-
-// Milestones returns first-parent ancestors of tip, each about a quarter
-// farther than the last. Branch is as for With. The first calls for a long
-// history each reach farther back than the one before.
-func (c *Cache) Milestones(source git.Source, branch string, tip git.ID) (ids []git.ID, err error) {
-	err = c.With(source, branch, tip, func(l *Line) error {
-		if err := l.Deepen(milestoneReadCommits, math.MaxInt64); err != nil {
-			return err
-		}
-		floor := max(l.floor, l.tip-MaxLineCommits+1)
-		for height := l.tip; height > floor; {
-			height = max(floor, height-1-(l.tip-height)/4)
-			ids = append(ids, l.at(height).ID)
-		}
-		return nil
-	})
-	return ids, err
 }

@@ -78,7 +78,10 @@ func (c *Checked) forget() { c.objects, c.index, c.edge = nil, nil, nil }
 func (c *Checked) rely(id git.ID) {
 	_, own := c.index[id]
 	_, earlier := c.chain.find(id, c.place)
-	holds := func(file *pack.File) bool { return file.Has(id) }
+	holds := func(file *pack.File) bool {
+		found, _ := file.Has(id) // If the index cannot be read, relying on too much is safe.
+		return found
+	}
 	if !own && !earlier && !slices.ContainsFunc(c.all.Files[len(c.repo.Source.Files):], holds) {
 		c.edge = append(c.edge, id)
 	}
@@ -116,7 +119,7 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 		c.bytes += cap(packed.Deflated)
 	}
 	if content != nil && !buffer.Mapped {
-		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content})
+		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content}, packed.Depth)
 	}
 	if c.index == nil {
 		c.index, c.objects = map[git.ID]int{}, make([]object, 0, 4)

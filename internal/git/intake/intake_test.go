@@ -61,7 +61,7 @@ func TestAStagedThinPackIsCompletedAsGitWouldIndexIt(t *testing.T) {
 
 		checked, file, err := s.checkStaged(&pb.Push{}, sent)
 		require.NoError(t, err)
-		require.True(t, file.Has(repo.ID("main~:file")))
+		requireHas(t, file, repo.ID("main~:file"))
 		repo.Git("verify-pack", file.Path())
 		isCommit, peeled, err := checked.Target(repo.ID("v1").Bytes())
 		require.NoError(t, err)
@@ -218,8 +218,10 @@ func TestAPackOfVeryManyObjectsKeepsItsTablesOutOfTheHeap(t *testing.T) {
 	})
 	_, file, err := s.checkStaged(&pb.Push{}, data)
 	require.NoError(t, err)
-	require.Equal(t, count, file.Len())
-	require.True(t, file.Has(id(gittest.Blob("399999"))))
+	stored, err := file.Len()
+	require.NoError(t, err)
+	require.Equal(t, count, stored)
+	requireHas(t, file, id(gittest.Blob("399999")))
 }
 
 func TestStagingStopsWhenCancelled(t *testing.T) {
@@ -387,4 +389,10 @@ func TestPacksScannedAheadMeetTheirOwnVerdicts(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []git.ID{id(version(n))}, objectIDs(checked))
 	}
+}
+
+func requireHas(t *testing.T, file *pack.File, id git.ID) {
+	found, err := file.Has(id)
+	require.NoError(t, err)
+	require.True(t, found)
 }

@@ -20,8 +20,8 @@ import (
 
 // Stage checks the pack of any size at path, NAME.pack, all but whether its
 // edge is stored. It appends the bases that a thin pack lacks, writes NAME.idx
-// and NAME.edge beside it, and syncs the three, though not the folder. After a
-// *git.Missing the pack is as it was. The files are the caller's to remove.
+// and NAME.edge beside it, and syncs nothing. After a *git.Missing the pack
+// is as it was. The files are the caller's to sync or to remove.
 func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	received, err := pack.Map(path)
@@ -56,7 +56,7 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	if err := j.finishStaged(file); err != nil {
 		return err
 	}
-	return writeSynced(pack.Sibling(path, ".edge"), func(out io.Writer) error { return writeEdge(out, original, j) })
+	return writeFile(pack.Sibling(path, ".edge"), func(out io.Writer) error { return writeEdge(out, original, j) })
 }
 
 // rolesPresent finds, while the pack is unchanged, the one way in which finish could lack an object.
@@ -117,10 +117,7 @@ func (j *job) complete(path string, original origin) error {
 			return err
 		}
 	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	return writeSynced(pack.Sibling(path, ".idx"), func(out io.Writer) error {
+	return writeFile(pack.Sibling(path, ".idx"), func(out io.Writer) error {
 		return pack.WriteIndex(out, j.format, places.all, checksum)
 	})
 }
@@ -143,15 +140,12 @@ func (j *job) appendBases(file *os.File, places []pack.Place, bases []git.ID) (_
 	return w.Places(), checksum, errors.Join(err, out.Flush())
 }
 
-func writeSynced(path string, write func(io.Writer) error) error {
+func writeFile(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
+	return errors.Join(write(file), file.Close())
 }
 
 // CheckStaged is Check for a pack that Stage has accepted, and that the caller

@@ -46,9 +46,9 @@ func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, erro
 	return a.out, err
 }
 
-// Fold writes those objects of source as a pack that needs no other, and its
+// Complete writes those objects of source as a pack that needs no other, and its
 // index, and returns the pack's checksum. Deltas among them are kept.
-func Fold(source *Source, ids []git.ID, pack, index io.Writer) ([]byte, error) {
+func Complete(source *Source, ids []git.ID, pack, index io.Writer) ([]byte, error) {
 	buffered := bufio.NewWriterSize(pack, 64<<10)
 	w, err := Assemble(buffered, source, Selection{IDs: ids})
 	if err == nil {

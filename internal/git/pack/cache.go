@@ -1,28 +1,29 @@
 package pack
 
 import (
-	"hash/maphash"
-	"sync"
-
+	"quorate/internal/cache"
 	"quorate/internal/git"
 )
 
 const (
 	cacheShards = 8
-	// cachedOverheadBytes is roughly what an entry costs besides its content.
-	cachedOverheadBytes = 256
+	// cachedOverheadBytes is roughly what an entry costs besides its content and the cache's own records.
+	cachedOverheadBytes = 128
 	// Blobs are most of what pushes bring and are seldom read again. They have
 	// one part in blobShare to themselves, so that they cannot drive out trees.
-	blobShare          = 2
-	maxCachedBlobBytes = 32 << 10
+	blobShare = 2
+	// A larger blob is kept only if it is a delta: it is costly to make again,
+	// and the next push is likely to bring a delta to it.
+	maxWholeBlobBytes = 32 << 10
 )
 
 // Cache keeps inflated objects, for all repositories of a process. It never
 // shows that a repository has an object: a Source finds that out first. A nil
 // Cache keeps nothing.
 type Cache struct {
-	seed          maphash.Seed
-	blobs, others [cacheShards]cacheShard
+	blobs, others *cache.Cache[cacheKey, cached]
+	// maxBytes keeps one object from driving out most of a shard.
+	maxBytes int
 }
 
 // cacheKey is an object's id, or its offset in the file with that serial.
@@ -31,97 +32,52 @@ type cacheKey struct {
 	serial, offset uint64
 }
 
-// cacheShard forgets its old generation whenever the young one is full, which
-// is close to least-recently-used without a list to keep up.
-type cacheShard struct {
-	sync.Mutex
-	young, old             map[cacheKey]git.Object
-	youngBytes, limitBytes int
+type cached struct {
+	git.Object
+	// depth is as in git.Packed.
+	depth uint32
 }
 
 // NewCache returns a cache of that many bytes.
-func NewCache(bytes int) *Cache {
-	c, generationBytes := &Cache{seed: maphash.MakeSeed()}, bytes/cacheShards/2
-	for i := range cacheShards {
-		c.blobs[i].limitBytes = generationBytes / blobShare
-		c.others[i].limitBytes = generationBytes - c.blobs[i].limitBytes
+func NewCache(bytes int64) *Cache {
+	part := func(bytes int64) *cache.Cache[cacheKey, cached] {
+		return cache.New(cache.Options[cacheKey, cached]{
+			Bytes: bytes, Shards: cacheShards,
+			Size: func(_ cacheKey, c cached) int64 { return int64(cap(c.Data)) + cachedOverheadBytes },
+		})
 	}
-	return c
+	blobs := bytes / blobShare
+	return &Cache{blobs: part(blobs), others: part(bytes - blobs), maxBytes: int(min(MaxHeapBytes, blobs/cacheShards/2))}
 }
 
 // Age forgets the objects that were not used since the last call.
 func (c *Cache) Age() {
-	for i := range cacheShards {
-		for _, shard := range []*cacheShard{&c.blobs[i], &c.others[i]} {
-			shard.Lock()
-			shard.young, shard.old = nil, shard.young
-			shard.Unlock()
-		}
-	}
+	c.blobs.Age()
+	c.others.Age()
 }
 
-func (c *Cache) takes(object git.Object) bool {
-	if c == nil || object.Kind == git.Blob && len(object.Data) > maxCachedBlobBytes {
-		return false
-	}
-	return len(object.Data) <= min(MaxHeapBytes, c.shards(object.Kind)[0].limitBytes/2)
+// Add keeps an object whose id has been verified. Depth is as in git.Packed.
+func (c *Cache) Add(id git.ID, object git.Object, depth uint32) {
+	c.add(cacheKey{id: id}, cached{object, depth})
 }
 
-// Add keeps an object whose id has been verified.
-func (c *Cache) Add(id git.ID, object git.Object) { c.add(cacheKey{id: id}, object) }
-
-func (c *Cache) add(key cacheKey, object git.Object) {
-	if c.takes(object) {
-		shard := c.lock(key, object.Kind)
-		defer shard.Unlock()
-		shard.add(key, object)
+func (c *Cache) add(key cacheKey, object cached) {
+	switch size := len(object.Data); {
+	case c == nil || size > c.maxBytes:
+	case object.Kind != git.Blob:
+		c.others.Add(key, object)
+	case size <= maxWholeBlobBytes || object.depth > 0:
+		c.blobs.Add(key, object)
 	}
 }
 
 // get looks for an object of that kind, which is None if not known.
-func (c *Cache) get(key cacheKey, kind git.Kind) (git.Object, bool) {
-	if c == nil {
-		return git.Object{}, false
+func (c *Cache) get(key cacheKey, kind git.Kind) (object cached, found bool) {
+	if c != nil && kind != git.Blob {
+		object, found = c.others.Get(key)
 	}
-	if kind == git.None {
-		if blob, found := c.get(key, git.Blob); found {
-			return blob, true
-		}
-	}
-	shard := c.lock(key, kind)
-	defer shard.Unlock()
-	object, found := shard.young[key]
-	if !found {
-		if object, found = shard.old[key]; found {
-			shard.add(key, object)
-		}
+	if c != nil && !found && (kind == git.Blob || kind == git.None) {
+		object, found = c.blobs.Get(key)
 	}
 	return object, found
-}
-
-func (c *Cache) shards(kind git.Kind) *[cacheShards]cacheShard {
-	if kind == git.Blob {
-		return &c.blobs
-	}
-	return &c.others
-}
-
-func (c *Cache) lock(key cacheKey, kind git.Kind) *cacheShard {
-	shard := &c.shards(kind)[maphash.Comparable(c.seed, key)%cacheShards]
-	shard.Lock()
-	return shard
-}
-
-func (s *cacheShard) add(key cacheKey, object git.Object) {
-	size := cap(object.Data) + cachedOverheadBytes
-	if s.young == nil {
-		s.young, s.youngBytes = map[cacheKey]git.Object{}, 0
-	} else if s.youngBytes+size > s.limitBytes {
-		if clear(s.old); s.old == nil {
-			s.old = map[cacheKey]git.Object{}
-		}
-		s.old, s.young, s.youngBytes = s.young, s.old, 0
-	}
-	s.young[key] = object
-	s.youngBytes += size
 }

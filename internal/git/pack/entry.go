@@ -47,29 +47,35 @@ func ParseEntry(data []byte, offset int, format git.Format) (Entry, error) {
 	if offset < HeaderBytes || offset >= len(data) {
 		return Entry{}, errEntry
 	}
-	first := data[offset]
-	e := Entry{Size: uint64(first & 15), Start: offset + 1}
+	return parseEntry(data[offset:], offset, format)
+}
+
+// parseEntry is ParseEntry given only bytes from offset on, at least one.
+func parseEntry(data []byte, offset int, format git.Format) (Entry, error) {
+	first, rest := data[0], data[1:]
+	e := Entry{Size: uint64(first & 15)}
 	if first&0x80 != 0 {
-		high, n := binary.Uvarint(data[e.Start:])
+		high, n := binary.Uvarint(rest)
 		if n <= 0 || n > maxSizeBytes {
 			return Entry{}, errEntry
 		}
-		e.Size, e.Start = e.Size|high<<4, e.Start+n
+		e.Size, rest = e.Size|high<<4, rest[n:]
 	}
-	switch kind, rest := git.Kind(first>>4&7), data[e.Start:]; {
+	switch kind := git.Kind(first >> 4 & 7); {
 	case kind >= git.Commit && kind <= git.Tag:
 		e.Kind = kind
 	case kind == typeRefDelta && len(rest) >= format.Size():
-		e.BaseID, e.Start = git.IDOf(rest[:format.Size()]), e.Start+format.Size()
+		e.BaseID, rest = git.IDOf(rest[:format.Size()]), rest[format.Size():]
 	case kind == typeOfsDelta:
 		distance, n := parseDistance(rest)
 		if distance <= 0 || distance > offset-HeaderBytes {
 			return Entry{}, errEntry
 		}
-		e.BaseOffset, e.Start = offset-distance, e.Start+n
+		e.BaseOffset, rest = offset-distance, rest[n:]
 	default:
 		return Entry{}, errEntry
 	}
+	e.Start = offset + len(data) - len(rest)
 	return e, nil
 }
 

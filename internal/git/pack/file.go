@@ -6,143 +6,291 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"iter"
-	"runtime/debug"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"quorate/internal/git"
 )
 
-// File is a pack on disk with its index, both mapped. It is safe for concurrent use.
+const (
+	// maxOrderedObjects bounds the packs for which the order of entries is worth
+	// its sort and its memory. An entry of a larger one must be inflated to be copied.
+	maxOrderedObjects = 1 << numberBits
+	numberBits        = 16
+	// The order is made once inflating has cost about as much: one entry for this many objects.
+	objectsPerCopy = 64
+)
+
+// Reader reads a file that does not change.
+type Reader interface {
+	io.ReaderAt
+	Size() (int64, error)
+}
+
+// File is a pack on disk with its index. It reads them by system calls, and
+// only when it must, so a hung disk stops nobody but its readers, and a pack
+// that is not in use costs nothing. It is safe for concurrent use.
 type File struct {
 	path   string
 	format git.Format
 	// serial tells the file's entries in a Cache from all others.
 	serial          uint64
-	data, indexData *Mapping
-	index           index
-	// byOffset is made when an entry is first copied.
-	byOffset atomic.Pointer[[]uint32]
+	data, indexData Reader
+	close           func() error
+
+	// These are read on first need. Entries end at dataEnd.
+	index   atomic.Pointer[index]
+	dataEnd atomic.Int64
+	// order has each entry's offset above its number in the index, sorted. It is made after enough copies.
+	order  atomic.Pointer[[]uint64]
+	copies atomic.Int64
 	// filter is made after enough misses.
-	filter atomic.Pointer[filter]
+	filter atomic.Pointer[Filter]
 	misses atomic.Int64
 }
-
-// MaxOrderedObjects bounds the packs for which byOffset is worth its sort and
-// its memory. An entry of a larger one must be inflated to be copied.
-const MaxOrderedObjects = 1 << 16
 
 var serials atomic.Uint64
 
 // Sibling returns the path of the file that belongs to the pack at path and has that extension.
 func Sibling(path, extension string) string { return strings.TrimSuffix(path, ".pack") + extension }
 
-// Open opens NAME.pack, at path, and NAME.idx. It keeps no file descriptor.
+// NewFile returns the pack at path, to be read from data and index. It reads nothing yet.
+func NewFile(path string, format git.Format, data, index Reader) *File {
+	return &File{path: path, format: format, serial: serials.Add(1), data: data, indexData: index, close: func() error { return nil }}
+}
+
+type osReader struct{ *os.File }
+
+func (r osReader) Size() (int64, error) { return r.Seek(0, io.SeekEnd) }
+
+// Open opens NAME.pack, at path, and NAME.idx, and keeps both open until Close.
 func Open(path string, format git.Format) (*File, error) {
-	f := &File{path: path, format: format, serial: serials.Add(1)}
-	if err := f.open(); err != nil {
-		return nil, errors.Join(err, f.Close())
+	data, dataErr := os.Open(path)
+	index, indexErr := os.Open(Sibling(path, ".idx"))
+	f := NewFile(path, format, osReader{data}, osReader{index})
+	f.close = func() error { return errors.Join(data.Close(), index.Close()) }
+	err := errors.Join(dataErr, indexErr)
+	if err == nil {
+		_, err = f.Len()
+	}
+	if err != nil {
+		_ = f.Close() // The first error says more.
+		return nil, err
 	}
 	return f, nil
 }
 
-func (f *File) open() (err error) {
-	defer Guard(debug.SetPanicOnFault(true), &err)
-	if f.data, err = Map(f.path); err != nil {
-		return err
-	}
-	if f.indexData, err = Map(Sibling(f.path, ".idx")); err != nil {
-		return err
-	}
-	if f.index, err = parseIndex(f.indexData, f.format); err != nil {
-		return f.damaged(err)
-	}
-	count, err := ParseHeader(f.data.NeedEnds(f.data.Data), f.format)
-	if err != nil {
-		return f.damaged(err)
-	}
-	if int(count) != f.index.count || !bytes.HasSuffix(f.data.Data, f.index.packChecksum) {
-		return f.damaged(errors.New("pack does not match its index"))
-	}
-	return nil
-}
+// Close closes what Open opened.
+func (f *File) Close() error { return f.close() }
 
-func (f *File) damaged(err error) error { return fmt.Errorf("%w: %s: %w", git.ErrDamaged, f.path, err) }
-
-// Close unmaps the pack. Nothing that Packed returned from it may be used after.
-func (f *File) Close() error {
-	f.index = index{}
-	f.data.Free()
-	f.indexData.Free()
-	return nil
-}
-
-// Path returns the path at which the pack was opened.
+// Path returns the path of the pack.
 func (f *File) Path() string { return f.path }
-
-// Checksum returns the hash that ends the pack, valid while it is open.
-func (f *File) Checksum() []byte { return f.index.packChecksum }
 
 // Format returns the format of the pack's ids.
 func (f *File) Format() git.Format { return f.format }
 
-// ReadAt implements io.ReaderAt over the whole pack.
-func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
-	defer Guard(debug.SetPanicOnFault(true), &err)
-	rest := f.data.Data[min(offset, int64(len(f.data.Data))):]
-	if n = copy(p, f.data.Need(rest[:min(len(rest), len(p))])); n < len(p) {
-		err = io.EOF
+func (f *File) damaged(err error) error { return fmt.Errorf("%w: %s: %w", git.ErrDamaged, f.path, err) }
+
+// AsDamage marks the errors of a read which show that a stored file is missing, short or unreadable.
+func AsDamage(err error) error {
+	if !errors.Is(err, git.ErrDamaged) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)) {
+		return fmt.Errorf("%w: %w", git.ErrDamaged, err)
 	}
-	return n, err
+	return err
 }
 
-// Len returns the number of objects.
-func (f *File) Len() int { return f.index.count }
+// ReadFull returns length bytes of a stored file. Its errors have been through AsDamage.
+func ReadFull(file io.ReaderAt, offset int64, length int) ([]byte, error) {
+	data := make([]byte, length)
+	if n, err := file.ReadAt(data, offset); n < length {
+		return nil, AsDamage(err)
+	}
+	return data, nil
+}
+
+func (f *File) tables() (*index, error) {
+	if x := f.index.Load(); x != nil {
+		return x, nil
+	}
+	x, err := readIndex(f.indexData, f.format)
+	if err != nil {
+		return nil, fmt.Errorf("the index of %s: %w", f.path, err)
+	}
+	f.index.Store(x)
+	return x, nil
+}
+
+// end returns where the entries end, once the pack is known to match its index.
+func (f *File) end() (int, error) {
+	if end := f.dataEnd.Load(); end != 0 {
+		return int(end), nil
+	}
+	x, err := f.tables()
+	if err != nil {
+		return 0, err
+	}
+	size, err := f.data.Size()
+	if err != nil {
+		return 0, AsDamage(err)
+	}
+	header, err := ReadFull(f.data, 0, HeaderBytes+f.format.Size())
+	if err != nil {
+		return 0, err
+	}
+	end := size - int64(f.format.Size())
+	checksum, err := ReadFull(f.data, end, f.format.Size())
+	if err != nil {
+		return 0, err
+	}
+	if count, err := ParseHeader(header, f.format); err != nil || int(count) != x.count || !bytes.Equal(checksum, x.packChecksum) {
+		return 0, f.damaged(errors.New("pack does not match its index"))
+	}
+	f.dataEnd.Store(end)
+	return int(end), nil
+}
+
+// Len returns the number of objects, if the pack matches its index.
+func (f *File) Len() (int, error) {
+	if _, err := f.end(); err != nil {
+		return 0, err
+	}
+	return f.index.Load().count, nil
+}
+
+// Checksum returns the hash that ends the pack.
+func (f *File) Checksum() ([]byte, error) {
+	x, err := f.tables()
+	if err != nil {
+		return nil, err
+	}
+	return x.packChecksum, nil
+}
+
+// ReadAt implements io.ReaderAt over the whole pack.
+func (f *File) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.data.ReadAt(p, offset)
+	return n, AsDamage(err)
+}
+
+// MemoryBytes estimates the memory held, which grows with use.
+func (f *File) MemoryBytes() int {
+	size := 512
+	if x := f.index.Load(); x != nil {
+		size += len(x.start)
+	}
+	if order := f.order.Load(); order != nil {
+		size += 8 * len(*order)
+	}
+	if filter := f.filter.Load(); filter != nil {
+		size += len(*filter)
+	}
+	return size
+}
 
 // Has reports whether the pack holds an object.
-func (f *File) Has(id git.ID) bool {
-	_, found := f.find(id)
-	return found
+func (f *File) Has(id git.ID) (bool, error) {
+	_, found, err := f.find(id)
+	return found, err
 }
 
-// order returns the objects' numbers in the order of the pack.
-func (f *File) order() []uint32 {
-	if kept := f.byOffset.Load(); kept != nil {
-		return *kept
+// find returns an object's offset.
+func (f *File) find(id git.ID) (offset int, found bool, err error) {
+	filter := f.filter.Load()
+	if filter != nil && !filter.MayHave(id.Bytes()) {
+		return 0, false, nil
 	}
-	order := f.index.byOffset()
-	if len(order) <= MaxOrderedObjects {
-		f.byOffset.Store(&order)
+	x, err := f.tables()
+	if err != nil {
+		return 0, false, err
 	}
-	return order
+	offset, found, err = x.find(id)
+	if err != nil || found || filter != nil || x.count > maxFilteredObjects || int(f.misses.Add(1)) != x.count/objectsPerMiss+1 {
+		return offset, found, err
+	}
+	made := NewFilter(x.count)
+	if err = x.eachID(made.Add); err == nil {
+		f.filter.Store(&made)
+	}
+	return 0, false, err
 }
 
-// entryAt returns the id and the bytes of the entry at offset, which it has
-// checked against the index. In a large pack it returns nothing.
-func (f *File) entryAt(offset int) (id git.ID, entry []byte, err error) {
-	if f.index.count > MaxOrderedObjects {
-		return id, nil, nil
+// ordered returns the order of the entries, or nil while that is not worth making.
+func (f *File) ordered() ([]uint64, error) {
+	if order := f.order.Load(); order != nil {
+		return *order, nil
 	}
-	order, end := f.order(), len(f.data.Data)-f.format.Size()
-	at, found := slices.BinarySearchFunc(order, offset, func(i uint32, offset int) int { return f.index.offset(int(i)) - offset })
+	x, err := f.tables()
+	if err != nil || x.count > maxOrderedObjects || int(f.copies.Add(1)) <= x.count/objectsPerCopy {
+		return nil, err
+	}
+	order, err := x.offsets()
+	if err != nil {
+		return nil, err
+	}
+	for number, offset := range order {
+		order[number] = offset<<numberBits | uint64(number)
+	}
+	slices.Sort(order)
+	f.order.Store(&order)
+	return order, nil
+}
+
+// span returns the number and the end of the entry at an offset.
+func (f *File) span(order []uint64, offset int) (number, end int, err error) {
+	if end, err = f.end(); err != nil {
+		return 0, 0, err
+	}
+	at, _ := slices.BinarySearch(order, uint64(offset)<<numberBits)
 	if at+1 < len(order) {
-		end = min(end, f.index.offset(int(order[at+1])))
+		end = min(end, int(order[at+1]>>numberBits))
 	}
-	if !found || end <= offset || crc32.ChecksumIEEE(f.data.Need(f.data.Data[offset:end])) != f.index.crc(int(order[at])) {
-		return id, nil, f.damaged(fmt.Errorf("the entry at offset %d does not match the index", offset))
+	if at == len(order) || int(order[at]>>numberBits) != offset || end <= offset {
+		return 0, 0, f.mismatch(offset)
 	}
-	return git.IDOf(f.index.id(int(order[at]))), f.data.Data[offset:end], nil
+	return int(order[at] % maxOrderedObjects), end, nil
 }
 
-// IDs yields the objects' ids in the order of the pack.
-func (f *File) IDs() iter.Seq[git.ID] {
-	return func(yield func(git.ID) bool) {
-		for _, i := range f.order() {
-			if !yield(git.IDOf(f.index.id(int(i)))) {
-				return
-			}
-		}
+// checkedEntry returns the bytes of an entry, which it has checked against the index.
+func (f *File) checkedEntry(number, offset, end int) ([]byte, error) {
+	entry, err := ReadFull(f.data, int64(offset), end-offset)
+	if err != nil {
+		return nil, err
 	}
+	crc, err := f.index.Load().crc(number)
+	if err == nil && crc != crc32.ChecksumIEEE(entry) {
+		err = f.mismatch(offset)
+	}
+	return entry, err
+}
+
+func (f *File) mismatch(offset int) error {
+	return f.damaged(fmt.Errorf("the entry at offset %d does not match the index", offset))
+}
+
+// IDs returns the objects' ids in the order of the pack.
+func (f *File) IDs() ([]git.ID, error) {
+	x, err := f.tables()
+	if err != nil {
+		return nil, err
+	}
+	offsets, err := x.offsets()
+	if err != nil {
+		return nil, err
+	}
+	numbers := make([]uint32, x.count)
+	for i := range numbers {
+		numbers[i] = uint32(i)
+	}
+	slices.SortFunc(numbers, func(a, b uint32) int { return int(offsets[a]) - int(offsets[b]) })
+	places := offsets // Of each id, in the result.
+	for place, number := range numbers {
+		places[number] = uint64(place)
+	}
+	ids := make([]git.ID, x.count)
+	err = x.eachID(func(id []byte) { ids[places[0]], places = git.IDOf(id), places[1:] })
+	return ids, err
 }

@@ -3,10 +3,10 @@ package pack
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sort"
 
@@ -62,37 +62,62 @@ func WriteIndex(out io.Writer, format git.Format, places []Place, checksum []byt
 	return err
 }
 
-// index is the tables of a pack index of version 2.
+const (
+	tablesAt = len(indexSignature) + fanoutBytes
+	// An index of up to this size is kept in memory whole.
+	maxKeptIndexBytes = 4 << 10
+	// A search reads this many ids at a time.
+	searchWindow = 64
+)
+
+// index is a pack index of version 2. Its tables are ids, checksums, offsets and large offsets, in that order.
 type index struct {
-	file                              *Mapping
-	fanout, ids, crcs, offsets, large []byte
-	packChecksum                      []byte
-	count, idSize                     int
+	file Reader
+	// start is the first bytes of the file, with at least the fanout.
+	start, packChecksum []byte
+	count, idSize       int
+	// largeEnd is where the last table ends.
+	largeEnd int
 }
 
-func parseIndex(file *Mapping, format git.Format) (index, error) {
-	x := index{file: file, idSize: format.Size()}
-	rest, ok := bytes.CutPrefix(file.NeedEnds(file.Data), []byte(indexSignature))
-	if !ok || len(rest) < fanoutBytes {
-		return index{}, errors.New("not an index of version 2")
+func readIndex(file Reader, format git.Format) (*index, error) {
+	size, err := file.Size()
+	if err != nil {
+		return nil, AsDamage(err)
 	}
-	x.fanout, rest = rest[:fanoutBytes], rest[fanoutBytes:]
+	x := &index{file: file, idSize: format.Size(), largeEnd: int(size) - 2*format.Size()}
+	kept := tablesAt
+	if size <= maxKeptIndexBytes {
+		kept = max(kept, int(size))
+	}
+	if x.start, err = ReadFull(file, 0, kept); err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(x.start, []byte(indexSignature)) {
+		return nil, fmt.Errorf("%w: it is not of version 2", git.ErrDamaged)
+	}
 	for first := range 256 {
 		if x.upTo(first) < x.count {
-			return index{}, errors.New("index is out of order")
+			return nil, fmt.Errorf("%w: it is out of order", git.ErrDamaged)
 		}
 		x.count = x.upTo(first)
 	}
-	end := len(rest) - 2*x.idSize
-	if x.count*(x.idSize+8) > end {
-		return index{}, errors.New("index is cut short")
+	if x.largeAt() > x.largeEnd {
+		return nil, fmt.Errorf("%w: it is cut short", git.ErrDamaged)
 	}
-	x.ids = rest[:x.count*x.idSize]
-	x.crcs = rest[x.count*x.idSize:][:4*x.count]
-	x.offsets = rest[x.count*(x.idSize+4):][:4*x.count]
-	x.large = rest[x.count*(x.idSize+8) : end]
-	x.packChecksum = rest[end:][:x.idSize]
-	return x, nil
+	x.packChecksum, err = x.read(x.largeEnd, x.idSize)
+	return x, err
+}
+
+func (x *index) crcsAt() int    { return tablesAt + x.count*x.idSize }
+func (x *index) offsetsAt() int { return x.crcsAt() + 4*x.count }
+func (x *index) largeAt() int   { return x.offsetsAt() + 4*x.count }
+
+func (x *index) read(offset, length int) ([]byte, error) {
+	if offset+length <= len(x.start) {
+		return x.start[offset : offset+length], nil
+	}
+	return ReadFull(x.file, int64(offset), length)
 }
 
 // upTo counts the ids whose first byte is at most first.
@@ -100,53 +125,106 @@ func (x *index) upTo(first int) int {
 	if first < 0 {
 		return 0
 	}
-	return int(binary.BigEndian.Uint32(x.fanout[4*first:]))
+	return int(binary.BigEndian.Uint32(x.start[len(indexSignature)+4*first:]))
 }
 
-func (x *index) id(i int) []byte { return x.file.Need(x.ids[i*x.idSize:][:x.idSize]) }
+func (x *index) id(number int) (git.ID, error) {
+	raw, err := x.read(tablesAt+number*x.idSize, x.idSize)
+	return git.IDOf(raw), err
+}
+
+func (x *index) crc(number int) (uint32, error) {
+	raw, err := x.read(x.crcsAt()+4*number, 4)
+	if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint32(raw), nil
+}
 
 // find returns an object's offset. If the index is damaged, no entry may be there.
-func (x *index) find(id git.ID) (offset int, found bool) {
+//
+// Ids are spread evenly, so the first window nearly always has the answer. Ids
+// that were chosen to crowd together only make the search fall back on halving.
+func (x *index) find(id git.ID) (offset int, found bool, err error) {
 	raw := id.Bytes()
 	if len(raw) != x.idSize {
-		return 0, false
+		return 0, false, nil
 	}
-	x.file.Need(x.fanout)
-	low, high := x.upTo(int(raw[0])-1), x.upTo(int(raw[0]))
-	x.file.Need(x.ids[low*x.idSize : high*x.idSize])
-	// Eight bytes nearly always decide, and compare as one number.
-	prefix := binary.BigEndian.Uint64(raw)
-	i, found := sort.Find(high-low, func(i int) int {
-		if c := cmp.Compare(prefix, binary.BigEndian.Uint64(x.ids[(low+i)*x.idSize:])); c != 0 {
-			return c
+	const guesses = 3
+	key := func(id []byte) float64 { return float64(binary.BigEndian.Uint64(id[1:])) }
+	low, high, lowKey, highKey := x.upTo(int(raw[0])-1), x.upTo(int(raw[0])), 0.0, float64(math.MaxUint64)
+	for step := 0; low < high; step++ {
+		share := 0.5
+		if step < guesses && lowKey < highKey {
+			share = min(max((key(raw)-lowKey)/(highKey-lowKey), 0), 1)
 		}
-		return bytes.Compare(raw, x.id(low+i))
-	})
-	if !found {
-		return 0, false
+		count := min(searchWindow, high-low)
+		from := min(max(low+int(share*float64(high-low))-count/2, low), high-count)
+		ids, err := x.read(tablesAt+from*x.idSize, count*x.idSize)
+		if err != nil {
+			return 0, false, err
+		}
+		switch at, found := sort.Find(count, func(i int) int { return bytes.Compare(raw, ids[i*x.idSize:][:x.idSize]) }); {
+		case found:
+			offset, err := x.offset(from + at)
+			return offset, err == nil, err
+		case at == 0:
+			high, highKey = from, key(ids)
+		case at == count:
+			low, lowKey = from+count, key(ids[(count-1)*x.idSize:])
+		default:
+			return 0, false, nil
+		}
 	}
-	return x.offset(low + i), true
+	return 0, false, nil
 }
 
-func (x *index) offset(i int) int {
-	offset := int(binary.BigEndian.Uint32(x.file.Need(x.offsets[4*i:][:4])))
+func (x *index) offset(number int) (int, error) {
+	raw, err := x.read(x.offsetsAt()+4*number, 4)
+	if err != nil {
+		return 0, err
+	}
+	offset, err := x.widen(binary.BigEndian.Uint32(raw))
+	return int(offset), err
+}
+
+// widen returns the offset that an entry of the table of offsets stands for.
+func (x *index) widen(offset uint32) (uint64, error) {
 	if offset < largeOffset {
-		return offset
+		return uint64(offset), nil
 	}
-	if at := 8 * (offset - largeOffset); at+8 <= len(x.large) {
-		return int(binary.BigEndian.Uint64(x.file.Need(x.large[at:][:8])))
+	at := x.largeAt() + 8*int(offset-largeOffset)
+	if at+8 > x.largeEnd {
+		return 0, fmt.Errorf("%w: an index names an offset that it lacks", git.ErrDamaged)
 	}
-	return 0
+	raw, err := x.read(at, 8)
+	if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(raw), nil
 }
 
-func (x *index) crc(i int) uint32 { return binary.BigEndian.Uint32(x.file.Need(x.crcs[4*i:][:4])) }
-
-// byOffset returns the objects' numbers in the order of the pack.
-func (x *index) byOffset() []uint32 {
-	order := make([]uint32, x.count)
-	for i := range order {
-		order[i] = uint32(i)
+// offsets returns every object's offset, in the order of the ids.
+func (x *index) offsets() ([]uint64, error) {
+	table, err := x.read(x.offsetsAt(), 4*x.count)
+	offsets := make([]uint64, x.count)
+	for i := 0; i < x.count && err == nil; i++ {
+		offsets[i], err = x.widen(binary.BigEndian.Uint32(table[4*i:]))
 	}
-	slices.SortFunc(order, func(a, b uint32) int { return x.offset(int(a)) - x.offset(int(b)) })
-	return order
+	return offsets, err
+}
+
+// eachID visits the ids in order.
+func (x *index) eachID(visit func(id []byte)) error {
+	const step = 4096
+	for from := 0; from < x.count; from += step {
+		ids, err := x.read(tablesAt+from*x.idSize, min(step, x.count-from)*x.idSize)
+		if err != nil {
+			return err
+		}
+		for id := range slices.Chunk(ids, x.idSize) {
+			visit(id)
+		}
+	}
+	return nil
 }

@@ -19,7 +19,7 @@ const (
 	residence = 5 * time.Second
 )
 
-// Mapping is a file that is mapped for reading.
+// Mapping is a file that is mapped for reading, such as a large pack while it is checked.
 //
 // A goroutine that waits in a page fault cannot be stopped, so the next garbage
 // collection would make every goroutine wait for the disk. One that waits in a

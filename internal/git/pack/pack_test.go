@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,18 @@ func requireSound(t *testing.T, source git.Source, ids []git.ID) {
 	}
 }
 
+func idsOf(t testing.TB, file *pack.File) []git.ID {
+	ids, err := file.IDs()
+	require.NoError(t, err)
+	return ids
+}
+
+func has(t testing.TB, file *pack.File, id git.ID) bool {
+	found, err := file.Has(id)
+	require.NoError(t, err)
+	return found
+}
+
 func contentOf(t testing.TB, file *pack.File) []byte {
 	data, err := os.ReadFile(file.Path())
 	require.NoError(t, err)
@@ -60,7 +73,7 @@ func save(t testing.TB, data, index []byte) string {
 
 func fold(t testing.TB, source *pack.Source, ids []git.ID) (data, index []byte) {
 	var packOut, indexOut bytes.Buffer
-	_, err := pack.Fold(source, ids, &packOut, &indexOut)
+	_, err := pack.Complete(source, ids, &packOut, &indexOut)
 	require.NoError(t, err)
 	return packOut.Bytes(), indexOut.Bytes()
 }
@@ -70,7 +83,7 @@ func TestEveryObjectOfGitsPackReadsBack(t *testing.T) {
 		store := history(t, format).Store("main")
 		for _, cache := range []*pack.Cache{nil, pack.NewCache(64 << 10), pack.NewCache(1 << 20)} {
 			store.Cache = cache
-			requireSound(t, store, slices.Collect(store.Files[0].IDs()))
+			requireSound(t, store, idsOf(t, store.Files[0]))
 		}
 	})
 }
@@ -79,7 +92,7 @@ func TestFoldingAnyPartGivesThePackAndIndexThatGitExpects(t *testing.T) {
 	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
 		repo := history(t, format)
 		store := repo.Store("main")
-		all := slices.Collect(store.Files[0].IDs())
+		all := idsOf(t, store.Files[0])
 		for _, ids := range [][]git.ID{all, all[:len(all)/2]} {
 			data, index := fold(t, &store.Source, ids)
 			path := save(t, data, index)
@@ -128,7 +141,7 @@ func TestTheCacheShowsNoRepositoryTheObjectsOfAnother(t *testing.T) {
 
 func TestAPackCutShortUnderItsReaderIsDamage(t *testing.T) {
 	store := history(t, git.SHA1).Store("main")
-	ids := slices.Collect(store.Files[0].IDs())
+	ids := idsOf(t, store.Files[0])
 	require.NoError(t, os.Chmod(store.Files[0].Path(), 0o600))
 	require.NoError(t, os.Truncate(store.Files[0].Path(), 0))
 	_, err := store.Read(ids[0])
@@ -193,10 +206,14 @@ func FuzzFile(f *testing.F) {
 		if err == nil {
 			defer file.Close()
 			source := &pack.Source{Files: []*pack.File{file}, MaxBytes: 1 << 20}
-			for id := range file.IDs() {
-				_, _ = source.Read(id)
+			var ids []git.ID
+			if ids, err = file.IDs(); err == nil {
+				for _, id := range ids {
+					_, _ = source.Read(id)
+				}
+				slices.SortFunc(ids, git.ID.Compare)
+				_, err = pack.Assemble(io.Discard, source, pack.Selection{IDs: slices.Compact(ids)})
 			}
-			_, err = pack.Assemble(io.Discard, source, pack.Selection{IDs: slices.Compact(slices.SortedFunc(file.IDs(), git.ID.Compare))})
 		}
 		if err != nil && !errors.Is(err, git.ErrLarge) {
 			require.ErrorIs(t, err, git.ErrDamaged)
@@ -207,12 +224,65 @@ func FuzzFile(f *testing.F) {
 func TestAPackOftenSearchedInVainStillShowsAllItHas(t *testing.T) {
 	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
 		file := history(t, format).Store("main").Files[0]
-		for n := range file.Len() {
-			require.False(t, file.Has(gittest.Hash(format, gittest.Blob(fmt.Sprint("absent ", n)))))
+		for n := range idsOf(t, file) {
+			require.False(t, has(t, file, gittest.Hash(format, gittest.Blob(fmt.Sprint("absent ", n)))))
 		}
-		require.False(t, file.Has(git.ID{}))
-		for id := range file.IDs() {
-			require.True(t, file.Has(id))
+		require.False(t, has(t, file, git.ID{}))
+		for _, id := range idsOf(t, file) {
+			require.True(t, has(t, file, id))
 		}
 	})
+}
+
+func TestAnIndexFindsIdsHoweverTheyAreSpread(t *testing.T) {
+	for name, sharedBytes := range map[string]int{"evenly": 0, "in one bucket": 1, "in a crowd": 12} {
+		t.Run(name, func(t *testing.T) {
+			random := rand.NewChaCha8([32]byte{})
+			newID := func() git.ID {
+				raw := make([]byte, git.SHA1.Size())
+				_, _ = random.Read(raw[sharedBytes:])
+				return git.IDOf(raw)
+			}
+			var data, index bytes.Buffer
+			ids := make([]git.ID, 30_000)
+			w := pack.NewWriter(&data, git.SHA1, len(ids))
+			for i := range ids {
+				ids[i] = newID()
+				w.Object(ids[i], git.Blob, fmt.Append(nil, i))
+			}
+			_, err := w.Close()
+			require.NoError(t, errors.Join(err, w.WriteIndex(&index)))
+			store := gittest.NewStore(t, git.SHA1)
+			file := store.Open(save(t, data.Bytes(), index.Bytes()))
+			require.Equal(t, ids, idsOf(t, file))
+			for i, id := range ids {
+				packed, err := store.Packed(id) // The first ones are inflated to find their ends.
+				require.NoError(t, err)
+				require.Equal(t, pack.Deflate(fmt.Append(nil, i)), packed.Deflated)
+				require.False(t, has(t, file, newID()))
+			}
+		})
+	}
+}
+
+// A push stores an object whole once its chain is long, so it must hear of the part that is in a pack.
+func TestALoadCountsTheDeltasInAPack(t *testing.T) {
+	var data, index bytes.Buffer
+	w, text := pack.NewWriter(&data, git.SHA1, 5), "first"
+	id := gittest.Hash(git.SHA1, gittest.Blob(text))
+	w.Object(id, git.Blob, []byte(text))
+	for range 4 {
+		next := gittest.Hash(git.SHA1, gittest.Blob(text+"more"))
+		w.Delta(next, id, pack.Diff([]byte(text), []byte(text+"more"), 10))
+		id, text = next, text+"more"
+	}
+	_, err := w.Close()
+	require.NoError(t, errors.Join(err, w.WriteIndex(&index)))
+	store := gittest.NewStore(t, git.SHA1)
+	store.Open(save(t, data.Bytes(), index.Bytes()))
+	for range 2 { // The second comes from the cache.
+		object, err := store.Load(id)
+		require.NoError(t, err)
+		require.EqualValues(t, 4, object.Depth)
+	}
 }

@@ -3,6 +3,7 @@ package pack
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"runtime/debug"
 	"slices"
@@ -15,17 +16,22 @@ const (
 	MaxChain = 1 << 16
 	// MaxObjectBytes is the largest size that is not taken for damage.
 	MaxObjectBytes = 1 << 40
+	// peekBytes are read with an entry's header. Most deltas and commits are no longer.
+	peekBytes = 512
 )
+
+// ErrOutdated says that a source's objects were moved or removed while it was in use.
+var ErrOutdated = errors.New("the repository was repacked during the read: try again")
 
 // Source is a git.Source over single objects and packs. It is as safe for
 // concurrent use as its functions are.
 type Source struct {
 	ObjectFormat git.Format
-	// Recent, unless nil, finds a single object, whose base may be here or in
-	// Files. If it leaves Deflated nil, Stream reads that when it is needed.
-	Recent func(id git.ID) (git.Packed, bool)
-	Stream func(id git.ID) ([]byte, error)
-	Files  []*File
+	// Recent, unless nil, finds a single object in memory, and Singles one on
+	// the disk. The base of either may be anywhere in the source.
+	Recent  func(id git.ID) (git.Packed, bool)
+	Singles Singles
+	Files   []*File
 	// Cache may be nil: then every read comes from the disk.
 	Cache   *Cache
 	Scratch Scratch
@@ -33,13 +39,43 @@ type Source struct {
 	MaxBytes uint64
 }
 
-// link is one entry on a chain of deltas. In a file, Deflated runs on to the
-// file's end, and Kind is known only for a whole object.
+// Singles is the stored objects that are in no pack of Git's.
+type Singles interface {
+	// Find returns an object without its stream, and where that is. Its Kind is None if it is not there.
+	Find(id git.ID) (git.Packed, Extent, error)
+	// Outdated reports whether objects of the source have been moved or removed, which then looks like damage.
+	Outdated() bool
+}
+
+// Extent is a place in a file, with the CRC-32C of the bytes there.
+type Extent struct {
+	File        io.ReaderAt
+	Offset      uint64
+	Length, Sum uint32
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Sum returns the checksum that an Extent has.
+func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Read returns the bytes, if they are intact.
+func (e Extent) Read() ([]byte, error) {
+	data, err := ReadFull(e.File, int64(e.Offset), int(e.Length))
+	if err == nil && Sum(data) != e.Sum {
+		return nil, fmt.Errorf("%w: the %d bytes at %d do not match their checksum", git.ErrDamaged, e.Length, e.Offset)
+	}
+	return data, err
+}
+
+// link is one entry on a chain of deltas. In a file, Deflated is only the first
+// bytes from start on, and Kind is known only for a whole object.
 type link struct {
 	git.Packed
-	file       *File
-	baseOffset int
-	key        cacheKey
+	extent            Extent
+	file              *File
+	start, baseOffset int
+	key               cacheKey
 }
 
 func (l *link) found() bool { return l.file != nil || l.Kind != git.None }
@@ -52,7 +88,7 @@ func (l *link) damaged(err error) error {
 	return fmt.Errorf("%w: object %s: %w", git.ErrDamaged, l.key.id, err)
 }
 
-// With returns s with more single objects, which come with their streams.
+// With returns s with more single objects in memory.
 func (s *Source) With(more func(id git.ID) (git.Packed, bool)) Source {
 	wider, recent := *s, s.Recent
 	wider.Recent = func(id git.ID) (git.Packed, bool) {
@@ -67,45 +103,93 @@ func (s *Source) With(more func(id git.ID) (git.Packed, bool)) Source {
 // Format implements git.Source.
 func (s *Source) Format() git.Format { return s.ObjectFormat }
 
-func (s *Source) find(id git.ID) (link, error) {
+// Explain returns err, or ErrOutdated in place of damage that may be no more than that.
+func (s *Source) Explain(err error) error {
+	if err != nil && s.Singles != nil && errors.Is(err, git.ErrDamaged) && s.Singles.Outdated() {
+		return ErrOutdated
+	}
+	return err
+}
+
+// Has reports whether the source holds an object. It reads only indexes.
+func (s *Source) Has(id git.ID) (bool, error) {
+	l, err := s.locate(id)
+	return l.found(), s.Explain(err)
+}
+
+// locate is find without the header of an entry in a file.
+func (s *Source) locate(id git.ID) (link, error) {
 	if s.Recent != nil {
 		if packed, found := s.Recent(id); found {
 			return link{Packed: packed, key: cacheKey{id: id}}, nil
 		}
 	}
+	if s.Singles != nil {
+		if packed, extent, err := s.Singles.Find(id); packed.Kind != git.None || err != nil {
+			return link{Packed: packed, extent: extent, key: cacheKey{id: id}}, err
+		}
+	}
 	for _, file := range s.Files {
-		if offset, found := file.find(id); found {
-			return s.entry(file, offset)
+		if offset, found, err := file.find(id); err != nil {
+			return link{}, err
+		} else if found {
+			return linkAt(file, offset), nil
 		}
 	}
 	return link{}, nil
 }
 
-func (s *Source) entry(file *File, offset int) (link, error) {
-	e, err := file.data.Entry(file.data.Data, offset, s.ObjectFormat)
-	l := link{
-		Packed: git.Packed{Kind: e.Kind, Base: e.BaseID, Size: e.Size, Deflated: file.data.Data[e.Start:]},
-		file:   file, baseOffset: e.BaseOffset, key: cacheKey{serial: file.serial, offset: uint64(offset)},
-	}
-	if err != nil {
-		return link{}, l.damaged(err)
-	}
-	return l, nil
+func linkAt(file *File, offset int) link {
+	return link{file: file, key: cacheKey{serial: file.serial, offset: uint64(offset)}}
 }
 
-// base returns the entry to which l, the one at that depth of a chain, is a delta.
+func (s *Source) find(id git.ID) (link, error) {
+	l, err := s.locate(id)
+	if err == nil {
+		err = l.readHeader()
+	}
+	return l, err
+}
+
+// readHeader fills in a link in a file.
+func (l *link) readHeader() error {
+	if l.file == nil || l.start != 0 {
+		return nil
+	}
+	end, err := l.file.end()
+	if err != nil {
+		return err
+	}
+	offset := int(l.key.offset)
+	if offset < HeaderBytes || offset >= end {
+		return l.damaged(errEntry)
+	}
+	peeked, err := ReadFull(l.file.data, int64(offset), min(peekBytes, end-offset))
+	if err != nil {
+		return err
+	}
+	e, err := parseEntry(peeked, offset, l.file.format)
+	if err != nil {
+		return l.damaged(err)
+	}
+	l.Packed = git.Packed{Kind: e.Kind, Base: e.BaseID, Size: e.Size, Deflated: peeked[e.Start-offset:]}
+	l.start, l.baseOffset = e.Start, e.BaseOffset
+	return nil
+}
+
+// base locates the entry to which l, the one at that depth of a chain, is a delta.
 func (s *Source) base(l *link, depth int) (link, error) {
 	switch {
 	case depth > MaxChain:
 		return link{}, l.damaged(errors.New("deltas form a cycle"))
 	case l.baseOffset != 0:
-		return s.entry(l.file, l.baseOffset)
+		return linkAt(l.file, l.baseOffset), nil
 	case l.file != nil:
-		if offset, found := l.file.index.find(l.Base); found {
-			return s.entry(l.file, offset)
+		if offset, found, err := l.file.find(l.Base); found || err != nil {
+			return linkAt(l.file, offset), err
 		}
 	default:
-		if base, err := s.find(l.Base); base.found() || err != nil {
+		if base, err := s.locate(l.Base); base.found() || err != nil {
 			return base, err
 		}
 	}
@@ -113,20 +197,27 @@ func (s *Source) base(l *link, depth int) (link, error) {
 }
 
 // Kind implements git.Source.
-func (s *Source) Kind(id git.ID) (kind git.Kind, err error) {
-	defer Guard(debug.SetPanicOnFault(true), &err)
-	l, err := s.find(id)
-	if err != nil {
-		return git.None, err
+func (s *Source) Kind(id git.ID) (git.Kind, error) {
+	l, err := s.locate(id)
+	if err == nil {
+		l.Kind, err = s.kind(l)
 	}
-	return s.kind(l)
+	return l.Kind, s.Explain(err)
 }
 
 func (s *Source) kind(l link) (kind git.Kind, err error) {
-	for depth := 0; l.found() && l.Kind == git.None; depth++ {
-		l, err = s.base(&l, depth)
+	for depth := 0; l.file != nil && l.Kind == git.None; depth++ {
+		if object, found := s.Cache.get(l.key, git.None); found {
+			return object.Kind, nil
+		}
+		if err = l.readHeader(); err == nil && !l.whole() {
+			l, err = s.base(&l, depth)
+		}
+		if err != nil {
+			return git.None, err
+		}
 	}
-	return l.Kind, err
+	return l.Kind, nil
 }
 
 // Loaded is an object's content, which must be freed.
@@ -149,35 +240,20 @@ func (s *Source) Read(id git.ID) (git.Object, error) {
 
 // Load is Read for an object that may be too large for the heap.
 func (s *Source) Load(id git.ID) (object Loaded, err error) {
-	defer Guard(debug.SetPanicOnFault(true), &err)
-	l, err := s.find(id)
-	if err != nil || !l.found() {
-		return Loaded{}, err
+	l, err := s.locate(id)
+	if err == nil && l.found() {
+		object, err = s.load(l)
 	}
-	return s.load(l)
+	return object, s.Explain(err)
 }
 
-func (s *Source) load(l link) (object Loaded, err error) {
-	key, depth := l.key, l.Depth
-	var chain []link
-	cached, shared := s.Cache.get(key, l.Kind)
-	for !shared && !l.whole() {
-		chain = append(chain, l)
-		if l, err = s.base(&l, len(chain)); err != nil {
-			return Loaded{}, err
-		}
-		cached, shared = s.Cache.get(l.key, l.Kind)
+func (s *Source) load(top link) (object Loaded, err error) {
+	defer Guard(debug.SetPanicOnFault(true), &err) // Scratch files are mapped.
+	chain, object, shared, err := s.descend(top)
+	if err != nil {
+		return Loaded{}, err
 	}
-	object = Loaded{Kind: cached.Kind, Buffer: Buffer{Data: cached.Data}, Depth: depth}
-	if shared && len(chain) == 0 {
-		return object, nil
-	}
-	if !shared {
-		object.Kind = l.Kind
-		if object.Buffer, err = s.inflate(&l); err != nil {
-			return Loaded{}, err
-		}
-	}
+	made := !shared || len(chain) > 0
 	var spare []byte // Two buffers serve a whole chain.
 	for i := range slices.Backward(chain) {
 		base := object.Buffer
@@ -192,13 +268,44 @@ func (s *Source) load(l link) (object Loaded, err error) {
 			return Loaded{}, err
 		}
 	}
-	s.Cache.add(key, git.Object{Kind: object.Kind, Data: object.Data})
+	if top.file == nil {
+		object.Depth = top.Depth // What the cache has under an id may be another repository's.
+	} else {
+		object.Depth += uint32(len(chain))
+	}
+	if made && !object.Mapped {
+		s.Cache.add(top.key, cached{git.Object{Kind: object.Kind, Data: object.Data}, object.Depth})
+	}
 	return object, nil
 }
 
+// descend follows deltas down to an object that is whole, or is shared with the cache.
+func (s *Source) descend(l link) (deltas []link, bottom Loaded, shared bool, err error) {
+	for {
+		if object, found := s.Cache.get(l.key, l.Kind); found {
+			return deltas, Loaded{object.Kind, Buffer{Data: object.Data}, object.depth}, true, nil
+		}
+		if err := l.readHeader(); err != nil {
+			return nil, Loaded{}, false, err
+		}
+		if l.whole() {
+			content, err := s.inflate(&l)
+			return deltas, Loaded{Kind: l.Kind, Buffer: content}, false, err
+		}
+		deltas = append(deltas, l)
+		if l, err = s.base(&l, len(deltas)); err != nil {
+			return nil, Loaded{}, false, err
+		}
+	}
+}
+
 func (s *Source) allow(l *link, size uint64) error {
+	room := len(l.Deflated)
+	if l.file != nil {
+		room = int(l.file.dataEnd.Load()) - l.start
+	}
 	switch {
-	case l.Size/maxDeflateRatio > uint64(len(l.Deflated)) || size > MaxObjectBytes:
+	case l.Size/maxDeflateRatio > uint64(room) || size > MaxObjectBytes:
 		return l.damaged(errStream)
 	case s.MaxBytes != 0 && size > s.MaxBytes:
 		return git.ErrLarge
@@ -210,35 +317,45 @@ func (s *Source) allow(l *link, size uint64) error {
 // open makes the stream of an entry ready to inflate.
 func (s *Source) open(l *link) (err error) {
 	if l.Deflated == nil {
-		if l.Deflated, err = s.Stream(l.key.id); err != nil {
-			return err
+		if l.Deflated, err = l.extent.Read(); err != nil {
+			return fmt.Errorf("object %s: %w", l.key.id, err)
 		}
 	}
-	if err = s.allow(l, l.Size); err == nil && l.file != nil {
-		l.file.data.NeedStream(l.Deflated, l.Size)
+	return s.allow(l, l.Size)
+}
+
+// stream returns an open entry's stream.
+func (l *link) stream() *stream {
+	in := &stream{buffered: l.Deflated}
+	if l.file != nil {
+		in.file, in.next, in.end, in.guess = l.file.data, l.start+len(l.Deflated), int(l.file.dataEnd.Load()), l.Size/2
 	}
-	return err
+	return in
 }
 
 func (s *Source) inflate(l *link) (out Buffer, err error) {
 	if err := s.open(l); err != nil {
 		return Buffer{}, err
 	}
+	in := l.stream()
 	if l.Size > MaxHeapBytes {
-		out, err = s.Scratch.Inflate(l.Size, l.Deflated)
+		out, err = s.Scratch.keep(func(out io.Writer) error {
+			_, err := in.inflate(copying(out, l.Size))
+			return err
+		})
 	} else {
 		out.Data = make([]byte, l.Size)
-		_, err = Inflate(out.Data, l.Deflated)
+		_, err = in.inflate(filling(out.Data))
 	}
 	return out, l.blame(err)
 }
 
-// blame takes a failure to inflate or patch for damage, unless it is the scratch folder's.
+// blame takes a failure to inflate or patch for damage. Those of the disk and the scratch folder stay as they are.
 func (l *link) blame(err error) error {
-	if err == nil || errors.Is(err, ErrScratch) {
-		return err
+	if errors.Is(err, errStream) || errors.Is(err, errDelta) {
+		return l.damaged(err)
 	}
-	return l.damaged(err)
+	return err
 }
 
 func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err error) {
@@ -263,9 +380,14 @@ func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err erro
 	return out, l.blame(Patch(out.Data, base, delta.Data))
 }
 
-// Packed returns an object as it is kept, valid for as long as the source's files are open.
-func (s *Source) Packed(id git.ID) (packed git.Packed, err error) {
-	defer Guard(debug.SetPanicOnFault(true), &err)
+// Packed returns an object as it is kept. Its stream is on the heap, so with
+// MaxBytes set, one that is longer than MaxHeapBytes gives git.ErrLarge.
+func (s *Source) Packed(id git.ID) (git.Packed, error) {
+	packed, err := s.packed(id)
+	return packed, s.Explain(err)
+}
+
+func (s *Source) packed(id git.ID) (git.Packed, error) {
 	l, err := s.find(id)
 	if err != nil || !l.found() {
 		return git.Packed{}, err
@@ -273,41 +395,61 @@ func (s *Source) Packed(id git.ID) (packed git.Packed, err error) {
 	if err := s.open(&l); err != nil || l.file == nil {
 		return l.Packed, err
 	}
-	length, err := l.streamLength()
+	order, err := l.file.ordered()
 	if err != nil {
 		return git.Packed{}, err
 	}
-	packed = l.Packed
-	packed.Deflated = l.Deflated[:length]
-	if packed.Kind, err = s.kind(l); err == nil && l.baseOffset != 0 {
-		packed.Base, err = s.baseID(&l)
+	packed := l.Packed
+	if packed.Deflated, err = s.wholeStream(&l, order); err != nil {
+		return git.Packed{}, err
 	}
+	if l.baseOffset != 0 {
+		if packed.Base, err = s.baseID(&l, order); err != nil {
+			return git.Packed{}, err
+		}
+	}
+	packed.Kind, err = s.kind(l)
 	return packed, err
 }
 
-// streamLength finds where an entry of a file ends, in a way that keeps damage from spreading.
-func (l *link) streamLength() (int, error) {
-	_, entry, err := l.file.entryAt(int(l.key.offset))
-	if header := len(l.file.data.Data) - int(l.key.offset) - len(l.Deflated); err != nil || len(entry) > header {
-		return len(entry) - header, err
+// wholeStream reads an entry of a file to its end, in a way that keeps damage from spreading.
+func (s *Source) wholeStream(l *link, order []uint64) (_ []byte, err error) {
+	offset, number, end := int(l.key.offset), 0, 0
+	if order != nil {
+		number, end, err = l.file.span(order, offset)
+	} else {
+		end, err = l.stream().inflate(copying(io.Discard, l.Size))
+		end, err = l.start+end, l.blame(err)
 	}
-	length, err := InflateTo(io.Discard, l.Size, l.Deflated)
+	switch length := end - l.start; {
+	case err != nil:
+		return nil, err
+	case length <= 0:
+		return nil, l.file.mismatch(offset)
+	case s.MaxBytes != 0 && length > MaxHeapBytes:
+		return nil, git.ErrLarge
+	case order == nil && length <= len(l.Deflated):
+		return l.Deflated[:length], nil
+	case order == nil:
+		return ReadFull(l.file.data, int64(l.start), length)
+	}
+	entry, err := l.file.checkedEntry(number, offset, end)
 	if err != nil {
-		return 0, l.damaged(err)
+		return nil, err
 	}
-	return length, nil
+	return entry[l.start-offset:], nil
 }
 
 // baseID returns the id of the base that l names by its offset.
-func (s *Source) baseID(l *link) (git.ID, error) {
-	if id, entry, err := l.file.entryAt(l.baseOffset); entry != nil || err != nil {
-		return id, err
+func (s *Source) baseID(l *link, order []uint64) (git.ID, error) {
+	if order != nil {
+		number, _, err := l.file.span(order, l.baseOffset)
+		if err != nil {
+			return git.ID{}, err
+		}
+		return l.file.index.Load().id(number)
 	}
-	entry, err := s.base(l, 0)
-	if err != nil {
-		return git.ID{}, err
-	}
-	base, err := s.load(entry)
+	base, err := s.load(linkAt(l.file, l.baseOffset))
 	if err != nil {
 		return git.ID{}, err
 	}

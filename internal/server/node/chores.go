@@ -113,6 +113,20 @@ func (n *node) turn(repo string) (index, replicas int) {
 	return max(slices.Index(nodes, n.cfg.Name), 0), max(len(nodes), 1)
 }
 
+// memberDown reports whether a node that shares a group with this one is down.
+func (n *node) memberDown() bool {
+	cluster, up := n.control.Map(), map[string]bool{n.cfg.Name: true}
+	for _, group := range n.memberOf() {
+		for _, node := range protocol.NodesOf(cluster.Config(group)) {
+			if !up[node] && n.network.UpFor(node) == 0 {
+				return true
+			}
+			up[node] = true
+		}
+	}
+	return false
+}
+
 // firstUp reports whether the node is the first of a repository's replicas that it knows to be up.
 func (n *node) firstUp(repo string) bool {
 	cluster := n.control.Map()

@@ -79,6 +79,8 @@ type DB struct {
 	applying *pebble.Batch
 	// flushedAt is the log address at which the committer last asked for a flush.
 	flushedAt uint64
+	// The database has the log up to applied, and its own files have it up to flushed at least.
+	applied, flushed atomic.Uint64
 }
 
 // overlay holds in memory what a read-only database has replayed. Opening a read
@@ -240,6 +242,7 @@ func (d *DB) Point() (p wal.Point, err error) {
 		return nil
 	})
 	d.flushedAt = p.Address
+	d.applied.Store(p.Address)
 	return p, err
 }
 
@@ -260,6 +263,7 @@ func (d *DB) Apply(batches [][]byte, to wal.Point) error {
 	if err := errors.Join(all.Set([]byte{PointKey}, point, nil), all.Commit(pebble.NoSync)); err != nil {
 		return d.Damaged(err)
 	}
+	d.applied.Store(to.Address)
 	if to.Address-d.flushedAt > maxReplayBytes {
 		d.flushedAt = to.Address
 		_, _ = d.pebble.AsyncFlush() // It fails only on a read-only database.
@@ -279,6 +283,20 @@ func (d *DB) Flush(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// FlushThrough is Flush, unless an earlier call has covered the log up to an address.
+// Each flush makes a table that compaction must write again, so there should be few.
+func (d *DB) FlushThrough(ctx context.Context, address uint64) error {
+	if d.flushed.Load() >= address {
+		return nil
+	}
+	applied := d.applied.Load()
+	err := d.Flush(ctx)
+	if err == nil {
+		d.flushed.Store(applied)
+	}
+	return err
 }
 
 // Close waits for the reads in progress. Later ones fail.

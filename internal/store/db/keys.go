@@ -15,17 +15,19 @@ const (
 	LiveKeys    = 'l' // zone → bytes of recent objects in it, a sum
 	NameKeys    = 'n' // name → nothing
 	PromiseKeys = 'p' // group → protocol.Epoch
+	TaskKeys    = 'q' // task, name → nothing
 	RowKeys     = 'r' // group, name → StoredRow
 	ScrubKey    = 's' // → StoredScrub
 )
 
-// The parts of a repository's contents. One scan reads the first three, which make its head.
+// The parts of a repository's contents. One scan reads the first four, which make its head.
 const (
-	PacksPart  = 1 // → StoredPacks
-	RecentPart = 2 // number → where some recent objects are
-	RefPart    = 3 // name → id, and peeled id if any
-	EntryPart  = 4 // position → StoredEntry
-	KeyedPart  = 5 // hash of an idempotency key, position → nothing
+	AncestorsPart = 0 // → StoredAncestors
+	PacksPart     = 1 // → StoredPacks
+	RecentPart    = 2 // number → where some recent objects are
+	RefPart       = 3 // name → id, and peeled id if any
+	EntryPart     = 4 // position → StoredEntry
+	KeyedPart     = 5 // hash of an idempotency key, position → nothing
 	// RewindsPart has contents of its own, in which a RefPart has branch → protocol.Rewinds.
 	RewindsPart = 9
 )
@@ -40,6 +42,9 @@ func GroupOfKey(rest []byte) uint32 { return binary.BigEndian.Uint32(rest) }
 
 // NamedKey returns the key of one kind for one repository.
 func NamedKey(kind byte, name string) []byte { return append([]byte{kind}, name...) }
+
+// TaskKey returns the key which says that a repository waits for a task.
+func TaskKey(task byte, name string) []byte { return append([]byte{TaskKeys, task}, name...) }
 
 // LiveKey returns the key of the count of a zone's bytes in use.
 func LiveKey(zone uint64) []byte { return binary.BigEndian.AppendUint64([]byte{LiveKeys}, zone) }

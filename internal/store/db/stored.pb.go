@@ -143,7 +143,9 @@ type StoredPack struct {
 	// When it last took objects from a peer that no reference may name yet.
 	BorrowedMs int64 `protobuf:"varint,7,opt,name=borrowed_ms,json=borrowedMs,proto3" json:"borrowed_ms,omitempty"`
 	// It was joined from others with no search for deltas.
-	Merged        bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
+	Merged bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
+	// Only a thin pack has these, oldest first. Then bytes is where its file ends.
+	Indexes       []*StoredIndex `protobuf:"bytes,9,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,136 @@ func (x *StoredPack) GetMerged() bool {
 	return false
 }
 
+func (x *StoredPack) GetIndexes() []*StoredIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// StoredIndex is the place of an index in a thin pack.
+type StoredIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Objects       uint64                 `protobuf:"varint,2,opt,name=objects,proto3" json:"objects,omitempty"`
+	SummarySum    uint32                 `protobuf:"fixed32,3,opt,name=summary_sum,json=summarySum,proto3" json:"summary_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredIndex) Reset() {
+	*x = StoredIndex{}
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredIndex) ProtoMessage() {}
+
+func (x *StoredIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredIndex.ProtoReflect.Descriptor instead.
+func (*StoredIndex) Descriptor() ([]byte, []int) {
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoredIndex) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StoredIndex) GetObjects() uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
+func (x *StoredIndex) GetSummarySum() uint32 {
+	if x != nil {
+		return x.SummarySum
+	}
+	return 0
+}
+
+// StoredAncestors is a recent tip of the default branch and some of its first-parent ancestors, newest first.
+type StoredAncestors struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A branch's name need not be UTF-8.
+	Branch        []byte   `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	Ids           [][]byte `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	Heights       []uint64 `protobuf:"varint,3,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredAncestors) Reset() {
+	*x = StoredAncestors{}
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredAncestors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredAncestors) ProtoMessage() {}
+
+func (x *StoredAncestors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredAncestors.ProtoReflect.Descriptor instead.
+func (*StoredAncestors) Descriptor() ([]byte, []int) {
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredAncestors) GetBranch() []byte {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
+func (x *StoredAncestors) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *StoredAncestors) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
 type StoredPacks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Packs         []*StoredPack          `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
@@ -243,7 +375,7 @@ type StoredPacks struct {
 
 func (x *StoredPacks) Reset() {
 	*x = StoredPacks{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +387,7 @@ func (x *StoredPacks) String() string {
 func (*StoredPacks) ProtoMessage() {}
 
 func (x *StoredPacks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +400,7 @@ func (x *StoredPacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPacks.ProtoReflect.Descriptor instead.
 func (*StoredPacks) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredPacks) GetPacks() []*StoredPack {
@@ -295,7 +427,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +439,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +452,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredPurge) GetPrune() bool {
@@ -361,7 +493,7 @@ type StoredScrub struct {
 
 func (x *StoredScrub) Reset() {
 	*x = StoredScrub{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +505,7 @@ func (x *StoredScrub) String() string {
 func (*StoredScrub) ProtoMessage() {}
 
 func (x *StoredScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +518,7 @@ func (x *StoredScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredScrub.ProtoReflect.Descriptor instead.
 func (*StoredScrub) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredScrub) GetAfter() string {
@@ -406,7 +538,7 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
 	"\vStoredEntry\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xf8\x01\n" +
+	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xb1\x02\n" +
 	"\n" +
 	"StoredPack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -418,7 +550,17 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x06bitmap\x18\x06 \x01(\bR\x06bitmap\x12\x1f\n" +
 	"\vborrowed_ms\x18\a \x01(\x03R\n" +
 	"borrowedMs\x12\x16\n" +
-	"\x06merged\x18\b \x01(\bR\x06merged\"A\n" +
+	"\x06merged\x18\b \x01(\bR\x06merged\x127\n" +
+	"\aindexes\x18\t \x03(\v2\x1d.quorate.store.db.StoredIndexR\aindexes\"`\n" +
+	"\vStoredIndex\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
+	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12\x1f\n" +
+	"\vsummary_sum\x18\x03 \x01(\aR\n" +
+	"summarySum\"U\n" +
+	"\x0fStoredAncestors\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\fR\x06branch\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\fR\x03ids\x12\x18\n" +
+	"\aheights\x18\x03 \x03(\x04R\aheights\"A\n" +
 	"\vStoredPacks\x122\n" +
 	"\x05packs\x18\x01 \x03(\v2\x1c.quorate.store.db.StoredPackR\x05packs\"j\n" +
 	"\vStoredPurge\x12\x14\n" +
@@ -441,28 +583,31 @@ func file_internal_store_db_stored_proto_rawDescGZIP() []byte {
 	return file_internal_store_db_stored_proto_rawDescData
 }
 
-var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_store_db_stored_proto_goTypes = []any{
-	(*StoredRow)(nil),    // 0: quorate.store.db.StoredRow
-	(*StoredEntry)(nil),  // 1: quorate.store.db.StoredEntry
-	(*StoredPack)(nil),   // 2: quorate.store.db.StoredPack
-	(*StoredPacks)(nil),  // 3: quorate.store.db.StoredPacks
-	(*StoredPurge)(nil),  // 4: quorate.store.db.StoredPurge
-	(*StoredScrub)(nil),  // 5: quorate.store.db.StoredScrub
-	(*pb.Row)(nil),       // 6: quorate.protocol.Row
-	(*pb.Entry)(nil),     // 7: quorate.protocol.Entry
-	(pb.ObjectFormat)(0), // 8: quorate.protocol.ObjectFormat
+	(*StoredRow)(nil),       // 0: quorate.store.db.StoredRow
+	(*StoredEntry)(nil),     // 1: quorate.store.db.StoredEntry
+	(*StoredPack)(nil),      // 2: quorate.store.db.StoredPack
+	(*StoredIndex)(nil),     // 3: quorate.store.db.StoredIndex
+	(*StoredAncestors)(nil), // 4: quorate.store.db.StoredAncestors
+	(*StoredPacks)(nil),     // 5: quorate.store.db.StoredPacks
+	(*StoredPurge)(nil),     // 6: quorate.store.db.StoredPurge
+	(*StoredScrub)(nil),     // 7: quorate.store.db.StoredScrub
+	(*pb.Row)(nil),          // 8: quorate.protocol.Row
+	(*pb.Entry)(nil),        // 9: quorate.protocol.Entry
+	(pb.ObjectFormat)(0),    // 10: quorate.protocol.ObjectFormat
 }
 var file_internal_store_db_stored_proto_depIdxs = []int32{
-	6, // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
-	7, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
-	8, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
-	2, // 3: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8,  // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
+	9,  // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
+	10, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
+	3,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
+	2,  // 4: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_db_stored_proto_init() }
@@ -476,7 +621,7 @@ func file_internal_store_db_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_db_stored_proto_rawDesc), len(file_internal_store_db_stored_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

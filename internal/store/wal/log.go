@@ -21,14 +21,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/memory"
+	"quorate/internal/store/disk"
 	"quorate/internal/wake"
 )
 
 const (
 	// linger is how long a write that need not be durable waits for one that must.
 	linger = 200 * time.Millisecond
-	// maxQueueBytes bounds what waits for a stalled disk.
-	maxQueueBytes = 64 << 20
 	// maxSpareBytes bounds the buffer that is kept for reuse.
 	maxSpareBytes = 4 << 20
 )
@@ -47,8 +47,8 @@ type Point struct{ Address, Writes uint64 }
 
 // Options configures a Log.
 type Options struct {
-	FS  vfs.FS
-	Dir string
+	Disk *disk.Disk
+	Dir  string
 	// ZoneBytes is the size of a zone: the segments that start in one stretch of addresses.
 	ZoneBytes uint64
 	// Apply makes batches part of the database, atomically with the point after them.
@@ -62,7 +62,9 @@ type Options struct {
 // Log is safe for concurrent use.
 type Log struct {
 	Options
-	applied atomic.Pointer[Point]
+	// maxQueueBytes bounds what waits for a stalled disk. As much again may be in flight.
+	maxQueueBytes int
+	applied       atomic.Pointer[Point]
 	// writingSince is nil between writes.
 	writingSince atomic.Pointer[time.Time]
 	// urgent and lazy wake the committer, at once or after linger.
@@ -92,8 +94,8 @@ type outcome struct {
 // Open applies what follows from, and starts the committer.
 func Open(options Options, from Point) (*Log, error) {
 	l := &Log{
-		Options: options,
-		urgent:  make(chan struct{}, 1), lazy: make(chan struct{}, 1),
+		Options: options, maxQueueBytes: int(memory.LogQueue.Bytes() / 2),
+		urgent: make(chan struct{}, 1), lazy: make(chan struct{}, 1),
 		stop: make(chan struct{}), done: make(chan struct{}),
 	}
 	l.room.L = &l.mu
@@ -163,7 +165,7 @@ func (l *Log) enqueue(k kind, owner string, body []byte) (uint64, *outcome, erro
 	sum := Checksum(body)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.queue.data) >= maxQueueBytes && !l.closed {
+	for len(l.queue.data) >= l.maxQueueBytes && !l.closed {
 		if l.failure != nil {
 			return 0, nil, l.failure
 		}
@@ -210,7 +212,7 @@ func (l *Log) ReadAt(p []byte, address uint64) error {
 	if s == nil {
 		return ErrGone
 	}
-	return s.readAt(l.FS, p, address)
+	return s.readAt(l.Disk, p, address)
 }
 
 // Close writes what is queued.
@@ -224,9 +226,6 @@ func (l *Log) Close() error {
 	l.closeTail()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, s := range l.segments {
-		s.close()
-	}
 	return l.failure
 }
 
@@ -312,10 +311,12 @@ func (l *Log) write(flight span) error {
 	}
 	fresh := l.tail == nil
 	if fresh {
-		file, err := l.FS.Create(segmentPath(l.FS, l.Dir, flight.start), vfs.WriteCategoryUnspecified)
+		path := segmentPath(l.Disk.FS, l.Dir, flight.start)
+		file, err := l.Disk.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
+		l.Disk.Forget(path) // It may have replaced one that held only a torn write.
 		l.tail, l.tailStart = file, flight.start
 	}
 	offset := int64(flight.start - l.tailStart)
@@ -324,7 +325,7 @@ func (l *Log) write(flight span) error {
 		err = l.tail.SyncData()
 	}
 	if err == nil && fresh {
-		err = SyncPath(l.FS, l.Dir)
+		err = l.Disk.Sync(l.Dir)
 	}
 	if err != nil {
 		// The page cache may hold what the disk does not: keep a restart from replaying it.
@@ -362,13 +363,4 @@ func (l *Log) apply(s span) error {
 	}
 	l.applied.Store(&to)
 	return nil
-}
-
-// SyncPath syncs a file or a folder.
-func SyncPath(fs vfs.FS, path string) error {
-	file, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/store/disk"
 )
 
 // opened is a log with the batches that it has applied.
@@ -23,11 +25,11 @@ type opened struct {
 	batches []string
 }
 
-func open(disk vfs.FS) (*opened, error) {
+func open(system vfs.FS) (*opened, error) {
 	o := &opened{}
 	var err error
 	o.Log, err = Open(Options{
-		FS: disk, Dir: "/", ZoneBytes: 16 << 10, Synced: func(int, time.Duration, error) {},
+		Disk: disk.New(system), Dir: "/", ZoneBytes: 16 << 10, Synced: func(int, time.Duration, error) {},
 		Apply: func(batches [][]byte, _ Point) error {
 			o.mu.Lock()
 			defer o.mu.Unlock()

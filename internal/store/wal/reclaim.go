@@ -37,7 +37,7 @@ func (l *Log) Zones(before time.Time) (zones []Zone) {
 func (l *Log) Owners(zone Zone) (map[string]bool, error) {
 	owners := map[string]bool{}
 	for _, s := range zone.segments {
-		all, err := s.load(l.FS, s.start, nil)
+		all, err := s.load(l.Disk.FS, s.start, nil)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -56,16 +56,15 @@ func (l *Log) Remove(zone Zone) (err error) {
 	l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool { return slices.Contains(zone.segments, s) })
 	l.mu.Unlock()
 	for _, s := range zone.segments {
-		s.close()
-		err = errors.Join(err, l.FS.RemoveAll(s.path))
+		err = errors.Join(err, l.Disk.Remove(s.path))
 	}
-	return errors.Join(err, SyncPath(l.FS, l.Dir))
+	return errors.Join(err, l.Disk.Sync(l.Dir))
 }
 
 // eachSegment loads the segments of the log in dir in turn, with where each
 // ends. Pace is called before each, and ends the work with an error.
-func eachSegment(disk vfs.FS, dir string, pace func() error, use func(s *segment, all span, end uint64) error) error {
-	segments, err := listSegments(disk, dir)
+func eachSegment(system vfs.FS, dir string, pace func() error, use func(s *segment, all span, end uint64) error) error {
+	segments, err := listSegments(system, dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -74,7 +73,7 @@ func eachSegment(disk vfs.FS, dir string, pace func() error, use func(s *segment
 		if err := pace(); err != nil {
 			return err
 		}
-		if all, err = s.load(disk, s.start, all.data); err != nil {
+		if all, err = s.load(system, s.start, all.data); err != nil {
 			return err
 		}
 		end := all.end()
@@ -89,8 +88,8 @@ func eachSegment(disk vfs.FS, dir string, pace func() error, use func(s *segment
 }
 
 // Batches calls each for the batches that are intact in a closed log, which may be damaged.
-func Batches(disk vfs.FS, dir string, pace func() error, each func(changes []byte)) error {
-	return eachSegment(disk, dir, pace, func(_ *segment, all span, _ uint64) error {
+func Batches(system vfs.FS, dir string, pace func() error, each func(changes []byte)) error {
+	return eachSegment(system, dir, pace, func(_ *segment, all span, _ uint64) error {
 		for f := range all.frames() {
 			if f.hasChanges() && f.intact() {
 				each(f.body())
@@ -102,8 +101,8 @@ func Batches(disk vfs.FS, dir string, pace func() error, each func(changes []byt
 
 // Erase durably overwrites what each owner Put before its address, in the log
 // in dir. If that is open, the database must have flushed so far.
-func Erase(disk vfs.FS, dir string, before map[string]uint64, pace func() error) error {
-	return eachSegment(disk, dir, pace, func(s *segment, all span, end uint64) error {
+func Erase(system vfs.FS, dir string, before map[string]uint64, pace func() error) error {
+	return eachSegment(system, dir, pace, func(s *segment, all span, end uint64) error {
 		var changes []span
 		for f := range all.frames() {
 			if f.end() <= before[string(f.owner())] && (f.kind() == blob || f.kind() == void && !f.intact()) {
@@ -116,15 +115,15 @@ func Erase(disk vfs.FS, dir string, before map[string]uint64, pace func() error)
 			clear(torn)
 			changes = append(changes, span{end, torn})
 		}
-		return s.overwrite(disk, changes)
+		return s.overwrite(system, changes)
 	})
 }
 
-func (s *segment) overwrite(disk vfs.FS, changes []span) error {
+func (s *segment) overwrite(system vfs.FS, changes []span) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	file, err := disk.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
+	file, err := system.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -9,10 +9,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/store/disk"
 )
 
 // segment is one file of the log.
@@ -21,22 +22,18 @@ type segment struct {
 	start uint64
 	// began is when this process made or found it.
 	began time.Time
-
-	mu     sync.RWMutex
-	file   vfs.File
-	closed bool
 }
 
-func segmentPath(disk vfs.FS, dir string, start uint64) string {
-	return disk.PathJoin(dir, fmt.Sprintf("%016x.log", start))
+func segmentPath(system vfs.FS, dir string, start uint64) string {
+	return system.PathJoin(dir, fmt.Sprintf("%016x.log", start))
 }
 
-func listSegments(disk vfs.FS, dir string) (segments []*segment, err error) {
-	names, err := disk.List(dir)
+func listSegments(system vfs.FS, dir string) (segments []*segment, err error) {
+	names, err := system.List(dir)
 	slices.Sort(names)
 	for _, name := range names {
 		if start, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 16, 64); err == nil {
-			segments = append(segments, &segment{path: disk.PathJoin(dir, name), start: start, began: time.Now()})
+			segments = append(segments, &segment{path: system.PathJoin(dir, name), start: start, began: time.Now()})
 		}
 	}
 	return segments, err
@@ -46,7 +43,7 @@ func (l *Log) addSegment(start uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := len(l.segments); n == 0 || l.segments[n-1].start != start {
-		l.segments = append(l.segments, &segment{path: segmentPath(l.FS, l.Dir, start), start: start, began: time.Now()})
+		l.segments = append(l.segments, &segment{path: segmentPath(l.Disk.FS, l.Dir, start), start: start, began: time.Now()})
 	}
 }
 
@@ -59,52 +56,17 @@ func (l *Log) segmentAt(address uint64) *segment {
 	return l.segments[i-1]
 }
 
-func (s *segment) readAt(disk vfs.FS, p []byte, address uint64) error {
-	file, err := s.open(disk)
-	if err == nil {
-		defer s.mu.RUnlock()
-		_, err = file.ReadAt(p, int64(address-s.start))
-	}
+func (s *segment) readAt(d *disk.Disk, p []byte, address uint64) error {
+	_, err := d.File(s.path).ReadAt(p, int64(address-s.start))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return ErrGone
 	}
 	return err
 }
 
-// open returns the file with s.mu held for reading, unless it fails.
-func (s *segment) open(disk vfs.FS) (_ vfs.File, err error) {
-	for err == nil {
-		s.mu.RLock()
-		if s.file != nil {
-			return s.file, nil
-		}
-		s.mu.RUnlock()
-		s.mu.Lock()
-		if s.closed {
-			err = fs.ErrNotExist
-		} else if s.file == nil {
-			var file vfs.File
-			if file, err = disk.Open(s.path); err == nil {
-				s.file = file
-			}
-		}
-		s.mu.Unlock()
-	}
-	return nil, err
-}
-
-func (s *segment) close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.file != nil {
-		_ = s.file.Close() // It was only read.
-	}
-	s.file, s.closed = nil, true
-}
-
 // load reads the file from an address to its end, into buffer if that fits.
-func (s *segment) load(disk vfs.FS, from uint64, buffer []byte) (span, error) {
-	file, err := disk.Open(s.path)
+func (s *segment) load(system vfs.FS, from uint64, buffer []byte) (span, error) {
+	file, err := system.Open(s.path)
 	if err != nil {
 		return span{}, err
 	}
@@ -128,10 +90,10 @@ func (s *segment) load(disk vfs.FS, from uint64, buffer []byte) (span, error) {
 // replay applies what the database has not flushed. The last segment may end
 // in a torn write, but nothing after that may have seen it synced.
 func (l *Log) replay() (err error) {
-	if err := l.FS.MkdirAll(l.Dir, 0o700); err != nil {
+	if err := l.Disk.FS.MkdirAll(l.Dir, 0o700); err != nil {
 		return err
 	}
-	if l.segments, err = listSegments(l.FS, l.Dir); err != nil {
+	if l.segments, err = listSegments(l.Disk.FS, l.Dir); err != nil {
 		return err
 	}
 	first := slices.Index(l.segments, l.segmentAt(l.Applied().Address))
@@ -147,7 +109,7 @@ func (l *Log) replay() (err error) {
 		if s.start > l.Applied().Address {
 			return fmt.Errorf("%w before %s", ErrDamaged, s.path)
 		}
-		if rest, err = s.load(l.FS, l.Applied().Address, rest.data); err != nil {
+		if rest, err = s.load(l.Disk.FS, l.Applied().Address, rest.data); err != nil {
 			return err
 		}
 		if i+1 < len(l.segments) {
@@ -174,7 +136,7 @@ func (l *Log) replaySpan(s *segment, rest span) error {
 		return nil
 	}
 	// If only the process died, some of this may not be on the disk yet.
-	if err := errors.Join(SyncPath(l.FS, s.path), SyncPath(l.FS, l.Dir)); err != nil {
+	if err := errors.Join(l.Disk.Sync(s.path), l.Disk.Sync(l.Dir)); err != nil {
 		return err
 	}
 	return l.apply(span{rest.start, rest.data[:sound-rest.start]})

@@ -1,55 +1,76 @@
-package store
+package objects
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/maphash"
-	"math"
+	"io"
 	"slices"
 	"sync"
-	"syscall"
 
 	"quorate/internal/git"
-	"quorate/internal/store/wal"
+	"quorate/internal/git/pack"
 )
 
-// recent says where in the log an object is. It has no pointer for the collector to follow.
-type recent struct {
+// recentBytes is roughly what a recent object costs in memory.
+const recentBytes = 170
+
+// Single says where an object is in the log or in a thin pack. It has no pointer for the collector to follow.
+type Single struct {
 	id, base git.ID
 	kind     git.Kind
 	depth    uint32
 	size     uint64
-	// The deflated bytes are at address, and have that length and checksum.
-	address     uint64
+	// The deflated bytes are at Address, and have that length and checksum.
+	Address     uint64
 	length, sum uint32
-	// list is the number of the list that has it.
+	// list is the number of the list that has it, if it is recent.
 	list uint64
 }
 
-// liveBytes is what the object costs to move, which is more than its length.
-func (o *recent) liveBytes() int64 { return int64(o.length) + 128 }
+// NewSingle describes an object whose stream is at an address in the log.
+func NewSingle(id git.ID, packed git.Packed, address uint64) Single {
+	return Single{
+		id: id, base: packed.Base, kind: packed.Kind, depth: packed.Depth, size: packed.Size,
+		Address: address, length: uint32(len(packed.Deflated)), sum: pack.Sum(packed.Deflated),
+	}
+}
 
-func (o *recent) header() git.Packed {
+func (o *Single) extent(file io.ReaderAt) pack.Extent {
+	return pack.Extent{File: file, Offset: o.Address, Length: o.length, Sum: o.sum}
+}
+
+func (o *Single) read(log io.ReaderAt) ([]byte, error) {
+	stream, err := o.extent(log).Read()
+	if err != nil {
+		return nil, fmt.Errorf("%s %s in the log: %w", o.kind, o.id, err)
+	}
+	return stream, nil
+}
+
+// liveBytes is what the object costs to move, which is more than its length.
+func (o *Single) liveBytes() int64 { return int64(o.length) + 128 }
+
+func (o *Single) header() git.Packed {
 	return git.Packed{Kind: o.kind, Base: o.base, Depth: o.depth, Size: o.size}
 }
 
 // appendRecents appends the stored form of a list: the objects of one entry, or all that were moved at once.
-func appendRecents(b []byte, objects []recent) []byte {
+func appendRecents(b []byte, objects []Single) []byte {
 	for i := range objects {
 		o := &objects[i]
 		b = o.id.Append(append(b, byte(o.kind), byte(len(o.id.Bytes()))))
 		b = o.base.Append(append(b, byte(len(o.base.Bytes()))))
-		for _, n := range [...]uint64{uint64(o.depth), o.size, o.address, uint64(o.length), uint64(o.sum)} {
+		for _, n := range [...]uint64{uint64(o.depth), o.size, o.Address, uint64(o.length), uint64(o.sum)} {
 			b = binary.AppendUvarint(b, n)
 		}
 	}
 	return b
 }
 
-func parseRecents(b []byte) (objects []recent, ok bool) {
+func parseRecents(b []byte) (objects []Single, ok bool) {
 	for len(b) > 0 {
-		o := recent{kind: git.Kind(b[0])}
+		o := Single{kind: git.Kind(b[0])}
 		b = b[1:]
 		for _, id := range [...]*git.ID{&o.id, &o.base} {
 			if len(b) == 0 || len(b) <= int(b[0]) {
@@ -65,21 +86,21 @@ func parseRecents(b []byte) (objects []recent, ok bool) {
 			}
 			b = b[width:]
 		}
-		o.depth, o.size, o.address = uint32(numbers[0]), numbers[1], numbers[2]
+		o.depth, o.size, o.Address = uint32(numbers[0]), numbers[1], numbers[2]
 		o.length, o.sum = uint32(numbers[3]), uint32(numbers[4])
 		objects = append(objects, o)
 	}
 	return objects, true
 }
 
-// recents is the recent objects of one head. Later heads append to the same
+// recents is the recent objects of one set. Later sets append to the same
 // array and index, and each sees the objects that were there in its time.
 type recents struct {
 	// objects is in the order of their lists, which are numbered from first to before next.
-	objects     []recent
+	objects     []Single
 	index       *recentIndex
 	first, next uint64
-	bytes       int
+	bytes       uint64
 }
 
 // recentIndex finds an object's place by a hash of its id, or the next free number after that.
@@ -95,7 +116,7 @@ func newRecents(next uint64) recents {
 }
 
 // add takes in the newest list.
-func (r *recents) add(list uint64, objects []recent) {
+func (r *recents) add(list uint64, objects []Single) {
 	if r.first == r.next {
 		r.first = list
 	}
@@ -106,7 +127,7 @@ func (r *recents) add(list uint64, objects []recent) {
 	r.insert(objects)
 }
 
-func (r *recents) insert(objects []recent) {
+func (r *recents) insert(objects []Single) {
 	r.index.Lock()
 	defer r.index.Unlock()
 	for i := range objects {
@@ -115,13 +136,16 @@ func (r *recents) insert(objects []recent) {
 			key++
 		}
 		r.index.places[key] = int32(len(r.objects) + i + 1)
-		r.bytes += int(objects[i].length)
+		r.bytes += uint64(objects[i].length)
 	}
 	r.objects = append(r.objects, objects...)
 }
 
 // find returns an object, or nil.
-func (r *recents) find(id git.ID) *recent {
+func (r *recents) find(id git.ID) *Single {
+	if len(r.objects) == 0 {
+		return nil
+	}
 	r.index.RLock()
 	defer r.index.RUnlock()
 	for key := maphash.Comparable(indexSeed, id); ; key++ {
@@ -135,30 +159,10 @@ func (r *recents) find(id git.ID) *recent {
 	}
 }
 
-func (r *recents) ids() []git.ID {
-	ids := make([]git.ID, len(r.objects))
-	for i := range r.objects {
-		ids[i] = r.objects[i].id
-	}
-	return ids
-}
+// IsRecent reports whether an object is in the log.
+func (s *Set) IsRecent(id git.ID) bool { return s.recents.find(id) != nil }
 
-// allLists stands for the number after every list.
-const allLists = math.MaxUint64
-
-// appendDeflated appends an object's deflated bytes from the log.
-func (s *Store) appendDeflated(b []byte, o *recent) ([]byte, error) {
-	b = slices.Grow(b, int(o.length))
-	deflated := b[len(b) : len(b)+int(o.length)]
-	err := s.log.ReadAt(deflated, o.address)
-	switch {
-	case err == nil && wal.Checksum(deflated) == o.sum:
-		return b[:len(b)+len(deflated)], nil
-	case s.ctx.Err() != nil:
-		return nil, wal.ErrClosed
-	case err == nil, errors.Is(err, wal.ErrGone), errors.Is(err, syscall.EIO):
-		return nil, fmt.Errorf("%w: %s %s is not intact in the log", git.ErrDamaged, o.kind, o.id)
-	default:
-		return nil, err
-	}
+// UsesLog reports whether a recent object lies between two addresses.
+func (s *Set) UsesLog(from, to uint64) bool {
+	return slices.ContainsFunc(s.recents.objects, func(o Single) bool { return o.Address >= from && o.Address < to })
 }

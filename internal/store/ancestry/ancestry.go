@@ -1,0 +1,78 @@
+// Package ancestry keeps first-parent ancestors of a branch's tip, at growing
+// distances. An advertisement names them, so that a pusher who lacks the tip
+// can still leave the shared history out of its pack.
+//
+// Each commit has a height, one more than its first parent's. One stays listed
+// while its height is a multiple of a power of two that grows with its distance
+// from the tip. So the list has two commits for each doubling of the distance,
+// and moving the tip costs only the commits in between.
+package ancestry
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/store/db"
+)
+
+const (
+	// MaxDistance is how far back a list that is made afresh reaches.
+	MaxDistance = 1 << 17
+	// freshHeight is the height of such a list's tip.
+	freshHeight = 1 << 20
+)
+
+// Follow returns the list for a branch whose tip is a stored commit, given an
+// earlier list or nil. It returns nil if that takes reading more than limit commits, and limit is below MaxDistance.
+func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip git.ID, limit int) (*db.StoredAncestors, error) {
+	known := earlier.GetIds()
+	place := func(id git.ID) int {
+		return slices.IndexFunc(known, func(raw []byte) bool { return bytes.Equal(raw, id.Bytes()) })
+	}
+	var walked []git.ID
+	next := tip
+	for !next.IsZero() && place(next) < 0 && len(walked) < MaxDistance {
+		if len(walked) == limit {
+			return nil, nil
+		}
+		header, err := git.ReadCommit(source, next)
+		if err != nil {
+			return nil, err
+		}
+		walked, next = append(walked, next), header.FirstParent()
+	}
+	top, joined := uint64(freshHeight), place(next)
+	if joined >= 0 {
+		top = earlier.Heights[joined] + uint64(len(walked))
+	}
+	list := &db.StoredAncestors{Branch: []byte(branch), Ids: make([][]byte, 0, len(known)+1), Heights: make([]uint64, 0, len(known)+1)}
+	keep := func(id []byte, height uint64) {
+		list.Ids, list.Heights = append(list.Ids, id), append(list.Heights, height)
+	}
+	for i, id := range walked {
+		if height := top - uint64(i); stays(height, top) || joined < 0 && i == len(walked)-1 {
+			keep(id.Append(nil), height)
+		}
+	}
+	for i := joined; i >= 0 && i < len(known); i++ {
+		if height := earlier.Heights[i]; stays(height, top) || i == len(known)-1 {
+			keep(known[i], height)
+		}
+	}
+	return list, nil
+}
+
+func stays(height, top uint64) bool { return bits.TrailingZeros64(height) >= bits.Len64(top-height)-2 }
+
+// Extends reports whether next is earlier with a few more commits on top. Then a
+// reader loses little if it finds only earlier, so next need not be stored.
+func Extends(next, earlier *db.StoredAncestors) bool {
+	// Within one such stretch of heights, a commit that is a multiple of it stays listed.
+	const stretch = 4
+	if earlier == nil || !bytes.Equal(next.Branch, earlier.Branch) || next.Heights[0]/stretch != earlier.Heights[0]/stretch {
+		return false
+	}
+	return slices.ContainsFunc(next.Ids, func(id []byte) bool { return bytes.Equal(id, earlier.Ids[0]) })
+}

@@ -1,0 +1,126 @@
+// Package disk is the store's one way to its file system.
+//
+// Invariants:
+//   - Every sync goes through FS, so a test can tell what a power cut would keep.
+//   - Files are read through one table, which bounds the open ones at any
+//     number of repositories. Nothing stored is mapped.
+package disk
+
+import (
+	"bufio"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/cache"
+)
+
+// Disk is safe for concurrent use.
+type Disk struct {
+	FS   vfs.FS
+	open *cache.Cache[string, *handle]
+	// removals counts the calls of Forget.
+	removals atomic.Uint64
+}
+
+// Sync syncs a file or a folder.
+func Sync(system vfs.FS, path string) error {
+	file, err := system.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Sync syncs a file or a folder.
+func (d *Disk) Sync(path string) error { return Sync(d.FS, path) }
+
+// SyncLarge syncs a file without holding up the log's writes, and returns its size.
+func (d *Disk) SyncLarge(path string) (size int64, err error) {
+	file, err := d.FS.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if err := writeBack(file, 0, info.Size()); err != nil {
+		return 0, err
+	}
+	return info.Size(), file.Sync()
+}
+
+// SyncTree syncs a folder, all that is in it, and its parent.
+func (d *Disk) SyncTree(dir string) error {
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, d.Sync(path))
+	})
+	return errors.Join(err, d.Sync(filepath.Dir(dir)))
+}
+
+// Create makes a new file from what fill writes. It does not sync it.
+func (d *Disk) Create(path string, fill func(io.Writer) error) error {
+	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fill(file), file.Close())
+}
+
+// Extend durably writes a file from an offset on, and returns where that ends. It makes the file if there is none.
+func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (end int64, err error) {
+	file, err := d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	at := io.NewOffsetWriter(file, offset)
+	out := bufio.NewWriterSize(at, 64<<10)
+	if err := errors.Join(fill(out), out.Flush()); err != nil {
+		return 0, err
+	}
+	written, _ := at.Seek(0, io.SeekCurrent) // It fails only for a place before the start.
+	if err := writeBack(file, offset, offset+written); err != nil {
+		return 0, err
+	}
+	return offset + written, file.SyncData()
+}
+
+// Remove deletes a file or a folder, which may be absent. It does not sync that.
+func (d *Disk) Remove(path string) error {
+	defer d.Forget(path)
+	return d.FS.RemoveAll(path)
+}
+
+// RemoveIn durably removes those of a folder's children for which doomed holds. The folder may be absent.
+func (d *Disk) RemoveIn(dir string, doomed func(name string) bool) error {
+	children, err := d.FS.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	removed := false
+	for _, child := range children {
+		if doomed(child) {
+			err, removed = errors.Join(err, d.Remove(filepath.Join(dir, child))), true
+		}
+	}
+	if removed {
+		err = errors.Join(err, d.Sync(dir))
+	}
+	return err
+}
+
+// UniqueName returns a name that no file has had.
+func UniqueName() string {
+	var b [16]byte
+	rand.Read(b[:])
+	return hex.EncodeToString(b[:])
+}

@@ -1,0 +1,184 @@
+package objects
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
+)
+
+// The files of one pack share a name. One of Git's always has the first two, and a thin one has only its own.
+const (
+	PackExt    = ".pack"
+	IndexExt   = ".idx"
+	reverseExt = ".rev"
+	bitmapExt  = ".bitmap"
+	GraphExt   = ".graph"
+	EdgeExt    = ".edge"
+	thinExt    = ".thin"
+)
+
+var (
+	gitExts = []string{PackExt, IndexExt, reverseExt, bitmapExt, GraphExt}
+	allExts = append([]string{EdgeExt, thinExt}, gitExts...)
+)
+
+// Pack is a pack in a repository's folder.
+type Pack struct {
+	*db.StoredPack
+	// A pack of Git's has a file, and a thin one has indexes.
+	file    *pack.File
+	indexes []*thinIndex
+}
+
+// Thin reports whether the pack is in the store's own form, which stock Git cannot read.
+func (p Pack) Thin() bool { return len(p.Indexes) > 0 }
+
+// Size measures the pack.
+func (p Pack) Size() Size { return Size{p.Objects, p.Bytes} }
+
+// IDs returns the objects in the order in which they are stored.
+func (p Pack) IDs() ([]git.ID, error) {
+	if p.Thin() {
+		return p.thinIDs()
+	}
+	return p.file.IDs()
+}
+
+// Probe reads enough to tell that the pack's files are there and belong together.
+func (p Pack) Probe() (err error) {
+	if !p.Thin() {
+		_, err = p.file.Len()
+	}
+	for _, x := range p.indexes {
+		_, failed := x.readSummary()
+		err = errors.Join(err, failed)
+	}
+	return err
+}
+
+func (p Pack) memoryBytes() int {
+	bytes := 512
+	if p.file != nil {
+		bytes += p.file.MemoryBytes()
+	}
+	for _, x := range p.indexes {
+		bytes += x.memoryBytes()
+	}
+	return bytes
+}
+
+// Among returns a test for the packs that have the name of one of those.
+func Among(packs []Pack) func(Pack) bool {
+	return func(p Pack) bool {
+		return slices.ContainsFunc(packs, func(q Pack) bool { return q.Name == p.Name })
+	}
+}
+
+// Base returns the path of a pack's files without their extensions.
+func (f *Folder) Base(p Pack) string { return filepath.Join(f.Path, p.Name) }
+
+func (f *Folder) packOf(stored *db.StoredPack) Pack {
+	p := Pack{StoredPack: stored}
+	if !p.Thin() {
+		p.file = f.shared.File(f.Base(p), git.Format(p.Format))
+		return p
+	}
+	file := f.shared.Disk.File(f.Base(p) + thinExt)
+	for _, one := range stored.Indexes {
+		p.indexes = append(p.indexes, &thinIndex{StoredIndex: one, file: file, format: git.Format(p.Format)})
+	}
+	return p
+}
+
+// File returns the pack of Git's whose files are named base.
+func (s *Shared) File(base string, format git.Format) *pack.File {
+	return pack.NewFile(base+PackExt, format, s.Disk.File(base+PackExt), s.Disk.File(base+IndexExt))
+}
+
+func newStoredPack(storageId uint64, format git.Format) *db.StoredPack {
+	return &db.StoredPack{Name: "pack-" + disk.UniqueName(), StorageId: storageId, Format: pb.ObjectFormat(format)}
+}
+
+// NewPack has write make the files of a pack of Git's, and returns it durable but not yet listed.
+func (s *Set) NewPack(storageId uint64, format git.Format, write func(base string) error) (p Pack, err error) {
+	f := s.folder
+	p = f.packOf(newStoredPack(storageId, format))
+	base := f.Base(p)
+	err = s.addFiles(base, func() error {
+		if err := write(base); err != nil {
+			return err
+		}
+		for _, ext := range gitExts {
+			size, err := f.shared.Disk.SyncLarge(base + ext)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			p.Bytes, p.Bitmap = p.Bytes+uint64(size), p.Bitmap || ext == bitmapExt && err == nil
+		}
+		count, err := p.file.Len()
+		p.Objects = uint64(count)
+		return err
+	})
+	return p, err
+}
+
+// addFiles has write make and sync the files named base, and then makes their names durable.
+func (s *Set) addFiles(base string, write func() error) (err error) {
+	shared, dir := s.folder.shared, s.folder.Path
+	defer func() {
+		if err != nil {
+			shared.Remove(base)
+		}
+	}()
+	if err := shared.Disk.FS.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	if err := shared.Disk.Sync(dir); err != nil || len(s.Packs) > 0 {
+		return err
+	}
+	return shared.Disk.Sync(filepath.Dir(dir)) // The folder may be new.
+}
+
+// WritePack writes some of a source's objects as a pack of Git's, with its index. It syncs neither.
+func (s Set) WritePack(base string, source *pack.Source) error {
+	ids, err := s.IDs()
+	if err != nil {
+		return err
+	}
+	d := s.folder.shared.Disk
+	return d.Create(base+PackExt, func(packOut io.Writer) error {
+		return d.Create(base+IndexExt, func(indexOut io.Writer) error {
+			_, err := pack.Complete(source, ids, packOut, indexOut)
+			return err
+		})
+	})
+}
+
+// Link gives the files of a pack of Git's another name, by place: a link or a copy.
+func Link(from, to string, place func(from, to string) error) error {
+	for _, ext := range gitExts {
+		err := place(from+ext, to+ext)
+		if err != nil && (ext == PackExt || ext == IndexExt || !errors.Is(err, fs.ErrNotExist)) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Remove deletes a pack's files. A sweep finds any that stay.
+func (s *Shared) Remove(base string) {
+	for _, ext := range allExts {
+		_ = s.Disk.Remove(base + ext)
+	}
+}

@@ -1,0 +1,216 @@
+// Package objects keeps a repository's objects. Each is in one of three places,
+// through which it moves in this order:
+//
+//   - the log, where a small push put it (a recent object);
+//   - a thin pack, to which folds append it as it came;
+//   - a pack of Git's, once stock Git needs it. A large push starts here.
+//
+// A Set is the objects after one write, and never changes.
+//
+// Invariants:
+//   - A file is durable before a set lists it, and belongs to the repository only while the newest set does.
+//   - A pack of Git's has the bases of all its deltas. Any other object's base
+//     was stored before it, and it is stored only if it was nowhere, so deltas form no cycle.
+//   - Loading a set opens no file, and reads no more than what awaits a fold.
+package objects
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
+)
+
+// Shared is what the repositories of a store have in common.
+type Shared struct {
+	Disk *disk.Disk
+	// Log is read by address, and cleaned in zones of ZoneBytes.
+	Log       io.ReaderAt
+	ZoneBytes uint64
+	Cache     *pack.Cache
+	Scratch   pack.Scratch
+}
+
+// Folder is the place of one repository's packs, which exists only once it has one.
+type Folder struct {
+	Path   string
+	shared *Shared
+	// version is the newest set's.
+	version atomic.Uint64
+
+	mu sync.Mutex
+	// readers counts the holds on each version.
+	readers []readers
+}
+
+type readers struct {
+	version uint64
+	count   int
+}
+
+// NewFolder returns a repository's folder. There is one at a time for a path.
+func (s *Shared) NewFolder(path string) *Folder { return &Folder{Path: path, shared: s} }
+
+// Hold asks that the files which the folder has now stay until Release is given the result.
+func (f *Folder) Hold() (version uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	version = f.version.Load()
+	if last := len(f.readers) - 1; last >= 0 && f.readers[last].version == version {
+		f.readers[last].count++
+	} else {
+		f.readers = append(f.readers, readers{version, 1})
+	}
+	return version
+}
+
+// Release undoes Hold.
+func (f *Folder) Release(version uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i := slices.IndexFunc(f.readers, func(r readers) bool { return r.version == version })
+	if f.readers[i].count--; f.readers[i].count == 0 {
+		f.readers = slices.Delete(f.readers, i, i+1)
+	}
+}
+
+func (f *Folder) heldBefore(version uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.readers) > 0 && f.readers[0].version < version
+}
+
+// Set is safe for concurrent use.
+type Set struct {
+	// Packs is in the order in which they came.
+	Packs   []Pack
+	recents recents
+	folder  *Folder
+	// version rises whenever objects leave a place.
+	version uint64
+}
+
+// NewSet returns a set that is empty until it is given what the database has.
+func (f *Folder) NewSet() Set { return Set{folder: f, recents: newRecents(0)} }
+
+// LoadPacks takes in the stored list of packs.
+func (s *Set) LoadPacks(stored *db.StoredPacks) {
+	for _, one := range stored.Packs {
+		s.Packs = append(s.Packs, s.folder.packOf(one))
+	}
+}
+
+// LoadRecents takes in a stored list of recent objects, after those with lower numbers.
+func (s *Set) LoadRecents(number uint64, list []byte) error {
+	objects, ok := parseRecents(list)
+	if !ok {
+		return errors.New("a list of recent objects is malformed")
+	}
+	s.recents.add(number, objects)
+	return nil
+}
+
+// Where returns the set with only the packs for which keep holds.
+func (s Set) Where(keep func(Pack) bool) Set {
+	if drop := func(p Pack) bool { return !keep(p) }; slices.ContainsFunc(s.Packs, drop) {
+		s.Packs = slices.DeleteFunc(slices.Clone(s.Packs), drop)
+	}
+	return s
+}
+
+// Only returns a set of just those packs, with no recent objects.
+func (s Set) Only(packs ...Pack) Set {
+	s.Packs, s.recents = packs, recents{}
+	return s
+}
+
+// SamePacks reports whether the set lists just those packs, none of which has grown.
+func (s *Set) SamePacks(packs []Pack) bool {
+	return slices.EqualFunc(s.Packs, packs, func(a, b Pack) bool { return a.StoredPack == b.StoredPack })
+}
+
+// Size is an amount of objects, of which some may be counted twice.
+type Size struct{ Objects, Bytes uint64 }
+
+// Exceeds reports whether either number is over the limit's.
+func (s Size) Exceeds(limit Size) bool { return s.Objects > limit.Objects || s.Bytes > limit.Bytes }
+
+// RecentSize measures the recent objects.
+func (s *Set) RecentSize() Size { return Size{uint64(len(s.recents.objects)), s.recents.bytes} }
+
+// Size measures all the objects.
+func (s Set) Size() Size {
+	size := s.RecentSize()
+	for _, p := range s.Packs {
+		size = Size{size.Objects + p.Objects, size.Bytes + p.Bytes}
+	}
+	return size
+}
+
+// MemoryBytes estimates the memory held, which grows as packs are read.
+func (s *Set) MemoryBytes() int {
+	bytes := recentBytes * len(s.recents.objects)
+	for _, p := range s.Packs {
+		bytes += p.memoryBytes()
+	}
+	return bytes
+}
+
+// Source returns the objects, which have that format.
+func (s Set) Source(format git.Format) *pack.Source {
+	source := &pack.Source{ObjectFormat: format, Singles: &s, Cache: s.folder.shared.Cache, Scratch: s.folder.shared.Scratch}
+	for _, p := range slices.Backward(s.Packs) {
+		if !p.Thin() {
+			source.Files = append(source.Files, p.file)
+		}
+	}
+	return source
+}
+
+// Find implements pack.Singles.
+func (s *Set) Find(id git.ID) (git.Packed, pack.Extent, error) {
+	if o := s.recents.find(id); o != nil {
+		return o.header(), o.extent(s.folder.shared.Log), nil
+	}
+	for _, p := range slices.Backward(s.Packs) {
+		for _, x := range slices.Backward(p.indexes) {
+			if o, found, err := x.find(id); found || err != nil {
+				return o.header(), o.extent(x.file), err
+			}
+		}
+	}
+	return git.Packed{}, pack.Extent{}, nil
+}
+
+// Outdated implements pack.Singles.
+func (s *Set) Outdated() bool { return s.folder.version.Load() > s.version }
+
+// IDs returns each object once, in the order in which they are stored.
+func (s Set) IDs() ([]git.ID, error) {
+	ids := make([]git.ID, 0, s.Size().Objects)
+	for _, p := range s.Packs {
+		own, err := p.IDs()
+		if err != nil {
+			return nil, (&pack.Source{Singles: &s}).Explain(err)
+		}
+		ids = append(ids, own...)
+	}
+	for i := range s.recents.objects {
+		ids = append(ids, s.recents.objects[i].id)
+	}
+	if len(s.Packs) == 0 || len(s.Packs) == 1 && len(s.recents.objects) == 0 {
+		return ids, nil
+	}
+	seen := make(map[git.ID]bool, len(ids))
+	return slices.DeleteFunc(ids, func(id git.ID) bool {
+		again := seen[id]
+		seen[id] = true
+		return again
+	}), nil
+}

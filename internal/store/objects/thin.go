@@ -1,0 +1,284 @@
+package objects
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
+)
+
+// A thin pack is one file that only grows. Each fold appends the objects' zlib
+// streams as they were pushed, and an index of them. A new index may take in
+// the last few, so a lookup has few to search and no stream is ever copied again.
+//
+// An index is its records, in order of id, and then its summary:
+//
+//	record:  id, base's id or zeros, kind (1), depth (1), size (6), offset (6), length (4), CRC (4)
+//	summary: for each bucket, the number of records up to its end (4) and its CRC (4); a pack.Filter
+//
+// Numbers are little-endian. The database has each index's place, and its summary's CRC.
+const (
+	recordNumberBytes = 22
+	bucketBytes       = 8
+	// recordsPerBucket is about how many a lookup reads.
+	recordsPerBucket = 16
+	maxIndexes       = 6
+)
+
+// FullThinPack is the size past which a thin pack takes no more folds. It bounds
+// the memory in which an index is made, and the wait for a pack that stock Git can read.
+var FullThinPack = Size{Objects: 1 << 17, Bytes: 256 << 20}
+
+type thinIndex struct {
+	*db.StoredIndex
+	file   *disk.File
+	format git.Format
+	// summary is read on first need.
+	summary atomic.Pointer[summary]
+}
+
+type summary []byte
+
+func buckets(objects uint64) int { return int(objects/recordsPerBucket + 1) }
+
+func bucketOf(id []byte, objects uint64) int {
+	bucket, _ := bits.Mul64(binary.BigEndian.Uint64(id), uint64(buckets(objects)))
+	return int(bucket)
+}
+
+func summaryBytes(objects uint64) int {
+	return bucketBytes*buckets(objects) + pack.FilterBytes(int(objects))
+}
+
+func (s summary) filter(objects uint64) pack.Filter {
+	return pack.Filter(s[bucketBytes*buckets(objects):])
+}
+
+// end counts the records up to the end of a bucket.
+func (s summary) end(bucket int) int {
+	if bucket < 0 {
+		return 0
+	}
+	return int(binary.LittleEndian.Uint32(s[bucketBytes*bucket:]))
+}
+
+func (s summary) sum(bucket int) uint32 { return binary.LittleEndian.Uint32(s[bucketBytes*bucket+4:]) }
+
+func recordBytes(format git.Format) int { return 2*format.Size() + recordNumberBytes }
+
+func appendRecord(b []byte, o *Single) []byte {
+	b = o.base.Append(o.id.Append(b))
+	if o.base.IsZero() {
+		b = append(b, make([]byte, len(o.id.Bytes()))...)
+	}
+	b = append(b, byte(o.kind), byte(min(o.depth, math.MaxUint8)))
+	for _, n := range [...]uint64{o.size, o.Address} {
+		b = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(b, uint32(n)), uint16(n>>32))
+	}
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, o.length), o.sum)
+}
+
+func parseRecord(b []byte) Single {
+	size := (len(b) - recordNumberBytes) / 2
+	id, base, numbers := b[:size], b[size:2*size], b[2*size:]
+	const sixBytes = 1<<48 - 1
+	o := Single{
+		id: git.IDOf(id), kind: git.Kind(numbers[0]), depth: uint32(numbers[1]),
+		size: binary.LittleEndian.Uint64(numbers[2:]) & sixBytes, Address: binary.LittleEndian.Uint64(numbers[8:]) & sixBytes,
+		length: binary.LittleEndian.Uint32(numbers[14:]), sum: binary.LittleEndian.Uint32(numbers[18:]),
+	}
+	if len(bytes.TrimLeft(base, "\x00")) > 0 {
+		o.base = git.IDOf(base)
+	}
+	return o
+}
+
+func (x *thinIndex) memoryBytes() int {
+	bytes := 128
+	if s := x.summary.Load(); s != nil {
+		bytes += len(*s)
+	}
+	return bytes
+}
+
+func (x *thinIndex) read(offset, length int, sum uint32) ([]byte, error) {
+	data, err := pack.Extent{File: x.file, Offset: x.Offset + uint64(offset), Length: uint32(length), Sum: sum}.Read()
+	if err != nil {
+		return nil, fmt.Errorf("an index of a thin pack: %w", err)
+	}
+	return data, nil
+}
+
+func (x *thinIndex) readSummary() (summary, error) {
+	if s := x.summary.Load(); s != nil {
+		return *s, nil
+	}
+	data, err := x.read(int(x.Objects)*recordBytes(x.format), summaryBytes(x.Objects), x.SummarySum)
+	if err == nil {
+		x.summary.Store(new(summary(data)))
+	}
+	return data, err
+}
+
+func (x *thinIndex) find(id git.ID) (o Single, found bool, err error) {
+	raw := id.Bytes()
+	s, err := x.readSummary()
+	if err != nil || !s.filter(x.Objects).MayHave(raw) {
+		return Single{}, false, err
+	}
+	bucket, size := bucketOf(raw, x.Objects), recordBytes(x.format)
+	records, err := x.read(size*s.end(bucket-1), size*(s.end(bucket)-s.end(bucket-1)), s.sum(bucket))
+	for record := range slices.Chunk(records, size) {
+		if bytes.Equal(record[:x.format.Size()], raw) {
+			return parseRecord(record), true, nil
+		}
+	}
+	return Single{}, false, err
+}
+
+// records returns all of them, checked.
+func (x *thinIndex) records() ([][]byte, error) {
+	s, err := x.readSummary()
+	if err != nil {
+		return nil, err
+	}
+	size := recordBytes(x.format)
+	data, err := pack.ReadFull(x.file, int64(x.Offset), int(x.Objects)*size)
+	if err != nil {
+		return nil, err
+	}
+	for bucket := range buckets(x.Objects) {
+		if pack.Sum(data[size*s.end(bucket-1):size*s.end(bucket)]) != s.sum(bucket) {
+			return nil, fmt.Errorf("%w: an index of a thin pack does not match its checksum", git.ErrDamaged)
+		}
+	}
+	return slices.Collect(slices.Chunk(data, size)), nil
+}
+
+func recordsOf(indexes []*thinIndex) (all [][]byte, err error) {
+	for _, x := range indexes {
+		records, err := x.records()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, records...)
+	}
+	return all, nil
+}
+
+func (p Pack) thinIDs() ([]git.ID, error) {
+	records, err := recordsOf(p.indexes)
+	size := git.Format(p.Format).Size()
+	offset := func(record []byte) uint64 { return binary.LittleEndian.Uint64(record[2*size+8:]) << 16 }
+	slices.SortFunc(records, func(a, b []byte) int { return cmp.Compare(offset(a), offset(b)) })
+	ids := make([]git.ID, len(records))
+	for i, record := range records {
+		ids[i] = git.IDOf(record[:size])
+	}
+	return ids, err
+}
+
+// writeIndex sorts records, and writes them with their summary, which it returns.
+func writeIndex(out io.Writer, records [][]byte) (summary, error) {
+	slices.SortFunc(records, bytes.Compare)
+	objects := uint64(len(records))
+	s := make(summary, summaryBytes(objects))
+	var run []byte
+	next := 0
+	for bucket := range buckets(objects) {
+		for run = run[:0]; next < len(records) && bucketOf(records[next], objects) == bucket; next++ {
+			s.filter(objects).Add(records[next])
+			run = append(run, records[next]...)
+		}
+		binary.LittleEndian.PutUint32(s[bucketBytes*bucket:], uint32(next))
+		binary.LittleEndian.PutUint32(s[bucketBytes*bucket+4:], pack.Sum(run))
+		if _, err := out.Write(run); err != nil {
+			return nil, err
+		}
+	}
+	_, err := out.Write(s)
+	return s, err
+}
+
+// indexesThatStay returns how many of a pack's indexes a new one of that many objects does not take in.
+func (p Pack) indexesThatStay(objects uint64) int {
+	stay := len(p.indexes)
+	if stay < maxIndexes {
+		return stay
+	}
+	for stay == maxIndexes || stay > 0 && p.indexes[stay-1].Objects <= objects {
+		stay--
+		objects += p.indexes[stay].Objects
+	}
+	return stay
+}
+
+// Fold durably appends the recent objects, of which there are some, to a thin
+// pack, and returns that pack, which Change.Fold lists. It is the newest thin
+// pack of that storage id, unless that is full or sealed. A repository has one fold at a time.
+func (s *Set) Fold(storageId uint64, format git.Format, sealed func(Pack) bool) (p Pack, err error) {
+	for _, p := range slices.Backward(s.Packs) {
+		if p.Thin() && p.StorageId == storageId && !p.Size().Exceeds(FullThinPack) && !sealed(p) {
+			return s.appendTo(p)
+		}
+	}
+	p = Pack{StoredPack: newStoredPack(storageId, format)}
+	err = s.addFiles(s.folder.Base(p), func() (err error) {
+		p, err = s.appendTo(p)
+		return err
+	})
+	return p, err
+}
+
+// appendTo overwrites whatever a fold that was never listed has left past the pack's end.
+func (s *Set) appendTo(p Pack) (Pack, error) {
+	d, path, format := s.folder.shared.Disk, s.folder.Base(p)+thinExt, git.Format(p.Format)
+	if p.Thin() { // Or a missing file would be made again, with a hole.
+		if _, err := pack.ReadFull(d.File(path), int64(p.Bytes)-1, 1); err != nil {
+			return Pack{}, err
+		}
+	}
+	recent := s.recents.objects
+	stay := p.indexesThatStay(uint64(len(recent)))
+	records, err := recordsOf(p.indexes[stay:])
+	if err != nil {
+		return Pack{}, err
+	}
+	x := &thinIndex{StoredIndex: &db.StoredIndex{Offset: p.Bytes}, file: d.File(path), format: format}
+	end, err := d.Extend(path, int64(p.Bytes), func(out io.Writer) error {
+		added := make([]byte, 0, len(recent)*recordBytes(format))
+		for _, o := range recent {
+			stream, err := o.read(s.folder.shared.Log)
+			if err != nil {
+				return err
+			}
+			if _, err := out.Write(stream); err != nil {
+				return err
+			}
+			o.Address, x.Offset = x.Offset, x.Offset+uint64(len(stream))
+			added = appendRecord(added, &o)
+		}
+		records = slices.AppendSeq(records, slices.Chunk(added, recordBytes(format)))
+		summary, err := writeIndex(out, records)
+		x.Objects, x.SummarySum = uint64(len(records)), pack.Sum(summary)
+		x.summary.Store(&summary)
+		return err
+	})
+	if err != nil {
+		return Pack{}, err
+	}
+	grown := p.CloneVT()
+	grown.Bytes, grown.Objects = uint64(end), p.Objects+uint64(len(recent))
+	grown.Indexes = append(grown.Indexes[:stay], x.StoredIndex)
+	return Pack{StoredPack: grown, indexes: append(p.indexes[:stay:stay], x)}, nil
+}
