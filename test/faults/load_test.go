@@ -18,7 +18,7 @@ func fleet() bench.Workload {
 }
 
 func storm(land bool) bench.Workload {
-	return &bench.Monorepo{Bots: 20, Refs: 1000, Shape: content.Shape{20, 4, 12}, Land: land, Backoff: 50 * time.Millisecond}
+	return &bench.Monorepo{Bots: 20, Refs: 1000, Shape: content.Shape{20, 4, 12}, Land: land, Machines: 2, Backoff: 50 * time.Millisecond}
 }
 
 // load is a workload that runs until it is finished.

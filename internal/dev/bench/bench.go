@@ -100,6 +100,7 @@ type run struct {
 	zero    time.Time
 	samples report.Samples
 	crowds  []report.Crowd
+	landing *report.Landing
 	// folders are removed when the run ends.
 	folders []string
 
@@ -168,7 +169,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	result := r.samples.Tally(report.Breakdown{
 		Duration: options.Duration, Timeout: options.Timeout, Every: options.Every, Window: options.Window, Touched: touched, Readings: observed.readings,
 	})
-	result.RoundTripMs, result.Crowds = observed.roundTripMs, r.crowds
+	result.RoundTripMs, result.Crowds, result.Landing = observed.roundTripMs, r.crowds, r.landing
 	result.Workload, result.Repos, result.Server = name, repos, cmp.Or(target.Baseline, "quorate")
 	result.Start, result.Cores, result.Check = r.zero, cores, record.Check()
 	if result.Rows[0].Pushes.WaitMs.Count == 0 {

@@ -191,7 +191,7 @@ func TestBrokenServersAreCaught(t *testing.T) {
 
 func TestALandingThatIsDroppedIsCaught(t *testing.T) {
 	server := &fake{push: func(*fakeRepo, *fakePush) string { return "" }}
-	requireBreach(t, history.BadLanding, drive(t, serve(t, server), brief, &Monorepo{Bots: 2, Shape: content.Shape{4}, Land: true}))
+	requireBreach(t, history.BadLanding, drive(t, serve(t, server), brief, &Monorepo{Bots: 2, Shape: content.Shape{4}, Land: true, Machines: 1}))
 }
 
 func TestTheFinalReadCatchesWhatIsLostAfterTheLoad(t *testing.T) {

@@ -30,12 +30,12 @@ type gitBot struct {
 
 const fetchedRef, builtRef = "refs/remotes/origin/main", "refs/heads/built"
 
-// newGitBot clones the repository's main into dir.
-func (m *Monorepo) newGitBot(ctx context.Context, r *run, number int, dir string) (*gitBot, error) {
+// gitClient returns a bot that has no clone yet.
+func (m *Monorepo) gitClient(r *run, number int, self identity, dir string) *gitBot {
 	b := &gitBot{
-		run: r, identity: m.bots[number], repo: m.repo, shape: m.Shape,
+		run: r, identity: self, repo: m.repo, shape: m.Shape,
 		url: r.target.URLs[number%len(r.target.URLs)] + "/" + m.repo.name + ".git",
-		git: stock.Git{Dir: dir, Config: []string{"http.extraHeader=" + smart.Authorization(cmp.Or(m.bots[number].token, r.target.Token))}},
+		git: stock.Git{Dir: dir, Config: []string{"http.extraHeader=" + smart.Authorization(cmp.Or(self.token, r.target.Token))}},
 	}
 	if m.Narrow {
 		b.git.Config = append(b.git.Config, "http.extraHeader="+smart.NarrowHeader+": "+mainRef)
@@ -43,6 +43,12 @@ func (m *Monorepo) newGitBot(ctx context.Context, r *run, number int, dir string
 	if authority := os.Getenv("GIT_SSL_CAINFO"); authority != "" {
 		b.git.Config = append(b.git.Config, "http.sslCAInfo="+authority)
 	}
+	return b
+}
+
+// newGitBot clones the repository's main into dir.
+func (m *Monorepo) newGitBot(ctx context.Context, r *run, number int, dir string) (*gitBot, error) {
+	b := m.gitClient(r, number, m.bots[number], dir)
 	if _, err := b.command(ctx, "", "init", "--quiet", "--bare"); err != nil {
 		return nil, err
 	}

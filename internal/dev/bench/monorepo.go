@@ -30,6 +30,8 @@ type Monorepo struct {
 	Tokens    string        `enum:"shared,each" default:"shared" help:"Whether the bots have one subject or one each: ${enum}."`
 	Narrow    bool          `help:"Bots ask for narrow advertisements."`
 	Land      bool          `help:"Bots push to refs/land/main, with narrow advertisements, instead of racing. There are no engineers."`
+	Machines  int           `default:"4" help:"With --land, the clones among which the bots are divided. Each keeps fetching main."`
+	Clone     bool          `help:"With --land, run git clone beside the bots, again and again."`
 	Git       bool          `help:"Each bot runs the git command, in a clone of its own."`
 
 	repo            *repository
@@ -61,6 +63,8 @@ func (m *Monorepo) Validate() error {
 		return errors.New("--shape needs a file for each bot")
 	case m.Engineers > 0 && !m.Land && (m.Gap <= 0 || files < smallShape.Files()):
 		return fmt.Errorf("engineers need a positive --gap, and a --shape of at least %d files", smallShape.Files())
+	case m.Land && (m.Machines < 1 || files < m.Bots+m.sharedFiles()):
+		return errors.New("--land needs a machine, and a --shape with a file for each bot and one more for every 50")
 	case m.Git && m.Land:
 		return errors.New("--git bots race, and do not --land")
 	}
@@ -74,7 +78,9 @@ func (m *Monorepo) setUp(ctx context.Context, r *run) (name, repos string, err e
 	if m.repo, err = r.createOwn(ctx, "monorepo", fmt.Sprintf(`{"landing": %t}`, m.Land), m.Shape); err == nil {
 		err = r.addRefs(ctx, m.repo, m.Refs)
 	}
-	if err == nil && !m.Land {
+	if err == nil && m.Land {
+		err = m.setUpLanding(ctx, r)
+	} else if err == nil {
 		err = m.setUpRace(ctx, r)
 	}
 	return "monorepo", m.repo.name, err
@@ -157,7 +163,7 @@ func (r *run) addRefs(ctx context.Context, repo *repository, count int) error {
 func (m *Monorepo) drive(ctx context.Context, r *run) {
 	main := newSharedBranch(m.repo, mainRef)
 	if m.Land {
-		m.land(ctx, r, main.fetched)
+		m.land(ctx, r, main)
 		return
 	}
 	shared := []*sharedBranch{main}

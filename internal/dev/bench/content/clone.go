@@ -18,7 +18,7 @@ type Origin struct {
 func NewOrigin(commit *Commit) *Origin {
 	o := &Origin{commit: commit, folders: map[ID]*node{}}
 	for _, n := range commit.root.all() {
-		if n.children != nil {
+		if n.children != nil || n.shared {
 			o.folders[n.id] = n
 		}
 	}
@@ -26,8 +26,8 @@ func NewOrigin(commit *Commit) *Origin {
 }
 
 // Clone is one client's copy of a branch. It learns of later commits only
-// from the packs that it is given. It keeps the tip's folders, and of fetched
-// files only the ids, so that hundreds of clones fit in memory.
+// from the packs that it is given. It keeps the tip's folders and shared files, and of
+// other files only the ids, so that hundreds of clones fit in memory.
 type Clone struct {
 	Tip    *Commit
 	origin *Origin
@@ -67,7 +67,7 @@ func (c *Clone) Advance(commit *Commit) {
 }
 
 func (c *Clone) index(old, now *node) {
-	if old == now || now.children == nil {
+	if old == now || now.children == nil && !now.shared {
 		return
 	}
 	delete(c.folders, old.id)
@@ -116,7 +116,9 @@ func (u update) node(old *node, id ID) (*node, error) {
 	switch {
 	case id == old.id:
 		return old, nil
-	case old.children == nil && (found || u.partial):
+	case old.shared && found:
+		return newSharedFile(object.Data), nil
+	case old.children == nil && !old.shared && (found || u.partial):
 		return &node{id: id}, nil
 	case !found:
 		return nil, fmt.Errorf("the pack lacks object %s", id)

@@ -81,10 +81,7 @@ func (c *Commit) First(label string) *Change {
 }
 
 // File returns the id of a file's content.
-func (c *Commit) File(file int) ID {
-	path := c.root.path(file)
-	return path[len(path)-1].id
-}
+func (c *Commit) File(file int) ID { return c.file(file).id }
 
 // Change is a commit that rewrites one file of its parent.
 type Change struct {
@@ -92,6 +89,8 @@ type Change struct {
 	File           int
 	// delta says that the file begins as it did before, and travels as a delta.
 	delta bool
+	// line is set if the change is to one line of a shared file.
+	line *lineEdit
 	// sent describes the entries of its pack, once that is made.
 	sent []sentEntry
 }
@@ -140,10 +139,13 @@ func ParseHeader(id ID, data []byte) (Header, error) {
 }
 
 // Replay returns the change that a server made by landing change on c, and
-// checks that its tree is c's with that one file rewritten.
+// checks that its tree is c's with that one file, or line, rewritten.
 func (c *Commit) Replay(change *Change, landed Header) (*Change, error) {
-	path := change.Commit.root.path(change.File)
-	root := c.root.with(change.File, path[len(path)-1])
+	file := change.Commit.file(change.File)
+	if change.line != nil {
+		file = change.line.apply(c.file(change.File))
+	}
+	root := c.root.with(change.File, file)
 	if root.id != landed.Tree {
 		return nil, fmt.Errorf("commit %s has tree %s, but landing %s on %s gives %s", landed.ID, landed.Tree, change.Commit.ID, c.ID, root.id)
 	}

@@ -59,6 +59,8 @@ type node struct {
 	entries  []byte
 	// A file's content is its parts in order. A later version may keep the first.
 	parts [3]text
+	// shared marks a file that is edited by lines. All of it is in the last part, and clones keep it.
+	shared bool
 }
 
 func newFile(kept, added text, label string) *node {

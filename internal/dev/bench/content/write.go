@@ -113,6 +113,10 @@ func (w *packWriter) change(c *Change, maxDepth int) {
 			} else {
 				w.whole(n)
 			}
+		case asDelta && c.line != nil:
+			was, now := base.parts[2].plain, n.parts[2].plain
+			head, tail := git.Common(was, now)
+			w.delta(n, base, w.scratch.begin(len(was), len(now)).keep(0, head).insert(now[head:len(now)-tail]).keep(len(was)-tail, tail))
 		case asDelta && c.delta:
 			d := w.scratch.begin(length(base.parts[:]), length(n.parts[:]))
 			w.delta(n, base, d.keep(0, len(n.parts[0].plain)).insert(n.parts[1].plain).insert(n.parts[2].plain))

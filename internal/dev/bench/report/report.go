@@ -90,6 +90,8 @@ type Report struct {
 	Periods []Row `json:"periods,omitempty"`
 	// Crowds is set if clients raced for shared branches.
 	Crowds []Crowd `json:"crowds,omitempty"`
+	// Landing is set if the server landed the commits.
+	Landing *Landing `json:"landing,omitempty"`
 	// Timeline has a row for each second.
 	Timeline  []Row     `json:"timeline"`
 	PackBytes Histogram `json:"pack_bytes"`
@@ -101,6 +103,15 @@ type Report struct {
 	// Errors counts the failures by their text, warm-up included.
 	Errors map[string]int  `json:"errors"`
 	Check  history.Verdict `json:"check"`
+}
+
+// Landing describes a run of landings, warm-up included.
+type Landing struct {
+	// Commits counts those that landed, and Merged those of them whose file had changed since their base.
+	Commits int `json:"commits"`
+	Merged  int `json:"merged"`
+	// CloneMs times the clones that ran beside them.
+	CloneMs Histogram `json:"clone_ms"`
 }
 
 // Merge adds the report of a generator that ran beside r's with the same settings.

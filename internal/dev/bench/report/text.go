@@ -23,6 +23,9 @@ func (r *Report) WriteText(out io.Writer, timeline bool) {
 	for _, crowd := range r.Crowds {
 		crowd.writeText(out)
 	}
+	if l := r.Landing; l != nil {
+		fmt.Fprintf(out, "landed: %d commits, %d by merging lines; %d clones, the slowest %.1f s\n", l.Commits, l.Merged, l.CloneMs.Count, l.CloneMs.Max/1000)
+	}
 	fmt.Fprintf(out, "bare round trip: p50 %.2f ms, p99 %.2f ms\n", r.RoundTripMs.Quantile(0.5), r.RoundTripMs.Quantile(0.99))
 	fmt.Fprintf(out, "packs: p50 %.0f B, p99 %.0f B, max %.0f B\n", r.PackBytes.Quantile(0.5), r.PackBytes.Quantile(0.99), r.PackBytes.Max)
 	fmt.Fprintf(out, "generator: %.1f cores; late by p99 %.2f ms, max %.2f ms\n", r.Cores, r.LateMs.Quantile(0.99), r.LateMs.Max)
