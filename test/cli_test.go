@@ -138,14 +138,14 @@ func TestSSHKeyCommands(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--gateways=1")
 	private, public := filepath.Join(c.Dir, "keys", "ssh_host_key"), filepath.Join(t.TempDir(), "id.pub")
-	signer, err := auth.HostKey(private)
+	signers, err := auth.HostKeys(private)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(public, ssh.MarshalAuthorizedKey(signer.PublicKey()), 0o600))
+	require.NoError(t, os.WriteFile(public, ssh.MarshalAuthorizedKey(signers[0].PublicKey()), 0o600))
 
 	grant := []string{"--repo=*", "--scope=read", "--subject=ada"}
 	c.Try(append([]string{"ssh-key", "add", private}, grant...)...).Fails(t, "may be a private key")
 	fingerprint := c.Quorate(append([]string{"ssh-key", "add", public}, grant...)...)
-	require.Equal(t, ssh.FingerprintSHA256(signer.PublicKey()), fingerprint)
+	require.Equal(t, ssh.FingerprintSHA256(signers[0].PublicKey()), fingerprint)
 	require.Contains(t, c.Quorate("ssh-key", "list"), fingerprint)
 	c.Quorate("ssh-key", "remove", fingerprint)
 	c.Try("ssh-key", "remove", fingerprint).Fails(t, "not found")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"syscall"
@@ -22,7 +23,7 @@ import (
 
 type configFlags struct {
 	Config  string `required:"" short:"c" type:"path" placeholder:"FILE" help:"The process's TOML file."`
-	Check   bool   `help:"Check the file and the certificates, and exit."`
+	Check   bool   `help:"Check the file and every key and certificate that it names, and exit."`
 	Sharers int    `default:"1" placeholder:"N" help:"How many nodes and gateways share this machine or cgroup. It divides the default memory budget."`
 }
 
@@ -68,7 +69,7 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 	if err := config.Load(flags.Config, cfg); err != nil {
 		return err
 	}
-	if _, err := auth.TLS(cfg.Common()); err != nil || flags.Check {
+	if err := checkKeys(cfg); err != nil || flags.Check {
 		return err
 	}
 	lock, err := process.Lock(cfg.Common().State)
@@ -84,4 +85,18 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 		return err
 	}
 	return run(ctx, cfg)
+}
+
+// checkKeys reads every file that cfg names, as a start would.
+func checkKeys(cfg config.File) error {
+	if _, err := auth.TLS(cfg.Common()); err != nil {
+		return err
+	}
+	if _, err := clustermap.DialTLS(cfg.Common()); err != nil {
+		return fmt.Errorf("etcd: %w", err)
+	}
+	if own, ok := cfg.(*config.Gateway); ok {
+		return gateway.Check(own)
+	}
+	return nil
 }

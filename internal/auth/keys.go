@@ -1,10 +1,16 @@
 package auth
 
 import (
+	"bytes"
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 
@@ -20,30 +26,39 @@ func NewTokenKey() ([]byte, error) {
 	return encodeKey(key)
 }
 
-// NewHostKey returns the text of a new SSH host key file.
-func NewHostKey() ([]byte, error) {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
+// NewHostKey returns the text of a new SSH host key file. It has a key of each kind that clients may insist on, the best first.
+func NewHostKey() (text []byte, err error) {
+	_, first, err1 := ed25519.GenerateKey(nil)
+	second, err2 := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	third, err3 := rsa.GenerateKey(rand.Reader, 3072)
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
-	block, err := ssh.MarshalPrivateKey(key, "quorate")
-	if err != nil {
-		return nil, err
+	for _, key := range []crypto.PrivateKey{first, second, third} {
+		block, err := ssh.MarshalPrivateKey(key, "quorate")
+		if err != nil {
+			return nil, err
+		}
+		text = append(text, pem.EncodeToMemory(block)...)
 	}
-	return pem.EncodeToMemory(block), nil
+	return text, nil
 }
 
-// HostKey reads an SSH host key file.
-func HostKey(path string) (ssh.Signer, error) {
+// HostKeys reads a file of one or more SSH private keys.
+func HostKeys(path string) (keys []ssh.Signer, _ error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	signer, err := ssh.ParsePrivateKey(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	for len(keys) == 0 || len(bytes.TrimSpace(text)) > 0 {
+		key, err := ssh.ParsePrivateKey(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: key %d: %w", path, len(keys)+1, err)
+		}
+		keys = append(keys, key)
+		_, text = pem.Decode(text)
 	}
-	return signer, nil
+	return keys, nil
 }
 
 func encodeKey(key crypto.Signer) ([]byte, error) {

@@ -1,6 +1,7 @@
 package auth_test
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"testing"
 	"time"
@@ -13,9 +14,9 @@ import (
 )
 
 func newSigner(t *testing.T) ssh.Signer {
-	text, err := auth.NewHostKey()
+	_, key, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	signer, err := ssh.ParsePrivateKey(text)
+	signer, err := ssh.NewSignerFromKey(key)
 	require.NoError(t, err)
 	return signer
 }

@@ -141,7 +141,31 @@ func (i *importer) mirror(ctx context.Context, from local) error {
 	if err := send(ctx, from, i.remote, i.present, updates); err != nil {
 		return err
 	}
+	if err := i.noteLFS(ctx, from, updates); err != nil {
+		return err
+	}
 	return i.compare(ctx, goal.refs)
+}
+
+// noteLFS says so if a branch that has changed keeps files in Git LFS, which are not in the repository.
+func (i *importer) noteLFS(ctx context.Context, from local, updates []update) error {
+	const perCommand, mostBranches = 100, 1000
+	var tips []string
+	for _, u := range updates {
+		if strings.HasPrefix(u.ref, branches) && u.new != "" && (len(tips) < mostBranches || u.ref == i.head) {
+			tips = append(tips, u.new)
+		}
+	}
+	for some := range slices.Chunk(tips, perCommand) {
+		_, err := from.Output(ctx, nil, slices.Concat([]string{"grep", "--quiet", "-e", "^[^#].*filter=lfs"}, some, []string{"--", ":(glob)**/.gitattributes"})...)
+		if err == nil {
+			i.note(i.name, "it keeps files in Git LFS, and only their pointers were imported: copy the files with `git lfs fetch --all` and `git lfs push --all`, and name their server in the setting lfs_url")
+		}
+		if !answeredNo(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // compare requires the cluster's references to be goal.

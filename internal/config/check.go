@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"quorate/internal/memory"
@@ -96,6 +97,7 @@ func (f *Gateway) check(c *checker) {
 	c.require(f.Webhooks.Timeout.Duration > 0, "webhooks.timeout", "must be positive")
 	c.require(f.Stop.Notice.Duration >= 0, "stop.notice", "must not be negative")
 	c.require(f.Stop.Drain.Duration >= 0, "stop.drain", "must not be negative")
+	c.url("lfs_url", f.LFSURL)
 	f.Limits.check(c)
 	f.Health.check(c)
 }
@@ -127,10 +129,19 @@ func Loopback(host string) bool {
 	return host == "localhost" || err == nil && ip.IsLoopback()
 }
 
-// url checks an optional address on the web.
-func (c *checker) url(key, text string) {
+// ServiceURLRule says what ServiceURL accepts.
+const ServiceURLRule = "must be an http:// or https:// URL with no password, query or fragment"
+
+// ServiceURL reports whether text is an address to which paths can be added, and which may be shown to any client.
+func ServiceURL(text string) bool {
+	const maxBytes = 2048
 	u, err := url.Parse(text)
-	c.require(text == "" || err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "", key, "must be a URL that starts with http:// or https://")
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil &&
+		!strings.ContainsAny(text, "?# ") && len(text) <= maxBytes && visible.Check(text) == nil
+}
+
+func (c *checker) url(key, text string) {
+	c.require(text == "" || ServiceURL(text), key, ServiceURLRule)
 }
 
 // label checks a name that placement compares with other nodes'.

@@ -133,6 +133,8 @@ type Gateway struct {
 	SSH      SSH    `toml:"ssh"`
 	Limits   Limits `toml:"limits"`
 	Stop     Stop   `toml:"stop"`
+	// LFSURL is the Git LFS server of repositories that name none. In it, {repo} stands for the name.
+	LFSURL string `toml:"lfs_url"`
 	// Spool is the folder in which large packs wait. Empty is the state folder.
 	Spool    string   `toml:"spool"`
 	Health   Health   `toml:"health"`
@@ -163,7 +165,7 @@ type HTTPS struct {
 // SSH is off unless Listen is set.
 type SSH struct {
 	Listen string `toml:"listen"`
-	// HostKey is a private key in OpenSSH's format, the same on every gateway.
+	// HostKey is a file of private keys in OpenSSH's format, the same on every gateway.
 	HostKey string `toml:"host_key"`
 }
 

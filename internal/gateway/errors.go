@@ -60,7 +60,7 @@ func OutcomeOf(err error) request.Outcome {
 		return request.Busy
 	case is(router.ErrNoQuorum):
 		return request.NoQuorum
-	case is(ErrNoRepository, ErrBlocked, auth.ErrForbidden, bulk.ErrGeneration), ClientsFault(err):
+	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, bulk.ErrGeneration), ClientsFault(err):
 		return request.Rejected
 	}
 	return request.Failed

@@ -51,6 +51,8 @@ type Services struct {
 	Advertise func(s *Session, service string) error
 	// Push and Fetch answer one request that follows an advertisement.
 	Push, Fetch func(*Session) error
+	// LFSServer returns where Git LFS clients are sent.
+	LFSServer func(*Session) (string, error)
 }
 
 // Serve answers one request that follows an advertisement. It returns wire.ErrNoRequest if there was none.

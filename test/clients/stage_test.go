@@ -48,13 +48,13 @@ func TestMain(m *testing.M) {
 
 // runSSH takes the arguments that Git gives OpenSSH, which end with: -p PORT USER@HOST COMMAND.
 func runSSH(keyFile string, args []string) error {
-	key, err := auth.HostKey(keyFile)
+	keys, err := auth.HostKeys(keyFile)
 	if err != nil {
 		return err
 	}
 	args = args[len(args)-3:]
 	_, host, _ := strings.Cut(args[1], "@")
-	client, err := dialSSH(host+":"+args[0], key)
+	client, err := dialSSH(host+":"+args[0], keys[0])
 	if err != nil {
 		return err
 	}

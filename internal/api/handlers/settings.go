@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -35,7 +36,7 @@ func describeSettings(meta *pb.Meta) types.Settings {
 		DefaultBranch: new(strings.TrimPrefix(types.EscapeRef(meta.Head), branches)),
 		Landing:       &s.Landing, LandingStrict: &s.LandingStrict, LandingMergeCommits: &s.LandingMergeCommits,
 		ReadOnly: &s.ReadOnly, Blocked: &s.Blocked,
-		Hidden: &hidden, Protections: &protections,
+		Hidden: &hidden, Protections: &protections, LFSURL: &s.LfsUrl,
 		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
 	}
 }
@@ -149,6 +150,10 @@ func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 	s.LandingMergeCommits = *cmp.Or(patch.LandingMergeCommits, &s.LandingMergeCommits)
 	s.ReadOnly = *cmp.Or(patch.ReadOnly, &s.ReadOnly)
 	s.Blocked = *cmp.Or(patch.Blocked, &s.Blocked)
+	s.LfsUrl = *cmp.Or(patch.LFSURL, &s.LfsUrl)
+	if s.LfsUrl != "" && !config.ServiceURL(s.LfsUrl) {
+		return invalid("lfs_url %s", config.ServiceURLRule)
+	}
 	if patch.Hidden != nil {
 		s.Hidden = nil
 		for i, text := range *patch.Hidden {

@@ -499,6 +499,7 @@ components:
         blocked: {type: boolean}
         hidden: {type: array, description: Prefixes that Git pushers neither see nor write., items: {type: string}}
         protections: {type: array, items: {$ref: "#/components/schemas/Protection"}}
+        lfs_url: {type: string, description: The Git LFS server to which clients are sent. Empty for the cluster's.}
         pre_receive: {$ref: "#/components/schemas/Webhook"}
         post_receive: {$ref: "#/components/schemas/Webhook"}
     Protection:

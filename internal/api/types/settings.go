@@ -10,6 +10,7 @@ type Settings struct {
 	Blocked             *bool         `json:"blocked,omitempty"`
 	Hidden              *[]string     `json:"hidden,omitempty"`
 	Protections         *[]Protection `json:"protections,omitempty"`
+	LFSURL              *string       `json:"lfs_url,omitempty"`
 	PreReceive          *Webhook      `json:"pre_receive,omitempty"`
 	PostReceive         *Webhook      `json:"post_receive,omitempty"`
 }

@@ -254,7 +254,7 @@ func (c *Client) Amend(ctx context.Context, propose func(*View) ([]*Row, error))
 // Connect opens the client that a process's configuration describes. A node
 // passes no self; a gateway passes its role and address.
 func Connect(cfg *config.Process, self report.Process) (*Client, error) {
-	dialling, err := dialTLS(cfg)
+	dialling, err := DialTLS(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +264,8 @@ func Connect(cfg *config.Process, self report.Process) (*Client, error) {
 	return Open(Options{Endpoints: cfg.Controls, TLS: dialling, File: filepath.Join(cfg.State, "map"), Process: self})
 }
 
-func dialTLS(cfg *config.Process) (*tls.Config, error) {
+// DialTLS reads the files with which a process proves itself to control.
+func DialTLS(cfg *config.Process) (*tls.Config, error) {
 	if own := cfg.Etcd; own != nil {
 		return transport.TLSInfo{TrustedCAFile: own.CA, CertFile: own.Cert, KeyFile: own.Key}.ClientConfig()
 	}

@@ -114,7 +114,7 @@ func Restore(ctx context.Context, cfg *config.Process, snapshot []byte) error {
 	if view.Cluster() == nil {
 		return errors.New("the snapshot holds no cluster")
 	}
-	dialling, err := dialTLS(cfg)
+	dialling, err := DialTLS(cfg)
 	if err != nil {
 		return err
 	}

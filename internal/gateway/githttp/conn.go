@@ -192,6 +192,8 @@ func statusOf(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, auth.ErrForbidden), errors.Is(err, gateway.ErrBlocked):
 		return http.StatusForbidden
+	case errors.Is(err, gateway.ErrNoLFS):
+		return http.StatusNotImplemented
 	case errors.Is(err, gateway.ErrUnknown):
 		return http.StatusGatewayTimeout
 	case gateway.ClientsFault(err), errors.Is(err, gateway.ErrClientGone):

@@ -64,6 +64,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	record.Subject = token.Subject
+	if route == nil && strings.Contains(r.URL.Path, lfsPath) {
+		h.serveLFS(ctx, w, r, &token.Grant)
+		return
+	}
 	if err == nil {
 		err = h.serve(ctx, c, &token.Grant, repo)
 	}

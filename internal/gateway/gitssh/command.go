@@ -2,6 +2,7 @@ package gitssh
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -41,6 +42,10 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 }
 
 func (c *command) run(ctx context.Context, line string) error {
+	if words := strings.Fields(line); len(words) >= 3 && words[0] == "git-lfs-authenticate" {
+		c.service, c.session.Repo = gateway.UploadPack, repoOf(words[1])
+		return c.step(ctx, request.Other, c.nameLFSServer)
+	}
 	service, err := parseCommand(c.session, line)
 	if err != nil {
 		return c.step(ctx, request.Other, func() error { return err })
@@ -64,6 +69,17 @@ func (c *command) run(ctx context.Context, line string) error {
 	}
 	return err
 }
+
+// nameLFSServer gives no credentials: the client has its own for that server.
+func (c *command) nameLFSServer() error {
+	server, err := c.server.Services.LFSServer(c.session)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(c.session).Encode(map[string]string{"href": server})
+}
+
+func repoOf(word string) string { return gateway.RepoOf(strings.Trim(word, `'"`)) }
 
 // step runs serve if the client may, and returns what the client is to be told.
 func (c *command) step(ctx context.Context, operation request.Operation, serve func() error) error {
@@ -124,7 +140,7 @@ func parseCommand(s *gateway.Session, command string) (service string, err error
 		}
 		lists = append(lists, list)
 	}
-	s.Repo = gateway.RepoOf(strings.Trim(words[len(words)-1], `'"`))
+	s.Repo = repoOf(words[len(words)-1])
 	s.Prefixes, err = gateway.ParsePrefixes(lists...)
 	return words[0], err
 }

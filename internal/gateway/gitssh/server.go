@@ -34,7 +34,7 @@ var errNotGit = wire.Error("this server has no shell: it runs only git-upload-pa
 type Options struct {
 	Services gateway.Services
 	Access   *auth.Access
-	HostKey  ssh.Signer
+	HostKeys []ssh.Signer
 	// Memory bounds what commands hold.
 	Memory *admission.Budget
 	// IdleTime is how long a client may keep a command waiting.
@@ -59,7 +59,9 @@ func Serve(listener net.Listener, o Options) *Server {
 	s := &Server{Options: o, listener: listener}
 	s.closed, s.close = context.WithCancel(context.Background())
 	s.config.ServerVersion = "SSH-2.0-" + gateway.Agent
-	s.config.AddHostKey(o.HostKey)
+	for _, key := range o.HostKeys {
+		s.config.AddHostKey(key)
+	}
 	s.config.PublicKeyCallback = func(_ ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
 		_, err := s.Access.VerifySSH(key)
 		return &ssh.Permissions{Extensions: map[string]string{keyExtension: string(key.Marshal())}}, err
@@ -93,12 +95,10 @@ func (s *Server) serve(socket net.Conn) {
 	ctx, cancel := context.WithCancel(s.closed)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(gateway.GreetingTime))
-	conn, channels, requests, err := ssh.NewServerConn(socket, &s.config)
+	conn, channels, requests, err := s.logIn(socket)
 	if err != nil {
 		return
 	}
-	_ = socket.SetDeadline(time.Time{})
 	go ssh.DiscardRequests(requests)
 
 	idle := s.IdleTime

@@ -89,7 +89,9 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 	}
 	var in io.Reader = s
 	if s.Stateful {
-		in = wire.UntilPackEnd(s, format.Checksum())
+		bounded := untilPackEnd(s, format)
+		defer bounded.Close()
+		in = bounded
 	}
 	data, err := readSmall(in, s)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -125,7 +127,8 @@ func readSmall(in io.Reader, s *gateway.Session) ([]byte, error) {
 	data := make([]byte, 0, min(cmp.Or(s.SizeHint, firstReadBytes)+1, firstReadBytes))
 	for {
 		n, err := in.Read(data[len(data):cap(data)])
-		if data = data[:len(data)+n]; len(data) > protocol.MaxInlinePackBytes && errors.Is(err, io.EOF) {
+		data = data[:len(data)+n]
+		if len(data) > protocol.MaxInlinePackBytes && errors.Is(err, io.EOF) {
 			return data, nil // The spool meets the end again.
 		}
 		if err != nil || len(data) > protocol.MaxInlinePackBytes {
@@ -158,10 +161,12 @@ func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack) error {
 	hash, size := sha256.New(), int64(0)
 	for ended := false; !ended; {
 		n, err := in.Read(buf)
-		if ended = errors.Is(err, io.EOF); err != nil && !ended {
+		ended = errors.Is(err, io.EOF)
+		if err != nil && !ended {
 			return err
 		}
-		if size += int64(n); size > svc.limits.MaxPackBytes {
+		size += int64(n)
+		if size > svc.limits.MaxPackBytes {
 			return svc.packTooLarge()
 		}
 		if err := spool.room.Take(int64(n)); err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash"
-	"io"
 )
 
 // PackHeaderBytes is the length of a pack's header.
@@ -40,22 +39,3 @@ func (s *PackSum) Write(p []byte) (int, error) {
 
 // Whole reports whether the pack has ended.
 func (s *PackSum) Whole() bool { return bytes.Equal(s.checksum.Sum(nil), s.tail) }
-
-// UntilPackEnd returns a reader that ends with the pack that from begins with,
-// for a client that keeps the stream open and waits.
-func UntilPackEnd(from io.Reader, checksum hash.Hash) io.Reader {
-	sum := NewPackSum(checksum)
-	return packReader{io.TeeReader(from, sum), sum}
-}
-
-type packReader struct {
-	from io.Reader
-	sum  *PackSum
-}
-
-func (r packReader) Read(p []byte) (int, error) {
-	if r.sum.Whole() {
-		return 0, io.EOF
-	}
-	return r.from.Read(p)
-}

@@ -2,13 +2,11 @@ package wire
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
-	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,18 +73,6 @@ func TestAReasonCannotForgeALineOrMoveTheCursor(t *testing.T) {
 	p := &Push{Updates: []*pb.Update{{Ref: "refs/heads/a"}}, Report: true}
 	report := p.AppendReport(nil, Report{Reason: func(string) string { return "no\nok refs/heads/a\x1b[2J\x00" }})
 	require.Equal(t, string(packets("unpack ok\n", "ng refs/heads/a no ok refs/heads/a[2J\n", FlushPacket)), string(report))
-}
-
-func TestAPackEndsAtItsChecksumThoughTheStreamDoesNot(t *testing.T) {
-	repo := gittest.New(t, git.SHA1)
-	repo.Commit("one", "file", "content")
-	pack := repo.Pack("main")
-	for _, pace := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader} {
-		open := io.MultiReader(pace(bytes.NewReader(pack)), iotest.ErrReader(errors.New("would block")))
-		got, err := io.ReadAll(UntilPackEnd(open, sha1.New()))
-		require.NoError(t, err)
-		require.Equal(t, pack, got)
-	}
 }
 
 // Stock Git answers the same requests; the packs are its own, so the bytes must be equal.

@@ -81,6 +81,7 @@ func assemble(o options) *parts {
 	})
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Bulk: o.Bulk, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
+	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }
 	g.http = &githttp.Handler{
 		Services: g.services, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,
 		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain,

@@ -94,6 +94,17 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	return stopCause(ctx)
 }
 
+// Check reads the files that only a gateway has, as Run would.
+func Check(cfg *config.Gateway) error {
+	_, badToken := auth.NewAccess(cfg.TokenKey, auth.Tables{})
+	_, badHTTPS := auth.HTTPS(cfg.HTTPS)
+	var badSSH error
+	if cfg.SSH.Listen != "" {
+		_, badSSH = auth.HostKeys(cfg.SSH.HostKey)
+	}
+	return errors.Join(badToken, badHTTPS, badSSH)
+}
+
 // stopCause returns the failure that ended ctx, or nil if the gateway was told to stop.
 func stopCause(ctx context.Context) error {
 	if err := context.Cause(ctx); errors.Is(err, errListener) {
@@ -147,7 +158,7 @@ func (g *parts) listenSSH() (stop func(), err error) {
 	if g.Config.SSH.Listen == "" {
 		return func() {}, nil
 	}
-	hostKey, err := auth.HostKey(g.Config.SSH.HostKey)
+	hostKeys, err := auth.HostKeys(g.Config.SSH.HostKey)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +167,7 @@ func (g *parts) listenSSH() (stop func(), err error) {
 		return nil, err
 	}
 	return gitssh.Serve(listener, gitssh.Options{
-		Services: g.services, Access: g.Access, HostKey: hostKey,
+		Services: g.services, Access: g.Access, HostKeys: hostKeys,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, Requests: g.requests, Drain: &g.drain, Log: g.Log,
 	}).Close, nil
 }

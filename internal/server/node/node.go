@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/bulk"
@@ -28,6 +30,7 @@ import (
 	"quorate/internal/feed/webhook"
 	"quorate/internal/repair"
 	"quorate/internal/store"
+	"quorate/internal/telemetry"
 	"quorate/internal/transport"
 	"quorate/internal/wake"
 )
@@ -53,6 +56,8 @@ type process struct {
 	gauge   repair.Gauge
 	// queue shares the machine between repositories and classes of work.
 	queue *admission.Queue
+	// tracer is nil if tracing is off.
+	tracer trace.Tracer
 	// mapChanged gathers the groups that have a new configuration.
 	mapChanged *batch[uint32]
 	// firstDisk is the id under which the node joined a cluster that was not yet placed.
@@ -65,6 +70,7 @@ type node struct {
 	stop    context.CancelCauseFunc
 	store   *store.Store
 	network *transport.Transport
+	traced  *tracedNetwork
 	courier *feed.Deliverer
 
 	witnessLoop, coordinatorLoop, replicaLoop, clientLoop *eventloop.Loop
@@ -82,6 +88,12 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	p := &process{cfg: cfg, log: slog.Default(), mapChanged: newBatch[uint32]()}
 	p.queue = admission.NewQueue(&p.gauge.Load, admission.NodePolicies())
 	p.gauge.Load.ExportMetric()
+	tracer, flushTraces, err := telemetry.Tracer(&cfg.Process, string(auth.Node))
+	if err != nil {
+		return err
+	}
+	defer flushTraces()
+	p.tracer = tracer
 	if p.tls, err = auth.TLS(&cfg.Process); err != nil {
 		return err
 	}
@@ -165,8 +177,9 @@ func (n *node) connect(port net.Listener) net.Listener {
 			}
 		},
 	})
-	n.witnessLoop, n.coordinatorLoop = eventloop.New(n.network), eventloop.New(n.network)
-	n.replicaLoop, n.clientLoop = eventloop.New(n.network), eventloop.New(n.network)
+	n.traced = &tracedNetwork{Transport: n.network, tracer: n.tracer, open: map[askedBy][]trace.Span{}}
+	n.witnessLoop, n.coordinatorLoop = eventloop.New(n.traced), eventloop.New(n.traced)
+	n.replicaLoop, n.clientLoop = eventloop.New(n.traced), eventloop.New(n.traced)
 	n.witness = witness.New(n.witnessLoop)
 	return n.network.Listen(port)
 }
@@ -182,6 +195,7 @@ func (n *node) receive(from protocol.Peer, m *pb.Message) {
 	if m.To == pb.Role_WITNESS {
 		n.witnessLoop.Do(func() { n.testify(from, m) })
 	} else if set := n.roles.Load(); set != nil {
+		n.traced.received(from.Node, m)
 		set.Receive(from, m)
 	}
 }

@@ -634,6 +634,8 @@ type Settings struct {
 	Blocked     bool          `protobuf:"varint,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	PreReceive  *Webhook      `protobuf:"bytes,6,opt,name=pre_receive,json=preReceive,proto3" json:"pre_receive,omitempty"`
 	PostReceive *Webhook      `protobuf:"bytes,7,opt,name=post_receive,json=postReceive,proto3" json:"post_receive,omitempty"`
+	// Where Git LFS clients are sent.
+	LfsUrl string `protobuf:"bytes,40,opt,name=lfs_url,json=lfsUrl,proto3" json:"lfs_url,omitempty"`
 	// A landing merges no lines: a file that both sides changed is a conflict.
 	LandingStrict bool `protobuf:"varint,20,opt,name=landing_strict,json=landingStrict,proto3" json:"landing_strict,omitempty"`
 	// Signed commits and merges land under a merge commit, which keeps their ids.
@@ -719,6 +721,13 @@ func (x *Settings) GetPostReceive() *Webhook {
 		return x.PostReceive
 	}
 	return nil
+}
+
+func (x *Settings) GetLfsUrl() string {
+	if x != nil {
+		return x.LfsUrl
+	}
+	return ""
 }
 
 func (x *Settings) GetLandingStrict() bool {
@@ -2012,7 +2021,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\apushers\x18\x04 \x03(\tR\apushers\"3\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x88\x03\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xa1\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\alanding\x18\x01 \x01(\bR\alanding\x12\x16\n" +
 	"\x06hidden\x18\x02 \x03(\tR\x06hidden\x12>\n" +
@@ -2021,7 +2030,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12:\n" +
 	"\vpre_receive\x18\x06 \x01(\v2\x19.quorate.protocol.WebhookR\n" +
 	"preReceive\x12<\n" +
-	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\x12%\n" +
+	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\x12\x17\n" +
+	"\alfs_url\x18( \x01(\tR\x06lfsUrl\x12%\n" +
 	"\x0elanding_strict\x18\x14 \x01(\bR\rlandingStrict\x122\n" +
 	"\x15landing_merge_commits\x18\x15 \x01(\bR\x13landingMergeCommits\"\xc2\x02\n" +
 	"\x04Meta\x12\x1e\n" +

@@ -162,6 +162,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.Blocked = m.Blocked
 	r.PreReceive = m.PreReceive.CloneVT()
 	r.PostReceive = m.PostReceive.CloneVT()
+	r.LfsUrl = m.LfsUrl
 	r.LandingStrict = m.LandingStrict
 	r.LandingMergeCommits = m.LandingMergeCommits
 	if rhs := m.Hidden; rhs != nil {
@@ -878,6 +879,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.LandingMergeCommits != that.LandingMergeCommits {
+		return false
+	}
+	if this.LfsUrl != that.LfsUrl {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1877,6 +1881,15 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LfsUrl) > 0 {
+		i -= len(m.LfsUrl)
+		copy(dAtA[i:], m.LfsUrl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LfsUrl)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.LandingMergeCommits {
 		i--
@@ -3310,6 +3323,10 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.LandingMergeCommits {
 		n += 3
+	}
+	l = len(m.LfsUrl)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4851,6 +4868,38 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LandingMergeCommits = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LfsUrl", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LfsUrl = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
