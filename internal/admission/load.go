@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -137,64 +136,4 @@ func (l *Load) acceptAsCalm() {
 	for i := range l.calm {
 		l.calm[i].calm = time.Duration(float64(l.calm[i].calm) * max(1, l.last.slowdown))
 	}
-}
-
-// steepestFall is the least factor by which one window multiplies a limit.
-const steepestFall = 0.25
-
-// Limit is a number of things to do at once, which follows a Load. A Queue has
-// one for each pool; a role that cannot block keeps its own queue and asks a Limit.
-// It reads no clock, and is not safe for concurrent use.
-type Limit struct {
-	load   *Load
-	policy Policy
-	slots  float64
-	// peak is the most that has been in use since the reading with that number.
-	peak   int
-	number uint64
-	asked  time.Time
-	// futile counts the windows in a row that were slow although no more than the floor was in use.
-	futile int
-}
-
-// NewLimit returns a limit that starts at its most. Of the policy it uses Least, Most and Tolerance.
-func NewLimit(load *Load, policy Policy) *Limit {
-	return &Limit{load: load, policy: policy, slots: float64(policy.Most)}
-}
-
-// Slots returns how many things may be in progress now, given how many are.
-func (l *Limit) Slots(now time.Time, inUse int) int {
-	if l.policy.Least == l.policy.Most {
-		return l.policy.Most
-	}
-	if now.Sub(l.asked) > 2*maxWindow {
-		l.slots, l.peak = float64(l.policy.Most), 0
-	}
-	l.asked, l.peak = now, max(l.peak, inUse)
-	if r := l.load.read(now); r.number != l.number {
-		l.adjust(now, r.slowdown)
-		l.number, l.peak = r.number, inUse
-	}
-	return int(l.slots)
-}
-
-func (l *Limit) adjust(now time.Time, slowdown float64) {
-	least, most, peak := float64(l.policy.Least), float64(l.policy.Most), float64(l.peak)
-	if l.slots > least && l.slots < most && 2*peak >= l.slots {
-		l.load.noteHeld(now)
-	}
-	l.futile++
-	if l.slots > least || peak > least || slowdown <= l.policy.Tolerance {
-		l.futile = 0
-	}
-	// The roots damp the answer to a signal that lags. A rise is the more careful: it may hurt.
-	switch factor := math.Sqrt(l.policy.Tolerance / max(slowdown, 1)); {
-	case slowdown == 0: // There is no live work to protect.
-		l.slots *= 2
-	case factor >= 1:
-		l.slots *= math.Sqrt(factor)
-	case 2*peak > least: // With less in use, this work is not the cause.
-		l.slots = min(l.slots, peak/fillable) * max(factor, steepestFall)
-	}
-	l.slots = min(max(l.slots, least), most)
 }

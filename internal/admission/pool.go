@@ -23,8 +23,6 @@ const (
 	minLapse    = 25 * time.Millisecond
 	// A wait is predicted only for a line that has stood this long, which shows its pace.
 	standingTime = 200 * time.Millisecond
-	// futileWindows is for how many live work is held to its floor before the delay is taken to have another cause.
-	futileWindows = 3
 	// A full queue compares this many repositories, picked at random, to find a long line.
 	evictionSample = 8
 )
@@ -43,6 +41,7 @@ type pool struct {
 
 	mu       sync.Mutex
 	limit    *Limit
+	demand   demand
 	accounts map[string]*account
 	backlog  backlog
 	waiting  int
@@ -55,10 +54,15 @@ type pool struct {
 }
 
 func newPool(name string, policy Policy, load *Load) *pool {
-	return &pool{
+	p := &pool{
 		policy: policy, load: load, live: name == "live", gauges: newPoolGauges(name),
 		limit: NewLimit(load, policy), accounts: map[string]*account{},
+		demand: demand{load: load, tolerance: policy.Tolerance},
 	}
+	if p.live {
+		p.limit.demand = &p.demand
+	}
+	return p
 }
 
 // enter leaves t held, refused or, if it may wait, waiting.
@@ -75,6 +79,8 @@ func (p *pool) enter(t *Turn, mayWait bool) turnState {
 	t.account, t.arrived, t.alone = a, now, a.holding+a.waiting() == 0
 	// Whoever waits does not fit. So if t does, it holds fewer than they do, and is ahead of them.
 	slots := p.dispatch(now)
+	p.demand.arrivals++
+	p.demand.waited = p.demand.waited || !p.fits(a, slots)
 	switch {
 	case p.fits(a, slots):
 		p.grant(t, now)
@@ -179,10 +185,6 @@ func (p *pool) dispatch(now time.Time) (slots int) {
 		p.endLapsedTurns(now)
 	}
 	slots = p.limit.Slots(now, p.held.Len())
-	if p.live && p.limit.futile >= futileWindows {
-		p.load.acceptAsCalm()
-		p.limit.futile = 0
-	}
 	for len(p.backlog) > 0 && p.fits(p.backlog[0], slots) {
 		t := p.backlog[0].next()
 		p.dequeue(t)

@@ -213,15 +213,48 @@ func TestABurstThatCanWaitIsNotRefused(t *testing.T) {
 }
 
 func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
+	for _, lasting := range []time.Duration{300 * time.Millisecond, 8 * time.Second} {
+		t.Run(lasting.String(), func(t *testing.T) {
+			runModel(t, func(t *testing.T, m *model) {
+				const route = 100 * time.Millisecond
+				all := m.offer(modelCapacity/2, 18*time.Second, m.serve, names("r", 2000)...)
+				time.Sleep(9 * time.Second)
+				usual := m.route.Swap(int64(route))
+				time.Sleep(lasting)
+				m.route.Store(usual)
+				m.clients.Wait()
+				require.Empty(t, all.refused)
+				require.Less(t, slices.Max(all.waits), route+2*modelWork, "nothing waited")
+			})
+		})
+	}
+}
+
+func TestALongerRouteAndMoreWorkAtOnceAreGotOver(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		const route = 100 * time.Millisecond
 		m.route.Store(int64(route))
-		early := m.offer(modelCapacity/2, 4*time.Second, m.serve, names("r", 2000)...)
-		time.Sleep(4 * time.Second)
-		late := m.offer(modelCapacity/2, 2*time.Second, m.serve, names("r", 2000)...)
+		early := m.offer(modelCapacity/4, 8*time.Second, m.serve, names("r", 2000)...)
+		time.Sleep(8 * time.Second)
+		late := m.offer(modelCapacity/4, 2*time.Second, m.serve, names("r", 2000)...)
 		m.clients.Wait()
 		require.Empty(t, early.refused)
 		require.Less(t, p99(late.waits), route+2*modelWork)
+	})
+}
+
+func TestLostCapacityIsShared(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.offer(modelCapacity*3/4, 20*time.Second, m.serve, "busy")
+		m.offer(100, 16*time.Second, m.serve, names("early", 100)...)
+		time.Sleep(9 * time.Second)
+		for range modelCores / 2 {
+			m.cores <- struct{}{}
+		}
+		time.Sleep(7 * time.Second)
+		quiet := m.offer(100, 4*time.Second, m.serve, names("quiet", 100)...)
+		m.clients.Wait()
+		require.Less(t, p99(quiet.waits), 2*(modelWork+time.Millisecond))
 	})
 }
 

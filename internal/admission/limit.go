@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// steepestFall is the least factor by which one window multiplies a limit.
+const steepestFall = 0.25
+
+// Limit is a number of things to do at once, which follows a Load. A Queue has
+// one for each pool; a role that cannot block keeps its own queue and asks a Limit.
+// It reads no clock, and is not safe for concurrent use.
+type Limit struct {
+	load   *Load
+	policy Policy
+	slots  float64
+	// peak is the most that has been in use since the reading with that number.
+	peak   int
+	number uint64
+	asked  time.Time
+	// demand is nil unless the limit is on the very work that the load observes.
+	demand *demand
+}
+
+// NewLimit returns a limit that starts at its most. Of the policy it uses Least, Most and Tolerance.
+func NewLimit(load *Load, policy Policy) *Limit {
+	return &Limit{load: load, policy: policy, slots: float64(policy.Most)}
+}
+
+// Slots returns how many things may be in progress now, given how many are.
+func (l *Limit) Slots(now time.Time, inUse int) int {
+	if l.policy.Least == l.policy.Most {
+		return l.policy.Most
+	}
+	if now.Sub(l.asked) > 2*maxWindow {
+		l.slots, l.peak = float64(l.policy.Most), 0
+	}
+	l.asked, l.peak = now, max(l.peak, inUse)
+	if r := l.load.read(now); r.number != l.number {
+		l.adjust(now, r.slowdown)
+		l.number, l.peak = r.number, inUse
+	}
+	return int(l.slots)
+}
+
+func (l *Limit) adjust(now time.Time, slowdown float64) {
+	least, most, peak := float64(l.policy.Least), float64(l.policy.Most), float64(l.peak)
+	if l.slots > least && l.slots < most && 2*peak >= l.slots {
+		l.load.noteHeld(now)
+	}
+	if l.demand != nil && !l.demand.review(now, slowdown, l.slots <= least && peak <= least) {
+		slowdown = 0
+	}
+	// The roots damp the answer to a signal that lags. A rise is the more careful: it may hurt.
+	switch factor := math.Sqrt(l.policy.Tolerance / max(slowdown, 1)); {
+	case slowdown == 0: // There is no live work to protect, or holding this work back would not help it.
+		l.slots *= 2
+	case factor >= 1:
+		l.slots *= math.Sqrt(factor)
+	case 2*peak > least: // With less in use, this work is not the cause.
+		l.slots = min(l.slots, peak/fillable) * max(factor, steepestFall)
+	}
+	l.slots = min(max(l.slots, least), most)
+}
