@@ -121,12 +121,15 @@ func (t *Turn) refuse(why error) {
 }
 
 // Release ends the turn. Calling it again does nothing.
-func (t *Turn) Release() { t.pool.leave(t) }
+func (t *Turn) Release() {
+	t.pool.leave(t)
+	t.alone = false
+}
 
 // Waited returns how long the turn was waited for.
 func (t *Turn) Waited() time.Duration { return t.granted.Sub(t.arrived) }
 
-// Observe tells the Load how long a live turn has lasted, if its repository had no other work.
+// Observe tells the Load how long a live turn that is not yet released has lasted, if its repository had no other work.
 // So a repository that is busy by itself is held back only while that delays others.
 func (t *Turn) Observe() {
 	if t.alone {

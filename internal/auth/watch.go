@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -48,7 +49,7 @@ func (w *watched[T]) refresh() error {
 	w.stamp = stamp
 	value, err := w.read()
 	if err != nil {
-		return fmt.Errorf("%s: %w", w.paths[0], err)
+		return fmt.Errorf("%s: %w", strings.Join(w.paths, " and "), err)
 	}
 	w.value.Store(value)
 	return nil

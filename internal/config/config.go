@@ -143,7 +143,7 @@ type Gateway struct {
 
 // Stop says how a gateway ends once it is told to.
 type Stop struct {
-	// Notice is how long it serves on while /readyz fails, if a load balancer has been asking.
+	// Notice is how long it serves on while /readyz fails, if it is behind a proxy or a load balancer has been asking.
 	Notice Duration `toml:"notice"`
 	// Drain is how long the conversations in progress then get.
 	Drain Duration `toml:"drain"`

@@ -16,6 +16,8 @@ import (
 type Cluster struct {
 	router.Cluster
 	Queue *admission.Queue
+	// Reachable reports whether a majority of a repository's nodes seem to be up.
+	Reachable func(repo string) bool
 }
 
 // Locate implements router.Cluster. It is the first call of any read, and so where an overload is held back.
@@ -67,5 +69,9 @@ func (c Cluster) Submit(ctx context.Context, repo string, push *pb.Push, pack []
 func (c Cluster) acquire(ctx context.Context, r *request.Request, work admission.Work) (*admission.Turn, error) {
 	work.Subject = r.Subject
 	defer r.Start(request.Queue).Stop()
-	return c.Queue.Acquire(ctx, work)
+	turn, err := c.Queue.Acquire(ctx, work)
+	if err == nil && !c.Reachable(work.Repo) {
+		turn.Release() // The call will wait for a quorum, which costs the cluster nothing.
+	}
+	return turn, err
 }

@@ -177,9 +177,14 @@ func TestEachLimitIsSetAtTheGatewayAndNamedToTheClient(t *testing.T) {
 }
 
 func (f *forge) setLimits(t *testing.T, change func(*config.Limits)) {
+	f.restartGateway(t, func(cfg *config.Gateway) { change(&cfg.Limits) })
+}
+
+// restartGateway restarts the first gateway with other settings.
+func (f *forge) restartGateway(t *testing.T, change func(*config.Gateway)) {
 	path, cfg := filepath.Join(f.Dir, "config", "gateway1", "config.toml"), config.DefaultGateway()
 	require.NoError(t, config.Load(path, cfg))
-	change(&cfg.Limits)
+	change(cfg)
 	text, err := config.Format(cfg, config.DefaultGateway())
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, text, 0o600))

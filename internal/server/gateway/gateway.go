@@ -38,12 +38,18 @@ type options struct {
 	Cluster router.Cluster
 	Bulk    bulkClient
 	Map     *protocol.Map
-	Access  *auth.Access
-	Rules   func() uint32
+	// Up reports whether a node is answering.
+	Up     func(node string) bool
+	Access *auth.Access
+	Rules  func() uint32
 	// Log gets a line for each request, so it should not block.
 	Log *slog.Logger
 	// Tracer is nil if tracing is off.
 	Tracer trace.Tracer
+}
+
+func (o *options) reachable(group uint32) bool {
+	return protocol.HasMajority(o.Map.Config(group), func(m *pb.Member) bool { return o.Up(m.Node) })
 }
 
 // parts is a gateway that listens nowhere yet.
@@ -65,7 +71,9 @@ func assemble(o options) *parts {
 	// Waiters may take half of the connections and of the memory. The rest is for those who need not wait.
 	maxWaiting := min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes)) / 2
 	policies := admission.GatewayPolicies(maxWaiting, limits.QueueTime.Duration)
-	cluster := gateway.Cluster{Cluster: o.Cluster, Queue: admission.NewQueue(&admission.Load{}, policies)}
+	cluster := gateway.Cluster{Cluster: o.Cluster, Queue: admission.NewQueue(&admission.Load{}, policies), Reachable: func(repo string) bool {
+		return o.reachable(o.Map.Group(repo))
+	}}
 	repos := &gateway.Repos{Cluster: cluster, Refs: refs.New(cluster, o.Bulk, cmp.Or(limits.RefCacheBytes, memory.References.Bytes()))}
 	g := &parts{
 		options:    o,

@@ -167,12 +167,12 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	access, admin := authtest.NewAccess(t)
 	log := &lines{}
 	g := assemble(options{
-		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access,
+		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access, Up: func(string) bool { return true },
 		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
-	g.Map.Learn(&pb.Config{Version: 1})
+	g.Map.Learn(&pb.Config{Version: 1, Members: []*pb.Member{{Node: "node1"}}})
 	routes := newRoutes()
-	routes.open(&endpoints{parts: g, groups: g.Map})
+	routes.open(&endpoints{parts: g})
 	server := httptest.NewUnstartedServer(routes)
 	routes.connections.Attach(server.Config)
 	server.Start()

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/consensus/protocol"
-	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/request"
@@ -62,8 +60,6 @@ func (rs *routes) await(r *http.Request) *endpoints {
 type endpoints struct {
 	parts     *parts
 	api, page http.Handler
-	groups    *protocol.Map
-	upFor     func(node string) time.Duration
 }
 
 func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -118,16 +114,9 @@ func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
 		http.Error(w, "stopping: send new requests to another gateway", http.StatusServiceUnavailable)
 		return
 	}
-	up := map[string]bool{}
-	answers := func(m *pb.Member) bool {
-		if _, asked := up[m.Node]; !asked {
-			up[m.Node] = h.upFor(m.Node) > 0
-		}
-		return up[m.Node]
-	}
-	groups, cutOff := h.groups.Groups(), uint32(0)
+	groups, cutOff := h.parts.Map.Groups(), uint32(0)
 	for group := range groups {
-		if !protocol.HasMajority(h.groups.Config(group), answers) {
+		if !h.parts.reachable(group) {
 			cutOff++
 		}
 	}

@@ -72,7 +72,10 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	defer streams.Close()
 	go ctl.FollowNodes(ctx, streams.Tables)
 
-	g := assemble(options{Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer})
+	g := assemble(options{
+		Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,
+		Up: func(node string) bool { return cluster.UpFor(node) > 0 },
+	})
 	g.cluster.Queue.Load().ExportMetric()
 	closeSSH, err := g.listenSSH()
 	if err != nil {
@@ -83,9 +86,8 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	routes.open(&endpoints{
 		parts: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.
-		api:    http.NewCrossOriginProtection().Handler(rest),
-		page:   statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: g.requests.Activity, Access: access, Status: rest.Admin().Status}),
-		groups: ctl.Map(), upFor: cluster.UpFor,
+		api:  http.NewCrossOriginProtection().Handler(rest),
+		page: statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: g.requests.Activity, Access: access, Status: rest.Admin().Status}),
 	})
 	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)
 

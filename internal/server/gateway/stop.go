@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A load balancer is taken to be in use if one has asked /readyz within probeMemory.
+	// A load balancer is in use if the settings say so, or if one has asked /readyz within probeMemory.
 	probeMemory = time.Minute
 	// drainPoll is how often a stopping gateway looks whether its clients are done.
 	drainPoll = 20 * time.Millisecond
@@ -21,18 +21,18 @@ const (
 // stop gives load balancers notice, then refuses new conversations, and returns once the others have ended or had their time.
 func (rs *routes) stop(server *http.Server, times config.Stop) {
 	rs.stopping.Store(true)
-	if probed := rs.probedAt.Load(); probed != nil && time.Since(*probed) < probeMemory {
+	g := rs.endpoints.Load().parts
+	if probed := rs.probedAt.Load(); g.Config.BehindProxy || probed != nil && time.Since(*probed) < probeMemory {
 		slog.Info("stopping: /readyz fails, and requests are still served", "for", times.Notice)
 		time.Sleep(times.Notice.Duration)
 	}
 	slog.Info("stopping: waiting for the pushes and fetches in progress", "at_most", times.Drain)
 	ctx, cancel := context.WithTimeout(context.Background(), times.Drain.Duration)
 	defer cancel()
-	drain := &rs.endpoints.Load().parts.drain
-	drain.Close()
+	g.drain.Close()
 	rs.close()
 	// In this order, as an expected push that arrives goes from the one to the other.
-	for rs.connections.ExpectPush() || !drain.Idle() {
+	for rs.connections.ExpectPush() || !g.drain.Idle() {
 		if wake.After(ctx, drainPoll) != nil {
 			slog.Warn("stopping: stop.drain has passed, so the requests in progress are cut off")
 			return
