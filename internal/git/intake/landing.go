@@ -93,7 +93,7 @@ func (l lander) Add(object git.Object, base git.ID, delta []byte) (git.ID, error
 		return id, err
 	}
 	packed, content := git.Packed{Kind: object.Kind}, object.Data
-	if !base.IsZero() && len(delta) < len(content) {
+	if delta != nil && !base.IsZero() && len(delta) < len(content) {
 		from, err := l.Load(base)
 		if err != nil {
 			return git.ID{}, err

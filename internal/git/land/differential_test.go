@@ -101,8 +101,11 @@ func edit(random *rand.Rand, all files) files {
 		return moved
 	}
 	lines := slices.Collect(strings.Lines(all[path]))
-	at := 1 + random.IntN(len(lines))
-	return files{path: strings.Join(slices.Replace(lines, at, min(len(lines), at+random.IntN(3)), text(random, random.IntN(3))), "")}
+	for range 1 + random.IntN(2) {
+		at := 1 + random.IntN(len(lines))
+		lines = slices.Replace(lines, at, min(len(lines), at+random.IntN(3)), text(random, random.IntN(3)))
+	}
+	return files{path: strings.Join(lines, "")}
 }
 
 func text(random *rand.Rand, lines int) (text string) {

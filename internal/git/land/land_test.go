@@ -26,12 +26,12 @@ func TestLinesMergeUnlessTheRepositoryIsStrict(t *testing.T) {
 	b, base := diverged(t)
 	b.push(b.commit(b.tip, files{"text": "#!" + numbered(2)}))
 	b.refuses(b.commit(base, files{"text": numbered(3)}), `"text" (the same lines)`)
-	mine := b.commit(base, files{"text": numbered(10)})
+	mine := b.commit(base, files{"text": numbered(0, 19)})
 	b.settings.LandingStrict = true
 	b.refuses(mine, `since your base: "text"`)
 	b.settings.LandingStrict = false
 	b.land(mine)
-	require.Equal(t, "#!"+numbered(2, 10), b.files(b.tip)["text"])
+	require.Equal(t, "#!"+numbered(0, 2, 19), b.files(b.tip)["text"])
 }
 
 func TestWhatIsNotMergedIsNamed(t *testing.T) {
