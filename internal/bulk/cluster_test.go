@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/consensus/protocol"
@@ -114,7 +115,7 @@ func newCluster(t *testing.T, format git.Format, adjust ...func(*ServerOptions))
 		t.Cleanup(func() { n.store.Close() })
 		require.NoError(t, n.store.Start(uint64(i+1)))
 
-		opts := ServerOptions{Store: n.store, Replica: n, Log: quiet}
+		opts := ServerOptions{Queue: admission.NewQueue(&admission.Load{}, admission.NodePolicies()), Store: n.store, Replica: n, Log: quiet}
 		for _, change := range adjust {
 			change(&opts)
 		}

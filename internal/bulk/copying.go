@@ -15,7 +15,7 @@ import (
 	"quorate/internal/store"
 )
 
-// copying brings objects from one node to one storage id.
+// copying copies objects from one node to one storage id.
 type copying struct {
 	*peers
 	stub      bulkpb.BulkClient
@@ -24,21 +24,21 @@ type copying struct {
 	format    pb.ObjectFormat
 }
 
-func (c *copying) bringSnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
+func (c *copying) copySnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
 	if c.storageId == 0 {
 		return nil
 	}
-	if err := c.bringSteps(ctx, snapshot.Entries); err != nil {
+	if err := c.copySteps(ctx, snapshot.Entries); err != nil {
 		return err
 	}
 	tips := idSet{}
 	for _, ref := range snapshot.Refs {
 		tips.add(ref.Id)
 	}
-	if err := c.bring(ctx, c.replaced(snapshot.Entries, tips)); err != nil {
+	if err := c.copyObjects(ctx, c.replaced(snapshot.Entries, tips)); err != nil {
 		return err
 	}
-	if err := c.bringEarlier(ctx, snapshot.Entries, tips); err != nil {
+	if err := c.copyEarlier(ctx, snapshot.Entries, tips); err != nil {
 		return err
 	}
 	lacking, err := c.lacks(tips.list())
@@ -64,8 +64,8 @@ func (c *copying) replaced(entries []*pb.Entry, tips idSet) [][]byte {
 	return ids.list()
 }
 
-// bringEarlier brings what was replaced by the entries that went to the store before the latest.
-func (c *copying) bringEarlier(ctx context.Context, latest []*pb.Entry, tips idSet) error {
+// copyEarlier copies what was replaced by the entries that went to the store before the latest.
+func (c *copying) copyEarlier(ctx context.Context, latest []*pb.Entry, tips idSet) error {
 	if len(latest) == 0 {
 		return nil
 	}
@@ -78,13 +78,13 @@ func (c *copying) bringEarlier(ctx context.Context, latest []*pb.Entry, tips idS
 		if lacking, err := c.lacks(c.replaced(page, nil)); err != nil || len(lacking) == 0 {
 			return cmp.Or(err, ctx.Err())
 		}
-		return c.bring(ctx, c.replaced(page, tips)) // The tips are here, and keep the pack small.
+		return c.copyObjects(ctx, c.replaced(page, tips)) // The tips are here, and keep the pack small.
 	})
 }
 
-// bring stores those of wants that the node has. A long copy comes in slices
+// copyObjects stores those of wants that the node has. A long copy comes in slices
 // that each stay once stored, so any later one, from any node, goes on from there.
-func (c *copying) bring(ctx context.Context, wants [][]byte) error {
+func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 	request := &bulkpb.ObjectsRequest{Repo: c.repo, StorageId: c.storageId}
 	var err error
 	if request.Wants, err = c.lacks(wants); err != nil || len(request.Wants) == 0 {
@@ -165,7 +165,7 @@ func (c *copying) tips() (ids [][]byte, err error) {
 		return true
 	})
 	if errors.Is(err, git.ErrDamaged) {
-		err = nil // They only save bytes, and this copy is what mends them.
+		err = nil // They only save bytes, and this copy is what repairs them.
 	}
 	return ids, err
 }

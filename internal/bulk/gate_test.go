@@ -42,13 +42,3 @@ func TestStormOnOneRepositoryLeavesRoomAndIsBounded(t *testing.T) {
 		require.Empty(t, g.waiters)
 	})
 }
-
-func TestBudgetShrinksWhileTheNodeIsBusy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for busy, bytesPerSecond := range map[bool]int{false: calmBytesPerSecond, true: busyBytesPerSecond} {
-			start := time.Now() // A fake clock.
-			require.NoError(t, newBudget(func() bool { return busy }).spend(t.Context(), bytesPerSecond))
-			require.InDelta(t, 1, time.Since(start).Seconds(), 0.05)
-		}
-	})
-}

@@ -49,7 +49,7 @@ func (p *peers) CopyPack(node, repo string, push *pb.Push) error {
 	})
 }
 
-func (p *peers) Borrow(node, repo string, storageId uint64, ids [][]byte) error {
+func (p *peers) CopyObjects(node, repo string, storageId uint64, ids [][]byte) error {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (p *peers) Borrow(node, repo string, storageId uint64, ids [][]byte) error 
 	}
 	return p.call(p.ctx, route{node, wide}, func(ctx context.Context, stub bulkpb.BulkClient) error {
 		c := copying{p, stub, repo, storageId, format}
-		return c.bring(ctx, ids)
+		return c.copyObjects(ctx, ids)
 	})
 }
 
@@ -85,7 +85,7 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		}
 		meta := snapshot.State.GetMeta()
 		c := copying{p, stub, repo, meta.GetStorageId(), meta.GetFormat()}
-		return c.bringSnapshot(ctx, snapshot)
+		return c.copySnapshot(ctx, snapshot)
 	})
 	if err != nil {
 		return nil, err

@@ -56,17 +56,17 @@ func TestCopyPackThatIsCutOffResumes(t *testing.T) {
 	require.True(t, c.hasStaged(c.b, pack))
 }
 
-func TestBorrowBringsWhatTheLenderHas(t *testing.T) {
+func TestCopyObjectsTakesWhatTheSourceHas(t *testing.T) {
 	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
 		c := newCluster(t, format)
 		parent, tip := c.commit(100), c.commit(100)
 		c.push(main, c.a)
 		unknown := c.commit(100)
-		require.NoError(t, c.b.peers.Borrow("a", repo, 1, [][]byte{unknown.Bytes()}))
-		require.NoError(t, c.b.peers.Borrow("a", repo, 1, [][]byte{tip.Bytes(), unknown.Bytes()}))
+		require.NoError(t, c.b.peers.CopyObjects("a", repo, 1, [][]byte{unknown.Bytes()}))
+		require.NoError(t, c.b.peers.CopyObjects("a", repo, 1, [][]byte{tip.Bytes(), unknown.Bytes()}))
 		require.True(t, c.holds(c.b, parent))
 		require.False(t, c.holds(c.b, unknown))
-		require.Error(t, c.c.peers.Borrow("a", repo, 2, [][]byte{tip.Bytes()}), "another shelf")
+		require.Error(t, c.c.peers.CopyObjects("a", repo, 2, [][]byte{tip.Bytes()}), "another storage id")
 	})
 }
 

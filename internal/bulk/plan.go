@@ -31,7 +31,7 @@ const (
 func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bulkpb.Milestones, error) {
 	plan := &bulkpb.Milestones{}
 	// A small copy takes no turn, as a push may be waiting for it.
-	err := s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
+	err := s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) error {
 		fetch := view.Fetch
 		if request.Step {
 			fetch = view.FetchLarger
@@ -41,10 +41,11 @@ func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bu
 		return err
 	})
 	if err == nil || request.Step && errors.Is(err, git.ErrLarge) {
-		err = s.budget.spend(ctx, len(plan.Pack))
+		copiedBytes.Add(float64(len(plan.Pack)))
+		err = nil
 	} else if errors.Is(err, git.ErrLarge) {
-		err = s.budget.do(ctx, request.Repo, func() error {
-			return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) (err error) {
+		err = s.Queue.Do(ctx, repairOf(request.Repo), func() error {
+			return s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) (err error) {
 				plan.Items, err = milestones(ctx, view, wants, haves)
 				return err
 			})

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"quorate/internal/admission"
 	"quorate/internal/bulk/bulkpb"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -43,8 +44,8 @@ type ServerOptions struct {
 	Groups func() []uint32
 	// ControlTables answers Client.Tables.
 	ControlTables func(digest uint64) []byte
-	// Busy reports that live latency is high, so that copies for repair slow down.
-	Busy func() bool
+	// Queue gives turns to the copies that peers take.
+	Queue *admission.Queue
 	// Uploads is how many clones and large fetches are packed at once. The default is one a core, and at least 4.
 	Uploads int
 	// CacheBytes bounds the disk that identical clones share. The default is 2 GB.
@@ -67,7 +68,6 @@ type service struct {
 	// verifications keeps any number of requests from taking every core.
 	verifications   *semaphore.Weighted
 	stages, uploads *gate
-	budget          *budget
 	cache           *cache
 	touches         singleflight.Group
 
@@ -96,7 +96,6 @@ func NewServer(opts ServerOptions) (*Server, error) {
 		verifications: semaphore.NewWeighted(int64(max(verifyWorkers, cores/2))),
 		stages:        newGate(cores, stageWait),
 		uploads:       newGate(cmp.Or(opts.Uploads, cores), uploadWait),
-		budget:        newBudget(opts.Busy),
 		suspects:      suspects,
 	}
 	s.cache = newCache(opts.Store.TempDir(), cmp.Or(opts.CacheBytes, defaultCacheBytes), func() int64 {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"quorate/internal/admission"
 	"quorate/internal/bulk/bulkpb"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -30,16 +31,20 @@ func (s *service) CopyPack(request *bulkpb.CopyRequest, stream grpc.ServerStream
 	if _, err := io.CopyN(io.Discard, pack, int64(request.Offset)); err != nil {
 		return err
 	}
-	return s.budget.pace(stream, request.Offset).copyFrom(pack)
+	// It takes no turn, as a push is waiting for it.
+	return chunksAt(request.Offset, stream.Send).copyFrom(pack)
 }
 
 // Snapshot does not wait for the replica to be current: a published state is true, however old.
 func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	turn, err := s.Queue.Acquire(stream.Context(), repairOf(at.Repo))
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
 	send := func(part *pb.Snapshot) error {
-		if err := s.budget.spend(stream.Context(), part.SizeVT()); err != nil {
-			return err
-		}
-		return stream.Send(part)
+		copiedBytes.Add(float64(part.SizeVT()))
+		return turn.Outside(stream.Context(), func() error { return stream.Send(part) })
 	}
 	return s.with(at, func(view *store.View) error {
 		snapshot, err := soundSnapshot(view)
@@ -55,9 +60,9 @@ func (s *service) Snapshot(at *bulkpb.ReadRequest, stream grpc.ServerStreamingSe
 
 func (s *service) Objects(request *bulkpb.ObjectsRequest, stream grpc.ServerStreamingServer[bulkpb.Chunk]) error {
 	ctx := stream.Context()
-	return s.budget.do(ctx, request.Repo, func() error {
-		return s.lend(ctx, request, func(view *store.View, wants, haves [][]byte) error {
-			w := bufio.NewWriterSize(s.budget.pace(stream, 0), chunkBytes)
+	return s.Queue.Do(ctx, repairOf(request.Repo), func() error { // Stock Git computes throughout, so the turn lasts.
+		return s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) error {
+			w := bufio.NewWriterSize(chunksAt(0, stream.Send), chunkBytes)
 			if err := view.WritePack(ctx, w, wants, haves); err != nil {
 				return err
 			}
@@ -66,12 +71,24 @@ func (s *service) Objects(request *bulkpb.ObjectsRequest, stream grpc.ServerStre
 	})
 }
 
-// lend calls use with those of the request's ids that are here, if any want is.
-func (s *service) lend(ctx context.Context, request *bulkpb.ObjectsRequest, use func(view *store.View, wants, haves [][]byte) error) error {
+func repairOf(repo string) admission.Work { return admission.Work{Class: admission.Repair, Repo: repo} }
+
+// chunksAt returns a writer of data that starts at offset.
+func chunksAt(offset uint64, send func(*bulkpb.Chunk) error) chunkWriter {
+	return func(data []byte) error {
+		copiedBytes.Add(float64(len(data)))
+		chunk := &bulkpb.Chunk{Data: data, Offset: offset}
+		offset += uint64(len(data))
+		return send(chunk)
+	}
+}
+
+// withObjects calls use with those of the request's ids that are here, if any want is.
+func (s *service) withObjects(ctx context.Context, request *bulkpb.ObjectsRequest, use func(view *store.View, wants, haves [][]byte) error) error {
 	return s.with(&bulkpb.ReadRequest{Repo: request.Repo}, func(view *store.View) error {
 		meta := view.Row().GetState().GetMeta()
 		if meta.GetStorageId() != request.StorageId || request.StorageId == 0 {
-			return fmt.Errorf("the replica does not have shelf %d", request.StorageId)
+			return fmt.Errorf("the replica does not have storage id %d", request.StorageId)
 		}
 		wants, err1 := held(s.Store, request.Repo, meta.StorageId, meta.Format, request.Wants)
 		haves, err2 := held(s.Store, request.Repo, meta.StorageId, meta.Format, request.Haves)

@@ -156,7 +156,7 @@ func (s *service) Stage(stream grpc.ClientStreamingServer[bulkpb.StageRequest, b
 }
 
 // stagedBy returns the outcome of staging. It counts a pack whose edge is missing
-// as staged: the replica borrows what it lacks before it votes.
+// as staged: the replica copies what it lacks before it votes.
 func stagedBy(pack *chunkReader, err error) error {
 	if _, missing := errors.AsType[*git.Missing](err); missing {
 		return nil

@@ -21,12 +21,12 @@ const (
 )
 
 // errLongStep ends the steps at one that was too large, or whose objects the source has pruned.
-var errLongStep = errors.New("a step did not bring all its objects")
+var errLongStep = errors.New("a step did not copy all its objects")
 
-// bringSteps brings what missed entries added to the references that are here.
+// copySteps copies what missed entries added to the references that are here.
 // Each step is small enough for the source to pack in process, following only
-// the paths that changed, so the copy outruns a storm of pushes. What it leaves is for bring.
-func (c *copying) bringSteps(ctx context.Context, entries []*pb.Entry) error {
+// the paths that changed, so the copy outruns a storm of pushes. What it leaves is for copyObjects.
+func (c *copying) copySteps(ctx context.Context, entries []*pb.Entry) error {
 	tips, err := c.tips()
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (c *copying) bringSteps(ctx context.Context, entries []*pb.Entry) error {
 		before = stored
 		group.Go(func() error {
 			defer close(stored)
-			return c.bringStep(ctx, step, earlier, stored)
+			return c.copyStep(ctx, step, earlier, stored)
 		})
 	}
 	if err := group.Wait(); !errors.Is(err, errLongStep) {
@@ -50,7 +50,7 @@ func (c *copying) bringSteps(ctx context.Context, entries []*pb.Entry) error {
 	return nil
 }
 
-func (c *copying) bringStep(ctx context.Context, step *bulkpb.ObjectsRequest, earlier <-chan bool, stored chan<- bool) (err error) {
+func (c *copying) copyStep(ctx context.Context, step *bulkpb.ObjectsRequest, earlier <-chan bool, stored chan<- bool) (err error) {
 	var plan *bulkpb.Milestones
 	if step.Wants, err = c.lacks(step.Wants); err == nil && len(step.Wants) > 0 {
 		plan, err = c.stub.Plan(ctx, step)

@@ -21,11 +21,13 @@ const (
 	// Comparisons with more than fewPeers are spread over compareSpread.
 	fewPeers      = 16
 	compareSpread = 750 * time.Millisecond
+	// maxListings bounds the comparisons that are answered at once.
+	maxListings = 16
 	// maxListed bounds one answer, beyond its last group.
 	maxListed = 4096
 	// maxBacklog holds back a comparison that would find more than memory should hold.
 	maxBacklog = 20_000
-	// A node with stormBacklog to mend puts off comparisons, its own and its peers', for at most
+	// A node with stormBacklog to repair puts off comparisons, its own and its peers', for at most
 	// stormTimeout. Each would list thousands of repositories, to find what is known already.
 	stormBacklog = 256
 	stormTimeout = 10 * time.Second
@@ -75,7 +77,7 @@ type Finder struct {
 	// for a comparison that starts after theirs did.
 	comparing map[string][]func(*comparison)
 	listing   int
-	// calmAt is when the node started, or was last seen without a storm to mend.
+	// calmAt is when the node started, or was last seen without a storm to repair.
 	calmAt time.Time
 }
 
@@ -133,7 +135,7 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 		f.list(body.Compare, answer)
 	case *pb.Message_Survey:
 		if body.Survey.DigestsOnly {
-			f.glance(answer)
+			f.sumDigests(answer)
 		} else {
 			f.survey(body.Survey.Alike, answer)
 		}
@@ -267,7 +269,7 @@ func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead []*pb.Summary, err err
 
 // list answers a peer's comparison.
 func (f *Finder) list(theirs *pb.Compare, answer func(protocol.Body)) {
-	if f.listing >= maxBudget || f.putsOff() {
+	if f.listing >= maxListings || f.putsOff() {
 		answer(protocol.Refuse(pb.Why_BUSY, ""))
 		return
 	}

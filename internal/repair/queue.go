@@ -1,13 +1,23 @@
-// Package repair finds a node's stale replicas, and decides which to mend
-// first and how many at once (rule 14 of docs/protocol.md). The replica does the mending.
+// Package repair finds a node's stale replicas, and decides which to repair
+// first and how many at once (rule 14 of docs/protocol.md). The replica does the repairing.
 package repair
 
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 )
+
+// A repair waits for the network and then for a processor, and only the second
+// can hurt live pushes. So the two are bounded apart. Many repairs have started,
+// and their first pulls share the connections to their sources. As few are
+// running as the load allows. A repair that a push waits for skips both bounds.
 
 // Urgency orders repairs, the most urgent first.
 type Urgency int
@@ -21,96 +31,179 @@ const (
 	Busy
 	// Rest is all others.
 	Rest
+	urgencies
+)
+
+const (
+	// maxAwaited bounds the further repairs that start because pushes wait for them.
+	maxAwaited = 256
+	// manyStale is more than a node finds in passing, while it is on the live stream.
+	manyStale = 32
+)
+
+var backlog = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "quorate_repair_backlog", Help: "Stale replicas on this node that are waiting or being repaired.",
+})
+
+// stage is how far a repair has come.
+type stage int
+
+const (
+	// waiting: it is in Queue.waiting under its urgency.
+	waiting stage = iota
+	// started: it counts in Queue.started, and may be asking its source.
+	started
+	// ready: it has started, and is in Queue.ready with its work.
+	ready
+	// running: it has started, and counts in Queue.running.
 	running
 )
 
-// maxAwaited bounds the repairs in progress when pushes wait for them.
-const maxAwaited = 256
-
-// Queue starts repairs in order of urgency, within the gauge's budget.
-type Queue struct {
-	env   protocol.Env
-	gauge *Gauge
-	start func(repo string)
-	state map[string]Urgency
-	// waiting may hold names whose state has changed since. They are skipped.
-	waiting  [running][]string
-	running  int
-	starting bool
+type job struct {
+	repo    string
+	urgency Urgency
+	stage   stage
+	work    func()
 }
 
-// NewQueue returns a queue that calls start for each repair whose turn has
-// come. That repair runs until the repository is added again or removed.
-func NewQueue(env protocol.Env, gauge *Gauge, start func(repo string)) *Queue {
-	return &Queue{env: env, gauge: gauge, start: start, state: map[string]Urgency{}}
+// Queue starts and runs repairs in order of urgency. Call it only from its Env's events.
+type Queue struct {
+	env        protocol.Env
+	limit      *admission.Limit
+	maxStarted int
+	start      func(repo string)
+
+	jobs map[string]*job
+	// waiting may hold jobs that have since moved or ended. They are skipped.
+	waiting          [urgencies][]*job
+	ready            []*job
+	started, running int
+	filling          bool
+	// length is len(jobs), for other goroutines.
+	length atomic.Int64
+}
+
+// NewQueue returns a queue that calls start for each repair whose turn has come, up to
+// maxStarted at once. That repair lasts until the repository is added again or removed.
+func NewQueue(env protocol.Env, limit *admission.Limit, maxStarted int, start func(repo string)) *Queue {
+	return &Queue{env: env, limit: limit, maxStarted: maxStarted, start: start, jobs: map[string]*job{}}
 }
 
 // Add queues a repository, or moves it up.
 func (q *Queue) Add(repo string, urgency Urgency) {
-	if was, ok := q.state[repo]; was == running {
-		q.running--
-	} else if ok && was <= urgency {
+	if j := q.jobs[repo]; j != nil && j.stage == waiting && j.urgency <= urgency {
 		return
 	}
-	q.state[repo] = urgency
-	q.waiting[urgency] = append(q.waiting[urgency], repo)
+	q.end(repo)
+	j := &job{repo: repo, urgency: urgency}
+	q.jobs[repo], q.waiting[urgency] = j, append(q.waiting[urgency], j)
+	q.fill()
+}
+
+// Raise makes a repair that has started more urgent, if it is less so.
+func (q *Queue) Raise(repo string, urgency Urgency) {
+	if j := q.jobs[repo]; j != nil && j.stage != waiting && urgency < j.urgency {
+		j.urgency = urgency
+		q.fill()
+	}
+}
+
+// Run calls work once the load allows, unless the repair ends first. It calls it at once if the repair is running or has not started.
+func (q *Queue) Run(repo string, work func()) {
+	j := q.jobs[repo]
+	if j == nil || j.stage != started {
+		work()
+		return
+	}
+	j.stage, j.work, q.ready = ready, work, append(q.ready, j)
 	q.fill()
 }
 
 // Remove ends a repository's repair or its wait.
 func (q *Queue) Remove(repo string) {
-	was := q.state[repo]
-	if delete(q.state, repo); was == running {
-		q.running--
-	}
+	q.end(repo)
 	q.fill()
 }
 
-// Has reports whether a repository is waiting or being repaired.
-func (q *Queue) Has(repo string) bool {
-	_, ok := q.state[repo]
-	return ok
-}
-
-// Running reports whether a repository is being repaired.
-func (q *Queue) Running(repo string) bool { return q.state[repo] == running }
-
-// Len returns the number of repositories waiting or being repaired.
-func (q *Queue) Len() int { return len(q.state) }
-
-// Names returns those repositories, in no order.
-func (q *Queue) Names() []string { return slices.Collect(maps.Keys(q.state)) }
-
-func (q *Queue) fill() {
-	if q.starting {
+func (q *Queue) end(repo string) {
+	j := q.jobs[repo]
+	delete(q.jobs, repo)
+	if j == nil || j.stage == waiting {
 		return
 	}
-	q.starting = true
-	for repo, ok := q.next(); ok; repo, ok = q.next() {
-		q.state[repo] = running
-		q.running++
-		q.start(repo)
+	q.started--
+	switch j.stage {
+	case ready:
+		q.ready = slices.DeleteFunc(q.ready, func(other *job) bool { return other == j })
+	case running:
+		q.running--
 	}
-	q.starting = false
-	q.gauge.backlog.Store(int64(len(q.state)))
-	backlog.Set(float64(len(q.state)))
 }
 
-func (q *Queue) next() (string, bool) {
-	for urgency := range running {
-		limit := maxAwaited
-		if urgency == Scarce {
-			limit = q.gauge.Budget(q.env.Now())
-		} else if urgency != Awaited {
-			limit = q.gauge.gentle(q.env.Now())
+// Has reports whether a repository is waiting or being repaired.
+func (q *Queue) Has(repo string) bool { return q.jobs[repo] != nil }
+
+// Started reports whether a repository is being repaired.
+func (q *Queue) Started(repo string) bool { return q.Has(repo) && q.jobs[repo].stage != waiting }
+
+// Len returns the number of repositories waiting or being repaired.
+func (q *Queue) Len() int { return len(q.jobs) }
+
+// IsLong reports whether so many replicas are stale that other nodes should coordinate and serve. Any goroutine may call it.
+func (q *Queue) IsLong() bool { return q.length.Load() >= manyStale }
+
+// Names returns those repositories, in no order.
+func (q *Queue) Names() []string { return slices.Collect(maps.Keys(q.jobs)) }
+
+func (q *Queue) fill() {
+	if q.filling {
+		return
+	}
+	q.filling = true
+	for q.runNext() || q.startNext() {
+	}
+	q.filling = false
+	q.length.Store(int64(len(q.jobs)))
+	backlog.Set(float64(len(q.jobs)))
+}
+
+func (q *Queue) runNext() bool {
+	if len(q.ready) == 0 {
+		return false
+	}
+	first := 0
+	for i, j := range q.ready {
+		if j.urgency < q.ready[first].urgency {
+			first = i
 		}
-		for names := &q.waiting[urgency]; len(*names) > 0 && q.running < limit; {
-			repo := (*names)[0]
-			*names = (*names)[1:]
-			if state, ok := q.state[repo]; ok && state == urgency {
-				return repo, true
+	}
+	j := q.ready[first]
+	if j.urgency != Awaited && q.running >= q.limit.Slots(q.env.Now(), q.running) {
+		return false
+	}
+	work := j.work
+	j.stage, j.work, q.ready = running, nil, slices.Delete(q.ready, first, first+1)
+	q.running++
+	work()
+	return true
+}
+
+func (q *Queue) startNext() bool {
+	for urgency := range urgencies {
+		most := q.maxStarted
+		if urgency == Awaited {
+			most += maxAwaited
+		}
+		for line := &q.waiting[urgency]; len(*line) > 0 && q.started < most; {
+			j := (*line)[0]
+			*line = (*line)[1:]
+			if q.jobs[j.repo] == j {
+				j.stage = started
+				q.started++
+				q.start(j.repo)
+				return true
 			}
 		}
 	}
-	return "", false
+	return false
 }

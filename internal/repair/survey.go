@@ -17,8 +17,8 @@ const (
 	maxNamed      = 20
 )
 
-// glance answers with one digest for each peer, from which the asker can tell the pairs that need no comparison.
-func (f *Finder) glance(answer func(protocol.Body)) {
+// sumDigests answers with one digest for each peer, from which the asker can tell the pairs that need no comparison.
+func (f *Finder) sumDigests(answer func(protocol.Body)) {
 	digests := map[string]uint64{}
 	for _, peer := range f.Peers() {
 		for _, group := range f.shared[peer] {

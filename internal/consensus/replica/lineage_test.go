@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/repair"
 )
 
 // The simulator tests the replica. It reopens no group, so this does.
@@ -34,7 +34,7 @@ func TestASurvivorDoesNotSeekTheCommitsOfALostLineage(t *testing.T) {
 	a, cluster := &alone{}, protocol.NewMap(1)
 	members := []*pb.Member{{Node: "survivor"}, {Node: "b"}, {Node: "c"}}
 	cluster.Learn(&pb.Config{Version: 1, Members: members})
-	r := New(Options{Env: a, Self: "survivor", Map: cluster, Log: slog.New(slog.DiscardHandler), Store: a, Gauge: &repair.Gauge{}})
+	r := New(Options{Env: a, Self: "survivor", Map: cluster, Log: slog.New(slog.DiscardHandler), Store: a, Load: &admission.Load{}, RepairPolicy: admission.Policy{Least: 1, Most: 1}})
 	hear := func(from string, body protocol.Body) {
 		r.Receive(protocol.Peer{Node: from}, &pb.Message{Id: 1, Repo: "repo", Body: body})
 		for ; len(a.work) > 0; a.work = a.work[1:] {

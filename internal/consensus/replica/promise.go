@@ -21,7 +21,7 @@ type group struct {
 	promising         bool
 	recording         int
 
-	// loaded holds the repositories in memory, and writes counts those that are being written or mended.
+	// loaded holds the repositories in memory, and writes counts those that are being written or repaired.
 	loaded map[string]*repo
 	writes int
 	// leaving is set while the group's data is being deleted.

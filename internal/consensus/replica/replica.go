@@ -8,7 +8,7 @@
 //	stream.go   entries, recorded and published in order (rules 8, 9)
 //	replay.go   entries whose runs it missed
 //	read.go     positions and reads                     (rule 12)
-//	mend.go     catching up, and snapshots              (rules 13, 14)
+//	repair.go   catching up, and snapshots              (rules 13, 14)
 //	source.go   serving a peer that catches up          (rule 13)
 //	diverged.go  being outvoted or found damaged         (rules 7, 13)
 //	fork.go     a history that differs from a peer's    (rule 13)
@@ -20,9 +20,11 @@ import (
 	"container/list"
 	"log/slog"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/call"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/memory"
 	"quorate/internal/repair"
 )
 
@@ -45,8 +47,9 @@ type Options struct {
 	// group's promise, and the repositories with a recorded entry or the diverged flag.
 	Promises   map[uint32]*pb.Epoch
 	Unfinished []string
-	// Gauge is told how long records take, and paces repair.
-	Gauge *repair.Gauge
+	// Load is told how long records take. It and RepairPolicy say how many repairs run, and are served, at once.
+	Load         *admission.Load
+	RepairPolicy admission.Policy
 	// Advance asks the group's coordinator to commit up to a position. It must not block.
 	Advance func(repo string, position uint64)
 	// Damaged says that the disk as a whole cannot be trusted. It must not block.
@@ -70,8 +73,9 @@ type Replica struct {
 	disks map[string]uint64
 
 	heldBytes int
-	// reads and pulls count those being served.
-	reads, pulls int
+	// reads counts those being served.
+	reads int
+	pulls sourcing
 	// selfChecks counts the diverged repositories that are being verified.
 	selfChecks int
 }
@@ -82,7 +86,10 @@ func New(o Options) *Replica {
 		Options: o, calls: call.NewTable(o.Env),
 		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{}, disks: map[string]uint64{},
 	}
-	r.repairs = repair.NewQueue(o.Env, o.Gauge, func(name string) { r.repos[name].mend() })
+	r.pulls.limit = admission.NewLimit(o.Load, o.RepairPolicy)
+	// A quarter of the replica's memory holds the first pages of the repairs that have started.
+	maxStarted := min(int(memory.Voting.Bytes()/4/firstPageBytes), maxStartedRepairs)
+	r.repairs = repair.NewQueue(o.Env, admission.NewLimit(o.Load, o.RepairPolicy), maxStarted, func(name string) { r.repos[name].startRepair() })
 	for id, epoch := range o.Promises {
 		r.groups[id] = &group{replica: r, env: r.Env, id: id, promised: epoch, durable: epoch}
 	}
@@ -179,7 +186,9 @@ func (p *repo) obey(req request) {
 func (r *Replica) Changed(node string, up bool) { r.calls.Changed(node, up) }
 
 // Idle reports whether the replica holds nothing for later, and has no read or repair in progress.
-func (r *Replica) Idle() bool { return r.heldBytes == 0 && r.reads+r.pulls+r.repairs.Len() == 0 }
+func (r *Replica) Idle() bool {
+	return r.heldBytes == 0 && r.reads+r.pulls.serving+r.repairs.Len() == 0
+}
 
 // postpone adds req to a list for later, if there is room.
 func (r *Replica) postpone(later []request, req request) []request {

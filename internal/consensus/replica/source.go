@@ -1,13 +1,36 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// maxPulledEntries bounds one answer to a pull, as maxPageBytes does.
-const maxPulledEntries = 512
+const (
+	// maxPulledEntries bounds one answer to a pull, as maxPageBytes does.
+	maxPulledEntries = 512
+	// maxWaitingPulls is several peers' worth.
+	maxWaitingPulls = 4096
+)
+
+// sourcing is the pulls that the replica serves.
+type sourcing struct {
+	limit   *admission.Limit
+	serving int
+	// waiting is in order of arrival, and is empty unless some are being served.
+	waiting []func()
+}
+
+// serveWaitingPulls serves as many as the load allows.
+func (r *Replica) serveWaitingPulls() {
+	for s := &r.pulls; len(s.waiting) > 0 && s.serving < s.limit.Slots(r.Env.Now(), s.serving); {
+		serve := s.waiting[0]
+		s.waiting[0], s.waiting = nil, s.waiting[1:]
+		serve()
+	}
+}
 
 // servePull sends a peer the entries that it lacks. They prove themselves, and
 // the peer runs each one, so even a diverged replica cannot pass on its fault.
@@ -16,21 +39,15 @@ func (p *repo) servePull(req request, pull *pb.Pull) {
 		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
 	}
 	send := func() {
-		if !pull.Urgent && p.replica.pulls >= p.replica.Gauge.Budget(p.env.Now()) {
+		switch pulls := &p.replica.pulls; {
+		case pull.Urgent:
+			p.sendPage(req, pull)
+		case len(pulls.waiting) >= maxWaitingPulls:
 			p.replica.refuse(req, pb.Why_BUSY)
-			return
+		default:
+			pulls.waiting = append(pulls.waiting, func() { p.sendPage(req, pull) })
+			p.replica.serveWaitingPulls()
 		}
-		p.replica.pulls++
-		look(p, func(v View) (*pb.Pulled, error) { return parcelsAfter(v, pull.After) }, func(pulled *pb.Pulled, err error) {
-			switch p.replica.pulls--; {
-			case errors.Is(err, ErrTrimmed) || errors.Is(err, ErrNoPack):
-				p.replica.refuse(req, pb.Why_TRIMMED)
-			case err != nil:
-				p.replica.abstain(req)
-			default:
-				p.replica.answer(req, &pb.Message_Pulled{Pulled: pulled})
-			}
-		})
 	}
 	switch {
 	case p.published() > pull.After:
@@ -42,15 +59,35 @@ func (p *repo) servePull(req request, pull *pb.Pull) {
 	}
 }
 
-func parcelsAfter(v View, after uint64) (*pb.Pulled, error) {
+func (p *repo) sendPage(req request, pull *pb.Pull) {
+	p.replica.pulls.serving++
+	look(p, func(v View) (*pb.Pulled, error) { return parcelsAfter(v, pull) }, func(pulled *pb.Pulled, err error) {
+		switch {
+		case errors.Is(err, ErrTrimmed) || errors.Is(err, ErrNoPack):
+			p.replica.refuse(req, pb.Why_TRIMMED)
+		case err != nil:
+			p.replica.abstain(req)
+		default:
+			p.replica.answer(req, &pb.Message_Pulled{Pulled: pulled})
+		}
+		p.replica.pulls.serving--
+		p.replica.serveWaitingPulls()
+	})
+}
+
+func parcelsAfter(v View, pull *pb.Pull) (*pb.Pulled, error) {
 	state := v.Row().State
 	pulled := &pb.Pulled{Published: &pb.Publish{Position: state.GetPosition(), Id: state.GetId()}}
-	entries, err := page(v, after, maxPulledEntries)
-	for i, size := 0, 0; err == nil && i < len(entries) && size < maxPageBytes; i++ {
-		parcel := &pb.Parcel{Entry: entries[i]}
-		if parcel.Packs, err = packsOf(v, entries[i], nil); err == nil {
-			pulled.Parcels, size = append(pulled.Parcels, parcel), size+parcel.SizeVT()
-		}
+	if pull.After >= state.GetPosition() {
+		return pulled, nil
 	}
-	return pulled, err
+	size, maxBytes := 0, min(int(pull.MaxBytes), maxPageBytes)
+	var noPack error
+	err := v.Entries(pull.After, func(e *pb.Entry) bool {
+		parcel := &pb.Parcel{Entry: e}
+		parcel.Packs, noPack = packsOf(v, e, nil)
+		pulled.Parcels, size = append(pulled.Parcels, parcel), size+parcel.SizeVT()
+		return noPack == nil && size < maxBytes && len(pulled.Parcels) < maxPulledEntries
+	})
+	return pulled, cmp.Or(err, noPack)
 }

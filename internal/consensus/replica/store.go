@@ -109,8 +109,8 @@ type Checked interface {
 type Peers interface {
 	// CopyPack stages here a pack that node has staged.
 	CopyPack(node, repo string, push *pb.Push) error
-	// Borrow stores those objects that node has published, with all that they refer to.
-	Borrow(node, repo string, storageId uint64, ids [][]byte) error
+	// CopyObjects stores those objects that node has published, with all that they refer to.
+	CopyObjects(node, repo string, storageId uint64, ids [][]byte) error
 	// Snapshot returns node's state, if that is sound and not behind mine, with
 	// the entries past my position. Every object that it reaches is then here,
 	// durably. If mine is diverged, objects already here are checked, not trusted.

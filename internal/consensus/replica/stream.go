@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -40,7 +41,6 @@ func (p *repo) offer(req request, parcel *pb.Parcel) {
 	e := parcel.Entry
 	p.learn(e.Position-1, e.Parent, req.from.Node)
 	p.want()
-	p.replica.Gauge.Pushed(p.repair.wantedAt)
 	if e.Position <= p.published() {
 		p.acknowledge(req, bytes.Equal(e.Id, p.row.State.Id))
 		return
@@ -245,7 +245,7 @@ func (p *repo) record(o *offer) {
 		}
 		o.next = next
 		p.setRow(&pb.Row{State: state, Recorded: recorded, Diverged: p.row.Diverged})
-		p.replica.Gauge.Observe(p.changedAt, p.changedAt.Sub(since))
+		p.replica.Load.Observe(p.changedAt, admission.Push, p.changedAt.Sub(since))
 		if o.asker.Message != nil && protocol.CompareEpochs(o.asker.Epoch, recorded.Epoch) == 0 {
 			p.replica.answer(o.takeAsker(), protocol.Yes)
 		}

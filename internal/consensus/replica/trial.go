@@ -17,7 +17,7 @@ type trial struct {
 	peers  Peers
 	repo   string
 	pushes []*pb.Push
-	// others may have a staged pack, and lenders an object at a pack's edge.
+	// others may have a staged pack, and objectSources an object at a pack's edge.
 	others, objectSources []string
 }
 
@@ -44,7 +44,7 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 			}
 		case err == nil:
 			i := slices.IndexFunc(verdicts, func(v verdict) bool { return v.missing != nil })
-			if i >= 0 && t.borrow(storageId, verdicts[i].missing) {
+			if i >= 0 && t.copyObjects(storageId, verdicts[i].missing) {
 				continue
 			}
 		}
@@ -69,10 +69,10 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 	return verdicts, view.Row().State.GetMeta().GetStorageId(), err
 }
 
-// borrow asks every object source, as one that has nothing to lend does not say so.
-func (t *trial) borrow(storageId uint64, ids [][]byte) (answered bool) {
+// copyObjects asks every object source, as one that has none of them does not say so.
+func (t *trial) copyObjects(storageId uint64, ids [][]byte) (answered bool) {
 	for _, node := range t.objectSources {
-		answered = t.peers.Borrow(node, t.repo, storageId, ids) == nil || answered
+		answered = t.peers.CopyObjects(node, t.repo, storageId, ids) == nil || answered
 	}
 	return answered
 }

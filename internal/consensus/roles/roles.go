@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/coordinator"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -40,7 +41,9 @@ type Options struct {
 
 	Disk  Disk
 	Peers replica.Peers
-	Gauge *repair.Gauge
+	// Load and RepairPolicy are those of replica.Options.
+	Load         *admission.Load
+	RepairPolicy admission.Policy
 	// Moved and Damaged are those of coordinator.Options and replica.Options.
 	Moved   func(*pb.Config)
 	Damaged func(error)
@@ -66,7 +69,7 @@ func Start(o Options) *Set {
 	})
 	o.ReplicaLoop.Do(func() {
 		s.Replica = replica.New(replica.Options{
-			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, Gauge: o.Gauge,
+			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, Load: o.Load, RepairPolicy: o.RepairPolicy,
 			Promises: o.Disk.Promises(), Unfinished: o.Disk.Unfinished(), Damaged: o.Damaged,
 			Advance: func(repo string, position uint64) {
 				o.ClientLoop.Do(func() { s.Client.Advance(repo, position, func() {}) })

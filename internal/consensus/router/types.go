@@ -108,7 +108,7 @@ type Survey struct {
 	// Health is the node's, as the asker finds it, and SlowPeers names the peers that the node finds slow.
 	Health    protocol.Health
 	SlowPeers []string
-	// Digests answers a glance, by peer.
+	// Digests answers a survey of the digests alone, by peer.
 	Digests map[string]uint64
 }
 

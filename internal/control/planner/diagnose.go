@@ -100,7 +100,7 @@ func (s diagnosis) diagnoseNodes(f *fleet) {
 	s.nodesProblem(func(n report.NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
 		"Wait. If it lasts, see in their logs why they cannot report to control.")
 	s.nodesProblem(func(n report.NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",
-		"Free space on their disks or mend them, or run `quorate nodes drain NAME`.")
+		"Free space on their disks or repair them, or run `quorate nodes drain NAME`.")
 	// A long backlog holds comparisons back, and is reported as such below.
 	s.nodesProblem(func(n report.NodeStatus) bool { return len(n.Unchecked) > 0 && n.Stale == 0 }, "nodes that could not compare themselves with a peer that is up",
 		"Ask again. If it lasts, check the network between them; --json names the peers.")

@@ -11,21 +11,21 @@ import (
 )
 
 const (
-	// Beyond fewNodes, a glance comes first. Comparing every pair of 1,100 nodes takes 200,000 messages.
-	fewNodes      = 32
-	glanceTimeout = time.Second
+	// Beyond fewNodes, a survey of the digests alone comes first. Comparing every pair of 1,100 nodes takes 200,000 messages.
+	fewNodes       = 32
+	digestsTimeout = time.Second
 )
 
 // survey returns the answers of those nodes that give one.
 func (a *Admin) survey(ctx context.Context, nodes []*clustermap.Node) map[string]router.Survey {
-	var glances map[string]router.Survey
+	var sums map[string]router.Survey
 	if len(nodes) > fewNodes {
-		glances = a.askAll(ctx, nodes, glanceTimeout, func(string) *pb.Survey { return &pb.Survey{DigestsOnly: true} })
+		sums = a.askAll(ctx, nodes, digestsTimeout, func(string) *pb.Survey { return &pb.Survey{DigestsOnly: true} })
 	}
 	return a.askAll(ctx, nodes, surveyTimeout, func(node string) *pb.Survey {
 		survey := &pb.Survey{}
-		for peer, digest := range glances[node].Digests {
-			if theirs, ok := glances[peer].Digests[node]; ok && theirs == digest {
+		for peer, digest := range sums[node].Digests {
+			if theirs, ok := sums[peer].Digests[node]; ok && theirs == digest {
 				survey.Alike = append(survey.Alike, peer)
 			}
 		}

@@ -17,7 +17,7 @@ func TestInALargeClusterOnlyPairsThatDifferCompareThemselves(t *testing.T) {
 		"node0": {"node1": 5, "node2": 6, "node3": 0},
 		"node1": {"node0": 5},
 		"node2": {"node0": 7},
-		"node3": nil, // An older build knows no glance.
+		"node3": nil, // It gives no digests.
 	}
 	a := &Admin{Survey: func(_ context.Context, node string, survey *pb.Survey) (router.Survey, error) {
 		if survey.DigestsOnly {

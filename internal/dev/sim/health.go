@@ -35,7 +35,7 @@ func (p *process) report() health.Report {
 	if p.disk == nil || p.set == nil {
 		return health.Report{}
 	}
-	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: p.measuring.monitor.RoundTrip(), Repairing: p.set.Gauge.Repairing()}
+	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: p.measuring.monitor.RoundTrip(), Repairing: p.set.Replica.Repairing()}
 }
 
 // measure takes in a message, or the answer to a ping, that left its sender at sentAt.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/router"
 	"quorate/internal/consensus/witness"
-	"quorate/internal/repair"
 )
 
 // As in internal/server/node.
@@ -160,7 +160,7 @@ func (p *process) serve() {
 	p.set = roles.Start(roles.Options{
 		Self: p.name, Map: p.cluster, Log: p.logger(),
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
-		Disk: p.disk, Peers: peers{p}, Gauge: &repair.Gauge{},
+		Disk: p.disk, Peers: peers{p}, Load: &admission.Load{}, RepairPolicy: admission.Policy{Least: 1, Most: 2, Tolerance: 2},
 		Moved: func(c *pb.Config) {
 			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
 		},

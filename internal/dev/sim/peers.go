@@ -57,8 +57,8 @@ func (p peers) CopyPack(node, name string, push *pb.Push) error {
 	return p.store(name, func(s *stored) { s.stage(push.Pack, data) })
 }
 
-// Borrow brings what the object source has, and does not fail for the rest.
-func (p peers) Borrow(node, name string, storageId uint64, ids [][]byte) error {
+// CopyObjects copies what the object source has, and does not fail for the rest.
+func (p peers) CopyObjects(node, name string, storageId uint64, ids [][]byte) error {
 	source, err := p.reach(node)
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func (p peers) Borrow(node, name string, storageId uint64, ids [][]byte) error {
 	for _, id := range ids {
 		if history := p.objects.find(id).history; source.disk.copyOf(name).storageIds[storageId].covers(history) {
 			lent = lent.plus(history)
-			p.counts["objects borrowed"]++
+			p.counts["objects copied"]++
 		}
 	}
 	return p.store(name, func(s *stored) { s.setStorageId(storageId, s.storageIds[storageId].plus(lent)) })

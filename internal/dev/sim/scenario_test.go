@@ -33,7 +33,7 @@ func TestScenarios(t *testing.T) {
 		{"a node that leaves with a full disk deletes its data later", (*scene).leaveWhileFull},
 		{"an entry that holds a keyed rejection can be adopted", (*scene).keyedRejection},
 		{"failed claims do not block each other", (*scene).failedClaims},
-		{"an entry is adopted with objects that only its last lender has", (*scene).lastObjectSource},
+		{"an entry is adopted with objects that only its last source has", (*scene).lastObjectSource},
 		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
 		{"so does one whose replica is wrong and cannot be repaired", (*scene).wrongAndFull},
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},

@@ -46,7 +46,7 @@ func TestSeeds(t *testing.T) {
 	for _, what := range []string{
 		"pushes ACCEPTED", "pushes STALE", "pushes NAME_CLASH", "pushes CONFLICT", "pushes MISSING_OBJECT",
 		"pushes refused", "pushes unknown", "reads", "landings", "snapshots",
-		"objects borrowed", "packs copied", "replicas marked diverged", "suspicions cleared",
+		"objects copied", "packs copied", "replicas marked diverged", "suspicions cleared",
 		"unvoted records", "unsettled records", "records not confirmed", "moves finished", "moves abandoned",
 		"old disks noticed", "old disks that nobody could notice", "ops that had to succeed after a fault",
 		"nodes found overdue", "nodes found with a slow network", "nodes found with a slow disk",

@@ -28,7 +28,6 @@ import (
 	"quorate/internal/control/report"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
-	"quorate/internal/repair"
 	"quorate/internal/store"
 	"quorate/internal/telemetry"
 	"quorate/internal/transport"
@@ -53,7 +52,7 @@ type process struct {
 	log     *slog.Logger
 	tls     *tls.Config
 	control *clustermap.Client
-	gauge   repair.Gauge
+	load    admission.Load
 	// queue shares the machine between repositories and classes of work.
 	queue *admission.Queue
 	// tracer is nil if tracing is off.
@@ -86,8 +85,8 @@ type node struct {
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, cfg *config.Node) (err error) {
 	p := &process{cfg: cfg, log: slog.Default(), mapChanged: newBatch[uint32]()}
-	p.queue = admission.NewQueue(&p.gauge.Load, admission.NodePolicies())
-	p.gauge.Load.ExportMetric()
+	p.queue = admission.NewQueue(&p.load, admission.NodePolicies())
+	p.load.ExportMetric()
 	tracer, flushTraces, err := telemetry.Tracer(&cfg.Process, string(auth.Node))
 	if err != nil {
 		return err
@@ -161,7 +160,8 @@ func (n *node) connect(port net.Listener) net.Listener {
 		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Watermark: n.store.Watermark, Log: n.log,
 		Receive: n.receive, Health: n.cfg.Health.Settings(),
 		Report: func() health.Report {
-			return health.Report{SyncDelay: n.store.SyncDelay(), Repairing: n.gauge.Repairing()}
+			set := n.roles.Load()
+			return health.Report{SyncDelay: n.store.SyncDelay(), Repairing: set != nil && set.Replica.Repairing()}
 		},
 		Heard: func(node string, watermark *pb.Watermark) {
 			n.witnessLoop.Do(func() { n.witness.Heard(node, watermark) })
@@ -208,11 +208,11 @@ func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
 	set := roles.Start(roles.Options{
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
-		Disk: n.store, Peers: copier.Peers(n.store), Gauge: &n.gauge,
+		Disk: n.store, Peers: copier.Peers(n.store), Load: &n.load, RepairPolicy: admission.NodePolicies().Repair,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
 	})
 	n.roles.Store(set)
-	streams, err := bulk.NewServer(bulk.ServerOptions{Store: n.store, Replica: n, Groups: n.memberOf, ControlTables: n.control.Tables, Busy: n.busy, Log: n.log})
+	streams, err := bulk.NewServer(bulk.ServerOptions{Store: n.store, Replica: n, Groups: n.memberOf, ControlTables: n.control.Tables, Queue: n.queue, Log: n.log})
 	if err != nil {
 		return err
 	}
@@ -259,4 +259,6 @@ func (n *node) purged(repo string) {
 	}
 }
 
-func (n *node) busy() bool { return n.gauge.Busy(time.Now()) }
+func (n *node) busy() bool {
+	return n.load.Slowdown(time.Now()) > admission.NodePolicies().Pack.Tolerance
+}

@@ -2712,7 +2712,9 @@ type Pull struct {
 	After  uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	Urgent bool                   `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// What the asker knows to be committed, in case the source does not.
-	Known         *Publish `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
+	Known *Publish `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
+	// The answer ends with the entry that reaches this size.
+	MaxBytes      uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2766,6 +2768,13 @@ func (x *Pull) GetKnown() *Publish {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *Pull) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type Pulled struct {
@@ -2879,7 +2888,7 @@ type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for the digests alone.
 	DigestsOnly bool `protobuf:"varint,1,opt,name=digests_only,json=digestsOnly,proto3" json:"digests_only,omitempty"`
-	// Peers whose digests were the same at a glance, and need no comparison.
+	// Peers whose digests were the same, and need no comparison.
 	Alike         []string `protobuf:"bytes,2,rep,name=alike,proto3" json:"alike,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2937,7 +2946,7 @@ type Surveyed struct {
 	// Peers that it could not compare itself with.
 	Unchecked []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	Disk      uint64   `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`
-	// After a glance: for each peer, the sum of the digests of the groups shared with it.
+	// With digests_only: for each peer, the sum of the digests of the groups shared with it.
 	Digests       map[string]uint64 `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	SlowPeers     []string          `protobuf:"bytes,30,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3287,11 +3296,12 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\x82\x01\n" +
 	"\x04Pull\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12/\n" +
-	"\x05known\x18\x03 \x01(\v2\x19.quorate.protocol.PublishR\x05known\"u\n" +
+	"\x05known\x18\x03 \x01(\v2\x19.quorate.protocol.PublishR\x05known\x12\x1b\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"u\n" +
 	"\x06Pulled\x122\n" +
 	"\aparcels\x18\x01 \x03(\v2\x18.quorate.protocol.ParcelR\aparcels\x127\n" +
 	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\";\n" +

@@ -1130,6 +1130,7 @@ func (m *Pull) CloneVT() *Pull {
 	r.After = m.After
 	r.Urgent = m.Urgent
 	r.Known = m.Known.CloneVT()
+	r.MaxBytes = m.MaxBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3199,6 +3200,9 @@ func (this *Pull) EqualVT(that *Pull) bool {
 		return false
 	}
 	if !this.Known.EqualVT(that.Known) {
+		return false
+	}
+	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5995,6 +5999,13 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Known != nil {
 		size, err := m.Known.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7514,6 +7525,9 @@ func (m *Pull) SizeVT() (n int) {
 	if m.Known != nil {
 		l = m.Known.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13224,6 +13238,25 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// A pull goes to a second source as well after pullHedge, as the first may have a stalled disk.
+	// A pull goes to a second source as well after pullHedge and two round trips, as the first may have a stalled disk.
 	pullHedge, pullTimeout = 200 * time.Millisecond, 2 * time.Second
+	// firstPageBytes bounds the first pull of a repair that can wait. It holds all that most repositories have missed.
+	firstPageBytes    = 128 << 10
+	maxStartedRepairs = 256
 	// How far behind a replica may be and catch up by entries. It has to run
 	// landings one at a time, so it would never gain on a storm of them.
 	maxReplayedPushes, maxReplayedLandings = 200_000, 2048
@@ -32,8 +35,9 @@ const (
 type repairState struct {
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
-	pulling      bool
-	nextPage     *nextPage
+	// pulling is set from when a pull is sent, or a snapshot decided on, until the queue lets the repair run.
+	pulling  bool
+	nextPage *nextPage
 	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
 	attempts  int
 	unhelpful string
@@ -61,16 +65,18 @@ func (p *repo) stale() bool {
 }
 
 // review keeps the repository in the repair queue for as long as it is stale,
-// and holds its place in the budget until what was fetched has been applied.
+// and holds its place there until what was fetched has been applied.
 func (p *repo) review() {
 	if next := p.repair.nextPage; next != nil && p.published() >= next.due {
 		if p.repair.nextPage = nil; !p.repair.pulling && !p.row.Diverged && p.published() < next.after {
-			p.pull(next.source, next.after, 1)
+			p.pull(next.source, next.after, maxPageBytes, 1)
 		}
 	}
 	stale := p.stale()
 	switch {
-	case !stale && !p.replica.repairs.Has(p.name), p.repair.pulling, p.busy && p.replica.repairs.Running(p.name):
+	case p.repair.pulling:
+		p.replica.repairs.Raise(p.name, p.urgency())
+	case !stale && !p.replica.repairs.Has(p.name), p.busy && p.replica.repairs.Started(p.name):
 	case !stale || !p.group.member() || p.paused() || p.busy:
 		p.replica.repairs.Remove(p.name)
 	default:
@@ -97,31 +103,45 @@ func (p *repo) urgency() repair.Urgency {
 
 // others returns the group's other nodes that are up, the likeliest source first.
 func (p *repo) others() []string {
-	nodes := slices.DeleteFunc(protocol.NodesOf(p.replica.Map.Config(p.group.id)), func(node string) bool {
+	config := p.replica.Map.Config(p.group.id)
+	nodes := slices.DeleteFunc(protocol.NodesOf(config), func(node string) bool {
 		return node == p.replica.Self || p.env.UpFor(node) == 0
 	})
 	if i := slices.Index(nodes, p.source); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
+	protocol.SortByHealth(nodes, config, p.env)
 	return nodes
 }
 
-// mend makes one attempt at repair. The queue calls it when the budget allows.
-func (p *repo) mend() {
+// startRepair makes one attempt at repair. The queue calls it.
+func (p *repo) startRepair() {
 	p.followLineage()
 	sources := p.others()
 	switch {
-	case p.busy || !p.stale() || !p.group.member():
+	case !p.isRepairable():
 		p.replica.repairs.Remove(p.name)
 	case len(sources) == 0:
 		p.fruitless("", 1)
 		p.replica.repairs.Remove(p.name)
 	case (p.row.Diverged || p.repair.needSnapshot) && p.identified(p.nextSource(sources)):
-		p.snapshot(p.nextSource(sources), len(sources))
+		p.repair.pulling = true
+		p.replica.repairs.Run(p.name, func() {
+			p.repair.pulling = false
+			if source := p.nextSource(sources); p.isRepairable() && p.identified(source) {
+				p.snapshot(source, len(sources))
+			} else {
+				p.advance()
+			}
+		})
+	case p.urgency() == repair.Awaited:
+		p.pull(p.nextSource(sources), p.published(), maxPageBytes, len(sources))
 	default:
-		p.pull(p.nextSource(sources), p.published(), len(sources))
+		p.pull(p.nextSource(sources), p.published(), firstPageBytes, len(sources))
 	}
 }
+
+func (p *repo) isRepairable() bool { return !p.busy && p.stale() && p.group.member() }
 
 // identified reports whether a snapshot from node would be of this lineage. If that is not known, the answer to a pull tells.
 func (p *repo) identified(node string) bool {
@@ -146,34 +166,48 @@ func (p *repo) fruitless(source string, sources int) {
 	}
 }
 
-func (p *repo) pull(source string, after uint64, sources int) {
+func (p *repo) pull(source string, after uint64, maxBytes uint32, sources int) {
 	p.repair.pulling = true
-	pull := &pb.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited}
+	pull := &pb.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited, MaxBytes: maxBytes}
+	lineage := p.lineage
 	p.askSources(source, pull, func(source string, answer *pb.Message) {
-		if p.repair.pulling = false; p.place == nil {
-			return
-		}
 		switch pulled := answer.GetPulled(); {
+		case p.place == nil:
+			return
 		case len(pulled.GetParcels()) > 0:
-			repairs.WithLabelValues("entries").Inc()
-			p.repair.attempts, p.repair.needSnapshot = 0, tooFarBehind(pulled)
-			p.learn(pulled.Published.Position, pulled.Published.Id, source)
-			for _, parcel := range pulled.Parcels {
-				p.heard(&pb.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
-				if o := p.accept(parcel); o != nil {
-					o.committed = true
+			p.replica.repairs.Run(p.name, func() {
+				p.repair.pulling = false
+				p.followLineage()
+				if p.lineage == lineage {
+					p.takePage(source, after, pulled)
 				}
-			}
-			if last := after + uint64(len(pulled.Parcels)); last < pulled.Published.Position && !p.repair.needSnapshot {
-				p.repair.nextPage = &nextPage{source: source, after: last, due: after}
-			}
+				p.advance()
+			})
+			return
 		case answer.GetRefusal().GetWhy() == pb.Why_TRIMMED:
 			p.repair.needSnapshot = p.published() == after
 		default:
 			p.fruitless(source, sources)
 		}
+		p.repair.pulling = false
 		p.advance()
 	})
+}
+
+// takePage adds pulled entries to the stream.
+func (p *repo) takePage(source string, after uint64, pulled *pb.Pulled) {
+	repairs.WithLabelValues("entries").Inc()
+	p.repair.attempts, p.repair.needSnapshot = 0, tooFarBehind(pulled)
+	p.learn(pulled.Published.Position, pulled.Published.Id, source)
+	for _, parcel := range pulled.Parcels {
+		p.heard(&pb.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
+		if o := p.accept(parcel); o != nil {
+			o.committed = true
+		}
+	}
+	if last := after + uint64(len(pulled.Parcels)); last < pulled.Published.Position && !p.repair.needSnapshot {
+		p.repair.nextPage = &nextPage{source: source, after: last, due: after}
+	}
 }
 
 // askSources calls done once: with the first entries to come, or else with what the first source said.
@@ -185,7 +219,7 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 		m := &pb.Message{
 			To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: p.group.id, Repo: p.name, Body: &pb.Message_Pull{Pull: pull},
 		}
-		p.replica.calls.Ask(source, m, pullTimeout, func(answer *pb.Message) {
+		p.replica.calls.Ask(source, m, pullTimeout+4*p.env.RoundTrip(), func(answer *pb.Message) {
 			if source == first {
 				refusal = answer
 			}
@@ -201,7 +235,7 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 	}
 	ask(first)
 	if others := slices.DeleteFunc(p.others(), func(node string) bool { return node == first }); len(others) > 0 {
-		p.env.After(pullHedge, func() {
+		p.env.After(pullHedge+2*p.env.RoundTrip(), func() {
 			if awaited > 0 {
 				ask(others[0])
 			}
@@ -251,7 +285,7 @@ func (p *repo) snapshot(source string, sources int) {
 			return
 		}
 		repairs.WithLabelValues("snapshot").Inc()
-		// Damage found during the copy of a replica that was merely behind has not been mended.
+		// Damage found during the copy of a replica that was merely behind has not been repaired.
 		row := &pb.Row{State: state, Diverged: p.doubt.unflagged}
 		if state.GetPosition() == mine.State.GetPosition() {
 			row.Recorded = mine.Recorded
@@ -275,6 +309,9 @@ func (r *Replica) Learn(ahead *pb.Summary, source string) {
 	p.learn(ahead.Position, ahead.Id, source)
 	p.advance()
 }
+
+// Repairing reports whether so many replicas are stale that other nodes should coordinate and serve. Any goroutine may call it.
+func (r *Replica) Repairing() bool { return r.repairs.IsLong() }
 
 // Backlog implements repair.Replica.
 func (r *Replica) Backlog() int { return r.repairs.Len() }

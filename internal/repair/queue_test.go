@@ -1,0 +1,48 @@
+package repair
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/admission"
+	"quorate/internal/consensus/protocol"
+)
+
+type stillClock struct{ protocol.Env }
+
+func (stillClock) Now() time.Time { return time.Unix(1, 0) }
+
+// newPullingQueue has room for four repairs to start and one to run. Each is ready as soon as it starts.
+func newPullingQueue() (q *Queue, started, ran *[]string) {
+	started, ran = new([]string), new([]string)
+	q = NewQueue(stillClock{}, admission.NewLimit(&admission.Load{}, admission.Policy{Least: 1, Most: 1}), 4, func(repo string) {
+		*started = append(*started, repo)
+		q.Run(repo, func() { *ran = append(*ran, repo) })
+	})
+	for i := range 6 {
+		q.Add(fmt.Sprint("r", i), Rest)
+	}
+	return q, started, ran
+}
+
+func TestManyRepairsPullWhileFewRun(t *testing.T) {
+	q, started, ran := newPullingQueue()
+	require.Equal(t, []string{"r0", "r1", "r2", "r3"}, *started)
+	require.Equal(t, []string{"r0"}, *ran)
+
+	q.Add("r5", Busy)
+	q.Remove("r1")
+	q.Remove("r0")
+	require.Equal(t, []string{"r0", "r1", "r2", "r3", "r5", "r4"}, *started)
+	require.Equal(t, []string{"r0", "r5"}, *ran)
+}
+
+func TestARepairThatAPushAwaitsWaitsForNoOther(t *testing.T) {
+	q, _, ran := newPullingQueue()
+	q.Raise("r2", Awaited)
+	q.Add("r5", Awaited)
+	require.Equal(t, []string{"r0", "r2", "r5"}, *ran)
+}
