@@ -141,6 +141,7 @@ func (n *network) takeIn(l link, from net.Conn, inFlight chan<- piece) {
 		if slow.bytesPerSecond > 0 {
 			free = free.Add(time.Duration(size) * time.Second / time.Duration(slow.bytesPerSecond))
 		}
+		time.Sleep(time.Until(free))
 		due := free.Add(slow.delay)
 		if rand.Float64() < slow.loss {
 			due = due.Add(retransmitAfter)
