@@ -27,7 +27,7 @@ func (v *View) Ancestors(branch string) ([][]byte, error) {
 }
 
 func (c *change) setAncestors(list *db.StoredAncestors) {
-	key := c.r.keys.Part(db.AncestorsPart, 0)
+	key := c.r.keys.Part(db.DerivedPart, 0)
 	if list == nil && c.ancestors != nil {
 		c.batch.Delete(key)
 	} else if list != nil && !ancestry.Extends(list, c.ancestors) {
@@ -89,7 +89,7 @@ func (s *Store) traceAncestors(name string) error {
 			return nil
 		}
 		c.setAncestors(list)
-		ref, err := c.refs.Get(branch)
+		ref, err := c.tables.Refs.Get(branch)
 		if err == nil && !bytes.Equal(ref.GetId(), tip) {
 			c.followHead(ref.GetId())
 		}

@@ -26,9 +26,9 @@ type change struct {
 	was   *head
 	batch db.Batch
 
-	// These change head.refs, head.rewinds and head.objects.
-	refChange, rewindChange refs.Change
-	objectChange            objects.Change
+	// These change head.tables and head.objects.
+	tableChange  refs.TablesChange
+	objectChange objects.Change
 	// entry is the one that it publishes, if any.
 	entry   *db.StoredEntry
 	purge   *db.StoredPurge
@@ -48,16 +48,11 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	defer r.writing.Unlock()
 
 	c := s.begin(r, b)
-	defer c.refChange.Cancel()
-	defer c.rewindChange.Cancel()
+	defer c.tableChange.Cancel()
 	var end uint64
 	if err = build(c); err == nil {
 		c.planPacking()
-		if how == durably {
-			end, err = s.log.Commit("", b.Bytes())
-		} else {
-			end, err = s.log.Append(name, b.Bytes())
-		}
+		end, err = s.submit(how, name, b)
 	}
 	if err == nil {
 		c.show(end)
@@ -71,8 +66,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 func (s *Store) begin(r *repo, b db.Batch) *change {
 	was := r.head.Load()
 	c := &change{head: *was, s: s, r: r, was: was, batch: b}
-	c.refChange, c.rewindChange = c.refs.Change(b), c.rewinds.Change(b)
-	c.objectChange = c.objects.Change(b, r.keys)
+	c.tableChange, c.objectChange = c.tables.Change(b), c.objects.Change(b, r.keys)
 	return c
 }
 
@@ -82,12 +76,7 @@ func (c *change) show(end uint64) {
 	if c.entry != nil {
 		c.remember(c.entry, end, s.log.Applied().Address)
 	}
-	c.refChange.Keep()
-	c.rewindChange.Keep()
-	if end <= s.log.Applied().Address {
-		c.refs.Applied()
-		c.rewinds.Applied()
-	}
+	c.tableChange.Keep(end <= s.log.Applied().Address)
 	r.written.Store(end)
 	retired := c.objectChange.Keep(func() {
 		next := c.head // A copy, which lets go of the change and the heads before it.
@@ -166,8 +155,7 @@ func (c *change) setPurge(purge *db.StoredPurge) {
 // adopt does what a change of meta demands of references and objects.
 func (c *change) adopt(meta *pb.Meta) {
 	if meta.GetStorageId() != c.storageId() && c.storageId() != 0 {
-		c.refChange.Clear()
-		c.rewindChange.Clear()
+		c.tableChange.Clear()
 		c.dropObjects(meta.GetStorageId())
 		c.purgeNow(&db.StoredPurge{})
 	}

@@ -51,7 +51,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := renamePacks(out, v.h.format()); err != nil {
 		return Exported{}, err
 	}
-	all, err := v.h.refs.All()
+	all, err := v.h.tables.Refs.All()
 	if err != nil {
 		return Exported{}, err
 	}

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,32 +107,6 @@ func (s *Store) writeStamp() error {
 		return err
 	}
 	return s.disk.Sync(s.path())
-}
-
-// upgrade takes a folder of format 1 to the present one, which only adds to it.
-// It has the ancestors of every repository traced, which that format did not store.
-func (s *Store) upgrade() error {
-	if s.format == formatVersion {
-		return nil
-	}
-	b := s.db.NewBatch()
-	defer b.Close()
-	err := s.db.Scan([]byte{db.NameKeys}, func(name, _ []byte) error {
-		b.Set(db.TaskKey(byte(ancestryTask), string(name)), nil)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	// An older build must refuse the folder before it holds anything new.
-	if err := s.writeStamp(); err != nil {
-		return err
-	}
-	if _, err := s.log.Commit("", b.Bytes()); err != nil {
-		return err
-	}
-	s.format = formatVersion
-	return s.loadTasks()
 }
 
 // makeFolders empties the scratch folder but keeps it, as a full disk might not give it back.

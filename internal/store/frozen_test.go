@@ -46,6 +46,9 @@ func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
 		n.restart()
 		require.True(t, version > 1 || n.keeper.queues[ancestryTask].Has("team/sha1"))
 		require.NoError(t, n.traceAncestors("team/sha1"))
+		tables, tags := n.view("team/sha1").h.tables, 0
+		require.NoError(t, tables.Tags(git.IDOf(must(tables.Refs.Get("refs/tags/v1")).Peeled), func(git.ID) { tags++ }))
+		require.Equal(t, 1, tags)
 		require.NotEmpty(t, must(n.view("team/sha1").Ancestors(main)))
 		for _, name := range n.names() {
 			n.foldNow(name)

@@ -19,7 +19,7 @@ type head struct {
 	// recordedChecks is what Record was given; nil if that was before the head was loaded.
 	recordedChecks []*checked
 
-	refs, rewinds refs.Set
+	tables refs.Tables
 	// newest holds the last published entries: those that the database lacks,
 	// and those that readers are likely to ask for. Updates counts theirs.
 	newest  []loggedEntry
@@ -91,12 +91,12 @@ func (h *head) source() *pack.Source { return h.published().Source(h.format()) }
 
 // memoryBytes estimates the memory held.
 func (h *head) memoryBytes() int64 {
-	return int64(2<<10 + h.refs.MemoryBytes() + h.objects.MemoryBytes() + 64*len(h.ancestors.GetIds()) + 600*h.updates)
+	return int64(2<<10 + h.tables.MemoryBytes() + h.objects.MemoryBytes() + 64*len(h.ancestors.GetIds()) + 600*h.updates)
 }
 
 // tips returns the references' values.
 func (h *head) tips() (ids [][]byte, err error) {
-	err = h.refs.Each("", "", func(ref *pb.Ref) bool {
+	err = h.tables.Refs.Each("", "", func(ref *pb.Ref) bool {
 		ids = append(ids, ref.Id)
 		return true
 	})
@@ -115,19 +115,27 @@ func (s *Store) loadHead(r *repo) (*head, error) {
 	stored, found, err := s.loadRow(r.name)
 	h := &head{
 		row: stored.Row, listed: found, recordedPacks: stored.Packs,
-		refs: refs.New(s.db, r.keys), objects: r.folder.NewSet(), era: s.eras.Load(),
+		tables: refs.NewTables(s.db, r.keys), objects: r.folder.NewSet(), era: s.eras.Load(),
 	}
-	if err == nil {
-		err = s.loadRewinds(r, h)
+	if err == nil && len(h.row.State.GetRewindsDigest()) > 0 {
+		err = h.tables.Rewinds.LoadAll()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return h, s.db.Between(r.keys, r.keys.Part(db.EntryPart, 0), func(key, value []byte) error {
+	derived := r.keys.Part(db.DerivedPart, 0)
+	err = s.db.Between(derived, db.PrefixEnd(derived), func(key, value []byte) error {
+		if len(key) > len(derived) {
+			return h.tables.LoadTag(key, value)
+		}
+		h.ancestors = &db.StoredAncestors{}
+		return s.db.Decode(value, h.ancestors)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h, s.db.Between(r.keys.Part(db.PacksPart, 0), r.keys.Part(db.EntryPart, 0), func(key, value []byte) error {
 		switch key[len(r.keys)] {
-		case db.AncestorsPart:
-			h.ancestors = &db.StoredAncestors{}
-			return s.db.Decode(value, h.ancestors)
 		case db.PacksPart:
 			var packs db.StoredPacks
 			err := s.db.Decode(value, &packs)
@@ -138,7 +146,7 @@ func (s *Store) loadHead(r *repo) (*head, error) {
 				return s.db.Damaged(err)
 			}
 		case db.RefPart:
-			return h.refs.Load(key, value)
+			return h.tables.Refs.Load(key, value)
 		}
 		return nil
 	})

@@ -7,22 +7,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/store/db"
-	"quorate/internal/store/refs"
 )
-
-// A repository's Rewinds are a second refs.Set, by branch, whose values are the encoded messages.
-
-func (s *Store) newRewinds(r *repo) refs.Set { return refs.New(s.db, r.keys.Part(db.RewindsPart, 0)) }
-
-func (s *Store) loadRewinds(r *repo, h *head) error {
-	h.rewinds = s.newRewinds(r)
-	if len(h.row.State.GetRewindsDigest()) == 0 {
-		return nil
-	}
-	prefix := r.keys.Part(db.RewindsPart, 0)
-	return s.db.Between(prefix, db.PrefixEnd(prefix), h.rewinds.Load)
-}
 
 func decodeRewinds(stored *pb.Ref) (*pb.Rewinds, error) {
 	rewinds := &pb.Rewinds{}
@@ -35,7 +20,7 @@ func decodeRewinds(stored *pb.Ref) (*pb.Rewinds, error) {
 
 // Rewinds implements replica.View.
 func (v *View) Rewinds(branch string) (*pb.Rewinds, error) {
-	stored, err := v.h.rewinds.Get(branch)
+	stored, err := v.h.tables.Rewinds.Get(branch)
 	if stored == nil || err != nil {
 		return nil, err
 	}
@@ -43,7 +28,7 @@ func (v *View) Rewinds(branch string) (*pb.Rewinds, error) {
 }
 
 func (v *View) allRewinds() (all []*pb.Rewinds, err error) {
-	stored, err := v.h.rewinds.All()
+	stored, err := v.h.tables.Rewinds.All()
 	for i := 0; err == nil && i < len(stored); i++ {
 		var rewinds *pb.Rewinds
 		rewinds, err = decodeRewinds(stored[i])
@@ -64,7 +49,7 @@ func (c *change) setRewinds(all []*pb.Rewinds) error {
 	for _, rewinds := range all {
 		value, err := rewinds.MarshalVT()
 		if err == nil {
-			err = c.rewindChange.Set(&pb.Ref{Name: rewinds.Ref, Id: value})
+			err = c.tableChange.SetRewinds(rewinds.Ref, value)
 		}
 		if err != nil {
 			return err

@@ -49,11 +49,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 		return s.expireQuarantine(time.Now().Add(-s.options.History))
 	}
 	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.
-	b := s.db.NewBatch()
-	defer b.Close()
-	b.Put([]byte{db.ScrubKey}, place)
-	_, err = s.log.Append("", b.Bytes())
-	return err
+	return s.write(lazily, func(b db.Batch) error { b.Put([]byte{db.ScrubKey}, place); return nil })
 }
 
 // scrub checks one repository, and does whatever housekeeping an idle one misses.

@@ -15,7 +15,7 @@ const historyPageBytes = 1 << 20
 
 // Snapshot returns the state, the references and the rewinds, with no entries.
 func (v *View) Snapshot() (*pb.Snapshot, error) {
-	all, err := v.h.refs.All()
+	all, err := v.h.tables.Refs.All()
 	if err != nil {
 		return nil, err
 	}
@@ -93,10 +93,9 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		}
 		c.adopt(state.Meta)
 		c.forgetAncestors()
-		if err := c.refChange.Replace(snapshot.Refs); err != nil {
+		if err := c.tableChange.Replace(snapshot.Refs); err != nil {
 			return err
 		}
-		c.rewindChange.Clear()
 		if err := c.setRewinds(snapshot.Rewinds); err != nil {
 			return err
 		}

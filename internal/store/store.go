@@ -253,11 +253,26 @@ func (s *Store) setDurably(key []byte, value db.Record) error {
 	if err := s.space.admitSmall(); err != nil {
 		return err
 	}
+	return s.write(durably, func(b db.Batch) error { b.Put(key, value); return nil })
+}
+
+// write changes keys that no head holds.
+func (s *Store) write(how durability, fill func(db.Batch) error) error {
 	b := s.db.NewBatch()
 	defer b.Close()
-	b.Put(key, value)
-	_, err := s.log.Commit("", b.Bytes())
+	err := fill(b)
+	if err == nil {
+		_, err = s.submit(how, "", b)
+	}
 	return err
+}
+
+// submit gives the log a batch, and returns the address after it. Owner is the repository that it changes, if one.
+func (s *Store) submit(how durability, owner string, b db.Batch) (end uint64, err error) {
+	if how == durably {
+		return s.log.Commit("", b.Bytes())
+	}
+	return s.log.Append(owner, b.Bytes())
 }
 
 // Sync implements replica.Store.

@@ -5,7 +5,6 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
-	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
@@ -68,18 +67,18 @@ func (v *View) Row() *pb.Row { return v.h.row }
 
 // Ref implements replica.View.
 func (v *View) Ref(name string) ([]byte, error) {
-	ref, err := v.h.refs.Get(name)
+	ref, err := v.h.tables.Refs.Get(name)
 	return ref.GetId(), err
 }
 
 // Refs implements replica.View.
 func (v *View) Refs(prefix string, each func(*pb.Ref) bool) error {
-	return v.h.refs.Each(prefix, "", each)
+	return v.h.tables.Refs.Each(prefix, "", each)
 }
 
 // RefsFrom implements replica.View.
 func (v *View) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
-	return v.h.refs.Each(prefix, from, each)
+	return v.h.tables.Refs.Each(prefix, from, each)
 }
 
 func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
@@ -147,14 +146,5 @@ func (v *View) FetchLarger(request *pb.Fetch) (*pb.Fetched, error) {
 }
 
 func (v *View) fetch(request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	return fetch.Answer(v.h.source(), request, v.tags, budget)
-}
-
-func (v *View) tags(each func(tag, peeled git.ID)) error {
-	return v.Refs("refs/tags/", func(ref *pb.Ref) bool {
-		if len(ref.Peeled) > 0 {
-			each(git.IDOf(ref.Id), git.IDOf(ref.Peeled))
-		}
-		return true
-	})
+	return fetch.Answer(v.h.source(), request, v.h.tables.Tags, budget)
 }

@@ -55,7 +55,7 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 			if ref.Name == state.Meta.GetHead() {
 				defaultBranch = ref
 			}
-			if err := c.refChange.Set(ref); err != nil {
+			if err := c.tableChange.SetRef(ref); err != nil {
 				return err
 			}
 		}
@@ -256,14 +256,12 @@ func (s *Store) Drop(group uint32) error {
 		r.writing.Lock()
 		defer r.writing.Unlock()
 		c := s.begin(r, b)
-		defer c.refChange.Cancel()
-		defer c.rewindChange.Cancel()
+		defer c.tableChange.Cancel()
 		c.dropObjects(0)
 		pending := s.purgeOf(r.name)
 		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})
-		c.refChange.Clear()
-		c.rewindChange.Clear()
-		c.head = head{row: emptyRow(), refs: c.refs, rewinds: c.rewinds, objects: c.objects, era: c.era}
+		c.tableChange.Clear()
+		c.head = head{row: emptyRow(), tables: c.tables, objects: c.objects, era: c.era}
 		b.Delete(s.rowKey(r.name))
 		b.Delete(db.NamedKey(db.NameKeys, r.name))
 		changes = append(changes, c)

@@ -10,9 +10,8 @@ import (
 	"quorate/internal/git/pack"
 )
 
-// Tags calls each for every reference under refs/tags/ that names an annotated
-// tag, with the object that it finally points to.
-type Tags func(each func(tag, peeled git.ID)) error
+// Tags calls each for the annotated tags under refs/tags/ that finally point to an object.
+type Tags func(peeled git.ID, each func(tag git.ID)) error
 
 // Budget bounds the work for one pack.
 type Budget struct {

@@ -133,9 +133,11 @@ func TestTagsFollowOnlyWhatIsSent(t *testing.T) {
 	tip := repo.Commit("new")
 	repo.Git("tag", "-m", "inner", "inner")
 	repo.Git("tag", "-m", "outer", "outer", "inner")
-	tags := func(each func(tag, peeled git.ID)) error {
-		each(repo.ID("old"), old)
-		each(repo.ID("outer"), tip)
+	tagged := map[git.ID]git.ID{old: repo.ID("old"), tip: repo.ID("outer")}
+	tags := func(peeled git.ID, each func(tag git.ID)) error {
+		if tag, found := tagged[peeled]; found {
+			each(tag)
+		}
 		return nil
 	}
 	request := &pb.Fetch{Wants: raw(tip), Haves: raw(old), IncludeTag: true}

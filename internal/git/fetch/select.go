@@ -231,11 +231,10 @@ func (s *selector) read(tree git.ID) ([]byte, error) {
 
 func (s *selector) includeTags(tags Tags) error {
 	var follow []git.ID
-	err := tags(func(tag, peeled git.ID) {
-		if s.chosen[peeled] {
-			follow = append(follow, tag)
-		}
-	})
+	var err error
+	for i := 0; i < len(s.IDs) && err == nil; i++ {
+		err = tags(s.IDs[i], func(tag git.ID) { follow = append(follow, tag) })
+	}
 	for i := 0; i < len(follow) && err == nil; i++ {
 		_, _, err = git.Peel(s.source, follow[i], git.Tag, s.choose)
 	}

@@ -18,16 +18,18 @@ const (
 	TaskKeys    = 'q' // task, name → nothing
 	RowKeys     = 'r' // group, name → StoredRow
 	ScrubKey    = 's' // → StoredScrub
+	UpgradeKey  = 'u' // → nothing, while the folder is between two formats
 )
 
-// The parts of a repository's contents. One scan reads the first four, which make its head.
+// The parts of a repository's contents. The first four make its head, and lie together.
 const (
-	AncestorsPart = 0 // → StoredAncestors
-	PacksPart     = 1 // → StoredPacks
-	RecentPart    = 2 // number → where some recent objects are
-	RefPart       = 3 // name → id, and peeled id if any
-	EntryPart     = 4 // position → StoredEntry
-	KeyedPart     = 5 // hash of an idempotency key, position → nothing
+	// DerivedPart → StoredAncestors. It also has contents of its own, in which a RefPart has peeled id, name → annotated tag.
+	DerivedPart = 0
+	PacksPart   = 1 // → StoredPacks
+	RecentPart  = 2 // number → where some recent objects are
+	RefPart     = 3 // name → id, and peeled id if any
+	EntryPart   = 4 // position → StoredEntry
+	KeyedPart   = 5 // hash of an idempotency key, position → nothing
 	// RewindsPart has contents of its own, in which a RefPart has branch → protocol.Rewinds.
 	RewindsPart = 9
 )

@@ -2,6 +2,7 @@ package refs
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -53,10 +54,11 @@ func (c *Change) link() *undo {
 func (c *Change) Set(ref *pb.Ref) error {
 	s := c.set
 	if s.since != nil && !c.touched[ref.Name] {
-		old, err := c.stored(ref.Name)
+		old, err := c.get(ref.Name)
 		if err != nil {
 			return err
 		}
+		old = cmp.Or(old, &pb.Ref{Name: ref.Name})
 		change := c.link()
 		change.old.Store(&oldRef{old, change.old.Load()})
 		c.touched[ref.Name] = true
@@ -75,15 +77,13 @@ func (c *Change) Set(ref *pb.Ref) error {
 	return nil
 }
 
-// stored returns a reference as it was before the change. It has no id if there was none.
-func (c *Change) stored(name string) (*pb.Ref, error) {
-	newest := c.was
-	newest.since = &undo{} // Nothing comes after it, and this spares a walk through the change itself.
-	ref, err := newest.Get(name)
-	if ref == nil {
-		ref = &pb.Ref{Name: name}
+// get is Get for the set as it is so far.
+func (c *Change) get(name string) (*pb.Ref, error) {
+	newest := *c.set
+	if newest.since != nil {
+		newest.since = &undo{} // Nothing comes after it, and this spares a walk through the change itself.
 	}
-	return ref, err
+	return newest.Get(name)
 }
 
 func (c *Change) write(ref *pb.Ref) {

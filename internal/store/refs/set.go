@@ -84,6 +84,12 @@ func (s *Set) Load(key, value []byte) error {
 	return nil
 }
 
+// LoadAll is Load for all that the database has.
+func (s *Set) LoadAll() error {
+	prefix := s.keys.Part(db.RefPart, 0)
+	return s.db.Between(prefix, db.PrefixEnd(prefix), s.Load)
+}
+
 // parse reads a stored value: an id, and then the peeled id if there is one.
 func parse(name string, value []byte) *pb.Ref {
 	ref := &pb.Ref{Name: name, Id: slices.Clone(value)}

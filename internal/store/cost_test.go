@@ -1,0 +1,189 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/maintenance"
+	"quorate/internal/store/objects"
+)
+
+func TestAFoldCopiesWhatWasPushedAndMergesOnlyIndexes(t *testing.T) {
+	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+		n, client := newNode(t, Options{}), gittest.New(t, format)
+		n.create(demo, format)
+		plain(client)
+		text := "a first line that is stored once\n" + strings.Repeat("a line that stays\n", 600)
+		for i := range 20 {
+			client.Commit("more", "file", fmt.Sprint(text, i))
+			n.runHead(demo, client).commit()
+			n.foldNow(demo)
+			if i%7 == 0 {
+				n.restart()
+			}
+		}
+		files := n.glob("packs/*/*")
+		require.Len(t, files, 1)
+		require.Equal(t, 1, bytes.Count(must(os.ReadFile(files[0])), []byte("stored once")))
+		thin := n.view(demo).h.objects.Packs[0]
+		require.EqualValues(t, 3*20, thin.Objects)
+		require.LessOrEqual(t, len(thin.Indexes), 6)
+		n.requireSound(demo)
+	})
+}
+
+func TestStockGitGetsALargeThinPackCompletedOnce(t *testing.T) {
+	n, client := started(t, Options{})
+	commitMany(client, "many", int(maxTemporaryPack.Objects))
+	n.runHead(demo, client).commit()
+	n.foldNow(demo)
+	early := n.view(demo)
+	n.grow(demo, client, 1)
+	requireFsck(t, must(early.GitDir()).Path)
+	require.NoError(t, n.Sync())
+	n.deleteRetired(objects.Retired.Held)
+	require.NoError(t, early.Verify(t.Context()), "an open view keeps its files")
+
+	early.Close()
+	n.deleteRetired(objects.Retired.Held)
+	require.Empty(t, n.glob("packs/*/*.thin"))
+	n.requireSound(demo)
+}
+
+// openUnder counts the descriptors and mappings of this process for the files in a folder.
+func openUnder(t *testing.T, dir string) (descriptors, mappings int) {
+	for _, entry := range must(os.ReadDir("/proc/self/fd")) {
+		if target, _ := os.Readlink("/proc/self/fd/" + entry.Name()); strings.HasPrefix(target, dir) {
+			descriptors++
+		}
+	}
+	maps, err := os.ReadFile("/proc/self/maps")
+	require.NoError(t, err)
+	return descriptors, strings.Count(string(maps), dir)
+}
+
+func TestLoadingOpensNoPackAndReadingMapsNone(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it reads /proc")
+	}
+	n, client := started(t, Options{})
+	n.packNow(demo)
+	n.grow(demo, client, 1)
+	n.foldNow(demo)
+	n.restart()
+	v := n.view(demo)
+	require.Eventually(t, func() bool {
+		descriptors, _ := openUnder(t, n.path(packsDir))
+		return descriptors == 0
+	}, timeout, time.Millisecond)
+	require.NotEmpty(t, must(v.Fetch(&pb.Fetch{Wants: [][]byte{n.ref(demo, main).Bytes()}, Done: true})).Pack)
+	descriptors, mappings := openUnder(t, n.path(packsDir))
+	require.Equal(t, 3, descriptors)
+	require.Zero(t, mappings)
+}
+
+func TestARepositoryStaysInMemoryWhileItsPushIsInFlight(t *testing.T) {
+	n, client := started(t, Options{cacheBytes: 1})
+	client.Commit("in flight", "new", "in flight")
+	require.NoError(t, n.Sync())
+	p := n.runHead(demo, client)
+	r, found := n.repos.Peek(demo)
+	require.True(t, found)
+	r.inFlightUntil.Add(int64(timeout)) // However slow this machine is.
+	require.NoError(t, p.record())
+	require.NoError(t, n.forgetIdle())
+	require.NoError(t, n.forgetIdle())
+	require.Equal(t, 1, n.repos.Len())
+
+	require.NoError(t, errors.Join(p.publish(), n.Sync(), n.forgetIdle(), n.forgetIdle()))
+	require.Zero(t, n.repos.Len())
+}
+
+func (n *node) requireAncestors(client *gittest.Repo, least int) {
+	n.t.Helper()
+	ids := must(n.view(demo).Ancestors(main))
+	require.GreaterOrEqual(n.t, len(ids), least)
+	line := client.Git("rev-list", "--first-parent", "HEAD~")
+	for _, id := range ids {
+		require.Contains(n.t, line, git.IDOf(id).String())
+	}
+}
+
+func TestAncestorsAreStoredAndFollowTheDefaultBranch(t *testing.T) {
+	n, client := started(t, Options{})
+	for range 3 * maxFollowedCommits {
+		client.Commit("unpushed")
+	}
+	n.runHead(demo, client).commit()
+	n.restart()
+	require.True(t, n.keeper.queues[ancestryTask].Has(demo), "a restart must not forget the task")
+	require.NoError(t, n.traceAncestors(demo))
+	n.grow(demo, client, 6)
+	n.requireAncestors(client, 10)
+	n.restart()
+	n.requireAncestors(client, 10)
+
+	client.Git("reset", "--hard", "HEAD~4")
+	n.run(demo, main, client.ID("HEAD"), nil).commit()
+	n.restart()
+	n.requireAncestors(client, 7)
+
+	n.askForPurge()
+	require.Empty(t, must(n.view(demo).Ancestors(main)), "a purge may remove any that is out of date")
+	require.NoError(t, n.traceAncestors(demo))
+	n.run(demo, main, git.ID{}, nil).commit()
+	require.Empty(t, must(n.view(demo).Ancestors(main)))
+}
+
+func TestAFetchFindsTheTagsOfWhatItSends(t *testing.T) {
+	n, client := started(t, Options{})
+	first := n.ref(demo, main)
+	second := n.grow(demo, client, 1)
+	tagsOf := func(id git.ID) (tags []git.ID) {
+		require.NoError(t, n.view(demo).h.tables.Tags(id, func(tag git.ID) { tags = append(tags, tag) }))
+		return tags
+	}
+	tag := func(id git.ID) git.ID {
+		client.Git("tag", "--force", "--message=release", "v1", id.String())
+		n.run(demo, "refs/tags/v1", client.ID("v1"), client.Pack("v1", "^HEAD")).commit()
+		return client.ID("v1")
+	}
+	require.Equal(t, []git.ID{tag(first)}, tagsOf(first))
+	moved := tag(second)
+	peer := newNode(t, Options{})
+	peer.copyFrom(n)
+	n.restart()
+	for _, replica := range []*node{n, peer} {
+		fetched := must(replica.view(demo).Fetch(&pb.Fetch{Wants: [][]byte{second.Bytes()}, Haves: [][]byte{first.Bytes()}, Done: true, IncludeTag: true}))
+		require.EqualValues(t, 4, must(pack.ParseHeader(fetched.Pack, git.SHA1)), "a commit, a tree, a file and the tag")
+	}
+	require.Empty(t, tagsOf(first))
+	require.Equal(t, []git.ID{moved}, tagsOf(second))
+	n.run(demo, "refs/tags/v1", git.ID{}, nil).commit()
+	require.Empty(t, tagsOf(second))
+}
+
+func TestTheLogIsKeptForAMemberThatIsDownWhileThereIsRoom(t *testing.T) {
+	n, _, disk := onFaultyDisk(t, Options{MemberDown: func() bool { return true }})
+	outage := time.Now().Add(-20 * time.Minute)
+	for at := outage; at.Before(time.Now()); at = at.Add(maintenance.LogLifetime / 2) {
+		n.keeper.retention.Cutoff(at, true)
+	}
+	require.True(t, n.logCutoff().Before(outage))
+	disk.Usage.Store(&vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 40})
+	require.NoError(t, n.measureSpace())
+	require.True(t, n.logCutoff().After(outage))
+}

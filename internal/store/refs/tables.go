@@ -1,0 +1,137 @@
+package refs
+
+import (
+	"strings"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/store/db"
+)
+
+const tagPrefix = "refs/tags/"
+
+// Tables is the sets of one repository after one write.
+type Tables struct {
+	Refs Set
+	// Rewinds has, by branch, an encoded pb.Rewinds in place of an id.
+	Rewinds Set
+	// tags has the annotated tags, each named by what it peels to and then by its own name.
+	// Every fetch asks for the tags of what it sends, and most repositories' tags are old.
+	tags Set
+}
+
+// NewTables returns tables that are empty until they are loaded.
+func NewTables(database *db.DB, keys db.Contents) Tables {
+	return Tables{Refs: New(database, keys), Rewinds: New(database, keys.Part(db.RewindsPart, 0)), tags: New(database, keys.Part(db.DerivedPart, 0))}
+}
+
+// LoadTag is Set.Load for the index of tags.
+func (t *Tables) LoadTag(key, value []byte) error { return t.tags.Load(key, value) }
+
+// MemoryBytes estimates the memory held.
+func (t *Tables) MemoryBytes() int {
+	return t.Refs.MemoryBytes() + t.Rewinds.MemoryBytes() + t.tags.MemoryBytes()
+}
+
+// Tags calls each for the annotated tags under refs/tags/ that finally point to an object.
+func (t *Tables) Tags(peeled git.ID, each func(tag git.ID)) error {
+	if t.tags.since == nil && t.tags.inMemory() == 0 {
+		return nil
+	}
+	return t.tags.Each(string(peeled.Bytes()), "", func(tag *pb.Ref) bool {
+		each(git.IDOf(tag.Id))
+		return true
+	})
+}
+
+// tagOf returns a reference's item in the index of tags, or nil.
+func tagOf(ref *pb.Ref) *pb.Ref {
+	if len(ref.GetPeeled()) == 0 || !strings.HasPrefix(ref.Name, tagPrefix) {
+		return nil
+	}
+	return &pb.Ref{Name: string(ref.Peeled) + ref.Name[len(tagPrefix):], Id: ref.Id}
+}
+
+// IndexTags fills a batch with the index of a repository's tags, which folders of format 1 lack.
+func IndexTags(database *db.DB, keys db.Contents, batch db.Batch) error {
+	t := NewTables(database, keys)
+	index := t.tags.Change(batch)
+	return database.Scan(keys.Ref(tagPrefix), func(name, value []byte) error {
+		if tag := tagOf(parse(tagPrefix+string(name), value)); tag != nil {
+			index.write(tag)
+		}
+		return nil
+	})
+}
+
+// TablesChange is Change for all the tables.
+type TablesChange struct{ refs, rewinds, tags Change }
+
+// Change begins a change of t, which no reader may have yet.
+func (t *Tables) Change(batch db.Batch) TablesChange {
+	return TablesChange{t.Refs.Change(batch), t.Rewinds.Change(batch), t.tags.Change(batch)}
+}
+
+func (c *TablesChange) all() [3]*Change { return [...]*Change{&c.refs, &c.rewinds, &c.tags} }
+
+// Keep says that the log has taken the batch, and whether the database has it already.
+func (c *TablesChange) Keep(applied bool) {
+	for _, one := range c.all() {
+		one.Keep()
+		if applied {
+			one.set.Applied()
+		}
+	}
+}
+
+// Cancel says that the batch will never reach the database. After Keep it does nothing.
+func (c *TablesChange) Cancel() {
+	for _, one := range c.all() {
+		one.Cancel()
+	}
+}
+
+// Clear empties the tables.
+func (c *TablesChange) Clear() {
+	for _, one := range c.all() {
+		one.Clear()
+	}
+}
+
+// SetRef sets a reference, or deletes one that has no id.
+func (c *TablesChange) SetRef(ref *pb.Ref) error {
+	if strings.HasPrefix(ref.Name, tagPrefix) {
+		old, err := c.refs.get(ref.Name)
+		if tag := tagOf(old); tag != nil {
+			err = c.tags.Set(&pb.Ref{Name: tag.Name})
+		}
+		if tag := tagOf(ref); tag != nil && err == nil {
+			err = c.tags.Set(tag)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return c.refs.Set(ref)
+}
+
+// SetRewinds sets a branch's encoded rewinds, or deletes them if they are empty.
+func (c *TablesChange) SetRewinds(branch string, encoded []byte) error {
+	return c.rewinds.Set(&pb.Ref{Name: branch, Id: encoded})
+}
+
+// Replace replaces all the references, and empties the rewinds.
+func (c *TablesChange) Replace(all []*pb.Ref) error {
+	c.rewinds.Clear()
+	if err := c.refs.Replace(all); err != nil {
+		return err
+	}
+	var tags []*pb.Ref
+	c.refs.set.ascend(tagPrefix, func(ref *pb.Ref) bool {
+		if tag := tagOf(ref); tag != nil {
+			tags = append(tags, tag)
+		}
+		return true
+	})
+	return c.tags.Replace(tags)
+}
