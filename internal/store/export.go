@@ -55,7 +55,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err != nil {
 		return Exported{}, err
 	}
-	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, syncTree(out)
+	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, s.disk.SyncTree(out)
 }
 
 // renamePacks names each pack by its checksum, as Git does. Git's upkeep never removes one with a shorter name.

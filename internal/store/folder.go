@@ -120,14 +120,6 @@ func (s *Store) makeFolders() error {
 
 func syncPath(path string) error { return disk.Sync(vfs.Default, path) }
 
-// syncTree syncs a folder, all that is in it, and its parent.
-func syncTree(dir string) error {
-	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, syncPath(path))
-	})
-	return errors.Join(err, syncPath(filepath.Dir(dir)))
-}
-
 // removeIn durably removes those of a folder's children for which doomed holds. The folder may be absent.
 func removeIn(dir string, doomed func(fs.DirEntry) bool) error {
 	children, err := os.ReadDir(dir)

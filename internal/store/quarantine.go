@@ -92,7 +92,7 @@ func (s *Store) quarantine(r *repo, h *head) error {
 		err = nil
 	}
 	if err == nil {
-		err = errors.Join(os.WriteFile(filepath.Join(dir, descriptionFile), []byte(r.name+"\n"), 0o600), syncTree(dir))
+		err = errors.Join(os.WriteFile(filepath.Join(dir, descriptionFile), []byte(r.name+"\n"), 0o600), s.disk.SyncTree(dir))
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(dir))
