@@ -117,6 +117,7 @@ func (l *Limits) check(c *checker) {
 	c.require(l.MaxFetchRequestBytes > 0, "limits.max_fetch_request_bytes", "must be positive")
 	c.require(l.IdleTime.Duration >= time.Second, "limits.idle_time", "must be at least 1s")
 	c.require(l.QueueTime.Duration > 0, "limits.queue_time", "must be positive")
+	c.require(l.RaceWait.Duration >= 0, "limits.race_wait", "must not be negative")
 	c.require(l.MaxConnections > 0, "limits.max_connections", "must be positive")
 	c.require(l.RequestMemoryBytes == 0 || l.RequestMemoryBytes >= 1<<20, "limits.request_memory_bytes", "must be 0 or at least 1048576")
 	c.require(l.RefCacheBytes >= 0, "limits.ref_cache_bytes", "must not be negative")

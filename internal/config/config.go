@@ -180,6 +180,8 @@ type Limits struct {
 	IdleTime Duration `toml:"idle_time"`
 	// QueueTime is the longest wait for a turn that a new request is let in for.
 	QueueTime Duration `toml:"queue_time"`
+	// RaceWait is the longest that a fetch waits for its turn because its subject keeps losing a race.
+	RaceWait Duration `toml:"race_wait"`
 	// These bound all clients together. Zero bytes of memory is a share of the process's budget.
 	MaxConnections     int   `toml:"max_connections"`
 	RequestMemoryBytes int64 `toml:"request_memory_bytes"`
@@ -236,7 +238,7 @@ func DefaultGateway() *Gateway {
 		Limits: Limits{
 			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
 			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
-			SpoolBytes: 64 << 30, QueueTime: Duration{5 * time.Second},
+			SpoolBytes: 64 << 30, QueueTime: Duration{5 * time.Second}, RaceWait: Duration{5 * time.Second},
 		},
 		Stop:     Stop{Notice: Duration{10 * time.Second}, Drain: Duration{10 * time.Minute}},
 		Webhooks: defaultWebhooks(), Health: defaultHealth(),

@@ -48,6 +48,16 @@ func (c Cluster) Read(ctx context.Context, place router.Place, read *pb.Read) (*
 	return c.Cluster.Read(ctx, place, read)
 }
 
+// ReadSpans implements router.Cluster. It goes out beside a Locate, whose time is counted.
+func (c Cluster) ReadSpans(ctx context.Context, repo string, read *pb.ReadRefs) (router.Confirmed, error) {
+	turn, err := c.Queue.Acquire(ctx, admission.Work{Class: admission.Read, Repo: repo, Subject: request.From(ctx).Subject})
+	if err != nil {
+		return router.Confirmed{}, err
+	}
+	defer turn.Release()
+	return c.Cluster.ReadSpans(ctx, repo, read)
+}
+
 // Submit is Push for a request. Only the wait for its turn ends with ctx.
 func (c Cluster) Submit(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
 	r := request.From(ctx)

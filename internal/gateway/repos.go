@@ -22,21 +22,27 @@ func (r *Repos) Locate(ctx context.Context, repo string, next *pb.Read) (router.
 // Admit reserves the memory of a session that starts by reading.
 func (*Repos) Admit(s *Session) error { return s.Memory.Take(SessionBytes) }
 
-// Current returns a view that includes every push acknowledged before the call.
-func (r *Repos) Current(ctx context.Context, repo string) (router.Place, *refs.View, error) {
-	place, err := r.Locate(ctx, repo, r.Refs.NextRead(repo))
-	if err != nil {
-		return place, nil, err
-	}
-	view, err := r.Refs.At(ctx, place)
-	return place, view, err
-}
-
-// Open is Current for a Git client, to whom a missing or blocked repository is an error.
-func (r *Repos) Open(s *Session) (router.Place, *refs.View, error) {
-	place, view, err := r.Current(s.Ctx, s.Repo)
+// Open returns the current view of some references for a Git client, to whom a missing or blocked repository is an error.
+func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
+	_, view, err := r.Refs.Current(s.Ctx, s.Repo, want)
 	if err == nil {
 		err = s.CheckServed(view.State)
 	}
-	return place, view, err
+	return view, err
+}
+
+// State returns a repository's current state for a Git client, and reads no references.
+func (r *Repos) State(s *Session) (*pb.State, error) {
+	if r.Refs.Peek(s.Repo) != nil { // The question is then shared with other readers.
+		view, err := r.Open(s, nil)
+		if err != nil {
+			return nil, err
+		}
+		return view.State, nil
+	}
+	state, _, err := router.Current(s.Ctx, r.Cluster, s.Repo)
+	if err == nil {
+		err = s.CheckServed(state)
+	}
+	return state, err
 }

@@ -44,6 +44,8 @@ const (
 	Requests Share = 250
 	// References is the references that listings and advertisements are made from.
 	References Share = 300
+	// Racers is how each subject has fared in races for branches.
+	Racers Share = 10
 )
 
 // The shares of both.

@@ -34,6 +34,9 @@ func TestAlteredReplicaIsOutvotedServesNothingAndIsRepaired(t *testing.T) {
 			c.Up()
 			c.awaitReplica("altered", node, types.Current)
 			for gateway := 0; readFirst && gateway < len(gateways); gateway++ {
+				// This reads main alone, which the digest cannot prove.
+				work.Git("fetch", "--no-tags", c.Remote(gateway, "altered"), "refs/heads/main")
+				require.Equal(t, tip, work.Git("rev-parse", "FETCH_HEAD"))
 				require.Contains(t, work.Git("ls-remote", c.Remote(gateway, "altered"), "main"), tip)
 				clone := filepath.Join(t.TempDir(), "clone")
 				work.Git("clone", "--bare", c.Remote(gateway, "altered"), clone)

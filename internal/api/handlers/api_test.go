@@ -126,6 +126,10 @@ func (w *world) Read(_ context.Context, place router.Place, read *pb.Read) (*pb.
 	return reading, nil
 }
 
+func (*world) ReadSpans(context.Context, string, *pb.ReadRefs) (router.Confirmed, error) {
+	return router.Confirmed{}, router.ErrUnconfirmed
+}
+
 func (w *world) Inspect(_ context.Context, repo string) (inspection router.Inspection, _ error) {
 	for _, node := range w.nodes(repo) {
 		inspection.Replicas = append(inspection.Replicas, router.Replica{Node: node, Down: w.held[node] == nil || w.slow, State: w.held[node][repo]})

@@ -125,6 +125,13 @@ func JoinsEntry(v *pb.Voted) bool {
 // RefsSetBy yields the references that e sets, in order. A deleted one has no id.
 func RefsSetBy(e *pb.Entry) iter.Seq[*pb.Ref] {
 	return func(yield func(*pb.Ref) bool) {
+		RefsChangedBy(e)(func(_ []byte, ref *pb.Ref) bool { return yield(ref) })
+	}
+}
+
+// RefsChangedBy is RefsSetBy, with the value that each reference had before.
+func RefsChangedBy(e *pb.Entry) iter.Seq2[[]byte, *pb.Ref] {
+	return func(yield func([]byte, *pb.Ref) bool) {
 		for _, v := range e.Pushes {
 			tags := v.Outcome.Tags // In the order of the updates.
 			for _, u := range AppliedUpdates(v) {
@@ -132,7 +139,7 @@ func RefsSetBy(e *pb.Entry) iter.Seq[*pb.Ref] {
 				if len(tags) > 0 && tags[0].Name == u.Ref {
 					ref, tags = tags[0], tags[1:]
 				}
-				if !yield(ref) {
+				if !yield(u.Old, ref) {
 					return
 				}
 			}

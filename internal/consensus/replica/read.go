@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -13,10 +12,8 @@ import (
 const (
 	// maxReads bounds the reads being served.
 	maxReads = 1024
-	// A listing or a page of entries beyond these does not go in a message.
-	maxListedRefs   = 8192
-	maxDeltaEntries = 4096
-	maxPageBytes    = 4 << 20
+	// A page of entries ends once it is this large.
+	maxPageBytes = 4 << 20
 )
 
 // probe says how far the replica has published and recorded. Without a piggybacked read it
@@ -31,12 +28,7 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(), Reading: reading,
 		}})
 	}
-	switch {
-	case probe.Min > 0:
-		p.await(waiter{position: probe.Min, done: func(bool) { answer(nil) }})
-	case probe.Piggyback == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
-		answer(nil)
-	default:
+	serve := func() {
 		p.serve(probe.Piggyback, func(reading *pb.Reading, _ pb.Why) {
 			if p.place == nil { // The node has left the group meanwhile, and row says nothing.
 				p.replica.abstain(req)
@@ -44,6 +36,20 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 				answer(reading)
 			}
 		})
+	}
+	switch {
+	case probe.Min > 0:
+		p.await(waiter{position: probe.Min, done: func(reached bool) {
+			if reached && probe.Piggyback != nil {
+				serve()
+			} else {
+				answer(nil)
+			}
+		}})
+	case probe.Piggyback == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
+		answer(nil)
+	default:
+		serve()
 	}
 }
 
@@ -64,7 +70,7 @@ func (p *repo) read(req request, read *pb.Read) {
 
 // serve gives done a sound replica's answer to read, or why there is none.
 func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
-	unchanged := read.GetRefs() != nil && protocol.Exists(p.row.State) && read.GetRefs().Have == p.published()
+	unchanged := protocol.Exists(p.row.State) && read.GetRefs().GetHave() == p.published() && len(read.GetRefs().GetSpans()) == 0
 	switch {
 	case !protocol.IsSupportedRead(read):
 		done(nil, pb.Why_UNSUPPORTED)
@@ -99,15 +105,11 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 	var err error
 	switch what := read.What.(type) {
 	case *pb.Read_Refs:
-		if r.Refs, r.Delta = changesSince(v, what.Refs.Have); !r.Delta {
-			r.Refs, r.Large, err = listing(v)
-		}
+		err = readRefs(v, what.Refs, r)
 	case *pb.Read_Entries:
 		r.Entries, err = page(v, what.Entries.After, int(what.Entries.Limit))
 	case *pb.Read_Find:
 		r.Found, err = find(v, what.Find)
-	case *pb.Read_Ancestors:
-		r.Ancestors, err = v.Ancestors(what.Ancestors.Branch)
 	case *pb.Read_Fetch:
 		if protocol.Exists(r.State) {
 			if r.Fetched, err = v.Fetch(what.Fetch); errors.Is(err, git.ErrLarge) {
@@ -117,43 +119,6 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 	}
 	return r, err
 }
-
-// changesSince returns the references set after a position, if that is cheaper than listing all.
-func changesSince(v View, have uint64) (refs []*pb.Ref, ok bool) {
-	state := v.Row().State
-	if !protocol.Exists(state) || have < state.Born || have > state.Position || state.Position-have > maxDeltaEntries {
-		return nil, false
-	}
-	if have == state.Position {
-		return nil, true
-	}
-	err := v.Entries(have, func(e *pb.Entry) bool {
-		for ref := range protocol.RefsSetBy(e) {
-			refs = append(refs, ref)
-		}
-		return len(refs) <= maxListedRefs
-	})
-	return refs, err == nil && len(refs) <= maxListedRefs
-}
-
-func listing(v View) (refs []*pb.Ref, large bool, err error) {
-	if !protocol.Exists(v.Row().State) {
-		return nil, false, nil
-	}
-	err = v.Refs("", func(ref *pb.Ref) bool {
-		refs = append(refs, ref)
-		return len(refs) <= maxListedRefs
-	})
-	switch {
-	case len(refs) > maxListedRefs:
-		return nil, true, err
-	case err == nil && !protocol.MatchesDigest(v.Row().State, refs):
-		return nil, false, errDigest
-	}
-	return refs, false, err
-}
-
-var errDigest = fmt.Errorf("%w: the references do not match their digest", git.ErrDamaged)
 
 func page(v View, after uint64, limit int) (entries []*pb.Entry, err error) {
 	if after >= v.Row().State.GetPosition() {

@@ -43,6 +43,11 @@ func (b *Blocking) Read(ctx context.Context, place Place, read *pb.Read) (*pb.Re
 	return eventloop.Await(ctx, b.loop, func(done func(*pb.Reading, error)) { b.client.Read(place, read, done) })
 }
 
+// ReadSpans implements Cluster.
+func (b *Blocking) ReadSpans(ctx context.Context, repo string, read *pb.ReadRefs) (Confirmed, error) {
+	return eventloop.Await(ctx, b.loop, func(done func(Confirmed, error)) { b.client.ReadSpans(repo, read, done) })
+}
+
 // Inspect implements Cluster.
 func (b *Blocking) Inspect(ctx context.Context, repo string) (Inspection, error) {
 	return eventloop.Await(ctx, b.loop, func(done func(Inspection, error)) { b.client.Inspect(repo, done) })

@@ -57,6 +57,7 @@ type probe struct {
 type locator struct {
 	done     func(Place, error)
 	deadline time.Time
+	next     *pb.Read
 }
 
 type standing struct {
@@ -72,14 +73,14 @@ type standing struct {
 func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
 	// A probe that is already on its way may miss a push acknowledged since.
 	now := c.env.Now()
-	later, busy := c.locating[repo]
-	c.locating[repo] = append(later, locator{done, c.now().Add(readTimeout)})
+	queued, busy := c.locating[repo]
+	c.locating[repo] = append(queued, locator{done, c.now().Add(readTimeout), next})
 	if busy {
 		return
 	}
 	// A busy repository's reads share probes and cached answers, and often meet an entry in flight.
 	p := c.newProbe(repo)
-	if _, lately := c.located.get(now, repo); lately {
+	if _, lately := c.located.get(now, repo); lately && !listsRefs(next) {
 		p.start()
 	} else {
 		p.startLean(next)
@@ -102,8 +103,16 @@ func (p *probe) open(wait time.Duration) {
 
 func (p *probe) start() {
 	p.open(probeGap)
-	p.ask(0)
+	// What changed is cheap to tell, and of use to every caller. All are asked, as any two may end the probe.
+	if i := slices.IndexFunc(p.waiting, func(l locator) bool { return asksChanges(l.next) }); i >= 0 {
+		p.early.Read = p.waiting[i].next
+	}
+	p.ask(0, p.early.Read)
 }
+
+func asksChanges(read *pb.Read) bool { return read.GetRefs().GetHave() > 0 }
+
+func listsRefs(read *pb.Read) bool { return read.GetRefs() != nil && !asksChanges(read) }
 
 // startLean asks a bare majority, the healthiest, and has the first of them serve a piggybacked read as it
 // answers. A quiet repository's read then takes one round trip and four messages.
@@ -139,8 +148,8 @@ func (p *probe) widen() {
 }
 
 // ask probes the replicas that have not answered or, given a position to wait for, all.
-func (p *probe) ask(position uint64) {
-	m := p.question(position, nil)
+func (p *probe) ask(position uint64, piggyback *pb.Read) {
+	m := p.question(position, piggyback)
 	for _, node := range p.Among {
 		if position > 0 || p.unheard(node) {
 			p.env.Send(node, m)
@@ -169,9 +178,7 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 		}
 		return
 	}
-	if answer.Reading != nil {
-		p.early.Reading = answer.Reading
-	}
+	p.early.Reading = later(p.early.Reading, answer.Reading)
 	i := slices.IndexFunc(p.standings, func(s standing) bool { return s.Peer == from })
 	if i < 0 {
 		i, p.standings = len(p.standings), append(p.standings, standing{Peer: from, reach: answer.Position})
@@ -194,7 +201,11 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 	case p.awaited == 0 && p.covered(reach):
 		p.awaited = reach
 		p.widen() // They may show that no majority has that entry.
-		p.ask(reach)
+		if asksChanges(p.early.Read) {
+			p.ask(reach, p.early.Read)
+		} else {
+			p.ask(reach, nil)
+		}
 		p.calls.Wait(&p.Call, p.slowAfter(advanceAfter))
 		p.makeWay()
 	}
@@ -229,14 +240,14 @@ func (p *probe) late() {
 	case p.awaited > 0 && !p.advancing:
 		p.advancing = true
 		p.Advance(p.repo, p.awaited, func() { p.advancing = false })
-		p.ask(p.awaited)
+		p.ask(p.awaited, nil)
 	}
 	for _, node := range p.Among {
 		if p.unheard(node) && !slices.Contains(p.spared, node) {
 			p.env.Ping(node)
 		}
 	}
-	p.ask(0)
+	p.ask(0, nil)
 	p.calls.Wait(&p.Call, p.slowAfter(probeGap))
 }
 

@@ -76,6 +76,7 @@ func (c *committer) fetch() bool {
 	o.sample.Read = true
 	s := o.begin()
 	defer s.End()
+	s.NoTags = true
 	span := history.Span{Call: o.now()}
 	listing, err := s.List(o.repo.name, o.view.Prefixes)
 	if err == nil {

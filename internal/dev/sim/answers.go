@@ -131,14 +131,7 @@ func (o *op) checkReading(read *pb.Read, reading *pb.Reading, err error) {
 	right := bytes.Equal(reading.State.GetId(), v.Id)
 	switch what := read.What.(type) {
 	case *pb.Read_Refs:
-		var base, want refs
-		if reading.Delta {
-			base = o.versions[what.Refs.Have].refs
-		}
-		if protocol.Exists(v.State) {
-			want = v.refs
-		}
-		right = right && o.w.objects.set(base, slices.Values(reading.Refs)) == want
+		right = right && o.showsRefs(what.Refs, reading, v)
 	case *pb.Read_Entries:
 		right = right && slices.EqualFunc(reading.Entries, o.versions[what.Entries.After+1:v.Position+1], func(e *pb.Entry, want *version) bool {
 			return bytes.Equal(e.Id, want.Id)
@@ -147,6 +140,31 @@ func (o *op) checkReading(read *pb.Read, reading *pb.Reading, err error) {
 	if o.succeeded("reads"); !right {
 		o.w.failf("promise 4: %s read what %s did not hold at position %d: %v", o.name, o.repo.name, v.Position, reading)
 	}
+}
+
+// showsRefs reports whether a reading has just the references of v that were asked for.
+func (o *op) showsRefs(read *pb.ReadRefs, reading *pb.Reading, v *version) bool {
+	var want refs
+	if protocol.Exists(v.State) {
+		want = v.refs
+	}
+	if reading.Delta {
+		changed := o.versions[read.Have].refs
+		for _, change := range reading.Changes {
+			changed = o.w.objects.set(changed, slices.Values([]*pb.Ref{change.Ref}))
+		}
+		if changed != want {
+			return false
+		}
+	}
+	if len(read.Spans) == 0 && read.Have > 0 {
+		return true
+	}
+	var listed refs
+	inSpans := slices.DeleteFunc(want.list(), func(ref *pb.Ref) bool {
+		return len(read.Spans) > 0 && !slices.ContainsFunc(reading.Spans, func(s *pb.Span) bool { return string(s.Start) <= ref.Name && ref.Name < string(s.End) })
+	})
+	return o.w.objects.set(listed, slices.Values(reading.Refs)) == o.w.objects.set(listed, slices.Values(inSpans))
 }
 
 // healthy reports whether a machine runs, and no fault has it for a victim.

@@ -275,7 +275,7 @@ func (r *repo) push(gateway *process, push *pb.Push, pack []byte, done func(rout
 // read lists the references, in full or since a position, or reads entries or objects.
 func (r *repo) read() {
 	read, have := &pb.Read{}, pick(r.w, r.versions...)
-	switch r.w.rng.IntN(6) {
+	switch r.w.rng.IntN(7) {
 	case 0:
 		read.What = &pb.Read_Refs{Refs: &pb.ReadRefs{Have: have.GetPosition()}}
 	case 1:
@@ -287,6 +287,8 @@ func (r *repo) read() {
 		}
 		read.What = &pb.Read_Fetch{Fetch: fetch}
 	case 3: // The state alone.
+	case 4:
+		read.What = &pb.Read_Refs{Refs: &pb.ReadRefs{Spans: []*pb.Span{{Start: []byte("refs/heads/"), End: []byte("refs/heads0")}}}}
 	default:
 		read.What = &pb.Read_Refs{Refs: &pb.ReadRefs{}}
 	}
@@ -302,13 +304,29 @@ func (r *repo) locateAndRead(gateway *process, read *pb.Read, done func()) {
 		gateway.after(0, done)
 	}
 	gateway.clientLoop.Do(func() {
-		gateway.client.Locate(r.name, read, func(place router.Place, err error) {
+		spans, next := read.GetRefs().GetSpans(), read
+		if spans != nil {
+			next = nil
+		}
+		gateway.client.Locate(r.name, next, func(place router.Place, err error) {
 			if err != nil {
 				finish(nil, err)
 				return
 			}
 			o.checkWithin("was located at", place.Position)
-			gateway.client.Read(place, read, finish)
+			if spans == nil {
+				gateway.client.Read(place, read, finish)
+				return
+			}
+			read.GetRefs().Have = place.Position
+			gateway.client.ReadSpans(r.name, read.GetRefs(), func(confirmed router.Confirmed, err error) {
+				if err == nil {
+					finish(confirmed.Reading, nil)
+					return
+				}
+				read.What = &pb.Read_Refs{Refs: &pb.ReadRefs{}} // As a gateway does.
+				gateway.client.Read(place, read, finish)
+			})
 		})
 	})
 }

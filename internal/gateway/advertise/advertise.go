@@ -3,28 +3,43 @@ package advertise
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/race"
 	"quorate/internal/gateway/refs"
-	"quorate/internal/gateway/storm"
+	"quorate/internal/gateway/request"
+	"quorate/internal/git"
 	"quorate/internal/git/wire"
 )
 
 // Service lists references. It is safe for concurrent use.
 type Service struct {
-	repos   *gateway.Repos
-	retries *storm.Retries
+	repos *gateway.Repos
+	turns *race.Turns
 }
 
-// New returns a Service for repos.
-func New(repos *gateway.Repos) *Service { return &Service{repos: repos, retries: storm.NewRetries()} }
+// New returns a Service for repos. A subject that keeps losing a race waits up to raceWait for a listing.
+func New(repos *gateway.Repos, raceWait time.Duration) *Service {
+	return &Service{repos: repos, turns: race.New(raceWait)}
+}
 
-// Lost notes that a session's push has lost a race.
-func (svc *Service) Lost(s *gateway.Session) {
-	if len(s.Prefixes) > 0 {
-		svc.retries.Lost(race(s))
+func racer(s *gateway.Session) race.Racer { return race.Racer{Repo: s.Repo, Subject: s.Subject} }
+
+// Pushing notes that a session has begun to send a push.
+func (svc *Service) Pushing(s *gateway.Session) { svc.turns.Pushing(racer(s)) }
+
+// Pushed notes how a session's push ended.
+func (svc *Service) Pushed(s *gateway.Session, updates []*pb.Update, verdict pb.Verdict) {
+	switch verdict {
+	case pb.Verdict_STALE:
+		svc.turns.Lost(racer(s))
+	case pb.Verdict_ACCEPTED:
+		view := svc.repos.Refs.Peek(s.Repo)
+		svc.turns.Won(racer(s), view != nil && slices.ContainsFunc(updates, func(u *pb.Update) bool { return u.Ref == view.Head().Name }))
 	}
 }
 
@@ -33,69 +48,92 @@ func (svc *Service) Advertise(s *gateway.Session, service string) error {
 	if err := svc.repos.Admit(s); err != nil {
 		return err
 	}
-	if service == gateway.ReceivePack && len(s.Prefixes) == 0 {
-		done, err := svc.repos.Refs.Pace(s.Ctx, s.Repo)
-		if err != nil {
-			return err
-		}
-		defer done()
-	} else if service == gateway.ReceivePack {
-		if err := svc.retries.Admit(s.Ctx, race(s)); err != nil {
-			return err
-		}
+	switch {
+	case service == gateway.ReceivePack:
+		return svc.advertisePush(s)
+	case !s.V2:
+		return svc.advertiseFetch(s)
 	}
-	place, view, err := svc.repos.Open(s)
+	state, err := svc.repos.State(s)
 	if err != nil {
 		return err
 	}
-	if s.V2 && service == gateway.UploadPack {
-		return s.Answer(wire.AppendCommands(make([]byte, 0, 256), gateway.Agent, view.IDBytes()))
+	return s.Answer(wire.AppendCommands(make([]byte, 0, 256), gateway.Agent, git.Format(state.Meta.Format).Size()))
+}
+
+func (svc *Service) advertisePush(s *gateway.Session) error {
+	view, err := svc.repos.Open(s, refs.Select(s.Prefixes))
+	if err != nil {
+		return err
 	}
-	var listing refs.Listing
+	defer svc.turns.Advertised(racer(s))
+	listing := begin(s, gateway.ReceivePack)
+	listing.Offer(wire.PushCapabilities + commonCapabilities(view))
+	listing.AddRefs(view, Narrowed(view, s.Prefixes).Without(view.State.Meta.Settings.GetHidden()), nil)
+	listing.Add(view.Haves())
+	return end(s, listing, view)
+}
+
+// advertiseFetch tells a reader of every reference, as protocol 0 does.
+func (svc *Service) advertiseFetch(s *gateway.Session) error {
+	view, err := svc.openForFetch(s, refs.Everything)
+	if err != nil {
+		return err
+	}
+	listing, head, capabilities := begin(s, gateway.UploadPack), view.Head(), wire.FetchCapabilities+commonCapabilities(view)
+	if !s.Stateful {
+		capabilities += " no-done"
+	}
+	listing.Offer(capabilities + " symref=HEAD:" + head.Name)
+	if head.ID != "" {
+		listing.Add(string(wire.Append(nil, head.ID, " HEAD\n")))
+	}
+	listing.AddRefs(view, refs.Everything, func(dst []byte, tag refs.Ref) []byte {
+		return wire.Append(wire.Append(dst, tag.ID, " ", tag.Name, "\n"), tag.Peeled, " ", tag.Name, "^{}\n")
+	})
+	return end(s, listing, view)
+}
+
+// openForFetch reads the references only after any wait, so that a racer builds on the newest.
+func (svc *Service) openForFetch(s *gateway.Session, want refs.Selection) (*refs.View, error) {
+	waiting := request.From(s.Ctx).Start(request.Race)
+	err := svc.turns.Wait(s.Ctx, racer(s))
+	waiting.Stop()
+	if err != nil {
+		return nil, err
+	}
+	return svc.repos.Open(s, want)
+}
+
+func begin(s *gateway.Session, service string) *refs.Listing {
+	listing := &refs.Listing{}
 	if !s.Stateful {
 		listing.Add(string(wire.Append(make([]byte, 0, 64), "# service=", service, "\n")) + wire.FlushPacket)
 	}
-	common := " object-format=" + wire.FormatName(view.IDBytes()) + " agent=" + gateway.Agent
-	if service == gateway.ReceivePack {
-		listing.Offer(wire.PushCapabilities + common)
-		listing.AddRefs(view, Narrowed(view, s.Prefixes).Without(view.State.Meta.Settings.GetHidden()), nil)
-		listing.Add(svc.repos.Refs.Haves(place, view))
-	} else {
-		addFetchable(&listing, view, s.Stateful, wire.FetchCapabilities+common)
-	}
+	return listing
+}
+
+func commonCapabilities(view *refs.View) string {
+	return " object-format=" + wire.FormatName(view.IDBytes()) + " agent=" + gateway.Agent
+}
+
+func end(s *gateway.Session, listing *refs.Listing, view *refs.View) error {
 	if listing.Offering() {
 		listing.Add(string(wire.AppendID(nil, "", wire.ZeroID(view.IDBytes()), " capabilities^{}\n")))
 	}
 	listing.Add(wire.FlushPacket)
-	return s.List(&listing)
+	return s.List(listing)
 }
-
-// race is for a session that has prefixes.
-func race(s *gateway.Session) storm.Race { return storm.Race{Repo: s.Repo, Prefix: s.Prefixes[0]} }
 
 // Narrowed returns the references that a pusher asked to be told of, which are also the ones that it may push to.
 func Narrowed(view *refs.View, prefixes []string) refs.Selection {
 	return refs.Select(prefixes, view.Head().Name, view.State.Meta.Head)
 }
 
-// addFetchable adds what a reader is told in protocol 0.
-func addFetchable(listing *refs.Listing, view *refs.View, stateful bool, capabilities string) {
-	if !stateful {
-		capabilities += " no-done"
-	}
-	head := view.Head()
-	listing.Offer(capabilities + " symref=HEAD:" + head.Name)
-	if head.ID != "" {
-		listing.Add(string(wire.Append(nil, head.ID, " HEAD\n")))
-	}
-	listing.AddRefs(view, refs.Select(nil), func(dst []byte, tag refs.Ref) []byte {
-		return wire.Append(wire.Append(dst, tag.ID, " ", tag.Name, "\n"), tag.Peeled, " ", tag.Name, "^{}\n")
-	})
-}
-
 // ListRefs answers ls-refs.
 func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
-	_, view, err := svc.repos.Open(s)
+	selection := refs.Select(q.Prefixes)
+	view, err := svc.openForFetch(s, selection)
 	if err == nil {
 		err = q.Check(view.IDBytes())
 	}
@@ -103,7 +141,6 @@ func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
 		return err
 	}
 	var listing refs.Listing
-	selection := refs.Select(q.Prefixes)
 	if head := view.Head(); selection.Has("HEAD") && (head.ID != "" || (q.Unborn && q.Symrefs)) {
 		listing.Add(string(q.AppendHead(make([]byte, 0, 128), head.ID, head.Name)))
 	}
@@ -120,7 +157,7 @@ func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
 
 // Refs implements handlers.Repos.
 func (svc *Service) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
-	_, view, err := svc.repos.Current(ctx, repo)
+	_, view, err := svc.repos.Refs.Current(ctx, repo, refs.Select([]string{prefix}))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -33,6 +33,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		receiving.Stop()
 		return err
 	}
+	svc.Advertiser.Pushing(s)
 	w := &write{
 		repo: s.Repo, prefixes: s.Prefixes, options: p.Options,
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
@@ -59,9 +60,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	w.submitting = keepAlive.begin
 	answer := svc.write(s.Ctx, w)
 	keepAlive.stop()
-	if answer.Outcome.GetVerdict() == pb.Verdict_STALE {
-		svc.Advertiser.Lost(s)
-	}
+	svc.Advertiser.Pushed(s, p.Updates, answer.Outcome.GetVerdict())
 	if w.canLand {
 		w.message = joinLines(w.message, landingHint(p.Updates, answer.Outcome))
 	}

@@ -40,12 +40,21 @@ func (w *write) check(view *refs.View) *pb.Outcome {
 	if rejection := w.checkSession(view); rejection != nil {
 		return rejection
 	}
-	// The replicas must see a keyed push lose, to remember that it did.
-	if w.push.Key != "" {
+	// The replicas must see a keyed push lose, to remember that it did. A cached view may lack the names.
+	if w.push.Key != "" || !view.Covers(w.names()) {
 		return nil
 	}
 	stale, _ := policy.Compare(func(ref string) ([]byte, error) { return view.Lookup(ref), nil }, w.push) // Only the lookup could fail.
 	return stale
+}
+
+// names returns the references that w changes.
+func (w *write) names() refs.Selection {
+	names := make([]string, len(w.push.Updates))
+	for i, u := range w.push.Updates {
+		names[i] = u.Ref
+	}
+	return refs.Names(names...)
 }
 
 // checkSession holds a push to the advertisement that its client was given.

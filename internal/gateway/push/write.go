@@ -79,7 +79,7 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 		}
 	}
 	for range maxAttempts {
-		place, view, err := svc.Repos.Current(ctx, w.repo)
+		place, view, err := svc.Repos.Refs.Current(ctx, w.repo, w.names())
 		if err != nil {
 			return failed(err)
 		}

@@ -1,21 +1,26 @@
-// Package refs keeps repositories' references at the gateway, ready to be
-// advertised. A view is brought up to the position that a read must show by
-// applying what changed, so its cost does not follow the number of references.
+// Package refs keeps repositories' references at the gateway, ready to be advertised.
+//
+// Invariants:
+//   - A view holds, of the names that it covers, exactly the references at its position.
+//   - Nothing enters a view on one replica's word. All references together, and
+//     each run of changes, must match the digest. A part must be shown alike by two replicas.
+//   - A read costs as much as what changed since the last one, and what it asks for
+//     that the view does not cover. It goes out with the question of how far the replicas are.
 package refs
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
-	"sync"
+	"strings"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"quorate/internal/bulk"
+	"quorate/internal/cache"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
@@ -24,6 +29,8 @@ const (
 	// A long listing takes several times its cached size while it arrives, so only a few do at once.
 	maxLongListings = 4
 	listTimeout     = 2 * time.Minute
+	// maxAskedSpans is where reading all references becomes simpler than reading some.
+	maxAskedSpans = 256
 )
 
 var (
@@ -31,10 +38,18 @@ var (
 		Name: "quorate_gateway_ref_cache_bytes", Help: "Estimated size of the cached references.",
 	})
 	refreshes = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "quorate_gateway_ref_refreshes_total", Help: "Refreshes of cached references: delta, full, or a mismatch with the digest.",
+		Name: "quorate_gateway_ref_refreshes_total", Help: "Refreshes of cached references: delta, range, full, or a mismatch with the digest or between replicas.",
 	}, []string{"kind"})
-	deltas, fulls, mismatches = refreshes.WithLabelValues("delta"), refreshes.WithLabelValues("full"), refreshes.WithLabelValues("mismatch")
+	deltas, ranges    = refreshes.WithLabelValues("delta"), refreshes.WithLabelValues("range")
+	fulls, mismatches = refreshes.WithLabelValues("full"), refreshes.WithLabelValues("mismatch")
 )
+
+// Cluster is the part of a router.Cluster that references are read from.
+type Cluster interface {
+	Locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error)
+	Read(ctx context.Context, place router.Place, read *pb.Read) (*pb.Reading, error)
+	ReadSpans(ctx context.Context, repo string, read *pb.ReadRefs) (router.Confirmed, error)
+}
 
 // Lister fetches a listing that is too long for a message. A *bulk.Client is one.
 type Lister interface {
@@ -43,125 +58,58 @@ type Lister interface {
 
 // Cache holds the views of the repositories used last. It is safe for concurrent use.
 type Cache struct {
-	cluster  router.Cluster
-	lister   Lister
-	maxBytes int64
-	listings chan struct{}
-
-	mu      sync.Mutex
-	entries *simplelru.LRU[string, *entry]
-	bytes   int64
+	cluster Cluster
+	lister  Lister
+	entries *cache.Cache[string, *entry]
+	// Concurrent callers share a read of one repository's changes, or of all its references.
+	changes, listings singleflight.Group
+	longListings      chan struct{}
 }
 
-// entry is one repository. The cache's lock guards it.
-type entry struct {
-	view *View
-	// bytes is what the entry counts for in the cache.
-	bytes int64
-	// refresh is set while one caller reads for all.
-	refresh *refresh
-	haves   haves
-	// lanes is made by Pace.
-	lanes chan struct{}
+// New returns a cache of maxBytes.
+func New(cluster Cluster, lister Lister, maxBytes int64) *Cache {
+	return &Cache{
+		cluster: cluster, lister: lister, longListings: make(chan struct{}, maxLongListings),
+		entries: cache.New(cache.Options[string, *entry]{Bytes: maxBytes, Size: func(_ string, e *entry) int64 { return e.view.Load().bytes() }}),
+	}
 }
 
-type refresh struct {
-	done chan struct{}
-	err  error
-}
-
-// New returns a cache of about maxBytes. A single repository may exceed that.
-func New(cluster router.Cluster, lister Lister, maxBytes int64) *Cache {
-	c := &Cache{cluster: cluster, lister: lister, maxBytes: maxBytes, listings: make(chan struct{}, maxLongListings)}
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ string, e *entry) { c.bytes -= e.bytes }) // Only a size below 1 fails.
-	return c
-}
-
-// Peek returns the cached view, which may be of any age, or nil.
+// Peek returns the cached view, which may be of any age and cover anything, or nil.
 func (c *Cache) Peek(repo string) *View {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e, ok := c.entries.Get(repo); ok && e.view != unused {
-		return e.view
+	if e, found := c.entries.Get(repo); found && e.view.Load().at > 0 {
+		return e.view.Load()
 	}
 	return nil
 }
 
-// NextRead returns the read that At would make to bring the cached view up to date.
-func (c *Cache) NextRead(repo string) *pb.Read {
-	return changesSince(cmp.Or(c.Peek(repo), unused))
+// Current returns a view that includes every push acknowledged before the call, and covers want and HEAD.
+func (c *Cache) Current(ctx context.Context, repo string, want Selection) (router.Place, *View, error) {
+	e, found := c.entries.Get(repo)
+	if !found {
+		e = c.keep(newEntry(strings.Clone(repo)))
+	}
+	r := &request{cache: c, ctx: ctx, entry: e, want: want}
+	before := e.view.Load()
+	view, err := r.open(before)
+	for view == nil && err == nil {
+		view, err = r.next()
+	}
+	if e.view.Load() != before {
+		c.keep(e)
+	}
+	return r.place, view, err
 }
 
-func changesSince(old *View) *pb.Read {
-	return &pb.Read{What: &pb.Read_Refs{Refs: &pb.ReadRefs{Have: old.State.Position}}}
-}
-
-// At returns a view at the place's position or later.
-func (c *Cache) At(ctx context.Context, place router.Place) (*View, error) {
-	for place.Position > 0 {
-		c.mu.Lock()
-		e, ok := c.entries.Get(place.Repo)
-		if !ok {
-			e = &entry{view: unused}
-			c.entries.Add(place.Repo, e)
+// keep charges for a repository's entry, which is e unless it has one already.
+func (c *Cache) keep(e *entry) *entry {
+	kept := c.entries.Update(e.name, func(other *entry, found bool) *entry {
+		if found {
+			return other
 		}
-		view, shared := e.view, e.refresh
-		if view.lineage == place.Lineage && view.State.Position >= place.Position {
-			c.mu.Unlock()
-			return view, nil
-		}
-		if shared == nil {
-			e.refresh = &refresh{done: make(chan struct{})}
-			c.mu.Unlock()
-			// Others wait for this read, so it must outlive an impatient client.
-			next, delta, err := c.read(context.WithoutCancel(ctx), place, view)
-			c.finish(place.Repo, e, next, delta, err)
-			return next, err
-		}
-		c.mu.Unlock()
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-shared.done:
-		}
-		if shared.err != nil {
-			return nil, shared.err
-		}
-	}
-	return unused, nil
-}
-
-// read returns a view at place, and the delta from old if it came of one.
-func (c *Cache) read(ctx context.Context, place router.Place, old *View) (*View, *pb.Reading, error) {
-	if old.lineage != place.Lineage {
-		old = unused
-	}
-	reading, err := c.cluster.Read(ctx, place, changesSince(old))
-	if err != nil {
-		return nil, nil, err
-	}
-	if reading.Delta && !reading.Large {
-		view, err := old.next(reading.State, place.Lineage, reading.Refs)
-		if errors.Is(err, errDigest) && old != unused {
-			mismatches.Inc()
-			return c.read(ctx, place, unused)
-		}
-		deltas.Inc()
-		return view, reading, err
-	}
-	state, all := reading.State, reading.Refs
-	if reading.Large {
-		c.listings <- struct{}{}
-		defer func() { <-c.listings }()
-		ctx, cancel := context.WithTimeout(ctx, listTimeout)
-		defer cancel()
-		if state, all, err = c.lister.Refs(ctx, Source(place)); err != nil {
-			return nil, nil, err
-		}
-	}
-	fulls.Inc()
-	view, err := unused.next(state, place.Lineage, all)
-	return view, nil, err
+		return e
+	})
+	cachedBytes.Set(float64(c.entries.Bytes()))
+	return kept
 }
 
 // Source returns where a bulk stream may serve a read at place.
@@ -169,24 +117,165 @@ func Source(place router.Place) bulk.Source {
 	return bulk.Source{Repo: place.Repo, Min: place.Position, Nodes: place.Nodes}
 }
 
-// finish ends e's refresh, and makes room for its result.
-func (c *Cache) finish(repo string, e *entry, view *View, delta *pb.Reading, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e.refresh.err = err
-	close(e.refresh.done)
-	e.refresh = nil
-	if err == nil {
-		e.haves.follow(e.view, view, delta)
-		e.view = view
+// request is one call of Current. Its steps return a nil view if there is more to do.
+type request struct {
+	cache *Cache
+	ctx   context.Context
+	entry *entry
+	want  Selection
+	place router.Place
+	// triedSpans is set once a read of spans at the place has been made. If that did not do, all references are read.
+	triedSpans bool
+}
+
+func readRefs(have uint64) *pb.Read {
+	return &pb.Read{What: &pb.Read_Refs{Refs: &pb.ReadRefs{Have: have}}}
+}
+
+// open locates the repository and, in the same round trip, reads what old lacks.
+func (r *request) open(old *View) (*View, error) {
+	switch {
+	case old.Covers(r.want):
+		return nil, r.locate(readRefs(old.have()))
+	case r.wantsAll(old):
+		return nil, r.locate(readRefs(0))
 	}
-	if kept, _ := c.entries.Peek(repo); kept != e {
-		return
+	defer r.entry.awaitSpans()()
+	located := make(chan error, 1)
+	go func() {
+		if old.have() == 0 {
+			located <- r.locate(nil)
+		} else {
+			located <- r.locate(readRefs(old.have()))
+		}
+	}()
+	confirmed, spansErr := r.cache.cluster.ReadSpans(r.ctx, r.entry.name, &pb.ReadRefs{Have: old.have(), Spans: r.want.spans()})
+	if err := <-located; err != nil || spansErr != nil {
+		return nil, err // Replicas at different positions may still agree once both are asked from the place on.
 	}
-	c.bytes += e.view.bytes() - e.bytes
-	e.bytes = e.view.bytes()
-	for c.bytes > c.maxBytes && c.entries.Len() > 1 {
-		c.entries.RemoveOldest()
+	return r.addSpans(confirmed, old.have()), nil
+}
+
+// wantsAll reports whether the first thing to try is a listing of all references. Most
+// repositories have few that are not branches, and one replica can prove such a listing.
+func (r *request) wantsAll(old *View) bool {
+	return len(r.want) > maxAskedSpans || r.want.covers(Everything) || old.have() == 0 && r.want.covers(allBranches)
+}
+
+// locate finds the place, and takes in whatever reading came with it, which may be another caller's.
+func (r *request) locate(read *pb.Read) (err error) {
+	r.place, err = r.cache.cluster.Locate(r.ctx, r.entry.name, read)
+	if early := r.place.Early; err == nil && early.Reading != nil && early.Read.GetRefs() != nil {
+		_ = r.entry.take(early.Read.GetRefs(), early.Reading, r.place.Lineage) // What is unsound is read again.
 	}
-	cachedBytes.Set(float64(c.bytes))
+	return err
+}
+
+func (r *request) suffices(view *View) bool {
+	return view.at >= r.place.At(r.place.Position) && view.Covers(r.want)
+}
+
+// next returns the cached view if that will do, or else takes a step toward one that does.
+func (r *request) next() (*View, error) {
+	view := r.entry.view.Load()
+	// An early listing that was too long shows that the repository has many references.
+	many := r.place.Early.Reading.GetLarge() && len(r.want) <= maxAskedSpans && !r.want.covers(Everything)
+	switch {
+	case r.place.Position == 0:
+		return unused, nil
+	case r.suffices(view):
+		return view, nil
+	case view.Covers(r.want) && view.have() > 0 && view.at.IndexIn(r.place.Lineage) > 0:
+		return nil, r.share(&r.cache.changes, r.readChanges)
+	case !r.triedSpans && (many || !r.wantsAll(view)):
+		return r.readSpans()
+	}
+	return nil, r.share(&r.cache.listings, r.readAll)
+}
+
+// share runs read, or waits for the one that another caller is running for the same entry.
+func (r *request) share(flights *singleflight.Group, read func(context.Context) error) error {
+	// Others wait for this read, so it must outlive an impatient client.
+	flight := flights.DoChan(r.entry.key, func() (any, error) { return nil, read(context.WithoutCancel(r.ctx)) })
+	select {
+	case result := <-flight:
+		return result.Err
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+}
+
+func (r *request) readChanges(ctx context.Context) error {
+	view := r.entry.view.Load()
+	if view.have() == 0 || view.at >= r.place.At(r.place.Position) {
+		return nil
+	}
+	read := readRefs(view.have())
+	reading, err := r.cache.cluster.Read(ctx, r.place, read)
+	if err != nil {
+		return err
+	}
+	if err := r.entry.take(read.GetRefs(), reading, r.place.Lineage); err != nil {
+		r.entry.discard(view)
+	}
+	return nil
+}
+
+func (r *request) readSpans() (*View, error) {
+	r.triedSpans = true
+	defer r.entry.awaitSpans()()
+	confirmed, err := r.cache.cluster.ReadSpans(r.ctx, r.entry.name, &pb.ReadRefs{Have: r.place.Position, Spans: r.want.spans()})
+	switch {
+	case errors.Is(err, router.ErrUnconfirmed):
+		mismatches.Inc()
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return r.addSpans(confirmed, r.place.Position), nil
+}
+
+func (r *request) addSpans(confirmed router.Confirmed, have uint64) *View {
+	if confirmed.Reading.Large {
+		r.triedSpans = true
+		return nil
+	}
+	if confirmed.Lineage != r.place.Lineage {
+		return nil
+	}
+	ranges.Inc()
+	if view := r.entry.addSpans(confirmed, have); r.suffices(view) {
+		return view
+	}
+	return nil
+}
+
+func (r *request) readAll(ctx context.Context) error {
+	if r.suffices(r.entry.view.Load()) {
+		return nil
+	}
+	read := readRefs(0)
+	reading, err := r.cache.cluster.Read(ctx, r.place, read)
+	if err == nil && reading.Large {
+		reading, err = r.cache.listLong(ctx, r.place, reading)
+	}
+	if err != nil {
+		return err
+	}
+	return r.entry.take(read.GetRefs(), reading, r.place.Lineage)
+}
+
+// listLong streams the listing that did not fit in the reading short.
+func (c *Cache) listLong(ctx context.Context, place router.Place, short *pb.Reading) (*pb.Reading, error) {
+	c.longListings <- struct{}{}
+	defer func() { <-c.longListings }()
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	state, all, err := c.lister.Refs(ctx, Source(place))
+	reading := &pb.Reading{State: state, Refs: all}
+	// Older commits of the same storage are kept for far longer than a stream takes.
+	if protocol.Exists(state) && state.Meta.EqualVT(short.State.Meta) {
+		reading.Ancestors = short.Ancestors
+	}
+	return reading, err
 }

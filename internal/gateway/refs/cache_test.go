@@ -1,7 +1,6 @@
 package refs
 
 import (
-	"bytes"
 	"compress/gzip"
 	"context"
 	"crypto/sha1"
@@ -15,7 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -27,22 +25,23 @@ import (
 	"quorate/internal/git/wire"
 )
 
-// replica is the naive twin of a view: a map, and every change ever made.
+// replica is the naive twin of a view: a map, and every change ever made. It stands for the whole cluster.
 type replica struct {
-	router.Cluster
 	refs    map[string]*pb.Ref
 	digest  protocol.Digest
-	entries [][]*pb.Ref
-	lineage uint64
+	changes []*pb.RefChange
+	// position is 1 for a repository just made.
+	position, lineage uint64
 
-	large, dropChange       bool
-	hold                    chan struct{}
-	reads, ancestors, bulks atomic.Int32
+	large, dropChange, unconfirmed bool
+	hold                           chan struct{}
+	// afterSpans, if set, runs between a read of spans and its answer's arrival.
+	afterSpans func()
+	// reads counts the round trips that follow a Locate, and listed the references that were sent.
+	reads, bulks, listed atomic.Int32
 }
 
-func newReplica() *replica {
-	return &replica{refs: map[string]*pb.Ref{}, entries: [][]*pb.Ref{nil}}
-}
+func newReplica() *replica { return &replica{refs: map[string]*pb.Ref{}, position: 1} }
 
 func id(seed int) []byte {
 	sum := sha1.Sum(fmt.Append(nil, seed))
@@ -50,13 +49,15 @@ func id(seed int) []byte {
 }
 
 func (r *replica) apply(changes ...*pb.Ref) {
+	r.position++
 	for _, change := range changes {
-		r.digest.Change(change.Name, r.refs[change.Name].GetId(), change.Id)
-		if r.refs[change.Name] = change; change.Id == nil {
+		old := r.refs[change.Name].GetId()
+		r.digest.Change(change.Name, old, change.Id)
+		r.changes, r.refs[change.Name] = append(r.changes, &pb.RefChange{Position: r.position, Old: old, Ref: change}), change
+		if change.Id == nil {
 			delete(r.refs, change.Name)
 		}
 	}
-	r.entries = append(r.entries, changes)
 }
 
 func (r *replica) fill(count int) *replica {
@@ -68,13 +69,9 @@ func (r *replica) fill(count int) *replica {
 	return r
 }
 
-func (r *replica) place(repo string) router.Place {
-	return router.Place{Repo: repo, Position: uint64(len(r.entries)), Lineage: r.lineage}
-}
-
 func (r *replica) state() *pb.State {
 	meta := &pb.Meta{Generation: 1, StorageId: 1, Head: "refs/heads/main"}
-	return &pb.State{Position: uint64(len(r.entries)), Digest: r.digest.Bytes(), Meta: meta, Born: 1}
+	return &pb.State{Position: r.position, Digest: r.digest.Bytes(), Meta: meta, Born: 1}
 }
 
 func (r *replica) sorted() (all []*pb.Ref) {
@@ -84,24 +81,65 @@ func (r *replica) sorted() (all []*pb.Ref) {
 	return all
 }
 
-func (r *replica) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Reading, error) {
-	if read.GetAncestors() != nil {
-		r.ancestors.Add(1)
-		return &pb.Reading{State: r.state(), Ancestors: [][]byte{id(-1)}}, nil
+func (r *replica) answer(read *pb.ReadRefs) *pb.Reading {
+	reading, all := &pb.Reading{State: r.state(), Delta: read.Have > 0, Ancestors: [][]byte{id(-int(r.position))}}, r.sorted()
+	if reading.Delta && !r.dropChange {
+		reading.Changes = protocol.ChangesAfter(r.changes, read.Have)
 	}
-	if r.reads.Add(1); r.hold != nil {
+	switch {
+	case len(read.Spans) > 0:
+		protocol.FindHead(reading.State.Meta, func(s *pb.Span) string {
+			reading.Spans = append(reading.Spans, s)
+			for _, ref := range all {
+				if selectSpans([]*pb.Span{s}).Has(ref.Name) {
+					reading.Spans[len(reading.Spans)-1] = &pb.Span{Start: s.Start, End: protocol.SpanOf(ref.Name).End}
+					return ref.Name
+				}
+			}
+			return ""
+		})
+		reading.Spans = append(reading.Spans, read.Spans...)
+		selected := selectSpans(reading.Spans)
+		reading.Refs = slices.DeleteFunc(all, func(ref *pb.Ref) bool { return !selected.Has(ref.Name) })
+	case read.Have == 0 && r.large:
+		reading.Large = true
+	case read.Have == 0:
+		reading.Refs = all
+	}
+	r.listed.Add(int32(len(reading.Refs)))
+	return reading
+}
+
+func (r *replica) Locate(_ context.Context, repo string, next *pb.Read) (router.Place, error) {
+	place := router.Place{Repo: repo, Position: r.position, Lineage: r.lineage}
+	if next != nil && r.hold == nil {
+		place.Early = router.Early{Read: next, Reading: r.answer(next.GetRefs())}
+	}
+	return place, nil
+}
+
+func (r *replica) Read(_ context.Context, place router.Place, read *pb.Read) (*pb.Reading, error) {
+	if place.Early.Read.EqualVT(read) {
+		return place.Early.Reading, nil
+	}
+	r.reads.Add(1)
+	if r.hold != nil {
 		<-r.hold
 	}
-	switch have := read.GetRefs().Have; {
-	case r.large:
-		return &pb.Reading{State: r.state(), Large: true}, nil
-	case have == 0:
-		return &pb.Reading{State: r.state(), Refs: r.sorted()}, nil
-	case r.dropChange:
-		return &pb.Reading{State: r.state(), Delta: true}, nil
-	default:
-		return &pb.Reading{State: r.state(), Delta: true, Refs: slices.Concat(r.entries[have:]...)}, nil
+	return r.answer(read.GetRefs()), nil
+}
+
+func (r *replica) ReadSpans(_ context.Context, _ string, read *pb.ReadRefs) (router.Confirmed, error) {
+	if r.unconfirmed {
+		return router.Confirmed{}, router.ErrUnconfirmed
 	}
+	confirmed := router.Confirmed{Reading: r.answer(read), Lineage: r.lineage}
+	if after := r.afterSpans; after != nil {
+		r.afterSpans = nil
+		synctest.Wait() // For the Locate that goes with it.
+		after()
+	}
+	return confirmed, nil
 }
 
 func (r *replica) Refs(context.Context, bulk.Source) (*pb.State, []*pb.Ref, error) {
@@ -109,8 +147,8 @@ func (r *replica) Refs(context.Context, bulk.Source) (*pb.State, []*pb.Ref, erro
 	return r.state(), r.sorted(), nil
 }
 
-func (r *replica) view(t require.TestingT, c *Cache) *View {
-	view, err := c.At(context.Background(), r.place("r"))
+func (r *replica) view(t require.TestingT, c *Cache, prefixes ...string) *View {
+	_, view, err := c.Current(context.Background(), "r", Select(prefixes))
 	require.NoError(t, err)
 	return view
 }
@@ -135,11 +173,11 @@ func TestListingsMatchANaiveTwin(t *testing.T) {
 		r := newReplica().fill(rapid.SampledFrom([]int{0, 5, 3000}).Draw(t, "size"))
 		c := New(r, r, 1<<30)
 		for range 4 {
-			before := r.view(t, c)
+			before := r.view(t, c, append(prefixes.Draw(t, "asked before"), "refs/tags/")...)
 			was := slices.Collect(before.From(""))
 			for _, name := range rapid.SliceOf(names).Draw(t, "changed") {
 				r.apply(rapid.SampledFrom([]*pb.Ref{
-					{Name: name}, {Name: name, Id: id(len(r.entries))}, {Name: name, Id: id(1), Peeled: id(2)},
+					{Name: name}, {Name: name, Id: id(int(r.position))}, {Name: name, Id: id(1), Peeled: id(2)},
 				}).Draw(t, "change"))
 			}
 			deleted := prefixes.Draw(t, "deleted")
@@ -148,7 +186,8 @@ func TestListingsMatchANaiveTwin(t *testing.T) {
 					r.apply(&pb.Ref{Name: ref.Name})
 				}
 			}
-			view, asked, hidden := r.view(t, c), prefixes.Draw(t, "asked"), prefixes.Draw(t, "hidden")
+			asked, hidden := prefixes.Draw(t, "asked"), prefixes.Draw(t, "hidden")
+			view := r.view(t, c, asked...)
 			require.Equal(t, was, slices.Collect(before.From("")), "an old view changed")
 
 			selection := Select(asked).Without(hidden)
@@ -169,7 +208,13 @@ func TestListingsMatchANaiveTwin(t *testing.T) {
 			require.Equal(t, string(want), text(&listing))
 			require.Equal(t, string(want), gunzip(t, text(listing.Gzip())))
 			name := names.Draw(t, "looked up")
-			require.Equal(t, r.refs[name].GetId(), view.Lookup(name))
+			require.Equal(t, r.refs[name].GetId(), r.view(t, c, name).Lookup(name))
+			head := &pb.Ref{Name: "refs/heads/main"}
+			if len(r.refs) > 0 {
+				head = r.sorted()[0]
+			}
+			require.Equal(t, []string{head.Name, hex.EncodeToString(head.Id)}, []string{view.Head().Name, view.Head().ID})
+			require.Equal(t, string(wire.AppendID(nil, "", id(-int(r.position)), " .have\n")), view.Haves())
 		}
 	})
 }
@@ -215,7 +260,7 @@ func TestAListingThatDoesNotMatchItsDigestIsNotServed(t *testing.T) {
 	r := newReplica().fill(10)
 	r.refs["refs/heads/forged"] = &pb.Ref{Name: "refs/heads/forged", Id: id(1)}
 	c := New(r, r, 1<<30)
-	_, err := c.At(t.Context(), r.place("r"))
+	_, _, err := c.Current(t.Context(), "r", Everything)
 	require.ErrorIs(t, err, errDigest)
 	require.Nil(t, c.Peek("r"))
 }
@@ -231,35 +276,80 @@ func TestANewLineageIsNotComparedWithTheOld(t *testing.T) {
 	r := newReplica().fill(10).fill(20)
 	c := New(r, r, 1<<30)
 	r.view(t, c)
-	r.refs, r.digest, r.entries, r.lineage = map[string]*pb.Ref{}, protocol.Digest{}, r.entries[:1], 1
+	r.refs, r.digest, r.changes, r.position, r.lineage = map[string]*pb.Ref{}, protocol.Digest{}, nil, 1, 1
 	require.Empty(t, slices.Collect(r.view(t, c).From("")))
 }
 
 func TestConcurrentCallersShareOneRead(t *testing.T) {
-	r := newReplica().fill(10)
-	r.hold = make(chan struct{})
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica().fill(10)
+		r.hold = make(chan struct{})
+		c := New(r, r, 1<<30)
+		var callers sync.WaitGroup
+		for range 50 {
+			callers.Go(func() { r.view(t, c) })
+		}
+		synctest.Wait()
+		close(r.hold)
+		callers.Wait()
+		require.EqualValues(t, 1, r.reads.Load())
+	})
+}
+
+func TestAMissReadsOnlyItsRangeAndNothingAfterLocating(t *testing.T) {
+	r := newReplica().fill(30_000)
+	r.apply(&pb.Ref{Name: "refs/heads/main", Id: id(1)})
 	c := New(r, r, 1<<30)
-	var callers, started sync.WaitGroup
-	for range 50 {
-		started.Add(1)
-		callers.Go(func() { started.Done(); r.view(t, c) })
+	for _, name := range []string{"refs/heads/team29/topic-29999", "refs/heads/team5/topic-29978", "refs/heads/team29/topic-29999"} {
+		r.apply(&pb.Ref{Name: name, Id: id(int(r.position))}, &pb.Ref{Name: "refs/tags/other", Id: id(int(r.position))})
+		require.Equal(t, r.refs[name].Id, r.view(t, c, name).Lookup(name))
 	}
-	started.Wait()
-	close(r.hold)
-	callers.Wait()
-	require.EqualValues(t, 1, r.reads.Load())
+	require.EqualValues(t, 4, r.listed.Load(), "each branch and main, once")
+	require.Zero(t, r.reads.Load())
+	require.Less(t, c.entries.Bytes(), int64(4<<10))
+}
+
+func TestARangeJoinsAViewThatHasMovedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica()
+		r.apply(&pb.Ref{Name: "refs/heads/main", Id: id(1)}, &pb.Ref{Name: "refs/tags/b1", Id: id(1)}, &pb.Ref{Name: "refs/tags/b2", Id: id(1)})
+		c := New(r, r, 1<<30)
+		r.view(t, c, "refs/tags/a")
+		r.afterSpans = func() {
+			r.apply(&pb.Ref{Name: "refs/tags/b1"}, &pb.Ref{Name: "refs/tags/b3", Id: id(2)})
+			r.view(t, c, "refs/tags/a")
+		}
+		view := r.view(t, c, "refs/tags/b")
+		require.Same(t, view, c.Peek("r"))
+		require.True(t, view.Covers(Select([]string{"refs/tags/a", "refs/tags/b"})))
+		require.Equal(t, []Ref{{Name: "refs/tags/b2", ID: hex.EncodeToString(id(1))}, {Name: "refs/tags/b3", ID: hex.EncodeToString(id(2))}},
+			slices.Collect(view.From("refs/tags/")))
+	})
+}
+
+func TestARangeThatNobodyConfirmsComesFromAFullListing(t *testing.T) {
+	r := newReplica().fill(10)
+	r.unconfirmed = true
+	require.True(t, r.view(t, New(r, r, 1<<30), "refs/tags/").Covers(Everything))
+}
+
+func TestAFetchOfBranchesLeavesManyOtherReferencesUnread(t *testing.T) {
+	r := newReplica().fill(10)
+	r.large = true
+	require.False(t, r.view(t, New(r, r, 1<<30), "refs/heads/", "refs/tags/").Covers(Everything))
+	require.Zero(t, r.bulks.Load())
 }
 
 func TestTheLeastRecentlyUsedRepositoriesMakeRoom(t *testing.T) {
 	r := newReplica().fill(1000)
 	c := New(r, r, 1<<20)
 	for i := range 50 {
-		_, err := c.At(t.Context(), r.place(fmt.Sprint(i)))
+		_, _, err := c.Current(t.Context(), fmt.Sprint(i), Everything)
 		require.NoError(t, err)
 		require.NotNil(t, c.Peek("0"))
 	}
 	require.Nil(t, c.Peek("1"))
-	require.LessOrEqual(t, c.bytes, c.maxBytes)
+	require.LessOrEqual(t, c.entries.Bytes(), int64(1<<20))
 }
 
 func TestHeadFallsBackUntilTheDefaultBranchExists(t *testing.T) {
@@ -271,54 +361,6 @@ func TestHeadFallsBackUntilTheDefaultBranchExists(t *testing.T) {
 		r.apply(&pb.Ref{Name: name, Id: id(1)})
 		require.Equal(t, name, r.view(t, c).Head().Name)
 	}
-}
-
-func TestHavesLieAtGrowingDistances(t *testing.T) {
-	r := newReplica()
-	c := New(r, r, 1<<30)
-	const moves = 200
-	for i := range moves {
-		r.view(t, c)
-		r.apply(&pb.Ref{Name: "refs/heads/main", Id: id(i)})
-	}
-	haves := []byte(c.Haves(r.place("r"), r.view(t, c)))
-	require.LessOrEqual(t, bytes.Count(haves, []byte(".have")), 10)
-	for behind := 1; behind < moves; behind++ {
-		found := false
-		for distance := behind; distance <= min(4*behind, moves-1); distance++ {
-			found = found || bytes.Contains(haves, hex.AppendEncode(nil, id(moves-1-distance)))
-		}
-		require.True(t, found, "nothing for a client %d behind", behind)
-	}
-	require.Contains(t, c.Haves(r.place("r"), r.view(t, c)), hex.EncodeToString(id(-1)))
-	require.EqualValues(t, 1, r.ancestors.Load())
-}
-
-func TestLongListingsTakeTurnsAndASlowOneLosesItsLane(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplica().fill(10_000)
-		c := New(r, r, 1<<30)
-		r.view(t, c)
-		var sending atomic.Int32
-		finish := make(chan struct{})
-		for range 3 * lanes {
-			go func() {
-				if done, err := c.Pace(t.Context(), "r"); err == nil {
-					sending.Add(1)
-					<-finish
-					done()
-				}
-			}()
-		}
-		synctest.Wait()
-		require.EqualValues(t, lanes, sending.Load())
-		finish <- struct{}{}
-		synctest.Wait()
-		require.EqualValues(t, lanes+1, sending.Load())
-		time.Sleep(time.Second) // Of the test's own clock.
-		require.EqualValues(t, 3*lanes, sending.Load())
-		close(finish)
-	})
 }
 
 func benchmarkSizes(b *testing.B, step func(b *testing.B, view *View)) {
@@ -336,7 +378,7 @@ func benchmarkSizes(b *testing.B, step func(b *testing.B, view *View)) {
 
 func BenchmarkUpdate(b *testing.B) {
 	change := []*pb.Ref{{Name: "refs/heads/team5/topic-5", Id: id(0)}}
-	benchmarkSizes(b, func(_ *testing.B, view *View) { update(view.root, change, &protocol.Digest{}) })
+	benchmarkSizes(b, func(_ *testing.B, view *View) { update(view.root, change) })
 }
 
 func BenchmarkNarrowListing(b *testing.B) {
@@ -346,13 +388,13 @@ func BenchmarkNarrowListing(b *testing.B) {
 }
 
 func BenchmarkListing(b *testing.B) {
-	benchmarkSizes(b, func(_ *testing.B, view *View) { new(Listing).AddRefs(view, everything, nil) })
+	benchmarkSizes(b, func(_ *testing.B, view *View) { new(Listing).AddRefs(view, Everything, nil) })
 }
 
 func BenchmarkGzipListing(b *testing.B) {
 	benchmarkSizes(b, func(b *testing.B, view *View) {
 		var listing Listing
-		listing.AddRefs(view, everything, nil)
+		listing.AddRefs(view, Everything, nil)
 		b.ReportMetric(float64(listing.Gzip().Size())/float64(listing.Size()), "ratio")
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/wire"
 )
@@ -109,9 +108,9 @@ func (n *node) chunks(name, limit string, each func(chunk *node, limit string) b
 }
 
 // update returns root with changes, which are in order and name no reference
-// twice, and accounts for them in digest. An empty tree is an empty chunk.
-func update(root *node, changes []*pb.Ref, digest *protocol.Digest) *node {
-	level := root.apply(changes, digest)
+// twice. An empty tree is an empty chunk.
+func update(root *node, changes []*pb.Ref) *node {
+	level := root.apply(changes)
 	for len(level) > 1 {
 		level = parents(level)
 	}
@@ -122,9 +121,9 @@ func update(root *node, changes []*pb.Ref, digest *protocol.Digest) *node {
 }
 
 // apply returns the nodes that take the place of n.
-func (n *node) apply(changes []*pb.Ref, digest *protocol.Digest) []*node {
+func (n *node) apply(changes []*pb.Ref) []*node {
 	if n.children == nil {
-		return n.merge(changes, digest)
+		return n.merge(changes)
 	}
 	children := make([]*node, 0, len(n.children)+1)
 	for i, child := range n.children {
@@ -136,7 +135,7 @@ func (n *node) apply(changes []*pb.Ref, digest *protocol.Digest) []*node {
 			children = append(children, child)
 			continue
 		}
-		children = append(children, child.apply(changes[:mine], digest)...)
+		children = append(children, child.apply(changes[:mine])...)
 		changes = changes[mine:]
 	}
 	return parents(children)
@@ -158,16 +157,16 @@ func parents(children []*node) (nodes []*node) {
 	return nodes
 }
 
-func (n *node) merge(changes []*pb.Ref, digest *protocol.Digest) []*node {
+func (n *node) merge(changes []*pb.Ref) []*node {
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
 	for ref, line := range n.refs(0) {
 		for len(changes) > 0 && changes[0].Name < ref.Name {
-			b.change(changes[0], nil, digest)
+			b.change(changes[0])
 			changes = changes[1:]
 		}
 		if len(changes) > 0 && changes[0].Name == ref.Name {
-			b.change(changes[0], rawID(ref.ID), digest)
+			b.change(changes[0])
 			changes = changes[1:]
 			continue
 		}
@@ -175,7 +174,7 @@ func (n *node) merge(changes []*pb.Ref, digest *protocol.Digest) []*node {
 		b.endLine(ref.Peeled)
 	}
 	for _, change := range changes {
-		b.change(change, nil, digest)
+		b.change(change)
 	}
 	b.emit(len(b.ends))
 	chunks := b.chunks
@@ -199,8 +198,7 @@ type builder struct {
 
 var builders = sync.Pool{New: func() any { return &builder{} }}
 
-func (b *builder) change(ref *pb.Ref, old []byte, digest *protocol.Digest) {
-	digest.Change(ref.Name, old, ref.Id)
+func (b *builder) change(ref *pb.Ref) {
 	if len(ref.Id) > 0 {
 		b.lines = wire.AppendID(b.lines, "", ref.Id, " ", ref.Name, "\n")
 		b.endLine(hex.EncodeToString(ref.Peeled))

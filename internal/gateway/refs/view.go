@@ -1,7 +1,7 @@
 package refs
 
 import (
-	"errors"
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -9,41 +9,61 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/wire"
 )
 
-// Branches is the prefix of every branch.
-const Branches = "refs/heads/"
-
-var errDigest = errors.New("a replica's references do not match its digest")
-
-// View is a repository's references at one position. It never changes.
+// View is some or all of a repository's references at one position. It never changes.
+// It knows nothing of the names that it does not cover, and shows no reference there.
 type View struct {
 	// State is at position 0 for a name never used.
 	State *pb.State
 
-	lineage uint64
+	at      protocol.Position
+	covered Selection
 	root    *node
 	head    Ref
+	// knowsHead says that the view covers enough to tell which branch head is.
+	knowsHead bool
+	ancestors [][]byte
 }
 
-var unused = &View{State: &pb.State{}, root: &node{}}
+var (
+	// unknown is the view of a repository that has not been read, and unused that of a name never used.
+	unknown = &View{State: &pb.State{}, root: &node{}}
+	unused  = unknown.with(Everything, nil)
+)
 
-// next returns the view at state, given what changed since v, in order of change.
-func (v *View) next(state *pb.State, lineage uint64, changes []*pb.Ref) (*View, error) {
-	if !protocol.Exists(state) {
-		// A tombstone keeps its digest, for an undelete, but shows nothing.
-		return &View{State: state, lineage: lineage, root: unused.root}, nil
+// Covers reports whether the view can answer for those names, and for HEAD.
+func (v *View) Covers(want Selection) bool { return v.knowsHead && v.covered.covers(want) }
+
+// have returns the position from which changes can bring the view up to date, or zero.
+func (v *View) have() uint64 {
+	if !protocol.Exists(v.State) {
+		return 0
 	}
-	next := &View{State: state, lineage: lineage, root: v.root}
-	digest := protocol.ParseDigest(v.State.Digest)
-	if len(changes) > 0 {
-		next.root = update(v.root, latest(changes), &digest)
+	return v.State.Position
+}
+
+// movedTo returns v with the state of a reading. The references are still to be changed, by with.
+func (v *View) movedTo(reading *pb.Reading, lineage uint64) *View {
+	next := *v
+	next.State, next.ancestors = cmp.Or(reading.State, unknown.State), reading.Ancestors
+	next.at = protocol.PositionIn(lineage, next.State.Position)
+	return &next
+}
+
+// with returns v covering more names, and with changes, which are in order of change.
+func (v *View) with(more Selection, changes []*pb.Ref) *View {
+	next := *v
+	if len(more) > 0 {
+		next.covered = v.covered.Union(more)
 	}
-	if digest != protocol.ParseDigest(state.GetDigest()) {
-		return nil, errDigest
+	// A tombstone keeps its references, for an undelete, but shows none.
+	if len(changes) > 0 && protocol.Exists(v.State) {
+		next.root = update(v.root, latest(changes))
 	}
-	next.head = next.findHead()
-	return next, nil
+	next.findHead()
+	return &next
 }
 
 // latest returns the last change to each reference, in order of name.
@@ -96,21 +116,35 @@ func (v *View) Lookup(name string) []byte {
 // until that exists, another one. It has no id if there is no branch at all.
 func (v *View) Head() Ref { return v.head }
 
-func (v *View) findHead() Ref {
-	head := v.State.GetMeta().GetHead()
-	for _, name := range []string{head, Branches + "main", Branches + "master"} {
-		if ref := v.first(name); ref.Name == name {
-			return ref
+func (v *View) findHead() {
+	v.knowsHead = true
+	v.head = Ref{Name: protocol.FindHead(v.State.GetMeta(), func(s *pb.Span) string {
+		looked, name := span{string(s.Start), string(s.End)}, v.first(string(s.Start)).Name
+		if name >= looked.end {
+			name = ""
+		} else if name != "" {
+			looked.end = name + "\x00"
 		}
+		v.knowsHead = v.knowsHead && v.covered.covers(Selection{looked})
+		return name
+	})}
+	if ref := v.first(v.head.Name); ref.Name == v.head.Name {
+		v.head = ref
 	}
-	if ref := v.first(Branches); strings.HasPrefix(ref.Name, Branches) {
-		return ref
+}
+
+// Haves returns the .have packets of a push advertisement. They name old commits of HEAD's branch, at
+// growing distances from its tip. A pusher who lacks the tip has one of them, and leaves what that reaches out of its pack.
+func (v *View) Haves() string {
+	packets := make([]byte, 0, 80*len(v.ancestors))
+	for _, id := range v.ancestors {
+		packets = wire.AppendID(packets, "", id, " .have\n")
 	}
-	return Ref{Name: head}
+	return string(packets)
 }
 
 // IDBytes returns the length of the repository's object ids.
 func (v *View) IDBytes() int { return git.Format(v.State.GetMeta().GetFormat()).Size() }
 
-// bytes estimates the memory that a cached view holds, with its compressed chunks and its haves.
-func (v *View) bytes() int64 { return int64(4<<10 + v.root.size*7/4) }
+// bytes estimates the memory that a cached view holds, with its compressed chunks and its ancestors.
+func (v *View) bytes() int64 { return int64(2<<10 + v.root.size*7/4 + 128*len(v.covered)) }

@@ -75,6 +75,8 @@ const (
 	Receive
 	// Queue is waiting for a turn.
 	Queue
+	// Race is a fetch's waiting for a turn because its subject keeps losing a race.
+	Race
 	// Locate is asking a majority where the repository stands, and Read asking one replica for more.
 	Locate
 	Read
@@ -87,7 +89,7 @@ const (
 )
 
 func (p Phase) String() string {
-	return [phases]string{"advertise", "receive", "queue", "locate", "read", "webhook", "stage", "commit"}[p]
+	return [phases]string{"advertise", "receive", "queue", "race", "locate", "read", "webhook", "stage", "commit"}[p]
 }
 
 // Request belongs to the goroutine that serves it. Others may only read Subject and time its phases.

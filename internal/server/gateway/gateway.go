@@ -81,7 +81,7 @@ func assemble(o options) *parts {
 		requests:   &request.Log{Lines: o.Log.Handler(), Activity: &activity.Tally{}, Tracer: o.Tracer},
 		memory:     gateway.NewBudget("memory", requestBytes),
 		spool:      gateway.NewBudget("spool", limits.SpoolBytes),
-		advertiser: advertise.New(repos),
+		advertiser: advertise.New(repos, limits.RaceWait.Duration),
 	}
 	g.pushes = push.New(push.Options{
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Bulk: o.Bulk, Map: o.Map,

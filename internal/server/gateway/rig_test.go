@@ -99,6 +99,10 @@ func (c *cluster) Read(context.Context, router.Place, *pb.Read) (*pb.Reading, er
 	return reading, nil
 }
 
+func (*cluster) ReadSpans(context.Context, string, *pb.ReadRefs) (router.Confirmed, error) {
+	return router.Confirmed{}, router.ErrUnconfirmed
+}
+
 func (*cluster) UploadPack(_ context.Context, _ bulk.Source, _ bulk.Upload, w io.Writer) error {
 	_, err := io.WriteString(w, "relayed")
 	return err

@@ -7,12 +7,10 @@ package db
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	io "io"
 	pb "quorate/internal/consensus/protocol/pb"
 )
 

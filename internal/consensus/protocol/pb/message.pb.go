@@ -1483,7 +1483,6 @@ type Read struct {
 	//	*Read_Find
 	//	*Read_Fetch
 	//	*Read_Inspect
-	//	*Read_Ancestors
 	What          isRead_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1578,15 +1577,6 @@ func (x *Read) GetInspect() *Done {
 	return nil
 }
 
-func (x *Read) GetAncestors() *ReadAncestors {
-	if x != nil {
-		if x, ok := x.What.(*Read_Ancestors); ok {
-			return x.Ancestors
-		}
-	}
-	return nil
-}
-
 type isRead_What interface {
 	isRead_What()
 }
@@ -1612,10 +1602,6 @@ type Read_Inspect struct {
 	Inspect *Done `protobuf:"bytes,6,opt,name=inspect,proto3,oneof"`
 }
 
-type Read_Ancestors struct {
-	Ancestors *ReadAncestors `protobuf:"bytes,7,opt,name=ancestors,proto3,oneof"`
-}
-
 func (*Read_Refs) isRead_What() {}
 
 func (*Read_Entries) isRead_What() {}
@@ -1626,12 +1612,13 @@ func (*Read_Fetch) isRead_What() {}
 
 func (*Read_Inspect) isRead_What() {}
 
-func (*Read_Ancestors) isRead_What() {}
-
+// ReadRefs with neither field asks for all references.
 type ReadRefs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If not zero, a position whose references the reader has.
-	Have          uint64 `protobuf:"varint,1,opt,name=have,proto3" json:"have,omitempty"`
+	// If not zero, it asks for the changes since this position.
+	Have uint64 `protobuf:"varint,1,opt,name=have,proto3" json:"have,omitempty"`
+	// If there are any, it asks for the references in them, and for those that show which branch HEAD is.
+	Spans         []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1660,127 @@ func (x *ReadRefs) GetHave() uint64 {
 	return 0
 }
 
+func (x *ReadRefs) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// Span is the names from start up to, but not including, end.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Span) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Span) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// RefChange is what the entry at position did to one reference. A deleted one has no id.
+type RefChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Old           []byte                 `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
+	Ref           *Ref                   `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefChange) Reset() {
+	*x = RefChange{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefChange) ProtoMessage() {}
+
+func (x *RefChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefChange.ProtoReflect.Descriptor instead.
+func (*RefChange) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RefChange) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *RefChange) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *RefChange) GetRef() *Ref {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
 type ReadEntries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -1683,7 +1791,7 @@ type ReadEntries struct {
 
 func (x *ReadEntries) Reset() {
 	*x = ReadEntries{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1803,7 @@ func (x *ReadEntries) String() string {
 func (*ReadEntries) ProtoMessage() {}
 
 func (x *ReadEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1816,7 @@ func (x *ReadEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntries.ProtoReflect.Descriptor instead.
 func (*ReadEntries) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadEntries) GetAfter() uint64 {
@@ -1725,51 +1833,6 @@ func (x *ReadEntries) GetLimit() uint32 {
 	return 0
 }
 
-// ReadAncestors asks for commits at growing distances behind a branch's tip.
-type ReadAncestors struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Branch        string                 `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadAncestors) Reset() {
-	*x = ReadAncestors{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadAncestors) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadAncestors) ProtoMessage() {}
-
-func (x *ReadAncestors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadAncestors.ProtoReflect.Descriptor instead.
-func (*ReadAncestors) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *ReadAncestors) GetBranch() string {
-	if x != nil {
-		return x.Branch
-	}
-	return ""
-}
-
 type FindPush struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1780,7 +1843,7 @@ type FindPush struct {
 
 func (x *FindPush) Reset() {
 	*x = FindPush{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1855,7 @@ func (x *FindPush) String() string {
 func (*FindPush) ProtoMessage() {}
 
 func (x *FindPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1868,7 @@ func (x *FindPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPush.ProtoReflect.Descriptor instead.
 func (*FindPush) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindPush) GetId() []byte {
@@ -1837,7 +1900,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1912,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1925,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fetch) GetWants() [][]byte {
@@ -1914,7 +1977,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1989,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2002,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fetched) GetCommon() [][]byte {
@@ -1969,13 +2032,16 @@ type Reading struct {
 	Stale bool                   `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The answer does not fit a message: ask for it on a bulk stream.
 	Large bool `protobuf:"varint,3,opt,name=large,proto3" json:"large,omitempty"`
-	// All references in order or, if delta, those changed since have, in order
-	// of change, with an empty id for a deleted one.
-	Refs          []*Ref   `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
-	Delta         bool     `protobuf:"varint,5,opt,name=delta,proto3" json:"delta,omitempty"`
-	Entries       []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	Found         *Result  `protobuf:"bytes,7,opt,name=found,proto3" json:"found,omitempty"`
-	Fetched       *Fetched `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
+	// All references in order, or those of each of spans in turn.
+	Refs  []*Ref  `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
+	Spans []*Span `protobuf:"bytes,10,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Delta says that changes has all since ReadRefs.have, in order. It is false if they are too many or no longer known.
+	Delta   bool         `protobuf:"varint,5,opt,name=delta,proto3" json:"delta,omitempty"`
+	Changes []*RefChange `protobuf:"bytes,11,rep,name=changes,proto3" json:"changes,omitempty"`
+	Entries []*Entry     `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	Found   *Result      `protobuf:"bytes,7,opt,name=found,proto3" json:"found,omitempty"`
+	Fetched *Fetched     `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
+	// With references, unless nothing changed: commits at growing distances behind the tip of HEAD's branch.
 	Ancestors     [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1983,7 +2049,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2061,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2074,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reading) GetState() *State {
@@ -2039,11 +2105,25 @@ func (x *Reading) GetRefs() []*Ref {
 	return nil
 }
 
+func (x *Reading) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 func (x *Reading) GetDelta() bool {
 	if x != nil {
 		return x.Delta
 	}
 	return false
+}
+
+func (x *Reading) GetChanges() []*RefChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 func (x *Reading) GetEntries() []*Entry {
@@ -2086,7 +2166,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2178,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2191,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lead) GetHandover() bool {
@@ -2139,7 +2219,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2231,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2244,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -2191,7 +2271,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2283,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2296,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Advance) GetPosition() uint64 {
@@ -2236,7 +2316,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2328,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2341,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fenced) GetPosition() uint64 {
@@ -2280,7 +2360,7 @@ type PreVote struct {
 
 func (x *PreVote) Reset() {
 	*x = PreVote{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2372,7 @@ func (x *PreVote) String() string {
 func (*PreVote) ProtoMessage() {}
 
 func (x *PreVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2385,7 @@ func (x *PreVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreVote.ProtoReflect.Descriptor instead.
 func (*PreVote) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{25}
 }
 
 type Claim struct {
@@ -2318,7 +2398,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2410,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2423,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{25}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Claim) GetConfig() *Config {
@@ -2361,7 +2441,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2453,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2466,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{26}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{27}
 }
 
 type Settled struct {
@@ -2399,7 +2479,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2491,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2504,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{27}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Settled) GetRow() *Row {
@@ -2452,7 +2532,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2544,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2557,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{28}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Dissent) GetOutvoted() bool {
@@ -2496,7 +2576,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2588,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2601,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{29}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
 }
 
 type Summary struct {
@@ -2537,7 +2617,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2629,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2642,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Summary) GetRepo() string {
@@ -2611,7 +2691,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2703,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2716,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Listed) GetRepos() []*Summary {
@@ -2664,7 +2744,7 @@ type Secure struct {
 
 func (x *Secure) Reset() {
 	*x = Secure{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2756,7 @@ func (x *Secure) String() string {
 func (*Secure) ProtoMessage() {}
 
 func (x *Secure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2769,7 @@ func (x *Secure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secure.ProtoReflect.Descriptor instead.
 func (*Secure) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Secure) GetPosition() uint64 {
@@ -2721,7 +2801,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2813,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2826,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -2788,7 +2868,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2880,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2893,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pulled) GetParcels() []*Parcel {
@@ -2841,7 +2921,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2933,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2946,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -2896,7 +2976,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2988,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3001,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Survey) GetDigestsOnly() bool {
@@ -2955,7 +3035,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3047,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3060,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -3035,7 +3115,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3127,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3140,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -3083,7 +3163,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3175,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3188,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Relay) GetPeer() string {
@@ -3224,23 +3304,28 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"5\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xe5\x02\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xaa\x02\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\x04R\x03min\x120\n" +
 	"\x04refs\x18\x02 \x01(\v2\x1a.quorate.protocol.ReadRefsH\x00R\x04refs\x129\n" +
 	"\aentries\x18\x03 \x01(\v2\x1d.quorate.protocol.ReadEntriesH\x00R\aentries\x120\n" +
 	"\x04find\x18\x04 \x01(\v2\x1a.quorate.protocol.FindPushH\x00R\x04find\x12/\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.quorate.protocol.FetchH\x00R\x05fetch\x122\n" +
-	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspect\x12?\n" +
-	"\tancestors\x18\a \x01(\v2\x1f.quorate.protocol.ReadAncestorsH\x00R\tancestorsB\x06\n" +
-	"\x04what\"\x1e\n" +
+	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspectB\x06\n" +
+	"\x04whatJ\x04\b\a\x10\b\"L\n" +
 	"\bReadRefs\x12\x12\n" +
-	"\x04have\x18\x01 \x01(\x04R\x04have\"9\n" +
+	"\x04have\x18\x01 \x01(\x04R\x04have\x12,\n" +
+	"\x05spans\x18\x02 \x03(\v2\x16.quorate.protocol.SpanR\x05spans\".\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"b\n" +
+	"\tRefChange\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
+	"\x03old\x18\x02 \x01(\fR\x03old\x12'\n" +
+	"\x03ref\x18\x03 \x01(\v2\x15.quorate.protocol.RefR\x03ref\"9\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"'\n" +
-	"\rReadAncestors\x12\x16\n" +
-	"\x06branch\x18\x01 \x01(\tR\x06branch\"0\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"\x88\x01\n" +
@@ -3254,13 +3339,16 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aFetched\x12\x16\n" +
 	"\x06common\x18\x01 \x03(\fR\x06common\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x18\n" +
-	"\aunknown\x18\x03 \x01(\fR\aunknown\"\xdb\x02\n" +
+	"\aunknown\x18\x03 \x01(\fR\aunknown\"\xc0\x03\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05large\x18\x03 \x01(\bR\x05large\x12)\n" +
-	"\x04refs\x18\x04 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x12\x14\n" +
-	"\x05delta\x18\x05 \x01(\bR\x05delta\x121\n" +
+	"\x04refs\x18\x04 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x12,\n" +
+	"\x05spans\x18\n" +
+	" \x03(\v2\x16.quorate.protocol.SpanR\x05spans\x12\x14\n" +
+	"\x05delta\x18\x05 \x01(\bR\x05delta\x125\n" +
+	"\achanges\x18\v \x03(\v2\x1b.quorate.protocol.RefChangeR\achanges\x121\n" +
 	"\aentries\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12.\n" +
 	"\x05found\x18\a \x01(\v2\x18.quorate.protocol.ResultR\x05found\x123\n" +
 	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\x12\x1c\n" +
@@ -3366,66 +3454,67 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
-	(Role)(0),             // 0: quorate.protocol.Role
-	(Why)(0),              // 1: quorate.protocol.Why
-	(*Message)(nil),       // 2: quorate.protocol.Message
-	(*Refusal)(nil),       // 3: quorate.protocol.Refusal
-	(*Done)(nil),          // 4: quorate.protocol.Done
-	(*Probe)(nil),         // 5: quorate.protocol.Probe
-	(*Standing)(nil),      // 6: quorate.protocol.Standing
-	(*Submit)(nil),        // 7: quorate.protocol.Submit
-	(*Result)(nil),        // 8: quorate.protocol.Result
-	(*Run)(nil),           // 9: quorate.protocol.Run
-	(*Vote)(nil),          // 10: quorate.protocol.Vote
-	(*Parcel)(nil),        // 11: quorate.protocol.Parcel
-	(*Record)(nil),        // 12: quorate.protocol.Record
-	(*Publish)(nil),       // 13: quorate.protocol.Publish
-	(*Read)(nil),          // 14: quorate.protocol.Read
-	(*ReadRefs)(nil),      // 15: quorate.protocol.ReadRefs
-	(*ReadEntries)(nil),   // 16: quorate.protocol.ReadEntries
-	(*ReadAncestors)(nil), // 17: quorate.protocol.ReadAncestors
-	(*FindPush)(nil),      // 18: quorate.protocol.FindPush
-	(*Fetch)(nil),         // 19: quorate.protocol.Fetch
-	(*Fetched)(nil),       // 20: quorate.protocol.Fetched
-	(*Reading)(nil),       // 21: quorate.protocol.Reading
-	(*Lead)(nil),          // 22: quorate.protocol.Lead
-	(*Resolve)(nil),       // 23: quorate.protocol.Resolve
-	(*Advance)(nil),       // 24: quorate.protocol.Advance
-	(*Fenced)(nil),        // 25: quorate.protocol.Fenced
-	(*PreVote)(nil),       // 26: quorate.protocol.PreVote
-	(*Claim)(nil),         // 27: quorate.protocol.Claim
-	(*Settle)(nil),        // 28: quorate.protocol.Settle
-	(*Settled)(nil),       // 29: quorate.protocol.Settled
-	(*Dissent)(nil),       // 30: quorate.protocol.Dissent
-	(*List)(nil),          // 31: quorate.protocol.List
-	(*Summary)(nil),       // 32: quorate.protocol.Summary
-	(*Listed)(nil),        // 33: quorate.protocol.Listed
-	(*Secure)(nil),        // 34: quorate.protocol.Secure
-	(*Pull)(nil),          // 35: quorate.protocol.Pull
-	(*Pulled)(nil),        // 36: quorate.protocol.Pulled
-	(*Compare)(nil),       // 37: quorate.protocol.Compare
-	(*Survey)(nil),        // 38: quorate.protocol.Survey
-	(*Surveyed)(nil),      // 39: quorate.protocol.Surveyed
-	(*Recall)(nil),        // 40: quorate.protocol.Recall
-	(*Relay)(nil),         // 41: quorate.protocol.Relay
-	nil,                   // 42: quorate.protocol.Surveyed.DigestsEntry
-	(*Epoch)(nil),         // 43: quorate.protocol.Epoch
-	(*Watermark)(nil),     // 44: quorate.protocol.Watermark
-	(*Config)(nil),        // 45: quorate.protocol.Config
-	(*Push)(nil),          // 46: quorate.protocol.Push
-	(*Outcome)(nil),       // 47: quorate.protocol.Outcome
-	(*Voted)(nil),         // 48: quorate.protocol.Voted
-	(*Entry)(nil),         // 49: quorate.protocol.Entry
-	(*State)(nil),         // 50: quorate.protocol.State
-	(*Ref)(nil),           // 51: quorate.protocol.Ref
-	(*Row)(nil),           // 52: quorate.protocol.Row
+	(Role)(0),           // 0: quorate.protocol.Role
+	(Why)(0),            // 1: quorate.protocol.Why
+	(*Message)(nil),     // 2: quorate.protocol.Message
+	(*Refusal)(nil),     // 3: quorate.protocol.Refusal
+	(*Done)(nil),        // 4: quorate.protocol.Done
+	(*Probe)(nil),       // 5: quorate.protocol.Probe
+	(*Standing)(nil),    // 6: quorate.protocol.Standing
+	(*Submit)(nil),      // 7: quorate.protocol.Submit
+	(*Result)(nil),      // 8: quorate.protocol.Result
+	(*Run)(nil),         // 9: quorate.protocol.Run
+	(*Vote)(nil),        // 10: quorate.protocol.Vote
+	(*Parcel)(nil),      // 11: quorate.protocol.Parcel
+	(*Record)(nil),      // 12: quorate.protocol.Record
+	(*Publish)(nil),     // 13: quorate.protocol.Publish
+	(*Read)(nil),        // 14: quorate.protocol.Read
+	(*ReadRefs)(nil),    // 15: quorate.protocol.ReadRefs
+	(*Span)(nil),        // 16: quorate.protocol.Span
+	(*RefChange)(nil),   // 17: quorate.protocol.RefChange
+	(*ReadEntries)(nil), // 18: quorate.protocol.ReadEntries
+	(*FindPush)(nil),    // 19: quorate.protocol.FindPush
+	(*Fetch)(nil),       // 20: quorate.protocol.Fetch
+	(*Fetched)(nil),     // 21: quorate.protocol.Fetched
+	(*Reading)(nil),     // 22: quorate.protocol.Reading
+	(*Lead)(nil),        // 23: quorate.protocol.Lead
+	(*Resolve)(nil),     // 24: quorate.protocol.Resolve
+	(*Advance)(nil),     // 25: quorate.protocol.Advance
+	(*Fenced)(nil),      // 26: quorate.protocol.Fenced
+	(*PreVote)(nil),     // 27: quorate.protocol.PreVote
+	(*Claim)(nil),       // 28: quorate.protocol.Claim
+	(*Settle)(nil),      // 29: quorate.protocol.Settle
+	(*Settled)(nil),     // 30: quorate.protocol.Settled
+	(*Dissent)(nil),     // 31: quorate.protocol.Dissent
+	(*List)(nil),        // 32: quorate.protocol.List
+	(*Summary)(nil),     // 33: quorate.protocol.Summary
+	(*Listed)(nil),      // 34: quorate.protocol.Listed
+	(*Secure)(nil),      // 35: quorate.protocol.Secure
+	(*Pull)(nil),        // 36: quorate.protocol.Pull
+	(*Pulled)(nil),      // 37: quorate.protocol.Pulled
+	(*Compare)(nil),     // 38: quorate.protocol.Compare
+	(*Survey)(nil),      // 39: quorate.protocol.Survey
+	(*Surveyed)(nil),    // 40: quorate.protocol.Surveyed
+	(*Recall)(nil),      // 41: quorate.protocol.Recall
+	(*Relay)(nil),       // 42: quorate.protocol.Relay
+	nil,                 // 43: quorate.protocol.Surveyed.DigestsEntry
+	(*Epoch)(nil),       // 44: quorate.protocol.Epoch
+	(*Watermark)(nil),   // 45: quorate.protocol.Watermark
+	(*Config)(nil),      // 46: quorate.protocol.Config
+	(*Push)(nil),        // 47: quorate.protocol.Push
+	(*Outcome)(nil),     // 48: quorate.protocol.Outcome
+	(*Voted)(nil),       // 49: quorate.protocol.Voted
+	(*Entry)(nil),       // 50: quorate.protocol.Entry
+	(*Ref)(nil),         // 51: quorate.protocol.Ref
+	(*State)(nil),       // 52: quorate.protocol.State
+	(*Row)(nil),         // 53: quorate.protocol.Row
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	43, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	44, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3437,65 +3526,68 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	12, // 11: quorate.protocol.Message.record:type_name -> quorate.protocol.Record
 	13, // 12: quorate.protocol.Message.publish:type_name -> quorate.protocol.Publish
 	14, // 13: quorate.protocol.Message.read:type_name -> quorate.protocol.Read
-	21, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
-	22, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
-	23, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
-	24, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
-	25, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
-	26, // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
-	27, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
-	28, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
-	29, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
-	30, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
-	31, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
-	33, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
-	34, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	35, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	36, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	37, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	40, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	44, // 31: quorate.protocol.Message.watermark:type_name -> quorate.protocol.Watermark
-	41, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	38, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	39, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	22, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
+	23, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
+	24, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
+	25, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
+	26, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
+	27, // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
+	28, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
+	29, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
+	30, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
+	31, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
+	32, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
+	34, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
+	35, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
+	36, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	37, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	38, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	41, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	45, // 31: quorate.protocol.Message.watermark:type_name -> quorate.protocol.Watermark
+	42, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	39, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	40, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	13, // 35: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13, // 36: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	1,  // 37: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	45, // 38: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	46, // 38: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14, // 39: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	21, // 40: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	46, // 41: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	47, // 42: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	46, // 43: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	48, // 44: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	49, // 45: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	22, // 40: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	47, // 41: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	48, // 42: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	47, // 43: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	49, // 44: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	50, // 45: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 46: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
 	15, // 47: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	16, // 48: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	18, // 49: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	19, // 50: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	18, // 48: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	19, // 49: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	20, // 50: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 51: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	17, // 52: quorate.protocol.Read.ancestors:type_name -> quorate.protocol.ReadAncestors
-	50, // 53: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	51, // 54: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	49, // 55: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 56: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	20, // 57: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	45, // 58: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	43, // 59: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	45, // 60: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	52, // 61: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	32, // 62: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 63: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 64: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 65: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	42, // 66: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	2,  // 67: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	16, // 52: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	51, // 53: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	52, // 54: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	51, // 55: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 56: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 57: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	50, // 58: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 59: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	21, // 60: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	46, // 61: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	44, // 62: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	46, // 63: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	53, // 64: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	33, // 65: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 66: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 67: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 68: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	43, // 69: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	2,  // 70: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -3547,7 +3639,6 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Read_Find)(nil),
 		(*Read_Fetch)(nil),
 		(*Read_Inspect)(nil),
-		(*Read_Ancestors)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3555,7 +3646,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

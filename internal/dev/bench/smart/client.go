@@ -158,6 +158,8 @@ type Session struct {
 	Pack bytes.Buffer
 	// Token, unless empty, is sent in place of the client's.
 	Token string
+	// NoTags makes a fetch that of 'git fetch --no-tags'.
+	NoTags bool
 
 	client   *Client
 	deadline time.Time
@@ -177,7 +179,8 @@ type Session struct {
 // Begin starts a session. What its methods return is valid until End, or until they are called again.
 func (c *Client) Begin(deadline time.Time) *Session {
 	s := c.sessions.Get().(*Session)
-	s.deadline, s.narrow, s.greeted, s.anew, s.Token = deadline, "", "", false, ""
+	s.deadline, s.narrow, s.greeted, s.anew = deadline, "", "", false
+	s.Token, s.NoTags = "", false
 	return s
 }
 

@@ -39,7 +39,10 @@ func (s *Session) Fetch(repo string, want content.ID, haves []content.ID, argume
 	if err != nil {
 		return nil, err
 	}
-	s.body = wire.Append(wire.Append(wire.Append(s.body, "no-progress\n"), "include-tag\n"), "ofs-delta\n")
+	s.body = wire.Append(wire.Append(s.body, "no-progress\n"), "ofs-delta\n")
+	if !s.NoTags {
+		s.body = wire.Append(s.body, "include-tag\n")
+	}
 	s.body = wire.AppendID(s.body, "want ", want[:], "\n")
 	for _, have := range haves {
 		s.body = wire.AppendID(s.body, "have ", have[:], "\n")

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+const (
+	// More references or changes than these do not go in a message.
+	maxListedRefs   = 8192
+	maxDeltaEntries = 4096
+)
+
+var errDigest = fmt.Errorf("%w: the references do not match their digest", git.ErrDamaged)
+
+// readRefs fills r with the answer to read, and with the ancestors that an advertisement needs.
+func readRefs(v View, read *pb.ReadRefs, r *pb.Reading) (err error) {
+	if !protocol.Exists(r.State) {
+		return nil
+	}
+	head, looked, err := findHead(v)
+	if err != nil {
+		return err
+	}
+	if read.Have > 0 {
+		r.Changes, r.Delta = changesSince(v, read.Have)
+	}
+	switch {
+	case len(read.Spans) > 0:
+		r.Spans = append(looked, read.Spans...)
+		r.Refs, r.Large, err = listSpans(v, r.Spans)
+	case read.Have == 0:
+		r.Refs, r.Large, err = listSpans(v, []*pb.Span{{}})
+		if err == nil && !r.Large && !protocol.MatchesDigest(r.State, r.Refs) {
+			err = errDigest
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.Ancestors, err = v.Ancestors(head)
+	return err
+}
+
+// findHead returns the branch that a clone checks out, and the spans that show which one that is.
+func findHead(v View) (head string, looked []*pb.Span, err error) {
+	head = protocol.FindHead(v.Row().State.Meta, func(span *pb.Span) (name string) {
+		err = errors.Join(err, eachIn(v, span, func(ref *pb.Ref) bool {
+			name = ref.Name
+			return false
+		}))
+		if name != "" {
+			span = &pb.Span{Start: span.Start, End: protocol.SpanOf(name).End}
+		}
+		looked = append(looked, span)
+		return name
+	})
+	return head, looked, err
+}
+
+func listSpans(v View, spans []*pb.Span) (refs []*pb.Ref, large bool, err error) {
+	for _, span := range spans {
+		err := eachIn(v, span, func(ref *pb.Ref) bool {
+			refs = append(refs, ref)
+			return len(refs) <= maxListedRefs
+		})
+		if err != nil || len(refs) > maxListedRefs {
+			return nil, err == nil, err
+		}
+	}
+	return refs, false, nil
+}
+
+// eachIn visits the references of a span. One without an end goes on to the last.
+func eachIn(v View, span *pb.Span, each func(*pb.Ref) bool) error {
+	start, end := string(span.Start), string(span.End)
+	shared := 0 // Every name in the span begins so, which lets the store stop early.
+	for shared < min(len(start), len(end)) && start[shared] == end[shared] {
+		shared++
+	}
+	if shared == len(end)-1 && shared < len(start) && start[shared]+1 == end[shared] {
+		shared++
+	}
+	return v.RefsFrom(start[:shared], start, func(ref *pb.Ref) bool { return (end == "" || ref.Name < end) && each(ref) })
+}
+
+// changesSince returns what happened to references after a position, unless that is too much or no longer known.
+func changesSince(v View, have uint64) (changes []*pb.RefChange, ok bool) {
+	state := v.Row().State
+	if have < state.Born || have > state.Position || state.Position-have > maxDeltaEntries {
+		return nil, false
+	}
+	if have == state.Position {
+		return nil, true
+	}
+	err := v.Entries(have, func(e *pb.Entry) bool {
+		for old, ref := range protocol.RefsChangedBy(e) {
+			changes = append(changes, &pb.RefChange{Position: e.Position, Old: old, Ref: ref})
+		}
+		return len(changes) <= maxListedRefs
+	})
+	if err != nil || len(changes) > maxListedRefs {
+		return nil, false
+	}
+	return changes, true
+}

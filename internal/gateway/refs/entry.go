@@ -1,0 +1,169 @@
+package refs
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+)
+
+const (
+	// maxRecent bounds the changes that are kept for reads of spans in progress.
+	maxRecent = 1 << 14
+	// A view that has gathered more spans than this starts afresh, as adding one copies them all.
+	maxCoveredSpans = 1 << 13
+)
+
+var (
+	errDigest   = errors.New("a replica's references do not match its digest")
+	errNoChange = errors.New("the replica cannot say what changed")
+)
+
+// entry is one repository's newest view. Its methods are safe for concurrent use.
+type entry struct {
+	name string
+	// key is different for each entry that a repository has had.
+	key string
+	// view is replaced under mu.
+	view atomic.Pointer[View]
+
+	mu sync.Mutex
+	// A read of spans may be answered at a position that the view has passed by then. So while
+	// awaited counts any such reads, recent has the changes from recentAfter to the view's position.
+	awaited     int
+	recent      []*pb.RefChange
+	recentAfter protocol.Position
+}
+
+var entriesMade atomic.Uint64
+
+func newEntry(name string) *entry {
+	e := &entry{name: name, key: strconv.FormatUint(entriesMade.Add(1), 36)}
+	e.view.Store(unknown)
+	return e
+}
+
+// awaitSpans notes a read of spans, until done is called.
+func (e *entry) awaitSpans() (done func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.awaited++
+	return func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.awaited--
+		if e.awaited == 0 {
+			e.replace(e.view.Load())
+		}
+	}
+}
+
+// replace sets a view that the recent changes do not lead to.
+func (e *entry) replace(view *View) {
+	e.view.Store(view)
+	e.recent, e.recentAfter = nil, view.at
+}
+
+// discard drops a view that cannot be brought up to date.
+func (e *entry) discard(view *View) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.view.Load() == view {
+		e.replace(unknown)
+	}
+}
+
+// take applies the answer to a read of changes or of all references, unless the view is as good already.
+func (e *entry) take(read *pb.ReadRefs, reading *pb.Reading, lineage uint64) error {
+	if read.Have > 0 && protocol.Exists(reading.State) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		return e.advance(read.Have, reading, lineage)
+	}
+	isBetter := func() bool {
+		old := e.view.Load()
+		return protocol.PositionIn(lineage, reading.State.GetPosition()) > old.at || !old.Covers(Everything)
+	}
+	switch {
+	case reading.Large || !isBetter():
+		return nil
+	case protocol.Exists(reading.State) && !protocol.MatchesDigest(reading.State, reading.Refs):
+		mismatches.Inc()
+		return errDigest
+	}
+	fulls.Inc()
+	view := unknown.movedTo(reading, lineage).with(Everything, reading.Refs) // Outside the lock: it may take a second.
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if isBetter() {
+		e.replace(view)
+	}
+	return nil
+}
+
+// advance applies a reading's changes, which begin after have.
+func (e *entry) advance(have uint64, reading *pb.Reading, lineage uint64) error {
+	old := e.view.Load()
+	from := old.at.IndexIn(lineage)
+	switch {
+	case protocol.PositionIn(lineage, reading.State.Position) <= old.at:
+		return nil
+	case !reading.Delta || old.have() == 0 || from < have:
+		return errNoChange
+	}
+	changes := protocol.ChangesAfter(reading.Changes, from)
+	if !protocol.LeadsTo(old.State, reading.State, changes) {
+		mismatches.Inc()
+		return errDigest
+	}
+	deltas.Inc()
+	view := old.movedTo(reading, lineage).with(nil, refsIn(old.covered, changes))
+	if e.awaited == 0 || len(e.recent) > maxRecent {
+		e.replace(view)
+	} else {
+		e.view.Store(view)
+		e.recent = append(e.recent, changes...)
+	}
+	return nil
+}
+
+// addSpans returns a view that covers the spans of a reading, at its position or later.
+func (e *entry) addSpans(confirmed router.Confirmed, have uint64) *View {
+	reading, lineage := confirmed.Reading, confirmed.Lineage
+	at, spans := protocol.PositionIn(lineage, reading.State.GetPosition()), selectSpans(reading.Spans)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if protocol.Exists(reading.State) {
+		_ = e.advance(have, reading, lineage) // If it fails, the reading takes the view's place.
+	} else {
+		spans = Everything
+	}
+	old := e.view.Load()
+	joins := e.recentAfter <= at && at <= old.at && old.at.Lineage() == lineage
+	if joins && protocol.Exists(reading.State) && len(old.covered) < maxCoveredSpans {
+		since := refsIn(spans, protocol.ChangesAfter(e.recent, at.Index()))
+		view := old.with(spans, slices.Concat(reading.Refs, since))
+		e.view.Store(view)
+		return view
+	}
+	view := unknown.movedTo(reading, lineage).with(spans, reading.Refs)
+	if at >= old.at {
+		e.replace(view)
+	}
+	return view
+}
+
+// refsIn returns the new values of those changes that are to selected names.
+func refsIn(selection Selection, changes []*pb.RefChange) (refs []*pb.Ref) {
+	for _, change := range changes {
+		if selection.Has(change.Ref.GetName()) {
+			refs = append(refs, change.Ref)
+		}
+	}
+	return refs
+}
