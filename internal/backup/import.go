@@ -31,6 +31,10 @@ func (t *Transfer) Import(ctx context.Context, name, source string) (Report, err
 	return t.each(ctx, slices.Sorted(maps.Keys(sources)), func(ctx context.Context, name string) (bool, error) {
 		i := &importer{remote: remote{Transfer: t, name: name}}
 		err := i.run(ctx, sources[name])
+		if errors.Is(err, errNeedsClone) {
+			i = &importer{remote: i.remote, clones: true, changed: i.changed}
+			err = i.run(ctx, sources[name])
+		}
 		return i.changed, err
 	})
 }
@@ -64,9 +68,14 @@ type importer struct {
 	// head and present are the cluster's. Head is empty if the repository does not exist.
 	head    string
 	present refs
+	// clones says that a source which is a URL is to be cloned whole.
+	clones bool
 	// created says that this attempt made the repository, and nobody has written to it.
 	created, changed bool
 }
+
+// errNeedsClone says that an import of only what is new has failed, where one with the whole history may not.
+var errNeedsClone = errors.New("the whole history is needed")
 
 func (i *importer) run(ctx context.Context, source string) error {
 	switch there, err := i.Client.Describe(ctx, i.name, false); {
@@ -80,7 +89,13 @@ func (i *importer) run(ctx context.Context, source string) error {
 	case !absent(err):
 		return err
 	}
-	mirror := func(from local) error { return i.mirror(ctx, from) }
+	mirror := func(from local) error {
+		goal, err := from.contents(ctx)
+		if err != nil {
+			return err
+		}
+		return i.mirror(ctx, from, goal)
+	}
 	if dir := gitDir(source); dir != "" {
 		return mirror(openLocal(dir))
 	}
@@ -88,14 +103,20 @@ func (i *importer) run(ctx context.Context, source string) error {
 	if err != nil {
 		return err
 	}
-	if len(i.present) == 0 {
+	if len(i.present) == 0 || i.clones {
 		return o.withClone(ctx, mirror)
 	}
 	listed, err := o.list(ctx)
 	if listed.head = cmp.Or(listed.head, i.head); err != nil || listed.head == i.head && maps.Equal(listed.refs, i.present) {
 		return err
 	}
-	return o.withUpdate(ctx, i.remote, i.present, listed.head, mirror)
+	// This fails where the source relies on an older file, or where only older commits show that nobody's work is undone.
+	err = o.withNews(ctx, i.remote, i.present, listed, func(from local, goal contents) error { return i.mirror(ctx, from, goal) })
+	if err != nil && !transient(err) && ctx.Err() == nil {
+		fmt.Fprintf(i.Progress, "%s: cloning the whole source, as fetching only what is new ended with: %v\n", i.name, err)
+		return errNeedsClone
+	}
+	return err
 }
 
 func (i *importer) adopt(there types.Summary) (err error) {
@@ -105,11 +126,7 @@ func (i *importer) adopt(there types.Summary) (err error) {
 }
 
 // mirror makes the cluster's repository like from, and then compares the two.
-func (i *importer) mirror(ctx context.Context, from local) error {
-	goal, err := from.contents(ctx)
-	if err != nil {
-		return err
-	}
+func (i *importer) mirror(ctx context.Context, from local, goal contents) error {
 	if i.head == "" {
 		created, err := i.Client.Create(ctx, i.name, types.CreateRequest{DefaultBranch: types.EscapeRef(goal.head), ObjectFormat: goal.format.String()})
 		if err != nil {
@@ -141,31 +158,16 @@ func (i *importer) mirror(ctx context.Context, from local) error {
 	if err := send(ctx, from, i.remote, i.present, updates); err != nil {
 		return err
 	}
-	if err := i.noteLFS(ctx, from, updates); err != nil {
+	if err := i.compare(ctx, goal.refs); err != nil {
 		return err
 	}
-	return i.compare(ctx, goal.refs)
-}
-
-// noteLFS says so if a branch that has changed keeps files in Git LFS, which are not in the repository.
-func (i *importer) noteLFS(ctx context.Context, from local, updates []update) error {
-	const perCommand, mostBranches = 100, 1000
-	var tips []string
-	for _, u := range updates {
-		if strings.HasPrefix(u.ref, branches) && u.new != "" && (len(tips) < mostBranches || u.ref == i.head) {
-			tips = append(tips, u.new)
-		}
+	// An interrupted run left its slices unsurveyed.
+	maps.DeleteFunc(i.present, func(ref, _ string) bool { return isSlice(update{ref: ref}) })
+	haves, err := from.holds(ctx, i.present.ids(""))
+	if err != nil {
+		return err
 	}
-	for some := range slices.Chunk(tips, perCommand) {
-		_, err := from.Output(ctx, nil, slices.Concat([]string{"grep", "--quiet", "-e", "^[^#].*filter=lfs"}, some, []string{"--", ":(glob)**/.gitattributes"})...)
-		if err == nil {
-			i.note(i.name, "it keeps files in Git LFS, and only their pointers were imported: copy the files with `git lfs fetch --all` and `git lfs push --all`, and name their server in the setting lfs_url")
-		}
-		if !answeredNo(err) {
-			return err
-		}
-	}
-	return nil
+	return i.survey(ctx, from, newValues(updates), haves)
 }
 
 // compare requires the cluster's references to be goal.

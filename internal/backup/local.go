@@ -16,11 +16,15 @@ import (
 )
 
 // local is a repository on this machine.
-type local struct{ stock.Git }
+type local struct {
+	stock.Git
+	// partial says that it may lack files which the cluster has.
+	partial bool
+}
 
 // openLocal reads dir as it is stored: no graft hides a parent, and nothing is fetched on demand.
 func openLocal(dir string) local {
-	return local{stock.Git{Dir: dir, Config: []string{"protocol.allow=never"}, Env: []string{"GIT_GRAFT_FILE=" + filepath.Join(os.DevNull, "none")}}}
+	return local{Git: stock.Git{Dir: dir, Config: []string{"protocol.allow=never"}, Env: []string{"GIT_GRAFT_FILE=" + filepath.Join(os.DevNull, "none")}}}
 }
 
 // gitDir returns the repository that is at path or is its .git, or nothing.
@@ -135,6 +139,9 @@ func (l local) commits(ctx context.Context, wants, haves []string) ([]string, er
 // pack spools a thin pack of what wants reach and haves do not.
 func (l local) pack(ctx context.Context, wants, haves []string, to *spool) error {
 	cmd := l.Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
+	if l.partial {
+		cmd.Args = append(cmd.Args, "--missing=allow-any") // The cluster checks that nothing is missing there.
+	}
 	cmd.Stdin, cmd.Stdout = bytes.NewReader(revisions(wants, haves)), to
 	if err := stock.Run(cmd); to.size <= to.limit {
 		return err

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"net/url"
 	"os"
 	"os/exec"
@@ -50,10 +49,10 @@ func newOrigin(address string) (origin, error) {
 	return o, nil
 }
 
-func (o origin) git(ctx context.Context, args ...string) ([]byte, error) {
+func (o origin) git(ctx context.Context, input []byte, args ...string) ([]byte, error) {
 	var out bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", slices.Concat(o.flags, args)...)
-	cmd.Env, cmd.Stdout, cmd.WaitDelay = o.env, &out, firstRetry
+	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.WaitDelay = o.env, bytes.NewReader(input), &out, firstRetry
 	err := stock.Run(cmd)
 	if errors.Is(err, exec.ErrWaitDelay) { // A shared SSH connection may outlive Git.
 		err = nil
@@ -66,7 +65,7 @@ func (o origin) git(ctx context.Context, args ...string) ([]byte, error) {
 
 // list returns the references and HEAD, but cannot tell the format.
 func (o origin) list(ctx context.Context) (contents, error) {
-	listing, err := o.git(ctx, "ls-remote", "--symref", "--", o.url)
+	listing, err := o.git(ctx, nil, "ls-remote", "--symref", "--", o.url)
 	c := contents{refs: parseRefs(listing)}
 	for line := range strings.Lines(string(listing)) {
 		if rest, ok := strings.CutPrefix(line, "ref: "+branches); ok && strings.HasSuffix(rest, "\tHEAD\n") {
@@ -80,27 +79,9 @@ func (o origin) list(ctx context.Context) (contents, error) {
 func (o origin) withClone(ctx context.Context, use func(local) error) error {
 	return withScratch(git.SHA1, branches+"main", func(scratch local) error {
 		dir := filepath.Join(scratch.Dir, "clone")
-		if _, err := o.git(ctx, "clone", "--quiet", "--mirror", "--template=", "--", o.url, dir); err != nil {
+		if _, err := o.git(ctx, nil, "clone", "--quiet", "--mirror", "--template=", "--", o.url, dir); err != nil {
 			return err
 		}
 		return use(openLocal(dir))
-	})
-}
-
-// withUpdate is withClone for a source that was imported before. The mirror
-// starts from the cluster's copy, so that the source sends only what is new.
-func (o origin) withUpdate(ctx context.Context, copied remote, present refs, head string, use func(local) error) error {
-	return withScratch(copied.format, head, func(scratch local) error {
-		pack, fetched := io.Pipe()
-		defer pack.Close()
-		go func() { fetched.CloseWithError(copied.fetch(ctx, present.ids(""), nil, fetched)) }()
-		if err := cmp.Or(scratch.takeIn(ctx, pack), scratch.setRefs(present)); err != nil {
-			return err
-		}
-		// Without --update-shallow Git skips a shallow source's references, and succeeds. With it, the source is refused.
-		if _, err := o.git(ctx, "--git-dir", scratch.Dir, "fetch", "--quiet", "--prune", "--no-tags", "--update-shallow", "--", o.url, "+refs/*:refs/*"); err != nil {
-			return err
-		}
-		return use(scratch)
 	})
 }

@@ -82,6 +82,12 @@ func (r remote) fetch(ctx context.Context, wants, haves []string, to io.Writer) 
 		_, err := to.Write(emptyPack(r.format))
 		return err
 	}
+	_, err := r.fetchWith(ctx, wants, haves, []string{"thin-pack"}, to)
+	return err
+}
+
+// fetchWith is fetch with more arguments of Git's protocol. It returns the commits whose parents were left out.
+func (r remote) fetchWith(ctx context.Context, wants, haves, arguments []string, to io.Writer) (shallow []string, _ error) {
 	request := r.command(wire.CommandFetch)
 	for _, id := range wants {
 		request = wire.Append(request, "want ", id)
@@ -89,20 +95,31 @@ func (r remote) fetch(ctx context.Context, wants, haves []string, to io.Writer) 
 	for _, id := range haves {
 		request = wire.Append(request, "have ", id)
 	}
-	for _, word := range []string{"thin-pack", "ofs-delta", "no-progress", "done"} {
+	for _, word := range append(arguments, "ofs-delta", "no-progress", "done") {
 		request = wire.Append(request, word)
 	}
-	return r.ask(ctx, "git-upload-pack", append(request, wire.FlushPacket...), nil, func(in *wire.Reader) error {
-		if _, line, err := in.Line(); err != nil || string(line) != "packfile" {
+	err := r.ask(ctx, "git-upload-pack", append(request, wire.FlushPacket...), nil, func(in *wire.Reader) error {
+		_, line, err := in.Line()
+		if err == nil && string(line) == "shallow-info" {
+			_, err = in.Section(func(line []byte) error {
+				shallow = append(shallow, strings.TrimPrefix(string(line), "shallow "))
+				return nil
+			})
+			if err == nil {
+				_, line, err = in.Line()
+			}
+		}
+		if err != nil || string(line) != "packfile" {
 			return cmp.Or(err, fmt.Errorf("%s: %w", line, errTransient))
 		}
 		sum := wire.NewPackSum(r.format.Checksum())
-		err := readBand(in, io.MultiWriter(to, sum, counter{&r.moved}))
+		err = readBand(in, io.MultiWriter(to, sum, counter{&r.moved}))
 		if err == nil && !sum.Whole() {
 			return fmt.Errorf("the pack does not match its checksum: %w", errTransient)
 		}
 		return err
 	})
+	return shallow, err
 }
 
 // readBand copies the data band to its end.

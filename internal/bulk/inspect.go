@@ -72,6 +72,7 @@ func (s *service) Verify(request *bulkpb.VerifyRequest, stream grpc.ServerStream
 			defer s.verifications.Release(1)
 			if r.State, err = s.verify(ctx, repo); err != nil {
 				r.Fault = err.Error()
+				s.Log.Warn("verification failed", "repo", repo, "error", err)
 			}
 			return ctx.Err()
 		})

@@ -76,7 +76,7 @@ func End(r *request.Request, err error) {
 // Explain returns what a client is told of err. For the cluster's own failures that has the id to quote to an operator.
 func Explain(r *request.Request, err error) string {
 	if OutcomeOf(err).ClusterFailed() {
-		return fmt.Sprintf("%v (request %s)", err, r.ID)
+		return fmt.Sprintf("%s (request %s)", request.WithoutPaths(err.Error()), r.ID)
 	}
 	return err.Error()
 }

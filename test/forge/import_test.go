@@ -1,6 +1,7 @@
 package forge_test
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -61,9 +62,7 @@ func TestImport(t *testing.T) {
 
 				c.Quorate("repo", "settings", name, "--hidden=refs/pull/")
 				rewrite(source)
-				if again := report(t, c, "import", name, scheme+source.Dir); kind == "path" {
-					require.Less(t, again.Bytes, int64(10_000))
-				}
+				require.Less(t, report(t, c, "import", name, scheme+source.Dir).Bytes, int64(10_000))
 				require.Equal(t, listing(source, "."), listing(source, c.Remote(0, name)))
 			})
 		})
@@ -104,6 +103,36 @@ func TestImport(t *testing.T) {
 		c.Quorate("repo", "delete", "edited")
 		c.Quorate("repo", "undelete", "edited")
 		c.Try("import", "edited", source.Dir).Fails(t, "no longer reaches the last import")
+	})
+	t.Run("takes only what is new", func(t *testing.T) {
+		c, source := shared.For(t), varied(t, git.SHA1)
+		text := hex.EncodeToString([]byte(noise(20_000)))
+		source.Commit("long", "text", text)
+		for range 110 {
+			source.Git("commit", "--allow-empty", "--message=filler")
+		}
+		c.Quorate("import", "news", "file://"+source.Dir)
+		for _, change := range []func(){
+			func() { source.Commit("a delta", "text", text+"more") },
+			func() { source.Git("tag", "--annotate", "--message=old", "old", "HEAD~50") },
+			func() { source.Git("tag", "--delete", "v1") },
+		} {
+			change()
+			result := c.Try("import", "news", "file://"+source.Dir, "--json")
+			var again backup.Report
+			require.NoError(t, json.Unmarshal([]byte(result.OK(t)), &again))
+			require.NotContains(t, result.Stderr, "cloning the whole source")
+			require.Less(t, again.Bytes, int64(60_000), "the large file, of 100,000 bytes, was sent")
+			require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "news")))
+		}
+		c.Quorate("verify", "news")
+	})
+	t.Run("says that LFS files stay behind", func(t *testing.T) {
+		c, source := shared.For(t), varied(t, git.SHA1)
+		source.Commit("not yet", ".gitattributes", "# *.psd filter=lfs\n*.txt text\n")
+		require.Empty(t, report(t, c, "import", "lfs", source.Dir).Notes)
+		source.Commit("track", "art/.gitattributes", "*.psd filter=lfs diff=lfs merge=lfs -text\n")
+		require.Contains(t, c.Try("import", "lfs", source.Dir).Stderr, "Git LFS")
 	})
 	t.Run("refuses a source that has become shallow", func(t *testing.T) {
 		c, source, shallow := shared.For(t), varied(t, git.SHA1), t.TempDir()
@@ -178,4 +207,41 @@ func TestAHistoryOverThePackLimitGoesInSlices(t *testing.T) {
 	require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "big")))
 	require.Greater(t, strings.Count(c.Quorate("repo", "events", "big"), "refs/quorate/slices/"), 3)
 	c.Quorate("verify")
+}
+
+func TestAnOddHistoryIsImportedButCannotBePushed(t *testing.T) {
+	t.Parallel()
+	c, source := harness.Start(t, "--gateways=1"), gittest.New(t, git.SHA1)
+	source.Commit("submodule", ".gitmodules", "[submodule \"a\"]\n\turl = https://host:team/a.git\n")
+	source.Git("branch", "modules")
+	entry := "100644 twice\x00" + string(source.ID("HEAD:.gitmodules").Bytes())
+	tree := source.Git("hash-object", "-w", "--literally", "-t", "tree", writeFile(t, []byte(entry+entry)))
+	odd := source.Git("commit-tree", "-m", "twice", "-p", "HEAD", tree)
+	source.Git("reset", "--hard", source.Git("commit-tree", "-m", "put right", "-p", odd, source.Git("mktree")))
+	source.Commit("sound", "a", noise(600_000))
+
+	c.NewRepo("pushed")
+	_, err := source.Try(nil, "push", c.Remote(0, "pushed"), "modules")
+	require.ErrorContains(t, err, "gitmodulesUrl")
+	_, err = source.Try(nil, "push", c.Remote(0, "pushed"), source.Git("commit-tree", "-m", "twice", tree)+":refs/heads/twice")
+	require.ErrorContains(t, err, "duplicateEntries")
+
+	result := c.Try("import", "odd", "file://"+source.Dir)
+	result.OK(t)
+	require.Contains(t, result.Stderr, "gitmodulesUrl")
+	require.Contains(t, result.Stderr, "tree "+tree)
+	source.Commit("pushed on top", "b", "1")
+	source.Git("push", c.Remote(0, "odd"), "main")
+
+	dir := t.TempDir()
+	c.Quorate("backup", dir)
+	c.Quorate("repo", "purge", "odd", "--yes")
+	c.Quorate("restore", dir, "odd", "--force")
+	c.Kill("node1")
+	require.NoError(t, os.RemoveAll(c.Process("node1").Data))
+	c.Up()
+	c.Quorate("status", "--wait=2m")
+	c.Quorate("verify")
+	source.Git("clone", c.Remote(0, "odd"), t.TempDir())
+	require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "odd")))
 }

@@ -174,6 +174,7 @@ func TestAReleasedBackupRestoresWhole(t *testing.T) {
 		c, r := harness.Start(t, "--gateways=1"), unpack(t, archive, t.TempDir())
 		c.Quorate("restore", filepath.Join(r.dir, "backup"))
 		require.Equal(t, "empty\nteam/app\nwide", c.Quorate("repo", "list"))
+		require.Contains(t, c.Quorate("restore", filepath.Join(r.dir, "backup")), "Up to date already: 3")
 		r.requireRepositories(c)
 		for path, want := range read[map[string]map[string]any](r, "answers.json") {
 			if strings.Contains(path, "/-/description") {

@@ -303,3 +303,16 @@ func TestRefusedAndUnknownWritesAreToldApart(t *testing.T) {
 		require.Contains(t, e.Message, w.answer.Err.Error())
 	}
 }
+
+func TestErrorsShowNoFilePaths(t *testing.T) {
+	const fault = "git --git-dir=/srv/node1/tmp/a rev-list: open /srv/node1/packs/b.pack: input/output error"
+	w := newWorld(t, 3)
+	w.put("a", newHistory(0))
+	w.fault, w.answer = map[string]string{"node1": fault}, router.Answer{Status: router.Refused, Err: errors.New(fault)}
+	for _, text := range []string{
+		ask[types.Verification](w, "POST repos/a/-/verify", "", http.StatusOK).Replicas[0].Fault,
+		ask[types.Error](w, "DELETE repos/a", "", http.StatusServiceUnavailable).Message,
+	} {
+		require.Equal(t, "git --git-dir=[path] rev-list: open [path]: input/output error", text)
+	}
+}

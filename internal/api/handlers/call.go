@@ -73,6 +73,9 @@ func (c *call) fail(err error) {
 		c.w.Header().Set("Retry-After", "1")
 	}
 	request.From(c.Context()).End(outcomeOf(e.Status, err), e.Message)
+	if e.Status >= http.StatusInternalServerError {
+		e = problem(e.Status, "%s", request.WithoutPaths(e.Message))
+	}
 	_ = reply(c, e.Status, e)
 }
 

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/request"
 )
 
 func (s *Server) verify(c *call) error {
@@ -28,14 +29,14 @@ func (s *Server) verify(c *call) error {
 }
 
 func (s *Server) verifyBatch(c *call) error {
-	request, err := decode[types.VerifyRequest](c)
+	batch, err := decode[types.VerifyRequest](c)
 	if err != nil {
 		return err
 	}
-	if len(request.Names) == 0 || len(request.Names) > types.MaxVerified {
+	if len(batch.Names) == 0 || len(batch.Names) > types.MaxVerified {
 		return invalid("name from 1 to %d repositories", types.MaxVerified)
 	}
-	for _, name := range request.Names {
+	for _, name := range batch.Names {
 		if err := protocol.ValidRepoName(name); err != nil {
 			return invalid("%v", err)
 		}
@@ -44,9 +45,9 @@ func (s *Server) verifyBatch(c *call) error {
 		}
 	}
 	failed := []types.Failure{}
-	for _, audit := range s.audit(c.Context(), request.Names) {
+	for _, audit := range s.audit(c.Context(), batch.Names) {
 		if audit.err != nil {
-			failed = append(failed, types.Failure{Verification: audit.Verification, Error: audit.err.Error()})
+			failed = append(failed, types.Failure{Verification: audit.Verification, Error: request.WithoutPaths(audit.err.Error())})
 		} else if !audit.OK {
 			failed = append(failed, types.Failure{Verification: audit.Verification})
 		}
@@ -95,7 +96,7 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 			found, err := s.Bulk.Verify(ctx, node, share.asked)
 			for i, a := range share.audits {
 				if err != nil {
-					*share.findings[i] = types.Finding{Replica: types.Replica{Node: node, State: types.Down}, Fault: err.Error()}
+					*share.findings[i] = types.Finding{Replica: types.Replica{Node: node, State: types.Down}, Fault: request.WithoutPaths(err.Error())}
 				} else {
 					*share.findings[i] = s.compare(ctx, node, found[i], a.place, a.committed)
 				}
@@ -129,7 +130,7 @@ func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 // compare judges what a node found in itself by what was committed when the verification began.
 func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place router.Place, committed *pb.State) types.Finding {
 	finding := func(state, fault string) types.Finding {
-		f := types.Finding{Replica: s.describe(place.Repo, node, found.State), Fault: fault}
+		f := types.Finding{Replica: s.describe(place.Repo, node, found.State), Fault: request.WithoutPaths(fault)}
 		f.State = state
 		return f
 	}

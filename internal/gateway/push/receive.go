@@ -52,7 +52,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	if err != nil {
 		answer := failed(err)
 		svc.record(s.Ctx, w, answer)
-		s.Interrupt(p.AppendMessage(nil, wire.BandProgress, "error: "+err.Error()))
+		s.Interrupt(p.AppendMessage(nil, wire.BandProgress, "error: "+gateway.Explain(request.From(s.Ctx), err)))
 		return report(s, p, answer, "")
 	}
 	keepAlive := startKeepAlive(s, p)

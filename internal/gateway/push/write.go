@@ -149,9 +149,12 @@ func (svc *Service) submit(ctx context.Context, w *write, meta *pb.Meta) (answer
 
 func (svc *Service) submission(w *write) *pb.Push {
 	p := w.push
+	rules := svc.rules(w.pack.about)
+	// Only an admin's import or restore brings a pack with this operation, and history cannot be put right afterwards.
+	rules.Lenient = p.Op == pb.Op_OP_UPDATE && w.pack.about != nil && rules.Version >= 2
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key,
-		Pack: w.pack.about, Rules: svc.rules(w.pack.about),
+		Pack: w.pack.about, Rules: rules,
 	}
 }
 

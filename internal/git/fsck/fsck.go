@@ -40,11 +40,9 @@ func Object(format git.Format, object git.Object, base []byte, each func(Link)) 
 	case git.Tree:
 		return tree(format, object.Data, base, each)
 	case git.Tag:
-		tag, ok := format.ParseTag(object.Data)
-		if !ok {
-			return errors.New("badTag: no valid object, type and tag lines")
+		if err := Links(format, object, nil, each); err != nil {
+			return err
 		}
-		each(Link{ID: tag.Target, Kind: tag.Kind})
 		return header(object.Data)
 	default:
 		return nil
@@ -63,19 +61,15 @@ func header(data []byte) error {
 }
 
 func commit(format git.Format, data []byte, each func(Link)) error {
-	c, ok := format.ParseCommit(data)
-	if !ok {
-		return errors.New("badCommit: no valid tree and parent lines")
+	headers, err := commitLinks(format, data, each)
+	if err != nil {
+		return err
 	}
-	each(Link{ID: c.Tree, Kind: git.Tree})
-	for parent := range c.Parents() {
-		each(Link{ID: parent, Kind: git.Commit})
-	}
-	rest := c.Rest
+	rest := headers
 	for bytes.HasPrefix(rest, []byte("author ")) {
 		_, rest, _ = bytes.Cut(rest, []byte("\n"))
 	}
-	if len(rest) == len(c.Rest) {
+	if len(rest) == len(headers) {
 		return errors.New("missingAuthor: expected an author line")
 	}
 	if !bytes.HasPrefix(rest, []byte("committer ")) {

@@ -29,12 +29,13 @@ const (
 // Trusted are the rules for objects from another replica, which have passed some limits before.
 var Trusted = &pb.Rules{
 	MaxObjectBytes: math.MaxUint64, MaxObjects: math.MaxUint64, MaxExpandedBytes: math.MaxUint64,
-	MaxDeltaDepth: pack.MaxChain, MaxTreeDepth: math.MaxUint32,
+	MaxDeltaDepth: pack.MaxChain, MaxTreeDepth: math.MaxUint32, Lenient: true,
 }
 
 type limits struct {
 	objectBytes, objects, expandedBytes uint64
 	deltaDepth, treeDepth               uint32
+	lenient                             bool
 }
 
 func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
@@ -47,6 +48,7 @@ func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
 		expandedBytes: cmp.Or(rules.GetMaxExpandedBytes(), ExpandedBaseBytes+ExpandedRatio*uint64(packBytes)),
 		deltaDepth:    min(cmp.Or(rules.GetMaxDeltaDepth(), DefaultMaxDeltaDepth), pack.MaxChain),
 		treeDepth:     cmp.Or(rules.GetMaxTreeDepth(), DefaultMaxTreeDepth),
+		lenient:       rules.GetLenient(),
 	}, nil
 }
 

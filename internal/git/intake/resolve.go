@@ -217,7 +217,11 @@ func (w *worker) check(i int32, object, from *base) (err error) {
 	if from != nil {
 		sound = from.Data
 	}
-	err = fsck.Object(w.format, git.Object{Kind: object.kind, Data: object.Data}, sound, func(link fsck.Link) {
+	inspect := fsck.Object
+	if w.limits.lenient {
+		inspect = fsck.Links
+	}
+	err = inspect(w.format, git.Object{Kind: object.kind, Data: object.Data}, sound, func(link fsck.Link) {
 		w.links = append(w.links, link)
 	})
 	if err != nil {

@@ -1278,8 +1278,10 @@ type Rules struct {
 	MaxDeltaDepth    uint32                 `protobuf:"varint,4,opt,name=max_delta_depth,json=maxDeltaDepth,proto3" json:"max_delta_depth,omitempty"`
 	MaxExpandedBytes uint64                 `protobuf:"varint,5,opt,name=max_expanded_bytes,json=maxExpandedBytes,proto3" json:"max_expanded_bytes,omitempty"`
 	MaxTreeDepth     uint32                 `protobuf:"varint,6,opt,name=max_tree_depth,json=maxTreeDepth,proto3" json:"max_tree_depth,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From version 2: objects need only parse and be connected, as in a clone by stock Git.
+	Lenient       bool `protobuf:"varint,7,opt,name=lenient,proto3" json:"lenient,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rules) Reset() {
@@ -1352,6 +1354,13 @@ func (x *Rules) GetMaxTreeDepth() uint32 {
 		return x.MaxTreeDepth
 	}
 	return 0
+}
+
+func (x *Rules) GetLenient() bool {
+	if x != nil {
+		return x.Lenient
+	}
+	return false
 }
 
 // Push is any write to a repository.
@@ -2077,7 +2086,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06staged\x18\x03 \x01(\bR\x06staged\"\xe8\x01\n" +
+	"\x06staged\x18\x03 \x01(\bR\x06staged\"\x82\x02\n" +
 	"\x05Rules\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x10max_object_bytes\x18\x02 \x01(\x04R\x0emaxObjectBytes\x12\x1f\n" +
@@ -2085,7 +2094,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"maxObjects\x12&\n" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
-	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\"\xc6\x04\n" +
+	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xc6\x04\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +

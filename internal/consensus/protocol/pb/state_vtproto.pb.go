@@ -394,6 +394,7 @@ func (m *Rules) CloneVT() *Rules {
 	r.MaxDeltaDepth = m.MaxDeltaDepth
 	r.MaxExpandedBytes = m.MaxExpandedBytes
 	r.MaxTreeDepth = m.MaxTreeDepth
+	r.Lenient = m.Lenient
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1139,6 +1140,9 @@ func (this *Rules) EqualVT(that *Rules) bool {
 		return false
 	}
 	if this.MaxTreeDepth != that.MaxTreeDepth {
+		return false
+	}
+	if this.Lenient != that.Lenient {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2481,6 +2485,16 @@ func (m *Rules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lenient {
+		i--
+		if m.Lenient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MaxTreeDepth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTreeDepth))
 		i--
@@ -3542,6 +3556,9 @@ func (m *Rules) SizeVT() (n int) {
 	}
 	if m.MaxTreeDepth != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxTreeDepth))
+	}
+	if m.Lenient {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6368,6 +6385,26 @@ func (m *Rules) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lenient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lenient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
