@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -119,6 +120,8 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 	case m.Name != repo:
 		return m, fmt.Errorf("%s is that of %q", file, m.Name)
 	}
+	// A setting that is newer than the manifest was off.
+	m.Settings.LFSURL = cmp.Or(m.Settings.LFSURL, new(""))
 	return m, nil
 }
 

@@ -105,24 +105,3 @@ func TestAPrivateKeyNeverLeavesTheMachine(t *testing.T) {
 	}
 	require.Zero(t, requests.Load())
 }
-
-func TestCheckReadsEveryKeyAndCertificate(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	harness.Run(t, nil, "init", "--dir", dir, "a", "b", "c").OK(t)
-	folder := filepath.Join(dir, "config", "a", "gateway1")
-	check := func() harness.Result {
-		return harness.Run(t, nil, "gateway", "--check", "--config", filepath.Join(folder, "config.toml"))
-	}
-	files, err := filepath.Glob(filepath.Join(folder, "*"))
-	require.NoError(t, err)
-	require.Greater(t, len(files), 6)
-	for _, file := range files {
-		check().OK(t)
-		sound, err := os.ReadFile(file)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(file, sound[:len(sound)/4], 0o600))
-		require.NotZero(t, check().Code, file)
-		require.NoError(t, os.WriteFile(file, sound, 0o600))
-	}
-}

@@ -21,6 +21,7 @@ var mutantSeeds = flag.Int("mutant-seeds", 200_000, "how many seeds a mutant may
 
 // A mutant removes one rule from the shipped code, by replacing text that occurs once in a file under internal.
 var mutants = []struct{ name, file, from, to string }{
+	{"a create destroys a deleted repository", "consensus/policy/administer.go", "meta.GetStorageId() != 0 && !Version1(push)", "false"},
 	{"rule 2 adopts nothing", "consensus/coordinator/settle.go", "orphan != nil {", "false {"},
 	{"rule 2 adopts any epoch's entry", "consensus/coordinator/settle.go", "protocol.CompareEpochs(rec.Epoch, best.GetEpoch()) > 0", "best == nil"},
 	{"rule 2 does not wait for records in progress", "consensus/replica/promise.go", "g.promising || g.recording > 0", "g.promising"},
