@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -13,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -121,7 +121,11 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 		return m, fmt.Errorf("%s is that of %q", file, m.Name)
 	}
 	// A setting that is newer than the manifest was off.
-	m.Settings.LFSURL = cmp.Or(m.Settings.LFSURL, new(""))
+	for _, field := range reflect.ValueOf(&m.Settings).Elem().Fields() {
+		if field.IsNil() {
+			field.Set(reflect.New(field.Type().Elem()))
+		}
+	}
 	return m, nil
 }
 

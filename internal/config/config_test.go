@@ -73,6 +73,7 @@ func TestMistakesNameTheirLineAndKey(t *testing.T) {
 		{config.DefaultNode(), `weight = "heavy"`, "q.toml:11: weight: "},
 		{config.DefaultNode(), "weight = 0", "q.toml:11: weight: must be a positive number"},
 		{config.DefaultNode(), "weight = nan", "q.toml:11: weight: must be a positive number"},
+		{config.DefaultNode(), "zone =\u00a0'east'", "the line has the invisible character U+00A0"},
 		{config.DefaultNode(), "zone = east", "q.toml:11: "},
 		{config.DefaultNode(), "zone = 'east\u200b'", "q.toml:11: zone: has the invisible character U+200B"},
 		{config.DefaultNode(), `machine = "again"`, "q.toml:11: machine: "},

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"quorate/internal/visible"
+
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 )
@@ -45,7 +47,12 @@ func Load(path string, cfg File) error {
 		}
 	case errors.As(err, &malformed):
 		line, _ := malformed.Position()
-		c.failAt(line, c.keyAt(line), strings.TrimPrefix(malformed.Error(), "toml: "))
+		problem := strings.TrimPrefix(malformed.Error(), "toml: ")
+		// The parser names only the first byte of such a character.
+		if err := visible.Check(c.lineText(line)); err != nil {
+			problem = "the line " + err.Error()
+		}
+		c.failAt(line, c.keyAt(line), problem)
 	case err != nil:
 		return fmt.Errorf("%s: %w", path, err)
 	default:
@@ -96,6 +103,12 @@ func (c *checker) failAt(line int, key, problem string) {
 		where += ": " + key
 	}
 	c.mistakes = append(c.mistakes, fmt.Errorf("%s: %s", where, problem))
+}
+
+// lineText returns a line without the spaces that TOML allows.
+func (c *checker) lineText(line int) string {
+	lines := strings.Split(string(c.text), "\n")
+	return strings.NewReplacer(" ", "", "\t", "", "\r", "").Replace(lines[min(max(line, 1), len(lines))-1])
 }
 
 func (c *checker) keyAt(line int) string {
