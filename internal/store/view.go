@@ -142,7 +142,7 @@ func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
 
 // FetchLarger is Fetch for an answer that need not fit a message.
 func (v *View) FetchLarger(request *pb.Fetch) (*pb.Fetched, error) {
-	return v.fetch(request, inProcess)
+	return v.fetch(request, fetch.Budget{Objects: 100_000, Bytes: 96 << 20})
 }
 
 func (v *View) fetch(request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {

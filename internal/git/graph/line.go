@@ -223,6 +223,14 @@ func (l *Line) Find(id git.ID) (found, straight bool) {
 // After returns the commits that follow one of the line, up to the tip. The caller may fill in their summaries.
 func (l *Line) After(id git.ID) []Stop { return l.stops[l.heights[id]-l.floor+1 : l.tip-l.floor+1] }
 
+// Extend makes a child of the tip, which is no merge, the tip.
+func (l *Line) Extend(id git.ID, summary Summary) {
+	l.cutAbove(l.tip)
+	l.stops = append(l.stops, Stop{ID: id, merges: l.at(l.tip).merges, Summary: summary})
+	l.tip++
+	l.heights[id] = l.tip
+}
+
 // SetMerged notes the commits that a merge on the line brought in.
 func (l *Line) SetMerged(merge *Stop, merged []Stop) {
 	merge.Merged = &merged

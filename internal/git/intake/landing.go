@@ -75,6 +75,14 @@ type lander struct {
 	checked *Checked
 }
 
+// Read asks the cache first. A landing reads only what stored objects refer to, so it need not ask whether that is stored.
+func (l lander) Read(id git.ID) (git.Object, error) {
+	if object, found := l.Cache.Get(id); found {
+		return object, nil
+	}
+	return l.Source.Read(id)
+}
+
 func (l lander) Fresh(id git.ID) bool {
 	_, found := l.checked.index[id]
 	return found

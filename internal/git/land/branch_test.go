@@ -147,6 +147,11 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 	b.store.Publish(checked.Objects())
 	for id := range checked.Objects() {
 		b.made = append(b.made, id)
+		uncached := b.store.Source
+		uncached.Cache = nil
+		object, err := uncached.Read(id)
+		require.NoError(b.t, err)
+		require.Equal(b.t, id, gittest.Hash(b.store.Format(), object))
 	}
 	b.tip = git.IDOf(outcome.Landed.New)
 	return outcome, ""

@@ -21,6 +21,8 @@ type merger struct {
 	// folders holds the trees being merged, from the root down.
 	folders   []versions
 	conflicts []string
+	// absorbed says that the last merge left some changed entry as the tip had it.
+	absorbed bool
 	// removed holds paths that one side removed where it matters whether that was a rename.
 	removed struct{ byMine, byTip []string }
 }
@@ -41,6 +43,7 @@ const (
 type versions struct{ base, mine, tip []byte }
 
 func (m *merger) root(base, mine, tip git.ID) (git.ID, error) {
+	m.absorbed = mine == tip
 	if m.rule != byPath && mine == tip {
 		return tip, nil
 	}
@@ -123,6 +126,7 @@ func (m *merger) merge(base, mine, tip git.ID) (git.ID, error) {
 		if err != nil {
 			return git.ID{}, err
 		}
+		m.absorbed = m.absorbed || bytes.Equal(result, present.Raw)
 		edit.replace(present, result)
 	}
 	return m.finish(&edit, tip)

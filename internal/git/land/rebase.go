@@ -6,12 +6,15 @@ import (
 	"slices"
 
 	"quorate/internal/git"
+	"quorate/internal/git/graph"
 )
 
 // step is a commit that stays, with its tree on the new base.
 type step struct {
 	commit
 	tree git.ID
+	// summary is that of its replay, or zero if that may change other paths than the commit did.
+	summary graph.Summary
 }
 
 // rebase lands commits, which are newest first and have one parent each.
@@ -39,6 +42,7 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
+		branch.line.Extend(result.Tip, s.summary)
 	}
 	return result, nil
 }
@@ -67,7 +71,11 @@ func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skipped 
 		}
 		before, tree = p.Tree, next
 		if why == "" {
-			steps = append(steps, step{p.commit, tree})
+			s := step{commit: p.commit, tree: tree}
+			if !m.absorbed {
+				s.summary = graph.Summary{Paths: p.Paths, Origin: p.Origin}
+			}
+			steps = append(steps, s)
 		} else {
 			skipped = append(skipped, fmt.Sprintf("skipped %s: %s", p.id, why))
 		}

@@ -61,6 +61,12 @@ func (c *Cache) Add(id git.ID, object git.Object, depth uint32) {
 	c.add(cacheKey{id: id}, cached{object, depth})
 }
 
+// Get returns an object that was added by its id, whichever repository has it.
+func (c *Cache) Get(id git.ID) (git.Object, bool) {
+	object, found := c.get(cacheKey{id: id}, git.None)
+	return object.Object, found
+}
+
 func (c *Cache) add(key cacheKey, object cached) {
 	switch size := len(object.Data); {
 	case c == nil || size > c.maxBytes:
