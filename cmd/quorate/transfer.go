@@ -69,7 +69,8 @@ type byteSize int64
 
 func (b *byteSize) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
-	if *b = byteSize(size); err != nil || *b <= 0 {
+	*b = byteSize(size)
+	if err != nil || *b <= 0 {
 		return fmt.Errorf("%q is not a size, such as 512MiB", text)
 	}
 	return nil

@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
-	lru "github.com/hashicorp/golang-lru/v2"
+
+	"quorate/internal/cache"
+	"quorate/internal/memory"
 )
 
 const (
@@ -24,7 +26,6 @@ const (
 
 	maxTokenBytes = 16 << 10
 	maxAncestors  = 8
-	cachedTokens  = 1 << 16
 )
 
 // Token is a verified token. It is shared, and nobody changes it.
@@ -67,7 +68,7 @@ type Access struct {
 	tables   Tables
 	first    ed25519.PrivateKey
 	firstID  string
-	verified *lru.Cache[string, *Token]
+	verified *cache.Cache[string, *Token]
 	now      func() time.Time
 }
 
@@ -77,8 +78,12 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 	if err != nil {
 		return nil, err
 	}
-	verified, err := lru.New[string, *Token](cachedTokens)
-	return &Access{tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now}, err
+	verified := cache.New(cache.Options[string, *Token]{
+		Bytes: memory.Table.Bytes(),
+		// A token holds about as much as its text does.
+		Size: func(secret string, _ *Token) int64 { return 2 * int64(len(secret)) },
+	})
+	return &Access{tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now}, nil
 }
 
 // Authenticate verifies a request's bearer token or basic-auth password.

@@ -86,7 +86,8 @@ func (f folder) keep(name string, deleted time.Time, mode Mode) (changed bool, _
 	if errors.Is(err, fs.ErrNotExist) { // It went just after the listing.
 		return false, nil
 	}
-	if changed = err == nil && m.Deleted.IsZero() && !deleted.IsZero(); changed {
+	changed = err == nil && m.Deleted.IsZero() && !deleted.IsZero()
+	if changed {
 		m.Deleted = deleted
 		err = f.putManifest(m, manifestName)
 	}

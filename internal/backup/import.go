@@ -51,7 +51,8 @@ func findRepos(prefix, dir string) (map[string]string, error) {
 		if found[name] != "" {
 			return fmt.Errorf("%s and %s would both be named %s", found[name], full, name)
 		}
-		if found[name] = full; entry.IsDir() {
+		found[name] = full
+		if entry.IsDir() {
 			return fs.SkipDir
 		}
 		return nil
@@ -107,7 +108,8 @@ func (i *importer) run(ctx context.Context, source string) error {
 		return o.withClone(ctx, mirror)
 	}
 	listed, err := o.list(ctx)
-	if listed.head = cmp.Or(listed.head, i.head); err != nil || listed.head == i.head && maps.Equal(listed.refs, i.present) {
+	listed.head = cmp.Or(listed.head, i.head)
+	if err != nil || listed.head == i.head && maps.Equal(listed.refs, i.present) {
 		return err
 	}
 	// This fails where the source relies on an older file, or where only older commits show that nobody's work is undone.

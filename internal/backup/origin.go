@@ -40,7 +40,8 @@ func newOrigin(address string) (origin, error) {
 		return o, errors.New("the source's URL is not valid") // Its error would quote the password.
 	}
 	password, _ := u.User.Password()
-	if password = cmp.Or(password, os.Getenv("QUORATE_SOURCE_TOKEN")); u.User != nil || password != "" {
+	password = cmp.Or(password, os.Getenv("QUORATE_SOURCE_TOKEN"))
+	if u.User != nil || password != "" {
 		o.env = append(o.env, "SOURCE_USER="+cmp.Or(u.User.Username(), "git"), "SOURCE_PASSWORD="+password)
 		key := "credential." + u.Scheme + "://" + u.Host + ".helper="
 		u.User = nil

@@ -29,7 +29,8 @@ func newSpool(limit int64) (*spool, error) {
 }
 
 func (s *spool) Write(p []byte) (int, error) {
-	if s.size += int64(len(p)); s.size > s.limit {
+	s.size += int64(len(p))
+	if s.size > s.limit {
 		return 0, errOverLimit
 	}
 	return s.file.Write(p)

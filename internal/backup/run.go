@@ -17,12 +17,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/api/client"
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/wake"
 )
 
 const (
@@ -156,16 +156,15 @@ func persist(ctx context.Context, name string, do job) (changed bool, err error)
 	if err := cmp.Or(ctx.Err(), protocol.ValidRepoName(name)); err != nil {
 		return false, err
 	}
-	for attempt := range maxAttempts {
-		var more bool
-		more, err = do(ctx, name)
-		if changed = changed || more; !transient(err) || attempt == maxAttempts-1 {
-			break
+	_, err = backoff.Retry(ctx, func() (struct{}, error) {
+		more, err := do(ctx, name)
+		changed = changed || more
+		if !transient(err) {
+			err = backoff.Permanent(err)
 		}
-		if err := wake.After(ctx, firstRetry<<attempt); err != nil {
-			return changed, err
-		}
-	}
+		return struct{}{}, err
+	}, backoff.WithBackOff(&backoff.ExponentialBackOff{InitialInterval: firstRetry, Multiplier: 2, MaxInterval: time.Minute}),
+		backoff.WithMaxTries(maxAttempts), backoff.WithMaxElapsedTime(0))
 	return changed, err
 }
 

@@ -111,7 +111,8 @@ func (s *sender) sendHistory(ctx context.Context, wants []string) error {
 		for _, u := range updates {
 			s.cleanup = append(s.cleanup, update{u.ref, u.new, ""})
 		}
-		if commits = commits[count:]; size < s.limit/3 {
+		commits = commits[count:]
+		if size < s.limit/3 {
 			count *= 2
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
@@ -60,9 +60,10 @@ type progress struct {
 	// sent is the position that the webhook has taken from this node.
 	sent protocol.Position
 	// saved is the cursor as this node last published it, and savedAt when that was first seen.
-	saved    uint64
-	savedAt  time.Time
-	failures int
+	saved   uint64
+	savedAt time.Time
+	// retries is nil unless the last call failed.
+	retries *backoff.ExponentialBackOff
 }
 
 type deliverer struct {
@@ -84,15 +85,16 @@ func (d *deliverer) turn(b *backlog, local *pb.State) pause {
 	}
 	wait, err := d.advance(b)
 	if err == nil {
-		b.failures = 0
+		b.retries = nil
 		return pause{wait, true}
 	}
 	if d.ctx.Err() == nil {
 		failureLog.Do(func() { d.log.Warn("post-receive webhook is not delivered", "repo", b.repo, "error", err) })
 	}
-	wait = min(firstRetry<<min(b.failures, 16), maxRetry)
-	b.failures++
-	return pause{Duration: wait/2 + rand.N(wait/2)}
+	if b.retries == nil {
+		b.retries = &backoff.ExponentialBackOff{InitialInterval: firstRetry, Multiplier: 2, RandomizationFactor: 0.25, MaxInterval: maxRetry}
+	}
+	return pause{Duration: min(b.retries.NextBackOff(), maxRetry)}
 }
 
 // advance sends the next events, and raises the cursor if that is due. It asks
@@ -107,7 +109,8 @@ func (d *deliverer) advance(b *backlog) (wait time.Duration, err error) {
 	if b.sent < end {
 		err = d.send(b, state, place)
 	}
-	if wait = saveGap - time.Since(b.savedAt); wait <= 0 && b.sent > delivered {
+	wait = saveGap - time.Since(b.savedAt)
+	if wait <= 0 && b.sent > delivered {
 		// If this fails, a later turn finds the cursor behind and tries again.
 		d.cluster.Push(b.repo, &pb.Push{
 			Op: pb.Op_OP_DELIVERED, Generation: state.Meta.Generation, Meta: &pb.Meta{Delivered: b.sent.Index()},

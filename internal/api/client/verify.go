@@ -45,7 +45,8 @@ func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int, pr
 	}
 	var batch []string
 	err := c.eachRepo(ctx, names, func(name string) {
-		if batch = append(batch, name); len(batch) == types.MaxVerified {
+		batch = append(batch, name)
+		if len(batch) == types.MaxVerified {
 			check(batch)
 			batch = nil
 		}

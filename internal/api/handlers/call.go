@@ -122,7 +122,8 @@ func decode[T any](c *call) (body T, err error) {
 		return body, invalid("reading the body: %v", err)
 	}
 	_ = deadlines.SetReadDeadline(time.Time{})
-	if text = bytes.TrimSpace(text); len(text) == 0 {
+	text = bytes.TrimSpace(text)
+	if len(text) == 0 {
 		return body, nil
 	}
 	if !utf8.Valid(text) { // The decoder would change such bytes without a word.

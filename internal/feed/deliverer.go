@@ -1,4 +1,4 @@
-// Package courier tells post-receive webhooks of pushes.
+// Package feed tells post-receive webhooks of pushes.
 //
 // The queue is the repository's history, and the cursor is Meta.Delivered, so
 // both are replicated and a node holds only a note for each repository that
@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// maxCalls bounds the calls in progress in each lane.
+	// maxCalls bounds the calls in progress in each pool.
 	maxCalls = 256
-	// maxCallsPerURL keeps one URL, shared by many repositories, from filling a lane.
+	// maxCallsPerURL keeps one URL, shared by many repositories, from filling a pool.
 	maxCallsPerURL = 32
 )
 
@@ -31,16 +31,16 @@ type Deliverer struct {
 	log   *slog.Logger
 
 	mu sync.Mutex
-	// turn is nil unless the courier is running.
+	// turn is nil unless the deliverer is running.
 	turn     func(*backlog, *pb.State) pause
 	backlogs map[string]*backlog
-	// A repository whose last call failed waits in a lane apart from the others.
-	sound, failing lane
+	// A repository whose last call failed waits in a pool apart from the others.
+	sound, failing pool
 	workers        sync.WaitGroup
 }
 
 // backlog is a repository with undelivered events. It is always in one place:
-// waiting in a lane, taking a turn, or pausing.
+// waiting in a pool, taking a turn, or pausing.
 type backlog struct {
 	repo string
 	// state is the newest that this node has published.
@@ -58,7 +58,7 @@ type pause struct {
 	light bool
 }
 
-type lane struct {
+type pool struct {
 	workers int
 	ready   []*backlog
 	urls    map[string]*endpoint
@@ -70,11 +70,11 @@ type endpoint struct {
 	waiting []*backlog
 }
 
-// New returns a courier that only takes notes until it runs. First says whether it is this node's job to deliver.
+// New returns a deliverer that only takes notes until it runs. First says whether it is this node's job to deliver.
 func New(hooks *webhook.Client, first func(repo string) bool, log *slog.Logger) *Deliverer {
 	return &Deliverer{
 		hooks: hooks, first: first, log: log, backlogs: map[string]*backlog{},
-		sound: lane{urls: map[string]*endpoint{}}, failing: lane{urls: map[string]*endpoint{}},
+		sound: pool{urls: map[string]*endpoint{}}, failing: pool{urls: map[string]*endpoint{}},
 	}
 }
 
@@ -93,7 +93,8 @@ func (c *Deliverer) Note(repo string, state *pb.State) {
 		return
 	}
 	wake := b.light || !protocol.HasUndelivered(state) || !hookOf(state).EqualVT(hookOf(b.state))
-	if b.state = state; wake && b.timer != nil && b.timer.Stop() {
+	b.state = state
+	if wake && b.timer != nil && b.timer.Stop() {
 		c.enqueue(b)
 	}
 }
@@ -107,7 +108,7 @@ func (c *Deliverer) Run(ctx context.Context, cluster router.Cluster) {
 	c.mu.Lock()
 	c.turn = (&deliverer{c, ctx, cluster}).turn
 	for range min(len(c.sound.ready), maxCalls) {
-		c.hire(&c.sound)
+		c.addWorker(&c.sound)
 	}
 	c.mu.Unlock()
 
@@ -126,22 +127,22 @@ func (c *Deliverer) enqueue(b *backlog) {
 		return
 	}
 	l := &c.sound
-	if b.failures > 0 {
+	if b.retries != nil {
 		l = &c.failing
 	}
 	l.ready = append(l.ready, b)
-	c.hire(l)
+	c.addWorker(l)
 }
 
-func (c *Deliverer) hire(l *lane) {
+func (c *Deliverer) addWorker(l *pool) {
 	if c.turn != nil && l.workers < maxCalls {
 		l.workers++
 		c.workers.Go(func() { c.work(l) })
 	}
 }
 
-// work gives turns until the lane has none ready.
-func (c *Deliverer) work(l *lane) {
+// work gives turns until the pool has none ready.
+func (c *Deliverer) work(l *pool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.turn != nil && len(l.ready) > 0 {
@@ -152,13 +153,16 @@ func (c *Deliverer) work(l *lane) {
 			e = &endpoint{}
 			l.urls[url] = e
 		}
-		if e.waiting = append(e.waiting, b); e.calls == maxCallsPerURL {
+		e.waiting = append(e.waiting, b)
+		if e.calls == maxCallsPerURL {
 			continue
 		}
-		for e.calls++; c.turn != nil && len(e.waiting) > 0; {
+		e.calls++
+		for c.turn != nil && len(e.waiting) > 0 {
 			c.serve(shift(&e.waiting))
 		}
-		if e.calls--; e.calls == 0 {
+		e.calls--
+		if e.calls == 0 {
 			delete(l.urls, url)
 		}
 	}

@@ -24,8 +24,8 @@ import (
 // repo is a cluster of one repository, whose history can be trimmed.
 type repo struct {
 	router.Cluster
-	courier *feed.Deliverer
-	heard   chan feed.Delivery
+	deliverer *feed.Deliverer
+	heard     chan feed.Delivery
 
 	mu      sync.Mutex
 	state   *pb.State
@@ -42,7 +42,7 @@ func newRepo(t *testing.T) *repo {
 	}))
 	t.Cleanup(server.Close)
 	hooks := webhook.New([]netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, time.Minute)
-	r.courier = feed.New(hooks, func(string) bool { return true }, slog.New(slog.DiscardHandler))
+	r.deliverer = feed.New(hooks, func(string) bool { return true }, slog.New(slog.DiscardHandler))
 	r.commit(&pb.Push{Op: pb.Op_OP_CREATE}, &pb.Meta{
 		Generation: 1, Settings: &pb.Settings{PostReceive: &pb.Webhook{Url: server.URL}},
 	})
@@ -54,7 +54,7 @@ func (r *repo) commit(push *pb.Push, meta *pb.Meta) {
 	defer r.mu.Unlock()
 	entry, next := protocol.NextEntry(r.state, []*pb.Voted{{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}}}, 1)
 	r.state, r.entries = next, append(r.entries, entry)
-	r.courier.Note("app", next)
+	r.deliverer.Note("app", next)
 }
 
 func (r *repo) pushTimes(n int) {
@@ -90,11 +90,11 @@ func (r *repo) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Readi
 	return &pb.Reading{State: r.state, Entries: r.entries[asked.GetAfter():][:asked.GetLimit()]}, nil
 }
 
-// deliver runs the courier until the cursor is at the repository's position, and returns the calls.
+// deliver runs the deliverer until the cursor is at the repository's position, and returns the calls.
 func (r *repo) deliver(t *testing.T) (calls []feed.Delivery) {
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { r.courier.Run(ctx, r) })
+	running.Go(func() { r.deliverer.Run(ctx, r) })
 	assert.Eventually(t, func() bool { return !protocol.HasUndelivered(r.current()) }, time.Minute, time.Millisecond)
 	stop()
 	running.Wait()
