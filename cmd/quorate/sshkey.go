@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/crypto/ssh"
@@ -52,10 +53,10 @@ func (*sshKeyList) Run(s *session) error {
 		return err
 	}
 	return output(s.json, types.SSHKeyPage{Keys: keys}, func(w io.Writer) {
-		fmt.Fprintln(w, "FINGERPRINT\tSUBJECT\tREPO\tSCOPE\tAUTHORITY")
+		fmt.Fprintln(w, "FINGERPRINT\tSUBJECT\tREPO\tSCOPE\tAUTHORITY\tREFS")
 		for _, key := range keys {
 			for _, p := range key.Permissions() {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%t\n", key.Fingerprint, key.Subject, p.Repo, p.Scope, key.Authority)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%t\t%s\n", key.Fingerprint, key.Subject, p.Repo, p.Scope, key.Authority, strings.Join(p.Refs, " "))
 			}
 		}
 	})

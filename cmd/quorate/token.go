@@ -25,12 +25,13 @@ type tokenCommand struct {
 type grantFlags struct {
 	Repo  []string `required:"" sep:"none" placeholder:"GLOB" help:"The repositories. * matches any run of characters, / too. It may be repeated."`
 	Scope once     `required:"" enum:"read,write,admin" placeholder:"read|write|admin" help:"What may be done, to all of them."`
+	Ref   []string `sep:"none" placeholder:"PREFIX" help:"With the write scope, the start of the only references that may be written and are advertised to a push. It may be repeated."`
 }
 
 func (f *grantFlags) grant(subject string) auth.Grant {
-	grant := auth.Grant{Subject: subject, Repo: f.Repo[0], Scope: auth.Scope(f.Scope)}
+	grant := auth.Grant{Subject: subject, Repo: f.Repo[0], Scope: auth.Scope(f.Scope), Refs: f.Ref}
 	for _, repo := range f.Repo[1:] {
-		grant.Also = append(grant.Also, auth.Permission{Repo: repo, Scope: grant.Scope})
+		grant.Also = append(grant.Also, auth.Permission{Repo: repo, Scope: grant.Scope, Refs: f.Ref})
 	}
 	return grant
 }
@@ -64,6 +65,9 @@ func (*tokenShow) Run(s *session) error {
 		fmt.Fprintf(w, "id\t%s\nsubject\t%s\n", t.ID, t.Subject)
 		for _, p := range t.Permissions() {
 			fmt.Fprintf(w, "repo\t%s\nscope\t%s\n", p.Repo, p.Scope)
+			for _, prefix := range p.Refs {
+				fmt.Fprintf(w, "ref\t%s\n", prefix)
+			}
 		}
 		fmt.Fprintf(w, "expires\t%s\nkey\t%s\nissued by\t%q\n", t.Expires.Format(time.RFC3339), t.Key, t.Issuers)
 	})

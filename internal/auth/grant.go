@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/git"
 	"quorate/internal/visible"
 )
 
@@ -44,6 +45,8 @@ type Grant struct {
 	// Repo is a glob, in which * matches any run of characters.
 	Repo  string `json:"repo"`
 	Scope Scope  `json:"scope"`
+	// Refs, if there are any, are the prefixes of the only references that may be written. They go with the write scope.
+	Refs []string `json:"refs,omitempty"`
 	// Also has what is allowed over other globs.
 	Also []Permission `json:"also,omitempty"`
 	// Issuers are the subjects of the tokens by which the grant was made, from the first admin's down.
@@ -53,12 +56,15 @@ type Grant struct {
 
 // Permission is a scope over the repositories that a glob matches.
 type Permission struct {
-	Repo  string `json:"repo"`
-	Scope Scope  `json:"scope"`
+	Repo  string   `json:"repo"`
+	Scope Scope    `json:"scope"`
+	Refs  []string `json:"refs,omitempty"`
 }
 
 // Permissions returns all that g allows.
-func (g *Grant) Permissions() []Permission { return append([]Permission{{g.Repo, g.Scope}}, g.Also...) }
+func (g *Grant) Permissions() []Permission {
+	return append([]Permission{{g.Repo, g.Scope, g.Refs}}, g.Also...)
+}
 
 func (p Permission) allows(repo string, scope Scope) bool {
 	return p.Scope.rank() >= scope.rank() && protocol.Glob(p.Repo, repo)
@@ -67,8 +73,33 @@ func (p Permission) allows(repo string, scope Scope) bool {
 // Allows reports whether g has scope over repo. If repo is itself a glob, it
 // reports whether g has scope over all that it matches, since only a * matches a *.
 func (g *Grant) Allows(repo string, scope Scope) bool {
-	return Permission{g.Repo, g.Scope}.allows(repo, scope) ||
+	return Permission{Repo: g.Repo, Scope: g.Scope}.allows(repo, scope) ||
 		slices.ContainsFunc(g.Also, func(p Permission) bool { return p.allows(repo, scope) })
+}
+
+// Writable is the prefixes of the references that may be written. With none, any may.
+type Writable []string
+
+// Writable returns what g may write in repo, given that it has the write scope there.
+func (g *Grant) Writable(repo string) (prefixes Writable) {
+	for _, p := range g.Permissions() {
+		if !p.allows(repo, Write) {
+			continue
+		}
+		if len(p.Refs) == 0 {
+			return nil
+		}
+		prefixes = append(prefixes, p.Refs...)
+	}
+	return prefixes
+}
+
+// Check says why ref may not be written, or returns nil.
+func (w Writable) Check(ref string) error {
+	if len(w) == 0 || slices.ContainsFunc(w, func(prefix string) bool { return strings.HasPrefix(ref, prefix) }) {
+		return nil
+	}
+	return fmt.Errorf("%w: these credentials may write only references that start with %s", ErrForbidden, strings.Join(w, " or "))
 }
 
 const maxSubjectBytes = 200
@@ -83,6 +114,14 @@ func (g *Grant) check() error {
 		}
 		if protocol.ValidRepoName(strings.ReplaceAll(p.Repo, "*", "x")) != nil {
 			return fmt.Errorf("%w: repo must be a repository's name, with * for any run of characters, and %+q is not", ErrInvalid, p.Repo)
+		}
+		if len(p.Refs) > 0 && p.Scope != Write {
+			return fmt.Errorf("%w: refs limits what is written, so it goes with the write scope only", ErrInvalid)
+		}
+		for _, prefix := range p.Refs {
+			if !strings.HasPrefix(prefix, "refs/") || strings.HasPrefix(prefix, "refs/land/") || !git.ValidRefName(prefix+"x") {
+				return fmt.Errorf("%w: each of refs must be the start of a stored reference's name, such as refs/heads/bot/, and %+q is not", ErrInvalid, prefix)
+			}
 		}
 	}
 	if err := checkSubject(g.Subject); err != nil {

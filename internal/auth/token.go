@@ -59,6 +59,7 @@ type claims struct {
 	Repo      string       `json:"repo"`
 	Scope     Scope        `json:"scope"`
 	Ancestors []string     `json:"via,omitempty"`
+	Refs      []string     `json:"refs,omitempty"`
 	Also      []Permission `json:"also,omitempty"`
 	Issuers   []string     `json:"by,omitempty"`
 }
@@ -146,7 +147,7 @@ func (a *Access) parse(secret string) (*Token, error) {
 	case err != nil || c.ExpiresAt == nil:
 		return nil, errors.New("the token is not valid")
 	}
-	grant := Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope, Also: c.Also, Issuers: c.Issuers}
+	grant := Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope, Refs: c.Refs, Also: c.Also, Issuers: c.Issuers}
 	if grant.Issuers == nil { // Tokens of the first version name only their issuers' ids.
 		for _, id := range c.Ancestors {
 			grant.Issuers = append(grant.Issuers, "token "+id)
@@ -199,7 +200,7 @@ func sign(key ed25519.PrivateKey, grant Grant, expires time.Time, ancestors []st
 	t := Token{Grant: grant, ID: rand.Text(), Expires: expires.UTC().Truncate(time.Second), Key: keyID(key), ancestors: ancestors}
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: grant.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
-		Repo:             grant.Repo, Scope: grant.Scope, Also: grant.Also, Ancestors: ancestors, Issuers: grant.Issuers,
+		Repo:             grant.Repo, Scope: grant.Scope, Refs: grant.Refs, Also: grant.Also, Ancestors: ancestors, Issuers: grant.Issuers,
 	})
 	unsigned.Header = map[string]any{"alg": unsigned.Method.Alg(), "kid": t.Key}
 	secret, err := unsigned.SignedString(key)

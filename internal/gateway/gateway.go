@@ -74,7 +74,8 @@ type Session struct {
 	V2      bool
 	// Transfer says that an admin is importing or backing up.
 	Transfer bool
-	// Prefixes, if there are any, narrow a push.
+	// Writable is what the client's token or key confines a push to, and Prefixes what the client narrows it to, if anything.
+	Writable auth.Writable
 	Prefixes []string
 	// Stateful says that one stream carries the whole conversation, so its end marks nothing.
 	Stateful bool

@@ -15,6 +15,12 @@ const maxKeyBytes = 255
 
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
 func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
+	writable := c.token.Writable(c.repo)
+	for _, u := range push.Updates {
+		if err := writable.Check(u.Ref); err != nil {
+			return router.Answer{}, err
+		}
+	}
 	push.Pusher, push.Issuers = c.token.Subject, c.token.Issuers
 	if c.transfer() {
 		push.Pusher += types.ImportSuffix

@@ -585,10 +585,11 @@ components:
           subject: {type: string, description: Who is recorded as the pusher.}
           repo: {type: string, description: "A glob, in which * matches any run of characters."}
           scope: {$ref: "#/components/schemas/Scope"}
+          refs: &refPrefixes {type: array, items: {type: string}, description: "With the write scope, the prefixes of the only references that may be written."}
           also:
             type: array
             description: What is allowed over other globs.
-            items: {type: object, additionalProperties: false, required: [repo, scope], properties: {repo: {type: string}, scope: {$ref: "#/components/schemas/Scope"}}}
+            items: {type: object, additionalProperties: false, required: [repo, scope], properties: {repo: {type: string}, scope: {$ref: "#/components/schemas/Scope"}, refs: *refPrefixes}}
           issued_by: {$ref: "#/components/schemas/Issuers"}
         ttl: {type: string, default: 24h}
     Token:

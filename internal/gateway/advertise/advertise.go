@@ -62,14 +62,15 @@ func (svc *Service) Advertise(s *gateway.Session, service string) error {
 }
 
 func (svc *Service) advertisePush(s *gateway.Session) error {
-	view, err := svc.repos.Open(s, refs.Select(s.Prefixes))
+	asked := refs.Select(s.Prefixes).Within(refs.Select(s.Writable))
+	view, err := svc.repos.Open(s, asked)
 	if err != nil {
 		return err
 	}
 	defer svc.turns.Advertised(racer(s))
 	listing := begin(s, gateway.ReceivePack)
 	listing.Offer(wire.PushCapabilities + commonCapabilities(view))
-	listing.AddRefs(view, Narrowed(view, s.Prefixes).Without(view.State.Meta.Settings.GetHidden()), nil)
+	listing.AddRefs(view, Narrowed(view, asked).Without(view.State.Meta.Settings.GetHidden()), nil)
 	listing.Add(view.Haves())
 	return end(s, listing, view)
 }
@@ -125,9 +126,9 @@ func end(s *gateway.Session, listing *refs.Listing, view *refs.View) error {
 	return s.List(listing)
 }
 
-// Narrowed returns the references that a pusher asked to be told of, which are also the ones that it may push to.
-func Narrowed(view *refs.View, prefixes []string) refs.Selection {
-	return refs.Select(prefixes, view.Head().Name, view.State.Meta.Head)
+// Narrowed returns the references that a pusher who asked for some is told of, which are also the only ones that it may push to.
+func Narrowed(view *refs.View, asked refs.Selection) refs.Selection {
+	return asked.Union(refs.Names(view.Head().Name, view.State.Meta.Head))
 }
 
 // ListRefs answers ls-refs.

@@ -112,6 +112,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, grant *auth.Grant, rep
 		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}
 	if service == gateway.ReceivePack {
+		s.Writable = grant.Writable(repo)
 		if s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...); err != nil {
 			return err
 		}

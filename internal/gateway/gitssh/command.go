@@ -120,6 +120,7 @@ func (c *command) authorize() error {
 	if c.service == "" {
 		return nil
 	}
+	c.session.Writable = grant.Writable(c.session.Repo)
 	return gateway.Authorize(grant, c.service, c.session.Repo)
 }
 

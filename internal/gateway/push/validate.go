@@ -59,7 +59,7 @@ func (w *write) names() refs.Selection {
 
 // checkSession holds a push to the advertisement that its client was given.
 func (w *write) checkSession(view *refs.View) *pb.Outcome {
-	asked := advertise.Narrowed(view, w.prefixes)
+	asked := advertise.Narrowed(view, refs.Select(w.prefixes))
 	fits := func(id []byte) bool { return len(id) == 0 || len(id) == view.IDBytes() }
 	for _, u := range w.push.Updates {
 		switch {

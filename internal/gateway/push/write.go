@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"quorate/internal/admission"
+	"quorate/internal/auth"
 	"quorate/internal/bulk"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
@@ -32,6 +33,7 @@ type write struct {
 	push     *pb.Push
 	pack     pack
 	prefixes []string
+	writable auth.Writable
 	options  []string
 	// approved is the pre-receive webhook that has said yes.
 	approved *pb.Webhook
@@ -65,6 +67,11 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 	}
 	if landing := policy.AsLanding(w.push); landing != nil {
 		w.push.Op, w.push.Updates = pb.Op_OP_LAND, []*pb.Update{landing}
+	}
+	for _, u := range w.push.Updates { // By now a landing names its branch.
+		if err := w.writable.Check(u.Ref); err != nil {
+			return decided(reject(pb.Verdict_DENIED, u.Ref, err.Error()), 0)
+		}
 	}
 	return svc.update(ctx, w)
 }

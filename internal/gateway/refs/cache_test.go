@@ -383,7 +383,7 @@ func BenchmarkUpdate(b *testing.B) {
 
 func BenchmarkNarrowListing(b *testing.B) {
 	benchmarkSizes(b, func(_ *testing.B, view *View) {
-		new(Listing).AddRefs(view, Select([]string{"refs/heads/team29/topic-999"}, "refs/heads/main"), nil)
+		new(Listing).AddRefs(view, Select([]string{"refs/heads/team29/topic-999", "refs/heads/main"}), nil)
 	})
 }
 

@@ -23,17 +23,16 @@ var (
 	allBranches = Selection{prefixed(protocol.Branches)}
 )
 
-// Select returns the names that have one of prefixes or are one of names.
-// With no prefixes that is every name.
-func Select(prefixes []string, names ...string) Selection {
+// Select returns the names that have one of prefixes. With no prefixes that is every name.
+func Select(prefixes []string) Selection {
 	if len(prefixes) == 0 {
 		return Everything
 	}
-	spans := make(Selection, 0, len(prefixes)+len(names))
+	spans := make(Selection, 0, len(prefixes))
 	for _, prefix := range prefixes {
 		spans = append(spans, prefixed(prefix))
 	}
-	return merge(append(spans, Names(names...)...))
+	return merge(spans)
 }
 
 // Names returns exactly those names.
