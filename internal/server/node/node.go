@@ -208,7 +208,7 @@ func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
 	set := roles.Start(roles.Options{
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
-		Disk: n.store, Peers: copier.Peers(n.store), Load: &n.load, RepairPolicy: admission.NodePolicies().Repair,
+		Disk: queuedDisk{n.store, n.queue}, Peers: copier.Peers(n.store), Load: &n.load, RepairPolicy: admission.NodePolicies().Repair,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
 	})
 	n.roles.Store(set)
