@@ -11,8 +11,8 @@ import (
 	"quorate/internal/control/report"
 )
 
-// shownZones keeps the status on one screen.
-const shownZones = 8
+// These keep the status on one screen.
+const shownZones, shownBusiest = 8, 3
 
 type statusCommand struct {
 	clusterFlags
@@ -76,11 +76,24 @@ func printStatus(w io.Writer, s *report.Status) {
 	if s.ControlUp {
 		fmt.Fprintf(w, "Replicas\t%d at the last report; %d stale\n", replicas, stale)
 	}
+	printRepositories(w, s)
 	if s.Healthy {
 		fmt.Fprintln(w, "\nHealthy.")
 	}
 	for _, p := range s.Problems {
 		fmt.Fprintf(w, "\n* %s\n  %s\n", p.What, p.Do)
+	}
+}
+
+func printRepositories(w io.Writer, s *report.Status) {
+	r := s.Repositories
+	if r == nil {
+		fmt.Fprintln(w, "Repositories\tunknown")
+		return
+	}
+	fmt.Fprintf(w, "Repositories\t%d; %d unavailable, %d refusing pushes, %d with too few copies\n", r.Total, r.Unavailable, r.Unwritable, r.Short)
+	for _, busy := range s.Busiest[:min(len(s.Busiest), shownBusiest)] {
+		fmt.Fprintf(w, "  busy\t%s: %d requests in the last 1 to 2 minutes\n", busy.Repo, busy.Requests)
 	}
 }
 

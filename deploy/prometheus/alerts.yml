@@ -18,6 +18,29 @@ groups:
         annotations:
           summary: Some groups have no majority, and refuse pushes and reads. Run quorate status.
 
+      - alert: QuorateReadsFailing
+        expr: |
+          sum(rate(quorate_gateway_request_seconds_count{operation=~"advertise_fetch|list|fetch", outcome=~"busy|no_quorum|failed"}[5m]))
+            / sum(rate(quorate_gateway_request_seconds_count{operation=~"advertise_fetch|list|fetch", outcome!="unauthenticated"}[5m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of the requests of fetches and clones fail. Run quorate status.
+
+      - alert: QuorateRepositoriesRefusing
+        expr: max by (state) (quorate_control_repositories{state=~"unavailable|unwritable"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} repositories are {{ $labels.state }}, and refuse pushes. Run quorate status."
+
+      - alert: QuorateRepositoriesShort
+        expr: max(quorate_control_repositories{state="short"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} repositories have too few copies. Run quorate status."
+
       - alert: QuorateControlDown
         expr: absent(quorate_control_groups)
         for: 5m
@@ -40,11 +63,20 @@ groups:
           summary: The slowest 1% of pushes take over 250 ms. Look at the disks and at the hottest references.
 
       - alert: QuorateOverloaded
-        expr: rate(quorate_gateway_busy_total[5m]) > 0 or rate(quorate_coordinator_overloads_total[5m]) > 0
+        expr: |
+          rate(quorate_gateway_busy_total[5m]) > 0 or rate(quorate_coordinator_overloads_total[5m]) > 0
+            or sum without (class) (rate(quorate_admission_refused_total[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: The process keeps refusing work for want of room. Add gateways or nodes, or raise the limits.
+
+      - alert: QuorateRepositoryHeldBack
+        expr: sum(rate(quorate_admission_wait_seconds_sum{class=~"push|read"}[5m])) > 10
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Requests keep waiting for their turn. quorate status names the busiest repositories.
 
       - alert: QuorateRepairStuck
         expr: min_over_time(quorate_repair_backlog[10m]) > 0 and deriv(quorate_repair_backlog[10m]) >= 0

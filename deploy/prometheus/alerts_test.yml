@@ -167,3 +167,54 @@ tests:
           - exp_labels: {severity: ticket, instance: db1}
             exp_annotations:
               summary: The certificate ends within 30 days, or cannot be read. Run quorate renew.
+
+  - name: Git's first request and a missing repository are not failures, but busy is
+    interval: 1m
+    input_series:
+      - {series: 'quorate_gateway_request_seconds_count{operation="fetch", outcome="ok"}', values: 0+100x30}
+      - {series: 'quorate_gateway_request_seconds_count{operation="advertise_fetch", outcome="unauthenticated"}', values: 0+9000x30}
+      - {series: 'quorate_gateway_request_seconds_count{operation="advertise_fetch", outcome="rejected"}', values: 0+100x30}
+      - {series: 'quorate_gateway_request_seconds_count{operation="fetch", outcome="busy"}', values: 0x15 9+9x14}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: QuorateReadsFailing, exp_alerts: []}
+      - eval_time: 22m
+        alertname: QuorateReadsFailing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Over 1% of the requests of fetches and clones fail. Run quorate status.
+
+  - name: a copy is missing for long, and then a second cannot write
+    interval: 1m
+    input_series:
+      - {series: 'quorate_control_repositories{state="short"}', values: 4900x40}
+      - {series: 'quorate_control_repositories{state="unwritable"}', values: 0x35 12x5}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: QuorateRepositoriesShort, exp_alerts: []}
+      - {eval_time: 35m, alertname: QuorateRepositoriesRefusing, exp_alerts: []}
+      - eval_time: 35m
+        alertname: QuorateRepositoriesShort
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: 4900 repositories have too few copies. Run quorate status.
+      - eval_time: 39m
+        alertname: QuorateRepositoriesRefusing
+        exp_alerts:
+          - exp_labels: {severity: page, state: unwritable}
+            exp_annotations:
+              summary: 12 repositories are unwritable, and refuse pushes. Run quorate status.
+
+  - name: fifty requests wait at any time
+    interval: 1m
+    input_series:
+      - {series: 'quorate_admission_wait_seconds_sum{class="upkeep"}', values: 0+9000x40}
+      - {series: 'quorate_admission_wait_seconds_sum{class="read"}', values: 0x20 3000+3000x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: QuorateRepositoryHeldBack, exp_alerts: []}
+      - eval_time: 40m
+        alertname: QuorateRepositoryHeldBack
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: Requests keep waiting for their turn. quorate status names the busiest repositories.

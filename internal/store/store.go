@@ -68,9 +68,11 @@ type Store struct {
 	close   func() error
 
 	// boot holds the disk id and the start counter.
-	boot       atomic.Pointer[pb.Watermark]
-	digests    []atomic.Uint64
+	boot    atomic.Pointer[pb.Watermark]
+	digests []atomic.Uint64
+	// existing counts repositories, and byGroup those of each group.
 	existing   atomic.Int64
+	byGroup    []atomic.Int32
 	unfinished []string
 	// eras counts removals of objects, in any repository.
 	eras atomic.Uint64
@@ -179,7 +181,7 @@ func (s *Store) loadNode() error {
 }
 
 func (s *Store) loadRows() error {
-	s.digests = make([]atomic.Uint64, s.options.Groups)
+	s.digests, s.byGroup = make([]atomic.Uint64, s.options.Groups), make([]atomic.Int32, s.options.Groups)
 	return s.scanRows([]byte{db.RowKeys}, func(name string, row *pb.Row) {
 		s.account(name, nil, row.State)
 		if row.Recorded != nil || row.Diverged {
@@ -193,8 +195,10 @@ func (s *Store) account(name string, from, to *pb.State) {
 	s.digests[s.group(name)].Add(protocol.GroupTerm(name, to.GetPosition()) - protocol.GroupTerm(name, from.GetPosition()))
 	if protocol.Exists(to) && !protocol.Exists(from) {
 		s.existing.Add(1)
+		s.byGroup[s.group(name)].Add(1)
 	} else if protocol.Exists(from) && !protocol.Exists(to) {
 		s.existing.Add(-1)
+		s.byGroup[s.group(name)].Add(-1)
 	}
 	if s.options.Undelivered != nil && (protocol.HasUndelivered(from) || protocol.HasUndelivered(to)) {
 		s.options.Undelivered(name, to)
@@ -294,6 +298,16 @@ func (s *Store) GroupDigest(group uint32) uint64 {
 		return 0
 	}
 	return s.digests[group].Load()
+}
+
+// GroupSizes lists the groups that have repositories here, and how many each has. It never blocks.
+func (s *Store) GroupSizes() (groups, sizes []uint32) {
+	for group := range s.byGroup {
+		if size := s.byGroup[group].Load(); size > 0 {
+			groups, sizes = append(groups, uint32(group)), append(sizes, uint32(size))
+		}
+	}
+	return groups, sizes
 }
 
 // Unfinished lists the repositories that had a recorded entry or the diverged flag at Open.

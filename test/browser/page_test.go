@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -33,25 +34,46 @@ func TestAnOpenPageFollowsPushesADeadNodeAndItsOwnGatewaysEnd(t *testing.T) {
 	const branch = `refs/heads/<img/src=x/onerror=alert(1)>&"'`
 	work := c.NewRepo("team/app")
 	work.Git("commit", "--allow-empty", "--message=first")
+	evaluate[bool](tab, `getSelection().selectAllChildren(document.getElementById("health")), true`)
 	c.Kill("node2")
 	work.Git("push", "origin", "HEAD:"+branch)
 	tab.await("#hot", "team/app "+branch)
 	tab.await("#health.warn", "node2")
 	tab.await("#node-node2", "down")
+	tab.await("#repositories dd.warn", "1")
+	work.Git("ls-remote", c.Remote(1, "team/app"))
+	tab.await("#busiest", "team/app")
 	require.Zero(t, evaluate[int](tab, `document.images.length`))
 	require.Empty(t, tab.complaints())
 	tab.photograph("node-down")
 
+	c.Kill("node3")
+	tab.await("#health.bad", "that refuse pushes and reads: 1 of 1")
 	c.Kill("gateway1")
 	tab.await("#trouble:not([hidden])", "out of date")
 }
 
+func TestAPageWhoseGatewayHangsStopsSayingHealthy(t *testing.T) {
+	c := harness.Start(t)
+	c.Quorate("status", "--wait=60s")
+	tab := open(t, c.URLs[0], c.Token)
+	tab.await("#health.good", "Healthy")
+	c.Pause("gateway1")
+	tab.await("#trouble:not([hidden])", "the gateway is not answering")
+	require.NotContains(t, evaluate[string](tab, `document.title + document.body.innerText`), "Healthy")
+	c.Resume("gateway1")
+	tab.await("#health.good", "Healthy")
+}
+
 func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	access, admin := authtest.NewAccess(t)
-	server := httptest.NewServer(statuspage.New(statuspage.Options{
+	mux := http.NewServeMux()
+	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.Handle("/", statuspage.New(statuspage.Options{
 		Gateway: "gateway7", Access: access, Activity: tenBusyMinutes(),
 		Status: func(context.Context) *report.Status { return fleet() },
 	}))
+	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	tab := open(t, server.URL, admin.Secret)
 	tab.await("#totals", "1,098 of 1,100")
@@ -76,6 +98,10 @@ func fleet() *report.Status {
 		{What: "nodes down: node212, node640", Do: "Start them. `quorate nodes drain NAME` moves their groups now."},
 		{What: "stale replicas: 4800", Do: "Wait for repair."},
 	}}
+	s.Repositories = &report.Repositories{Total: 1_800_000, Short: 9818}
+	for i := range 10 {
+		s.Busiest = append(s.Busiest, report.Busy{Repo: fmt.Sprint("team/p", i), Requests: 90_000 / (i + 1)})
+	}
 	for i := range 15 {
 		role := map[bool]string{true: "control", false: "gateway"}[i < 3]
 		s.Processes = append(s.Processes, report.Presence{Process: report.Process{Role: role}, Up: true})

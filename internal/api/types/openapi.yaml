@@ -650,6 +650,24 @@ components:
         processes: {type: array, items: {$ref: "#/components/schemas/Process"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         groups: {$ref: "#/components/schemas/Groups"}
+        repositories:
+          type: object
+          description: Each repository by the worst that is true of it. Absent while control is down.
+          additionalProperties: false
+          properties:
+            total: {$ref: "#/components/schemas/Count"}
+            unavailable: {$ref: "#/components/schemas/Count"}
+            unwritable: {$ref: "#/components/schemas/Count"}
+            short: {$ref: "#/components/schemas/Count"}
+        busiest:
+          type: array
+          description: Git requests over all gateways, at least, in this minute and the last.
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              repo: {type: string}
+              requests: {$ref: "#/components/schemas/Count"}
         closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}}
         pins: {type: array, items: {$ref: "#/components/schemas/Pin"}}
         settings: {$ref: "#/components/schemas/ControlSettings"}
@@ -702,6 +720,7 @@ components:
         short: {$ref: "#/components/schemas/Count"}
         unavailable: {$ref: "#/components/schemas/Count"}
         closed: {$ref: "#/components/schemas/Count"}
+        unwritable: {$ref: "#/components/schemas/Count"}
     ClosedGroup:
       type: object
       additionalProperties: false

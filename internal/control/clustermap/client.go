@@ -55,6 +55,9 @@ type Client struct {
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
 
+	// busiest is nil except in a gateway.
+	busiest atomic.Pointer[func() []report.Busy]
+
 	view    atomic.Pointer[View]
 	groups  atomic.Pointer[protocol.Map]
 	changed wake.Broadcast

@@ -16,12 +16,10 @@ import (
 // answerRollCalls rewrites the process's key now and whenever anyone asks.
 // Asking through etcd needs no route from one gateway to another.
 func (c *Client) answerRollCalls(ctx context.Context) {
-	self, _ := json.Marshal(c.options.Process) // Strings always encode.
-	answer := etcd.OpPut(ProcessKeys+c.options.Process.Name, string(self))
 	for {
-		if reply, err := c.link.Txn(ctx, nil, answer); err == nil {
+		if reply, err := c.link.Txn(ctx, nil, c.answer()); err == nil {
 			_ = c.link.Watch(ctx, rollCallKey, reply.Header.Revision, func(Entries) error { // It is begun again.
-				_, err := c.link.Txn(ctx, nil, answer)
+				_, err := c.link.Txn(ctx, nil, c.answer())
 				return err
 			})
 		}
@@ -29,6 +27,24 @@ func (c *Client) answerRollCalls(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// rollCallAnswer is the value of a process's key.
+type rollCallAnswer struct {
+	report.Process
+	Busiest []report.Busy `json:"busiest,omitempty"`
+}
+
+// TellBusiest has the process add its busiest repositories to its answers.
+func (c *Client) TellBusiest(list func() []report.Busy) { c.busiest.Store(&list) }
+
+func (c *Client) answer() etcd.Op {
+	answer := rollCallAnswer{Process: c.options.Process}
+	if list := c.busiest.Load(); list != nil {
+		answer.Busiest = (*list)()
+	}
+	text, _ := json.Marshal(answer) // Strings and numbers always encode.
+	return etcd.OpPut(ProcessKeys+answer.Name, string(text))
 }
 
 // RollCall asks every process that has ever run, and gives them timeout to answer.
@@ -41,11 +57,11 @@ func (c *Client) RollCall(ctx context.Context, timeout time.Duration) (map[strin
 	errAllUp := errors.New("all up")
 	note := func(found Entries) error {
 		for _, kv := range found.Kvs {
-			p := &report.Presence{Up: kv.ModRevision > reply.Header.Revision}
-			if err := json.Unmarshal(kv.Value, &p.Process); err != nil {
+			var answer rollCallAnswer
+			if err := json.Unmarshal(kv.Value, &answer); err != nil {
 				return err
 			}
-			roll[p.Name] = p
+			roll[answer.Name] = &report.Presence{Process: answer.Process, Up: kv.ModRevision > reply.Header.Revision, Busiest: answer.Busiest}
 		}
 		for _, p := range roll {
 			if !p.Up {

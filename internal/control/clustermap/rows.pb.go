@@ -632,7 +632,10 @@ type Usage struct {
 	TotalBytes   uint64                 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	ReadOnly     bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// View.Reopenings of a view whose reopened groups the node has left, where it had to.
-	Reopenings    uint64 `protobuf:"varint,5,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
+	Reopenings uint64 `protobuf:"varint,5,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
+	// The groups that have repositories on the node, and how many each has.
+	Groups        []uint32 `protobuf:"varint,14,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	GroupSizes    []uint32 `protobuf:"varint,15,rep,packed,name=group_sizes,json=groupSizes,proto3" json:"group_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +703,20 @@ func (x *Usage) GetReopenings() uint64 {
 		return x.Reopenings
 	}
 	return 0
+}
+
+func (x *Usage) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Usage) GetGroupSizes() []uint32 {
+	if x != nil {
+		return x.GroupSizes
+	}
+	return nil
 }
 
 // Report is a node's latest word. Only the planner watches these.
@@ -810,7 +827,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xa8\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xe1\x01\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -820,7 +837,10 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x1e\n" +
 	"\n" +
 	"reopenings\x18\x05 \x01(\x04R\n" +
-	"reopenings\"\x85\x01\n" +
+	"reopenings\x12\x16\n" +
+	"\x06groups\x18\x0e \x03(\rR\x06groups\x12\x1f\n" +
+	"\vgroup_sizes\x18\x0f \x03(\rR\n" +
+	"groupSizes\"\x85\x01\n" +
 	"\x06Report\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +

@@ -29,6 +29,9 @@ func (s diagnosis) nodesProblem(has func(report.NodeStatus) bool, what, do strin
 
 // diagnose lists the problems, the worst first.
 func (s diagnosis) diagnose(f *fleet, known knowledge) {
+	if r := s.Repositories; r != nil && r.Unavailable > 0 {
+		s.problem(fmt.Sprintf("repositories that refuse pushes and reads: %d of %d", r.Unavailable, r.Total), "Their groups have no majority, as follows.")
+	}
 	if s.Groups.Closed > 0 {
 		s.problem(fmt.Sprintf("closed groups, which lost most of their copies for good: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
 			"Run `quorate control reopen`. It says what may be lost before it changes anything.")
@@ -36,6 +39,10 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	if s.Groups.Unavailable > 0 {
 		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),
 			"Bring their nodes back. If those are gone for good, run `quorate control reopen NODE...`.")
+	}
+	if s.Groups.Unwritable > 0 && s.Repositories != nil {
+		s.problem(fmt.Sprintf("repositories that refuse pushes, as too few of their copies can write: %d, in %d groups", s.Repositories.Unwritable, s.Groups.Unwritable),
+			"Bring back their nodes that are down, or free space on those that cannot write.")
 	}
 	s.diagnoseProcesses(known)
 	s.diagnoseNodes(f)

@@ -206,3 +206,20 @@ func BenchmarkPlanForAFleetOf1100(b *testing.B) {
 		p.plan()
 	}
 }
+
+func TestRepositoriesAreCountedByTheWorstThatIsTrueOfThem(t *testing.T) {
+	p := newPaper(t, 3, 4)
+	usage := func(readOnly bool, sizes ...uint32) *clustermap.Usage {
+		return &clustermap.Usage{ReadOnly: readOnly, Groups: []uint32{0, 3}, GroupSizes: sizes}
+	}
+	p.conditions["node1"] = condition{up: true, usage: usage(false, 5, 1)}
+	p.conditions["node2"] = condition{up: true, usage: usage(false, 4, 2)}
+	require.Equal(t, &report.Repositories{Total: 7}, p.fleet().countRepositories())
+	p.conditions["node3"] = condition{}
+	require.Equal(t, &report.Repositories{Total: 7, Short: 7}, p.fleet().countRepositories())
+	p.conditions["node2"] = condition{up: true, usage: usage(true, 4, 2)}
+	require.Equal(t, &report.Repositories{Total: 7, Unwritable: 7}, p.fleet().countRepositories())
+	require.Equal(t, 4, p.fleet().count(nil).Unwritable)
+	p.conditions["node2"] = condition{usage: usage(false, 4, 2)}
+	require.Equal(t, &report.Repositories{Total: 7, Unavailable: 7}, p.fleet().countRepositories())
+}

@@ -36,6 +36,10 @@ var groupsGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "quorate_control_groups", Help: "Groups that are moving, waiting to move, unavailable or closed. Only the planner reports it.",
 }, []string{"state"})
 
+var repositoriesGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "quorate_control_repositories", Help: "Repositories that are unavailable, unwritable or short of a copy. Only the planner reports it.",
+}, []string{"state"})
+
 // heartbeat is the value of planKey.
 type heartbeat struct {
 	Planner string `json:"planner"`
@@ -112,6 +116,7 @@ func campaign(ctx context.Context, c *clustermap.Client, cfg *config.Control) {
 
 func (p *planner) run(ctx context.Context, revision int64) error {
 	defer groupsGauge.Reset()
+	defer repositoriesGauge.Reset()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.beat(ctx, revision) })
 	tasks.Go(func() error { return p.Link().Watch(ctx, clustermap.ReportKeys, revision, p.hear) })
@@ -234,6 +239,10 @@ func (p *planner) move(ctx context.Context, view *clustermap.View) error {
 	groupsGauge.WithLabelValues("waiting").Set(float64(counts.Waiting))
 	groupsGauge.WithLabelValues("unavailable").Set(float64(counts.Unavailable))
 	groupsGauge.WithLabelValues("closed").Set(float64(counts.Closed))
+	repos := f.countRepositories()
+	repositoriesGauge.WithLabelValues("unavailable").Set(float64(repos.Unavailable))
+	repositoriesGauge.WithLabelValues("unwritable").Set(float64(repos.Unwritable))
+	repositoriesGauge.WithLabelValues("short").Set(float64(repos.Short))
 	if len(rows) > 0 {
 		slog.Info("changing groups", "now", len(rows), "later", len(steps)-len(rows))
 	}

@@ -46,6 +46,9 @@ func (a *Admin) Status(ctx context.Context) *report.Status {
 	s.Planner, s.Settings = known.plan.Planner, settingsOf(known.view.Cluster())
 	s.Nodes, s.Groups, s.Pins = f.describe(surveys), f.count(f.steps()), pins(known.view)
 	s.Closed = a.describeClosed(ctx, f, f.closedGroups())
+	if s.ControlUp {
+		s.Repositories, s.Busiest = f.countRepositories(), busiest(s.Processes)
+	}
 	diagnosis{s}.diagnose(f, known)
 	s.Closed = s.Closed[:min(len(s.Closed), shownGroups)]
 	s.Healthy = len(s.Problems) == 0
@@ -140,6 +143,8 @@ func (f *fleet) count(steps []step) report.Groups {
 			counts.Closed++
 		} else if !protocol.IsMajority(c.Members, f.up) {
 			counts.Unavailable++
+		} else if !protocol.IsMajority(c.Members, f.writable) {
+			counts.Unwritable++
 		}
 	}
 	return counts

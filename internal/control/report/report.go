@@ -21,6 +21,10 @@ type Status struct {
 	Processes []Presence   `json:"processes"`
 	Nodes     []NodeStatus `json:"nodes"`
 	Groups    Groups       `json:"groups"`
+	// Repositories is nil if control is down, as it has the nodes' reports.
+	Repositories *Repositories `json:"repositories,omitempty"`
+	// Busiest has the repositories with the most requests, over all gateways that answered.
+	Busiest []Busy `json:"busiest,omitempty"`
 	// Closed lists the first few closed groups.
 	Closed   []ClosedGroup `json:"closed,omitempty"`
 	Pins     []PinStatus   `json:"pins,omitempty"`
@@ -75,6 +79,24 @@ type Groups struct {
 	// Unavailable groups have no majority up. Closed ones have lost it for good.
 	Unavailable int `json:"unavailable"`
 	Closed      int `json:"closed"`
+	// Unwritable groups have a majority up, but too few of those can write.
+	Unwritable int `json:"unwritable"`
+}
+
+// Repositories counts repositories by the worst that is true of them, from the nodes' last reports.
+type Repositories struct {
+	Total int `json:"total"`
+	// Unavailable ones refuse pushes and reads, and Unwritable ones only pushes.
+	Unavailable int `json:"unavailable"`
+	Unwritable  int `json:"unwritable"`
+	// Short ones are served, but have fewer copies that are up and can write than the cluster's replicas.
+	Short int `json:"short"`
+}
+
+// Busy is a repository, and the least number of Git requests that it had in this minute and the last.
+type Busy struct {
+	Repo     string `json:"repo"`
+	Requests int    `json:"requests"`
 }
 
 // ClosedGroup is a group that has lost a majority of its members for good.
@@ -104,6 +126,8 @@ type Process struct {
 type Presence struct {
 	Process
 	Up bool `json:"up"`
+	// Busiest is a gateway's part of Status.Busiest.
+	Busiest []Busy `json:"-"`
 }
 
 // Drain is the progress of emptying a node.

@@ -15,6 +15,7 @@ import (
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/trace"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/gateway/activity"
 )
 
@@ -102,7 +103,7 @@ func (r *Request) count(now time.Time, took time.Duration) {
 			result = "error"
 		}
 		gitRequests.WithLabelValues(r.Transport, result).Inc()
-		if r.outcome != Rejected { // The name may be anything.
+		if r.outcome != Rejected && protocol.ValidRepoName(r.Repo) == nil {
 			r.log.Activity.AddRequest(now, r.Repo)
 		}
 	}

@@ -32,13 +32,16 @@ type view struct {
 	OtherRepairs  int
 	Rate, Latency chart
 	Hot           []activity.Hot
+	// Slow has the nodes that the cluster is working round.
+	Slow []report.NodeStatus
 }
 
 // tally counts processes.
 type tally struct{ Up, All int }
 
 func (t *tally) add(up bool) {
-	if t.All++; up {
+	t.All++
+	if up {
 		t.Up++
 	}
 }
@@ -71,7 +74,7 @@ func newView(gateway string, s *survey, pushes *activity.Tally, now time.Time) *
 	}
 	if s.Healthy {
 		v.Level = "good"
-	} else if s.Groups.Closed+s.Groups.Unavailable > 0 {
+	} else if s.Groups.Closed+s.Groups.Unavailable+s.Groups.Unwritable > 0 {
 		v.Level = "bad"
 	}
 	for _, p := range s.Processes {
@@ -88,6 +91,9 @@ func newView(gateway string, s *survey, pushes *activity.Tally, now time.Time) *
 		z.add(n.Up)
 		v.NodesUp.add(n.Up)
 		v.Replicas, v.Stale = v.Replicas+int(n.Repositories), v.Stale+n.Stale
+		if n.Slow != "" {
+			v.Slow = append(v.Slow, n)
+		}
 		if n.Stale > 0 {
 			v.Repairs = append(v.Repairs, s.repairOf(n))
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/control/report"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/advertise"
@@ -105,4 +107,12 @@ func (g *parts) Write(ctx context.Context, repo string, push *pb.Push) router.An
 // Refs is for the API.
 func (g *parts) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
 	return g.advertiser.Refs(ctx, repo, prefix, after, limit)
+}
+
+// busiest lists more than status shows, so that the sums over gateways miss little.
+func (g *parts) busiest() (all []report.Busy) {
+	for _, hot := range g.requests.Activity.Busiest(time.Now(), 3*report.ShownNames) {
+		all = append(all, report.Busy{Repo: hot.Repo, Requests: hot.Count})
+	}
+	return all
 }

@@ -76,6 +76,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,
 		Up: func(node string) bool { return cluster.UpFor(node) > 0 },
 	})
+	ctl.TellBusiest(g.busiest)
 	g.cluster.Queue.Load().ExportMetric()
 	closeSSH, err := g.listenSSH()
 	if err != nil {

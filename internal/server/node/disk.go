@@ -127,9 +127,10 @@ func (n *node) report(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	usage := n.store.Usage()
+	groups, sizes := n.store.GroupSizes()
 	return n.control.Report(ctx, n.info(), n.store.Watermark(), &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
-		Reopenings: n.reopeningsHeeded(),
+		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes,
 	})
 }
 

@@ -1,0 +1,57 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/control/report"
+)
+
+// writable reports whether a member can take part in a push now.
+func (f *fleet) writable(m *pb.Member) bool { return f.sound(m) && f.takes(f.index[m.Node]) }
+
+// countRepositories goes by each group's fullest copy, as a stale one may lack some.
+func (f *fleet) countRepositories() *report.Repositories {
+	configs := f.view.Configs()
+	sizes := make([]int, len(configs))
+	for i, c := range f.conditions {
+		for at, group := range c.usage.GetGroups() {
+			if int(group) < len(configs) && at < len(c.usage.GroupSizes) && slices.Contains(protocol.NodesOf(configs[group]), f.nodes[i].Info.Name) {
+				sizes[group] = max(sizes[group], int(c.usage.GroupSizes[at]))
+			}
+		}
+	}
+	counts := &report.Repositories{}
+	for group, c := range configs {
+		counts.Total += sizes[group]
+		switch {
+		case !protocol.IsMajority(c.Members, f.up):
+			counts.Unavailable += sizes[group]
+		case !protocol.IsMajority(c.Members, f.writable):
+			counts.Unwritable += sizes[group]
+		case len(c.Members) < int(f.view.Cluster().Replicas) || slices.ContainsFunc(c.Members, func(m *pb.Member) bool { return !f.writable(m) }):
+			counts.Short += sizes[group]
+		}
+	}
+	return counts
+}
+
+// busiest adds up what the gateways that are up have said.
+func busiest(processes []report.Presence) (all []report.Busy) {
+	requests := map[string]int{}
+	for _, p := range processes {
+		for _, busy := range p.Busiest {
+			if p.Up {
+				requests[busy.Repo] += busy.Requests
+			}
+		}
+	}
+	for repo, count := range requests {
+		all = append(all, report.Busy{Repo: repo, Requests: count})
+	}
+	slices.SortFunc(all, func(a, b report.Busy) int { return cmp.Or(b.Requests-a.Requests, strings.Compare(a.Repo, b.Repo)) })
+	return all[:min(len(all), report.ShownNames)]
+}
