@@ -40,7 +40,7 @@ type push struct {
 type stage int
 
 const (
-	// queued: it is in its queues, and in no ballot.
+	// queued: it is in its queues or held by the throttle, and in no ballot.
 	queued stage = iota
 	// voting: it is in one ballot, and keeps its turn until it is answered.
 	voting
@@ -77,8 +77,7 @@ func (c *Coordinator) submit(req request) {
 	r.pendingBytes += size
 	t.pushes++
 	c.heldBytes += size
-	r.turns.join(p)
-	r.proceed()
+	r.enqueue(p)
 }
 
 // finish answers a push and gives up its turn.

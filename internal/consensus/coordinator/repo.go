@@ -31,7 +31,8 @@ type repo struct {
 	// that an earlier epoch left behind can commit after that.
 	fenced bool
 
-	turns turns
+	turns    turns
+	throttle throttle
 	// pending holds the unanswered pushes by id.
 	pending      map[string]*push
 	pendingBytes int

@@ -38,6 +38,7 @@ type repairState struct {
 	// pulling is set from when a pull is sent, or a snapshot decided on, until the queue lets the repair run.
 	pulling  bool
 	nextPage *nextPage
+	chase    *chase
 	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
 	attempts  int
 	unhelpful string
@@ -199,6 +200,7 @@ func (p *repo) takePage(source string, after uint64, pulled *pb.Pulled) {
 	repairs.WithLabelValues("entries").Inc()
 	p.repair.attempts, p.repair.needSnapshot = 0, tooFarBehind(pulled)
 	p.learn(pulled.Published.Position, pulled.Published.Id, source)
+	p.beginChase()
 	for _, parcel := range pulled.Parcels {
 		p.heard(&pb.Publish{Position: parcel.Entry.Position, Id: parcel.Entry.Id})
 		if o := p.accept(parcel); o != nil {
@@ -261,6 +263,7 @@ func tooFarBehind(pulled *pb.Pulled) bool {
 var errUnsound = errors.New("the snapshot does not match its digest, or is behind")
 
 func (p *repo) snapshot(source string, sources int) {
+	p.beginChase()
 	mine := p.yielding(source)
 	var state *pb.State
 	p.exclusively(func() error {

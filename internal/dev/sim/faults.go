@@ -55,7 +55,7 @@ func maskable() []fault {
 
 func allFaults() []fault {
 	return append(maskable(), []fault{
-		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie},
+		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie}, {"throttle", blow.throttle},
 		{"false alarm", blow.falseAlarm}, {"clock jump", blow.jump}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
 	}...)
 }

@@ -214,6 +214,7 @@ type Message struct {
 	//	*Message_Relay
 	//	*Message_Survey
 	//	*Message_Surveyed
+	//	*Message_Lagging
 	//	*Message_Attest
 	//	*Message_Attested
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -588,6 +589,15 @@ func (x *Message) GetSurveyed() *Surveyed {
 	return nil
 }
 
+func (x *Message) GetLagging() *Lagging {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Lagging); ok {
+			return x.Lagging
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAttest() *Publish {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Attest); ok {
@@ -738,6 +748,10 @@ type Message_Surveyed struct {
 	Surveyed *Surveyed `protobuf:"bytes,38,opt,name=surveyed,proto3,oneof"`
 }
 
+type Message_Lagging struct {
+	Lagging *Lagging `protobuf:"bytes,70,opt,name=lagging,proto3,oneof"`
+}
+
 type Message_Attest struct {
 	// Attest names the asker's last entry. Attested names the entry in the
 	// answerer's history at that position, or its own last if that is earlier.
@@ -811,6 +825,8 @@ func (*Message_Relay) isMessage_Body() {}
 func (*Message_Survey) isMessage_Body() {}
 
 func (*Message_Surveyed) isMessage_Body() {}
+
+func (*Message_Lagging) isMessage_Body() {}
 
 func (*Message_Attest) isMessage_Body() {}
 
@@ -2910,6 +2926,43 @@ func (x *Pulled) GetPublished() *Publish {
 	return nil
 }
 
+// Lagging tells the coordinator that a replica cannot catch up unless the repository slows down. It has no answer.
+type Lagging struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lagging) Reset() {
+	*x = Lagging{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lagging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lagging) ProtoMessage() {}
+
+func (x *Lagging) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
+func (*Lagging) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+}
+
 // Compare asks for the repositories of those groups whose digests differ.
 type Compare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2921,7 +2974,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +2986,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +2999,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -2976,7 +3029,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3041,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3054,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Survey) GetDigestsOnly() bool {
@@ -3035,7 +3088,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3100,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3113,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -3115,7 +3168,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3180,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3193,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -3163,7 +3216,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3228,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3241,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Relay) GetPeer() string {
@@ -3216,7 +3269,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xb7\x0f\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xee\x0f\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -3256,7 +3309,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\twatermark\x18# \x01(\v2\x1b.quorate.protocol.WatermarkH\x00R\twatermark\x12/\n" +
 	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relay\x122\n" +
 	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
-	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x123\n" +
+	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x125\n" +
+	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x123\n" +
 	"\x06attest\x18< \x01(\v2\x19.quorate.protocol.PublishH\x00R\x06attest\x127\n" +
 	"\battested\x18= \x01(\v2\x19.quorate.protocol.PublishH\x00R\battestedB\x06\n" +
 	"\x04body\"|\n" +
@@ -3392,7 +3446,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"u\n" +
 	"\x06Pulled\x122\n" +
 	"\aparcels\x18\x01 \x03(\v2\x18.quorate.protocol.ParcelR\aparcels\x127\n" +
-	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\";\n" +
+	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\"\t\n" +
+	"\aLagging\";\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"A\n" +
@@ -3454,7 +3509,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),           // 0: quorate.protocol.Role
 	(Why)(0),            // 1: quorate.protocol.Why
@@ -3494,27 +3549,28 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Secure)(nil),      // 35: quorate.protocol.Secure
 	(*Pull)(nil),        // 36: quorate.protocol.Pull
 	(*Pulled)(nil),      // 37: quorate.protocol.Pulled
-	(*Compare)(nil),     // 38: quorate.protocol.Compare
-	(*Survey)(nil),      // 39: quorate.protocol.Survey
-	(*Surveyed)(nil),    // 40: quorate.protocol.Surveyed
-	(*Recall)(nil),      // 41: quorate.protocol.Recall
-	(*Relay)(nil),       // 42: quorate.protocol.Relay
-	nil,                 // 43: quorate.protocol.Surveyed.DigestsEntry
-	(*Epoch)(nil),       // 44: quorate.protocol.Epoch
-	(*Watermark)(nil),   // 45: quorate.protocol.Watermark
-	(*Config)(nil),      // 46: quorate.protocol.Config
-	(*Push)(nil),        // 47: quorate.protocol.Push
-	(*Outcome)(nil),     // 48: quorate.protocol.Outcome
-	(*Voted)(nil),       // 49: quorate.protocol.Voted
-	(*Entry)(nil),       // 50: quorate.protocol.Entry
-	(*Ref)(nil),         // 51: quorate.protocol.Ref
-	(*State)(nil),       // 52: quorate.protocol.State
-	(*Row)(nil),         // 53: quorate.protocol.Row
+	(*Lagging)(nil),     // 38: quorate.protocol.Lagging
+	(*Compare)(nil),     // 39: quorate.protocol.Compare
+	(*Survey)(nil),      // 40: quorate.protocol.Survey
+	(*Surveyed)(nil),    // 41: quorate.protocol.Surveyed
+	(*Recall)(nil),      // 42: quorate.protocol.Recall
+	(*Relay)(nil),       // 43: quorate.protocol.Relay
+	nil,                 // 44: quorate.protocol.Surveyed.DigestsEntry
+	(*Epoch)(nil),       // 45: quorate.protocol.Epoch
+	(*Watermark)(nil),   // 46: quorate.protocol.Watermark
+	(*Config)(nil),      // 47: quorate.protocol.Config
+	(*Push)(nil),        // 48: quorate.protocol.Push
+	(*Outcome)(nil),     // 49: quorate.protocol.Outcome
+	(*Voted)(nil),       // 50: quorate.protocol.Voted
+	(*Entry)(nil),       // 51: quorate.protocol.Entry
+	(*Ref)(nil),         // 52: quorate.protocol.Ref
+	(*State)(nil),       // 53: quorate.protocol.State
+	(*Row)(nil),         // 54: quorate.protocol.Row
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	44, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	45, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3541,53 +3597,54 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	35, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
 	36, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
 	37, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	38, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	41, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	45, // 31: quorate.protocol.Message.watermark:type_name -> quorate.protocol.Watermark
-	42, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	39, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	40, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	13, // 35: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
-	13, // 36: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
-	1,  // 37: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	46, // 38: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14, // 39: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	22, // 40: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	47, // 41: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	48, // 42: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	47, // 43: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	49, // 44: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	50, // 45: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 46: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 47: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	18, // 48: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	19, // 49: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	20, // 50: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 51: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	16, // 52: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	51, // 53: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	52, // 54: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	51, // 55: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 56: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 57: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	50, // 58: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 59: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	21, // 60: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	46, // 61: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	44, // 62: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	46, // 63: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	53, // 64: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	33, // 65: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 66: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 67: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 68: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	43, // 69: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	2,  // 70: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	39, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	42, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	46, // 31: quorate.protocol.Message.watermark:type_name -> quorate.protocol.Watermark
+	43, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	40, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	41, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	38, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	13, // 36: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
+	13, // 37: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
+	1,  // 38: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	47, // 39: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14, // 40: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	22, // 41: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	48, // 42: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	49, // 43: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	48, // 44: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	50, // 45: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	51, // 46: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 47: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 48: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	18, // 49: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	19, // 50: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	20, // 51: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 52: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	16, // 53: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	52, // 54: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	53, // 55: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	52, // 56: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 57: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 58: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	51, // 59: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 60: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	21, // 61: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	47, // 62: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	45, // 63: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	47, // 64: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	54, // 65: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	33, // 66: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 67: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 68: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 69: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	44, // 70: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	2,  // 71: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -3629,6 +3686,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Relay)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Surveyed)(nil),
+		(*Message_Lagging)(nil),
 		(*Message_Attest)(nil),
 		(*Message_Attested)(nil),
 	}
@@ -3646,7 +3704,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
