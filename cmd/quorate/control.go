@@ -116,6 +116,10 @@ func printReopening(w io.Writer, r *report.Reopening) {
 	if len(r.Lost) > 0 {
 		fmt.Fprintf(w, "The disks of these nodes can never be used again: %s\n", report.Few(r.Lost))
 	}
+	if len(r.Returnable) > 0 && !r.Done {
+		fmt.Fprintf(w, "These nodes started on an empty or old disk. If their volumes were only unmounted, mount them and restart the nodes instead: %s\n",
+			report.Few(r.Returnable))
+	}
 	if r.Done {
 		fmt.Fprintln(w, "Reopened. Ask those who pushed lately to push again.")
 	}

@@ -28,7 +28,7 @@ func Quarantine(dir string) error {
 		return err
 	}
 	// The log goes first: if this is cut short, what remains is empty or plainly damaged.
-	for _, name := range []string{logDir, databaseDir, packsDir, stagedDir, stampFile} {
+	for _, name := range []string{logDir, databaseDir, packsDir, stagedDir, stampFile, unconfirmedFile} {
 		err := os.Rename(filepath.Join(dir, name), filepath.Join(to, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -778,6 +778,7 @@ components:
       properties:
         lost: {$ref: "#/components/schemas/Names"}
         groups: {$ref: "#/components/schemas/Count"}
+        returnable: {$ref: "#/components/schemas/Names"}
         emptied: {$ref: "#/components/schemas/Count"}
         closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}}
         done: {type: boolean}

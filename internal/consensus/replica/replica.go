@@ -165,8 +165,9 @@ func (p *repo) receive(req request) {
 	p.advance()
 }
 
+// believes reports whether a request is about this lineage. One with no sender comes from Suspect.
 func (r *Replica) believes(req request) bool {
-	return protocol.Believes(r.Map.Config(req.Group), req.from, req.Epoch)
+	return req.from.Node == "" || protocol.Believes(r.Map.Config(req.Group), req.from, req.Epoch)
 }
 
 // obey handles a request from the promised epoch.

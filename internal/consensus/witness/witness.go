@@ -1,6 +1,14 @@
-// Package witness notices a disk that has gone back in time (rule 16 of
-// docs/protocol.md). Every message carries its sender's watermark, each node
-// remembers the highest that it has heard, and a node that starts asks.
+// Package witness decides whether a node's disk is the one that the cluster
+// knew (rule 16 of docs/protocol.md). Every message carries its sender's
+// watermark, each node remembers the highest that it has heard, and a node that
+// starts asks its peers and control.
+//
+// Invariants:
+//   - A node sends no watermark until its disk has been examined. So what a peer
+//     remembers of a disk is never just an echo of the question.
+//   - A remembered watermark never falls, and was once durable on its disk. So a
+//     sound disk is never behind one.
+//   - A peer that is silent, or remembers nothing, vouches for nothing.
 package witness
 
 import (
@@ -13,107 +21,126 @@ import (
 )
 
 const (
-	// absentFor is how long a starting node waits for peers that do not answer.
+	// absentFor is how long one round of questions waits for peers that do not answer.
 	absentFor = 600 * time.Millisecond
 	askGap    = 100 * time.Millisecond
 )
 
-// Finding is the result of comparing a disk with what others remember of it.
-type Finding int
+// Options is what a Witness is made from.
+type Options struct {
+	Env protocol.Env
+	// Saved is what Watermarks returned before the process last ended, as far as it was saved.
+	Saved []*pb.Watermark
+	// Rose says that Watermarks has changed, and should be saved. It must not block.
+	Rose func()
+	// Replaced reports whether this node's map says that another node has left a disk behind.
+	Replaced func(node string, disk uint64) bool
+}
 
-const (
-	// Unheard means that no peer answered.
-	Unheard Finding = iota
-	// Sound means that no peer which answered has heard of a later watermark.
-	Sound
-	// Old means that the disk has lost something that it once held durably.
-	Old
-)
-
-// Witness remembers other nodes' marks. Call it only from its Env's events.
+// Witness remembers other nodes' watermarks. Call it only from its Env's events.
 type Witness struct {
-	env   protocol.Env
-	calls *call.Table
-	heard map[protocol.Peer]*pb.Watermark
+	options Options
+	calls   *call.Table
+	// heard is in the order in which the disks were first heard of, and index finds one by its id.
+	heard []*pb.Watermark
+	index map[uint64]int
+	// disproved is set once a peer has shown this node's disk to be old. That peer may not answer again.
+	disproved bool
 }
 
-// New returns a witness that has heard nothing.
-func New(env protocol.Env) *Witness {
-	return &Witness{env: env, calls: call.NewTable(env), heard: map[protocol.Peer]*pb.Watermark{}}
-}
-
-// Keeps reports whether a disk may keep its id, and so its place in its groups.
-// Recorded and dead are control's record of the node, as far as it is known.
-func Keeps(own, recorded *pb.Watermark, dead []uint64, peers Finding) bool {
-	return own.GetDisk() != 0 && peers != Old && !older(own, recorded) && !slices.Contains(dead, own.Disk)
-}
-
-// older reports whether the disk at own has lost something that it had at seen.
-func older(own, seen *pb.Watermark) bool {
-	return own.GetDisk() == seen.GetDisk() && (own.GetStarts() < seen.GetStarts() || own.GetWrites() < seen.GetWrites())
-}
-
-// Heard takes note of a node's watermark.
-func (w *Witness) Heard(node string, watermark *pb.Watermark) {
-	disk := protocol.Peer{Node: node, Disk: watermark.GetDisk()}
-	highest := w.heard[disk]
-	if highest == nil {
-		highest = &pb.Watermark{Disk: disk.Disk}
-		w.heard[disk] = highest
+// New returns a witness that remembers what was saved.
+func New(options Options) *Witness {
+	w := &Witness{options: options, calls: call.NewTable(options.Env), index: map[uint64]int{}}
+	for _, watermark := range options.Saved {
+		w.Heard(watermark)
 	}
-	highest.Starts, highest.Writes = max(highest.Starts, watermark.GetStarts()), max(highest.Writes, watermark.GetWrites())
+	return w
 }
+
+// Heard takes note of another node's watermark.
+func (w *Witness) Heard(watermark *pb.Watermark) {
+	if watermark.GetDisk() == 0 {
+		return
+	}
+	i, known := w.index[watermark.Disk]
+	if !known {
+		i = len(w.heard)
+		w.heard, w.index[watermark.Disk] = append(w.heard, &pb.Watermark{Disk: watermark.Disk}), i
+	}
+	if highest := w.heard[i]; Behind(highest, watermark) {
+		w.heard[i] = &pb.Watermark{Disk: highest.Disk, Starts: max(highest.Starts, watermark.Starts), Writes: max(highest.Writes, watermark.Writes)}
+		w.options.Rose()
+	}
+}
+
+// Watermarks returns the highest heard of each disk. A disk keeps its place in the list.
+func (w *Witness) Watermarks() []*pb.Watermark { return slices.Clone(w.heard) }
 
 // Receive handles a message addressed to the witness. A node answers these
 // even while it is examining its own disk, or all could wait for each other.
 func (w *Witness) Receive(from protocol.Peer, m *pb.Message) {
-	if !protocol.IsSupported(m) {
-		w.env.Send(from.Node, protocol.Unsupported(m))
-		return
-	}
 	recall := m.GetRecall()
 	if recall == nil {
 		w.calls.Deliver(from, m)
 		return
 	}
-	watermark := &pb.Watermark{Disk: recall.Disk}
-	if highest := w.heard[protocol.Peer{Node: from.Node, Disk: recall.Disk}]; highest != nil {
-		watermark = highest.CloneVT()
+	recalled := &pb.Recalled{Replaced: w.options.Replaced(from.Node, recall.Disk)}
+	if i, known := w.index[recall.Disk]; known {
+		recalled.Watermark = w.heard[i]
 	}
-	w.env.Send(from.Node, protocol.AnswerTo(m, &pb.Message_Watermark{Watermark: watermark}))
+	w.options.Env.Send(from.Node, protocol.AnswerTo(m, &pb.Message_Recalled{Recalled: recalled}))
 }
 
-// Examine compares own, the watermark that the disk had when the node started,
-// with what peers have heard. It waits briefly for absent ones.
-func (w *Witness) Examine(own *pb.Watermark, peers []string, done func(Finding)) {
-	deadline := w.env.Now().Add(absentFor)
-	answered := map[string]bool{}
-	finding := Unheard
+// Testimony is what a node's peers say of its disk.
+type Testimony struct {
+	// Later is set if one has heard a later watermark: the disk has lost something that it once held durably.
+	Later bool
+	// Replaced is set if one's map says that the node has had another disk since.
+	Replaced bool
+	// Vouching counts those that remember the disk.
+	Vouching int
+	// Silent lists those that did not answer, and Unknown those that remember nothing of it.
+	Silent, Unknown []string
+}
+
+// Ask compares own, the disk's watermark, with what peers have heard. It waits briefly for absent ones.
+func (w *Witness) Ask(own *pb.Watermark, peers []string, done func(Testimony)) {
+	env := w.options.Env
+	deadline := env.Now().Add(absentFor)
+	testimony := Testimony{Silent: slices.Clone(peers)}
 	c := &call.Call{}
 	end := func() {
 		w.calls.Close(c)
-		done(finding)
+		testimony.Later = w.disproved
+		done(testimony)
 	}
 	c.Answer = func(from protocol.Peer, m *pb.Message) {
-		if answered[from.Node], finding = true, Sound; older(own, m.GetWatermark()) {
-			finding = Old
+		i, recalled := slices.Index(testimony.Silent, from.Node), m.GetRecalled()
+		if i < 0 || recalled == nil {
+			return
 		}
-		if finding == Old || len(answered) == len(peers) {
+		testimony.Silent = slices.Delete(testimony.Silent, i, i+1)
+		testimony.Replaced = testimony.Replaced || recalled.Replaced
+		w.disproved = w.disproved || Behind(own, recalled.Watermark)
+		if recalled.Watermark == nil {
+			testimony.Unknown = append(testimony.Unknown, from.Node)
+		} else {
+			testimony.Vouching++
+		}
+		if w.disproved || len(testimony.Silent) == 0 {
 			end()
 		}
 	}
 	c.Late = func() {
-		if len(peers) == 0 || !w.env.Now().Before(deadline) {
+		if len(peers) == 0 || own.Disk == 0 || !env.Now().Before(deadline) {
 			end()
 			return
 		}
-		for _, peer := range peers {
-			if !answered[peer] {
-				w.env.Send(peer, &pb.Message{
-					Id: c.ID(), To: pb.Role_WITNESS, From: pb.Role_WITNESS,
-					Body: &pb.Message_Recall{Recall: &pb.Recall{Disk: own.Disk}},
-				})
-			}
+		for _, peer := range testimony.Silent {
+			env.Send(peer, &pb.Message{
+				Id: c.ID(), To: pb.Role_WITNESS, From: pb.Role_WITNESS,
+				Body: &pb.Message_Recall{Recall: &pb.Recall{Disk: own.Disk}},
+			})
 		}
 		w.calls.Wait(c, askGap)
 	}

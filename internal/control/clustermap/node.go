@@ -12,42 +12,58 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/witness"
 )
 
 // What Report may say. Any other error is worth a retry.
 var (
-	// ErrDiskDead says that the node must take a new disk id. See Record.Quarantine first.
-	ErrDiskDead = errors.New("this disk was replaced, declared lost, or is older than control's record of it")
+	// ErrDiskDead says that the node must examine its disk again.
+	ErrDiskDead = errors.New("this disk was declared lost, or is older than control's record of it")
 	// ErrRemoved says that the node must not run.
 	ErrRemoved = errors.New("this node was removed from the cluster; `quorate nodes undrain` takes it back")
 	// ErrUnfit says that the node must not run as it is.
 	ErrUnfit = errors.New("this node cannot join the cluster")
 )
 
-// Record is what control knows of a node.
-type Record struct {
-	// Watermark is the highest reported for its present disk: nil if it has none.
-	Watermark *pb.Watermark
-	// Dead lists disk ids that the node must never use again.
-	Dead []uint64
-	// Quarantine says that groups were reopened without the node. Whatever its disk
-	// holds must be set aside, not used as a head start, before it reports a new disk id.
-	Quarantine bool
-	Removed    bool
-}
+// maxFormer bounds the disks that a node's row keeps for their return.
+const maxFormer = 8
 
-// Record returns what the view knows of a node, which is all but the watermark's
+// Record returns what the view knows of a node's disks, which lacks the present one's
 // counts. It is the next best thing to Recorded when control is down.
-func (v *View) Record(node string) Record { return recordOf(v.Node(node), nil) }
+func (v *View) Record(node string) witness.Record { return v.recordOf(v.Node(node), nil) }
 
-func recordOf(node *Node, report *Report) Record {
-	r := Record{Dead: node.GetDead(), Quarantine: node.GetLost(), Removed: node.GetState() == State_REMOVED}
-	if disk := node.GetDisk(); disk != 0 {
-		if r.Watermark = report.GetWatermark(); r.Watermark.GetDisk() != disk {
-			r.Watermark = &pb.Watermark{Disk: disk}
-		}
+func (v *View) recordOf(node *Node, report *Report) witness.Record {
+	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0}
+	for _, former := range v.Returnable(node) {
+		r.Usable = append(r.Usable, former.Watermark)
+	}
+	if present := presentWatermark(node, report); present != nil {
+		r.Usable = append(r.Usable, present)
 	}
 	return r
+}
+
+// Returnable returns those of a node's former disks that would be members again if they came back intact.
+func (v *View) Returnable(node *Node) []*FormerDisk {
+	if len(node.GetFormer()) == 0 {
+		return nil
+	}
+	reopened := v.Reopened()
+	return slices.DeleteFunc(slices.Clone(node.Former), func(f *FormerDisk) bool {
+		return !witness.MayReturn(protocol.Peer{Node: node.Info.Name, Disk: f.Watermark.Disk}, f.Reopenings, reopened)
+	})
+}
+
+// presentWatermark returns nil if the node has no disk.
+func presentWatermark(node *Node, report *Report) *pb.Watermark {
+	switch disk := node.GetDisk(); disk {
+	case 0:
+		return nil
+	case report.GetWatermark().GetDisk():
+		return report.Watermark
+	default:
+		return &pb.Watermark{Disk: disk}
+	}
 }
 
 // stored is what etcd holds for one node.
@@ -93,15 +109,18 @@ func ParseReports(found Entries) (map[string]*Report, error) {
 	return reports, nil
 }
 
-// Recorded returns control's record of a node. It fails at once if control's processes are down.
-func (c *Client) Recorded(ctx context.Context, node string) (Record, error) {
+// Recorded returns control's record of a node, or ErrRemoved. It fails at once if control's processes are down.
+func (c *Client) Recorded(ctx context.Context, node string) (witness.Record, error) {
 	s, err := c.readNode(ctx, node)
-	return recordOf(s.row.GetNode(), s.report), err
+	if err == nil && s.row.GetNode().GetState() == State_REMOVED {
+		err = ErrRemoved
+	}
+	return c.View().recordOf(s.row.GetNode(), s.report), err
 }
 
 // Report tells control that a node is alive and how far its disk has come. A
 // node calls it at its start, every few seconds, and as it stops. The first
-// report adds the node. A new disk id replaces the old one for good.
+// report adds the node. Another disk id takes the place of the present one.
 func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark, usage *Usage) error {
 	if err := c.admit(info, watermark); err != nil {
 		return err
@@ -112,7 +131,14 @@ func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark
 		if err != nil {
 			return err
 		}
-		node, report, err := s.next(info, watermark, usage)
+		view := c.View()
+		if old := s.row.GetNode(); slices.Contains(old.GetDead(), watermark.Disk) {
+			// Whether a disk may return depends on every reopening.
+			if view, err = c.Fresh(ctx); err != nil {
+				return err
+			}
+		}
+		node, report, err := s.next(view, info, watermark, usage)
 		if err != nil {
 			return err
 		}
@@ -142,25 +168,35 @@ func (c *Client) admit(info *Info, watermark *pb.Watermark) error {
 }
 
 // next applies rule 16 to a report.
-func (s stored) next(info *Info, watermark *pb.Watermark, usage *Usage) (*Node, *Report, error) {
+func (s stored) next(view *View, info *Info, watermark *pb.Watermark, usage *Usage) (*Node, *Report, error) {
 	old := s.row.GetNode()
+	if old.GetState() == State_REMOVED {
+		return nil, nil, ErrRemoved
+	}
 	node := cmp.Or(old.CloneVT(), &Node{})
 	node.Info, node.Disk, node.Lost = info, watermark.Disk, false
-	highest := watermark.CloneVT()
-	switch recorded := recordOf(old, s.report).Watermark; {
-	case node.State == State_REMOVED:
-		return nil, nil, ErrRemoved
-	case slices.Contains(node.Dead, watermark.Disk):
-		return nil, nil, ErrDiskDead
-	case recorded == nil:
-	case recorded.Disk != watermark.Disk:
-		node.Dead = append(node.Dead, recorded.Disk)
-	case recorded.Starts > watermark.Starts:
-		return nil, nil, ErrDiskDead
-	default:
-		// Two reports may cross, so fewer writes prove nothing here.
-		highest.Writes = max(watermark.Writes, recorded.Writes)
+	recorded := presentWatermark(old, s.report)
+	if present := recorded; present.GetDisk() != watermark.Disk {
+		recorded = view.recordOf(old, s.report).Of(watermark.Disk)
+		if recorded == nil && slices.Contains(node.Dead, watermark.Disk) {
+			return nil, nil, ErrDiskDead
+		}
+		node.Dead = slices.DeleteFunc(node.Dead, func(disk uint64) bool { return disk == watermark.Disk })
+		node.Former = slices.DeleteFunc(view.Returnable(node), func(f *FormerDisk) bool { return f.Watermark.Disk == watermark.Disk })
+		if present != nil {
+			node.Dead = append(node.Dead, present.Disk)
+			node.Former = append(node.Former, &FormerDisk{Watermark: present, Reopenings: s.report.GetUsage().GetReopenings()})
+		}
+		if len(node.Former) > maxFormer {
+			// The first stays: if a node keeps starting on empty folders, that is the one with the data.
+			node.Former = slices.Delete(node.Former, 1, 2)
+		}
 	}
+	// Two reports of one run may cross, so there fewer writes prove nothing.
+	if witness.Behind(watermark, recorded) && watermark.Starts != recorded.Starts {
+		return nil, nil, ErrDiskDead
+	}
+	highest := &pb.Watermark{Disk: watermark.Disk, Starts: watermark.Starts, Writes: max(watermark.Writes, recorded.GetWrites())}
 	return node, &Report{Watermark: highest, Usage: usage, Term: s.term}, nil
 }
 

@@ -364,14 +364,16 @@ type Node struct {
 	State State                  `protobuf:"varint,2,opt,name=state,proto3,enum=quorate.control.State" json:"state,omitempty"`
 	// Zero if its disk was declared lost and it has not brought another.
 	Disk uint64 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
-	// The disks that it had before. None is ever a member again.
+	// The disks that it had before. None is a member again, unless it is among former.
 	Dead []uint64 `protobuf:"fixed64,4,rep,packed,name=dead,proto3" json:"dead,omitempty"`
 	// Its groups may have been reopened without it, so what it holds is of
 	// another lineage. Cleared when it brings a new disk.
 	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When its drain began, and how many groups it held then.
-	DrainBeganMs  int64  `protobuf:"varint,6,opt,name=drain_began_ms,json=drainBeganMs,proto3" json:"drain_began_ms,omitempty"`
-	DrainGroups   uint32 `protobuf:"varint,7,opt,name=drain_groups,json=drainGroups,proto3" json:"drain_groups,omitempty"`
+	DrainBeganMs int64  `protobuf:"varint,6,opt,name=drain_began_ms,json=drainBeganMs,proto3" json:"drain_began_ms,omitempty"`
+	DrainGroups  uint32 `protobuf:"varint,7,opt,name=drain_groups,json=drainGroups,proto3" json:"drain_groups,omitempty"`
+	// The last few disks that it left behind without an operator's word, the latest last.
+	Former        []*FormerDisk `protobuf:"bytes,8,rep,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,68 @@ func (x *Node) GetDrainGroups() uint32 {
 	return 0
 }
 
+func (x *Node) GetFormer() []*FormerDisk {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+// FormerDisk may only have been unmounted. If it comes back intact, it is a member again.
+type FormerDisk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest that was reported for it.
+	Watermark *pb.Watermark `protobuf:"bytes,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// Its last Usage.reopenings. If the cluster's count is higher, it may hold a history that was given up.
+	Reopenings    uint64 `protobuf:"varint,2,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerDisk) Reset() {
+	*x = FormerDisk{}
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerDisk) ProtoMessage() {}
+
+func (x *FormerDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerDisk.ProtoReflect.Descriptor instead.
+func (*FormerDisk) Descriptor() ([]byte, []int) {
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FormerDisk) GetWatermark() *pb.Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
+func (x *FormerDisk) GetReopenings() uint64 {
+	if x != nil {
+		return x.Reopenings
+	}
+	return 0
+}
+
 // Pin keeps a group on chosen machines. One with no machines pins nothing.
 type Pin struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -468,7 +532,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[4]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +544,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[4]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +557,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pin) GetGroup() uint32 {
@@ -530,7 +594,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[5]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +606,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[5]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +619,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recovery) GetWaiting() bool {
@@ -583,7 +647,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +659,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +672,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -642,7 +706,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +718,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +731,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Usage) GetRepositories() uint64 {
@@ -732,7 +796,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +808,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +821,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetWatermark() *pb.Watermark {
@@ -809,7 +873,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\tR\amachine\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xe4\x01\n" +
+	"\x05rules\x18\x06 \x01(\rR\x05rules\"\x99\x02\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +
@@ -817,7 +881,14 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x04dead\x18\x04 \x03(\x06R\x04dead\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12$\n" +
 	"\x0edrain_began_ms\x18\x06 \x01(\x03R\fdrainBeganMs\x12!\n" +
-	"\fdrain_groups\x18\a \x01(\rR\vdrainGroups\"K\n" +
+	"\fdrain_groups\x18\a \x01(\rR\vdrainGroups\x123\n" +
+	"\x06former\x18\b \x03(\v2\x1b.quorate.control.FormerDiskR\x06former\"g\n" +
+	"\n" +
+	"FormerDisk\x129\n" +
+	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1e\n" +
+	"\n" +
+	"reopenings\x18\x02 \x01(\x04R\n" +
+	"reopenings\"K\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bmachines\x18\x02 \x03(\tR\bmachines\x12\x12\n" +
@@ -864,37 +935,40 @@ func file_internal_control_clustermap_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_clustermap_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(State)(0),           // 0: quorate.control.State
 	(*Row)(nil),          // 1: quorate.control.Row
 	(*Cluster)(nil),      // 2: quorate.control.Cluster
 	(*Info)(nil),         // 3: quorate.control.Info
 	(*Node)(nil),         // 4: quorate.control.Node
-	(*Pin)(nil),          // 5: quorate.control.Pin
-	(*Recovery)(nil),     // 6: quorate.control.Recovery
-	(*Snapshot)(nil),     // 7: quorate.control.Snapshot
-	(*Usage)(nil),        // 8: quorate.control.Usage
-	(*Report)(nil),       // 9: quorate.control.Report
-	(*pb.Config)(nil),    // 10: quorate.protocol.Config
-	(*pb.Watermark)(nil), // 11: quorate.protocol.Watermark
+	(*FormerDisk)(nil),   // 5: quorate.control.FormerDisk
+	(*Pin)(nil),          // 6: quorate.control.Pin
+	(*Recovery)(nil),     // 7: quorate.control.Recovery
+	(*Snapshot)(nil),     // 8: quorate.control.Snapshot
+	(*Usage)(nil),        // 9: quorate.control.Usage
+	(*Report)(nil),       // 10: quorate.control.Report
+	(*pb.Config)(nil),    // 11: quorate.protocol.Config
+	(*pb.Watermark)(nil), // 12: quorate.protocol.Watermark
 }
 var file_internal_control_clustermap_rows_proto_depIdxs = []int32{
 	2,  // 0: quorate.control.Row.cluster:type_name -> quorate.control.Cluster
 	4,  // 1: quorate.control.Row.node:type_name -> quorate.control.Node
-	10, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
-	5,  // 3: quorate.control.Row.pin:type_name -> quorate.control.Pin
-	6,  // 4: quorate.control.Row.recovery:type_name -> quorate.control.Recovery
+	11, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
+	6,  // 3: quorate.control.Row.pin:type_name -> quorate.control.Pin
+	7,  // 4: quorate.control.Row.recovery:type_name -> quorate.control.Recovery
 	3,  // 5: quorate.control.Node.info:type_name -> quorate.control.Info
 	0,  // 6: quorate.control.Node.state:type_name -> quorate.control.State
-	1,  // 7: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
-	11, // 8: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
-	8,  // 9: quorate.control.Report.usage:type_name -> quorate.control.Usage
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 7: quorate.control.Node.former:type_name -> quorate.control.FormerDisk
+	12, // 8: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
+	1,  // 9: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
+	12, // 10: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
+	9,  // 11: quorate.control.Report.usage:type_name -> quorate.control.Usage
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_clustermap_rows_proto_init() }
@@ -908,7 +982,7 @@ func file_internal_control_clustermap_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_clustermap_rows_proto_rawDesc), len(file_internal_control_clustermap_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

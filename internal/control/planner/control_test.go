@@ -19,6 +19,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
 )
@@ -63,27 +64,34 @@ func TestAProcessStartsFromItsSavedMapWithControlDown(t *testing.T) {
 	require.Len(t, s.Nodes, 3)
 }
 
-func TestAMarkNeverFallsAndAReplacedDiskIsDeadForGood(t *testing.T) {
+func TestAWatermarkNeverFallsAndAFormerDiskReturnsOnlyIntact(t *testing.T) {
 	t.Parallel()
 	tc := newCluster(t, 1, 3, testGroups)
 	ctx, n := tc.context(), tc.nodes[2]
 	n.stop()
-	report := func(disk, starts, writes uint64) error {
+	send := func(disk, starts, writes uint64) error {
 		return tc.nodes[0].Report(ctx, n.info, &pb.Watermark{Disk: disk, Starts: starts, Writes: writes}, nil)
 	}
-	require.NoError(t, report(300, 2, 50))
-	require.NoError(t, report(300, 2, 40))
-	require.ErrorIs(t, report(300, 1, 60), clustermap.ErrDiskDead)
+	require.NoError(t, send(300, 2, 50))
+	require.NoError(t, send(300, 2, 40))
+	require.ErrorIs(t, send(300, 1, 60), clustermap.ErrDiskDead)
+	require.ErrorIs(t, send(300, 3, 45), clustermap.ErrDiskDead)
+
+	require.NoError(t, send(301, 1, 0))
 	record, err := tc.nodes[0].Recorded(ctx, "node3")
 	require.NoError(t, err)
-	require.True(t, record.Watermark.EqualVT(&pb.Watermark{Disk: 300, Starts: 2, Writes: 50}))
-
-	require.NoError(t, report(301, 1, 0))
-	require.ErrorIs(t, report(300, 9, 99), clustermap.ErrDiskDead)
+	require.Equal(t, []uint64{300}, record.Replaced)
+	require.True(t, record.Of(300).EqualVT(&pb.Watermark{Disk: 300, Starts: 2, Writes: 50}))
+	require.False(t, record.Reopened)
+	for disk := range uint64(20) {
+		require.NoError(t, send(302+disk, 1, 0))
+	}
+	require.ErrorIs(t, send(300, 3, 45), clustermap.ErrDiskDead)
+	require.NoError(t, send(300, 3, 51))
 	record, err = tc.nodes[0].Recorded(ctx, "node3")
 	require.NoError(t, err)
-	require.Equal(t, []uint64{300}, record.Dead)
-	require.False(t, record.Quarantine)
+	require.NotContains(t, record.Replaced, uint64(300))
+	require.Less(t, len(record.Usable), 10)
 }
 
 func TestANewDiskTakesOverEveryGroupAtOnceAndAnAbandonedMoveCannotFinish(t *testing.T) {
@@ -189,6 +197,7 @@ func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
 	r, err := a.Reopen(ctx, []string{"node2"}, false)
 	require.NoError(t, err)
 	require.Equal(t, testGroups, r.Groups)
+	require.Equal(t, []string{"node3"}, r.Returnable)
 	require.Equal(t, report.ClosedGroup{Group: a.Map().Group("repo"), Survivors: []string{"node1"}, Repos: []string{"repo"}}, r.Closed[0])
 	require.NotZero(t, a.View().Node("node2").Disk)
 
@@ -201,7 +210,8 @@ func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
 	}
 	record, err := survivor.Recorded(ctx, "node2")
 	require.NoError(t, err)
-	require.Equal(t, clustermap.Record{Dead: []uint64{200}, Quarantine: true}, record)
+	require.Equal(t, witness.Record{Replaced: []uint64{200}, Reopened: true}, record)
+
 	require.ErrorIs(t, survivor.Report(ctx, tc.nodes[1].info, tc.nodes[1].watermark, nil), clustermap.ErrDiskDead)
 
 	tc.nodes[1].newDisk()
@@ -209,6 +219,7 @@ func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
 	for _, n := range tc.settle(a, survivor).Nodes {
 		require.Equal(t, testGroups, n.Groups)
 	}
+	require.ErrorIs(t, a.Report(ctx, tc.nodes[2].info, &pb.Watermark{Disk: 300, Starts: 9}, nil), clustermap.ErrDiskDead, "it is from before the reopening")
 }
 
 func TestEachControlInTurnRejoinsFromAnEmptyFolder(t *testing.T) {
@@ -316,7 +327,10 @@ func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {
 			}
 			tc.settle(a, mover)
 			require.Equal(t, testGroups, tc.nodes[2].held(a.View()))
-			require.ErrorIs(t, mover.Report(ctx, tc.nodes[2].info, &pb.Watermark{Disk: 300, Starts: 9}, nil), clustermap.ErrDiskDead)
+			record, err := mover.Recorded(ctx, "node3")
+			require.NoError(t, err)
+			require.Equal(t, []uint64{300}, record.Replaced)
+			require.EqualValues(t, 301, a.View().Node("node3").Disk)
 		})
 	}
 }

@@ -32,9 +32,13 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	if r := s.Repositories; r != nil && r.Unavailable > 0 {
 		s.problem(fmt.Sprintf("repositories that refuse pushes and reads: %d of %d", r.Unavailable, r.Total), "Their groups have no majority, as follows.")
 	}
+	if names := f.returnable(f.closedGroups()); len(names) > 0 {
+		s.problem("nodes that started on an empty or old disk, while closed groups need the one they had: "+report.Few(names),
+			"If their volumes were not mounted, stop these nodes, mount the volumes and start them again. Nothing is lost then.")
+	}
 	if s.Groups.Closed > 0 {
-		s.problem(fmt.Sprintf("closed groups, which lost most of their copies for good: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
-			"Run `quorate control reopen`. It says what may be lost before it changes anything.")
+		s.problem(fmt.Sprintf("closed groups, which have lost most of their disks: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
+			"Bring the disks back. Only if they are gone for good, run `quorate control reopen`, which first says what may be lost.")
 	}
 	if s.Groups.Unavailable > 0 {
 		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),

@@ -28,35 +28,85 @@ func (f *fleet) survivors(members []*pb.Member) []*pb.Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return !f.sound(m) })
 }
 
-func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config) []report.ClosedGroup {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	closed := make([]report.ClosedGroup, len(configs))
-	// Each survivor that is asked lists all it has, once, and fills in its own groups.
-	asked := map[string]map[uint32]*report.ClosedGroup{}
-	for i, c := range configs {
-		closed[i] = report.ClosedGroup{Group: c.Group, Survivors: protocol.NodesOf((&pb.Config{Members: f.survivors(c.Members)}))}
-		if survivors := closed[i].Survivors; len(survivors) > 0 {
-			if asked[survivors[0]] == nil {
-				asked[survivors[0]] = map[uint32]*report.ClosedGroup{}
-			}
-			asked[survivors[0]][c.Group] = &closed[i]
+// successors returns the present disks of a group's nodes. One that took the place
+// of an old copy of a member's disk still has that copy's repositories.
+func (f *fleet) successors(c *pb.Config) (members []*pb.Member) {
+	for _, name := range protocol.NodesOf(c) {
+		if m := f.member(f.index[name]); m.Disk != 0 && f.sound(m) {
+			members = append(members, m)
 		}
 	}
-	var asking sync.WaitGroup
-	for node, groups := range asked {
-		asking.Go(func() {
-			for _, repo := range a.List(ctx, node) {
-				if group := groups[a.Map().Group(repo)]; group != nil {
-					group.Repos = append(group.Repos, repo)
+	return members
+}
+
+// describeClosed says who would get each group: its survivors or, if it has
+// none, the successor that holds most of its repositories, if one holds any.
+func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config) []report.ClosedGroup {
+	closed, candidates := make([]report.ClosedGroup, len(configs)), make([][]*pb.Member, len(configs))
+	for i, c := range configs {
+		survivors := f.survivors(c.Members)
+		closed[i] = report.ClosedGroup{Group: c.Group, Survivors: protocol.NodesOf(&pb.Config{Members: survivors})}
+		if len(survivors) > 0 {
+			candidates[i] = survivors[:1]
+		} else {
+			candidates[i] = f.successors(c)
+		}
+	}
+	held := a.holdings(ctx, slices.Concat(candidates...))
+	for i := range closed {
+		group := &closed[i]
+		orphaned := len(group.Survivors) == 0
+		for _, m := range candidates[i] {
+			if repos := held[m.Node][group.Group]; len(repos) > len(group.Repos) {
+				group.Repos = repos
+				if orphaned {
+					group.Survivors = []string{m.Node}
 				}
+			}
+		}
+	}
+	// In a small cluster most groups are empty, and those that are not matter more.
+	slices.SortStableFunc(closed, func(a, b report.ClosedGroup) int { return min(len(b.Repos), 1) - min(len(a.Repos), 1) })
+	return closed
+}
+
+// holdings asks each member's node once for its repositories, and returns them by node and group.
+func (a *Admin) holdings(ctx context.Context, members []*pb.Member) map[string]map[uint32][]string {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	held := map[string]map[uint32][]string{}
+	var asking sync.WaitGroup
+	for _, m := range members {
+		if held[m.Node] != nil {
+			continue
+		}
+		byGroup := map[uint32][]string{}
+		held[m.Node] = byGroup
+		asking.Go(func() {
+			for _, repo := range a.List(ctx, m.Node) {
+				group := a.Map().Group(repo)
+				byGroup[group] = append(byGroup[group], repo)
 			}
 		})
 	}
 	asking.Wait()
-	// In a small cluster most groups are empty, and those that are not matter more.
-	slices.SortStableFunc(closed, func(a, b report.ClosedGroup) int { return min(len(b.Repos), 1) - min(len(a.Repos), 1) })
-	return closed
+	return held
+}
+
+// returnable lists the nodes with a former disk that is a member of one of these groups.
+func (f *fleet) returnable(configs []*pb.Config) (names []string) {
+	missed := map[uint64]bool{}
+	for _, c := range configs {
+		for _, m := range c.Members {
+			missed[m.Disk] = true
+		}
+	}
+	for _, n := range f.view.Nodes() {
+		if slices.ContainsFunc(f.view.Returnable(n), func(former *clustermap.FormerDisk) bool { return missed[former.Watermark.Disk] }) {
+			names = append(names, n.Info.Name)
+		}
+	}
+	return names
 }
 
 // lose returns the rows that declare lost the disks of the named nodes, and of
@@ -64,7 +114,7 @@ func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Conf
 func lose(v *clustermap.View, names []string) ([]*clustermap.Row, error) {
 	bury := func(n *clustermap.Node) {
 		if n.Disk != 0 {
-			n.Dead, n.Disk, n.Lost = append(n.Dead, n.Disk), 0, true
+			n.Dead, n.Former, n.Disk, n.Lost = append(n.Dead, n.Disk), nil, 0, true
 		}
 	}
 	rows, err := v.EditNodes(names, bury)
@@ -98,7 +148,7 @@ func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*report
 	if len(closed) == 0 {
 		return nil, fmt.Errorf("%w: every group would still have a majority; name all the nodes that are gone, or use `quorate nodes remove`", clustermap.ErrRefused)
 	}
-	r := &report.Reopening{Groups: len(closed), Closed: a.describeClosed(ctx, f, closed)}
+	r := &report.Reopening{Groups: len(closed), Closed: a.describeClosed(ctx, f, closed), Returnable: f.returnable(closed)}
 	for _, row := range rows {
 		r.Lost = append(r.Lost, row.Node.Info.Name)
 	}
@@ -119,12 +169,17 @@ func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*report
 	if a.Await(wait, func(v *clustermap.View) bool { return !v.Recovery().GetWaiting() }) != nil {
 		return nil, fmt.Errorf("%w: the disks are now lost, but control is waiting for other nodes; see `quorate status`, and then run this again", clustermap.ErrUnavailable)
 	}
-	err = a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return supposing(v).reopen() })
+	err = a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return supposing(v).reopen(r.Closed) })
 	r.Done = err == nil
 	return r, err
 }
 
-func (f *fleet) reopen() (rows []*clustermap.Row, err error) {
+// reopen returns the closed groups' rows in their next lineage. Described is what the operator was told.
+func (f *fleet) reopen(described []report.ClosedGroup) (rows []*clustermap.Row, err error) {
+	heirs := map[uint32][]string{}
+	for _, group := range described {
+		heirs[group.Group] = group.Survivors
+	}
 	var spare []*pb.Member
 	for i, n := range f.nodes {
 		if n.State == clustermap.State_ACTIVE && n.Disk != 0 {
@@ -132,16 +187,16 @@ func (f *fleet) reopen() (rows []*clustermap.Row, err error) {
 		}
 	}
 	for _, c := range f.closedGroups() {
-		members := f.survivors(c.Members)
-		if len(members) == 0 {
-			// A part of a copy is better than none.
-			members = f.survivors(c.Next)
-			members = members[:min(len(members), 1)]
-		}
-		if len(members) == 0 && len(spare) == 0 {
-			return nil, fmt.Errorf("%w: no node is left; start one, and run this again", clustermap.ErrRefused)
-		} else if len(members) == 0 {
+		members, successors := f.survivors(c.Members), f.successors(c)
+		switch {
+		case len(members) > 0:
+		case len(successors) > 0: // An old copy, or a part of one, is better than none.
+			heir := slices.IndexFunc(successors, func(m *pb.Member) bool { return slices.Contains(heirs[c.Group], m.Node) })
+			members = []*pb.Member{successors[max(heir, 0)]}
+		case len(spare) > 0:
 			members = []*pb.Member{spare[int(c.Group)%len(spare)]}
+		default:
+			return nil, fmt.Errorf("%w: no node is left; start one, and run this again", clustermap.ErrRefused)
 		}
 		next := f.view.Successor(c, members, nil)
 		next.Lineage++

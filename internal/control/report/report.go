@@ -151,6 +151,9 @@ type Settings struct {
 type Reopening struct {
 	// Lost lists the nodes whose disks become dead for good.
 	Lost []string `json:"lost"`
+	// Returnable lists the nodes that now run on other disks. Until the groups are
+	// reopened, their former disks would be members again if they came back intact.
+	Returnable []string `json:"returnable,omitempty"`
 	// Groups counts the groups, Emptied those of them with no survivor, and Closed lists them.
 	Groups  int           `json:"groups"`
 	Emptied int           `json:"emptied"`

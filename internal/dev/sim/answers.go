@@ -18,6 +18,7 @@ func (o *op) checkAnswer(a router.Answer) {
 	o.answer = &a
 	o.w.tracef(o.gateway.name, "END %s %s %s", o.repo.name, o.name, answerText{&a})
 	switch {
+	case o.void && o.entered == 0:
 	case a.Status == router.Unknown:
 		o.failed("pushes unknown", a.Err.Error())
 	case a.Status == router.Refused && o.entered != 0:
@@ -111,6 +112,9 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 
 // checkWithin demands a position that was the latest at some moment of the op.
 func (o *op) checkWithin(what string, position uint64) bool {
+	if o.void {
+		return false
+	}
 	if position < o.floor || position > o.head().Position {
 		o.w.failf("promise 4: %s %s position %d of %s, not %d to %d", o.name, what, position, o.repo.name, o.floor, o.head().Position)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/witness"
 )
 
 // control models what the nodes can observe of internal/control. It takes any
@@ -18,24 +19,64 @@ type control struct {
 	// down and slow count the faults that stop control, and that delay its maps.
 	down, slow int
 	lastDisk   uint64
+	// finishedMoves holds the watermark with which each disk id last finished a move.
+	finishedMoves map[uint64]*pb.Watermark
 	// waiting holds the calls that wait for control to come back.
 	waiting []func()
 }
 
-// record is what control knows of a node's disks.
+// record is what control knows of a node's disks, as in internal/control/clustermap. Its slices never change.
 type record struct {
+	// watermark is nil while the node is lost.
 	watermark *pb.Watermark
-	dead      []uint64
+	// heeded counts the reopenings after which the present disk has left what it had to.
+	heeded uint64
+	dead   []uint64
+	former []formerDisk
+	lost   bool
+}
+
+type formerDisk struct {
+	watermark *pb.Watermark
+	heeded    uint64
+}
+
+// watermarkOf returns the last report of the present disk or a former one, or nil.
+func (r record) watermarkOf(disk uint64) *pb.Watermark {
+	for _, f := range append(slices.Clip(r.former), formerDisk{watermark: r.watermark}) {
+		if f.watermark.GetDisk() == disk {
+			return f.watermark
+		}
+	}
+	return nil
+}
+
+func (c *control) evidence(node *machine) witness.Record {
+	r := c.records[node.index]
+	reopened := slices.DeleteFunc(c.configs(), func(config *pb.Config) bool { return config.Lineage == 0 })
+	e := witness.Record{Replaced: r.dead, Reopened: r.lost || c.reopenings() > 0}
+	for _, f := range r.former {
+		if witness.MayReturn(protocol.Peer{Node: node.name, Disk: f.watermark.Disk}, f.heeded, reopened) {
+			e.Usable = append(e.Usable, f.watermark)
+		}
+	}
+	if r.watermark != nil {
+		e.Usable = append(e.Usable, r.watermark)
+	}
+	return e
 }
 
 func (c *control) place(w *world, groups, replicas int) {
-	c.w, c.versions = w, make([][]*pb.Config, groups)
+	c.w, c.versions, c.finishedMoves = w, make([][]*pb.Config, groups), map[uint64]*pb.Watermark{}
 	for group := range c.versions {
 		c.versions[group] = []*pb.Config{{Group: uint32(group), Version: 1, Members: membersOf(shuffled(w, w.nodes)[:replicas])}}
 		w.tracef("control", "%s", configText{c.config(uint32(group))})
 	}
 	for _, m := range w.machines {
 		m.saved, c.records[m.index].watermark = c.configs(), m.watermark()
+	}
+	for _, m := range w.machines {
+		m.savedRecords = c.records
 	}
 }
 
@@ -66,8 +107,11 @@ func (c *control) newDiskID(m *machine) uint64 {
 
 // write replaces a group's configuration.
 func (c *control) write(old *pb.Config, members, next []*pb.Member) {
-	config := &pb.Config{Group: old.Group, Version: old.Version + 1, Members: members, Next: next}
-	c.versions[old.Group] = append(c.versions[old.Group], config)
+	c.publish(&pb.Config{Group: old.Group, Version: old.Version + 1, Members: members, Next: next, Lineage: old.Lineage})
+}
+
+func (c *control) publish(config *pb.Config) {
+	c.versions[config.Group] = append(c.versions[config.Group], config)
 	c.w.tracef("control", "%s", configText{config})
 	c.w.checkDurable()
 	c.w.excuse()
@@ -94,6 +138,7 @@ func (c *control) inform(p *process) {
 	}
 	p.after(c.w.between(most/100, most), func() {
 		if c.down == 0 {
+			p.savedRecords = c.records
 			p.learn(configs)
 		}
 	})
@@ -113,33 +158,44 @@ func (p *process) learn(configs []*pb.Config) {
 	}
 }
 
-// recordOf returns control's record of a node, which brings its map up to date, or false if control is down.
-func (c *control) recordOf(p *process) (record, bool) {
+// recordOf returns control's record of a node, which brings its map up to date, or its saved map's and false if control is down.
+func (c *control) recordOf(p *process) (witness.Record, bool) {
 	if c.down > 0 {
-		return record{}, false
+		saved := p.savedRecords[p.index]
+		return witness.Record{Usable: []*pb.Watermark{{Disk: saved.watermark.GetDisk()}}, Replaced: saved.dead}, false
 	}
+	p.savedRecords = c.records
 	p.learn(c.configs())
-	return c.records[p.index], true
+	return c.evidence(p.machine), true
 }
 
-func (c *control) report(p *process) {
-	if c.down > 0 {
-		return
+// report takes a node's watermark, unless its disk may not serve.
+func (c *control) report(p *process) (accepted bool) {
+	r, now := &c.records[p.index], p.watermark()
+	if r.watermark.GetDisk() != now.Disk {
+		if e := c.evidence(p.machine); e.Knows(now.Disk) && e.Of(now.Disk) == nil {
+			return false
+		}
+		r.dead = slices.DeleteFunc(slices.Clone(r.dead), func(disk uint64) bool { return disk == now.Disk })
+		r.former = slices.DeleteFunc(slices.Clone(r.former), func(f formerDisk) bool { return f.watermark.Disk == now.Disk })
+		if r.watermark != nil {
+			r.dead, r.former = append(r.dead, r.watermark.Disk), append(r.former, formerDisk{r.watermark, r.heeded})
+		}
+		r.heeded, r.lost = 0, false
+		c.w.after(c.w.between(time.Millisecond, time.Second), c.resume)
 	}
-	r := &c.records[p.index]
-	if r.watermark.Disk != p.watermark().Disk {
-		r.dead = append(r.dead, r.watermark.Disk)
-		c.w.after(c.w.between(time.Millisecond, time.Second), c.plan)
-	}
-	r.watermark = p.watermark()
+	r.watermark = now
+	c.heed(p)
+	return true
 }
 
 // moved waits for control, and reports the node's watermark first.
 func (c *control) moved(p *process, joint *pb.Config) {
 	if c.down > 0 {
 		c.waiting = append(c.waiting, func() { p.after(0, func() { c.moved(p, joint) }) })
-	} else if c.report(p); c.config(joint.Group).Version == joint.Version {
+	} else if p.reportToControl() && c.config(joint.Group).Version == joint.Version {
 		c.w.counts["moves finished"]++
+		c.finishedMoves[p.watermark().Disk] = p.watermark()
 		c.write(joint, joint.Next, nil)
 	}
 }
@@ -148,19 +204,36 @@ func (c *control) replaced(m *pb.Member) bool {
 	return slices.Contains(c.records[c.w.named[m.Node].index].dead, m.Disk)
 }
 
-// plan abandons a move to a disk that is gone, and gives each new disk its predecessor's place.
+// plan abandons a move to a disk that is gone, gives each new disk its predecessor's place, and refills a reopened group.
 func (c *control) plan() {
 	for _, config := range c.configs() {
 		switch {
-		case c.down > 0:
+		case c.down > 0 || c.w.closing:
 		case slices.ContainsFunc(config.Next, c.replaced):
 			c.write(config, config.Members, nil)
-		case !protocol.IsJoint(config) && slices.ContainsFunc(config.Members, c.replaced):
-			next := make([]*pb.Member, len(config.Members))
-			for i, m := range config.Members {
-				next[i] = &pb.Member{Node: m.Node, Disk: c.records[c.w.named[m.Node].index].watermark.Disk}
+		case protocol.IsJoint(config):
+		default:
+			if next := c.target(config); !slices.EqualFunc(next, config.Members, (*pb.Member).EqualVT) {
+				c.write(config, config.Members, next)
 			}
-			c.write(config, config.Members, next)
 		}
 	}
+}
+
+func (c *control) target(config *pb.Config) []*pb.Member {
+	present := func(node *machine) *pb.Member {
+		return &pb.Member{Node: node.name, Disk: c.records[node.index].watermark.Disk}
+	}
+	next := slices.Clone(config.Members)
+	for i, m := range next {
+		if node := c.w.named[m.Node]; c.mayJoin(config, node) {
+			next[i] = present(node)
+		}
+	}
+	for _, node := range c.w.nodes {
+		if len(next) < 3 && c.mayJoin(config, node) && !slices.Contains(protocol.NodesOf(config), node.name) {
+			next = append(next, present(node))
+		}
+	}
+	return next
 }

@@ -96,10 +96,7 @@ type disk struct {
 	// syncing holds when each write in progress began.
 	syncing []time.Duration
 	full    int
-	// old is set from when the disk is put back in time until its node has examined it.
-	old bool
-	// heard is the latest watermark of this disk that reached another node.
-	heard *pb.Watermark
+	identity
 	// everDamaged marks the repositories that may rightly be called diverged here.
 	everDamaged [maxRepos]bool
 	// verified marks those that have passed a full check.
@@ -123,7 +120,7 @@ func (d *disk) begin(id uint64) {
 	next := *d.current()
 	next.watermark = &pb.Watermark{Disk: id, Starts: next.watermark.Starts + 1, Writes: next.watermark.Writes}
 	if id != d.Watermark().Disk {
-		d.images, d.heard = nil, nil
+		d.images = nil
 	}
 	d.images, d.old = append(d.images, &next), false
 	d.syncTo(len(d.images) - 1)
@@ -149,7 +146,7 @@ func (d *disk) crash() {
 	}
 }
 
-func (d *disk) erase() { d.images, d.synced = []*image{blankImage()}, 0 }
+func (d *disk) erase() { d.images, d.synced, d.unconfirmed = []*image{blankImage()}, 0, nil }
 
 // putBack undoes writes that were durable.
 func (d *disk) putBack(writes int) {

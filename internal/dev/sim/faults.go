@@ -27,6 +27,8 @@ type faults struct {
 	// In a rough run, that share of all steps is late by up to roughest, and maps are always late.
 	roughness float64
 	roughest  time.Duration
+	// closing is set from when disks are lost for good until their groups are reopened.
+	closing bool
 	// calm is set once there will be no more.
 	calm bool
 }
@@ -55,6 +57,8 @@ func maskable() []fault {
 
 func allFaults() []fault {
 	return append(maskable(), []fault{
+		{"unmounted disks", blow.unmount}, {"foreign disk", blow.exchange}, {"forgetful witness", blow.forget}, {"reopening", blow.reopen},
+		{"old disk without control", blow.rollBackUnwatched},
 		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie}, {"throttle", blow.throttle},
 		{"false alarm", blow.falseAlarm}, {"clock jump", blow.jump}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
 	}...)
@@ -273,15 +277,20 @@ func (b blow) fill() {
 // bearable reports whether every group would keep a majority of sound disks without that one, which may be nil.
 func (w *world) bearable(without *machine, configs ...*pb.Config) bool {
 	return !slices.ContainsFunc(configs, func(config *pb.Config) bool {
-		return !protocol.HasMajority(config, func(member *pb.Member) bool {
-			d := w.named[member.Node].disk
-			return d.machine != without && !d.old && d.Watermark().Disk == member.Disk &&
-				!slices.ContainsFunc(d.images[d.synced].copies[:], func(s *stored) bool { return s.damaged })
-		})
+		return !protocol.HasMajority(config, func(member *pb.Member) bool { return w.named[member.Node] != without && w.soundMember(member) })
 	})
 }
 
-func (b blow) mayLoseDisk() bool { return !b.disk.old && b.bearable(b.machine, b.control.configs()...) }
+// soundMember reports whether a member's disk is in its node, undamaged, and there to stay.
+func (w *world) soundMember(member *pb.Member) bool {
+	d := w.named[member.Node].disk
+	return !d.old && !d.disproved && d.hides == nil && !d.doomed && d.Watermark().Disk == member.Disk &&
+		!slices.ContainsFunc(d.images[d.synced].copies[:], func(s *stored) bool { return s.damaged })
+}
+
+func (b blow) mayLoseDisk() bool {
+	return !b.closing && !b.disk.doomed && !b.disk.old && !b.disk.disproved && b.disk.hides == nil && b.bearable(b.machine, b.control.configs()...)
+}
 
 // rollBack crashes a node and puts back its disk, mostly by only a write or two.
 func (b blow) rollBack() {
@@ -367,7 +376,7 @@ func (b blow) move() {
 	old := pick(b.world, c.configs()...)
 	next := shuffled(b.world, old.Members)
 	for _, node := range shuffled(b.world, b.nodes) {
-		if !slices.ContainsFunc(next, func(m *pb.Member) bool { return m.Node == node.name }) && b.chance(0.8) {
+		if !slices.ContainsFunc(next, func(m *pb.Member) bool { return m.Node == node.name }) && c.mayJoin(old, node) && b.chance(0.8) {
 			next = append(next, &pb.Member{Node: node.name, Disk: c.records[node.index].watermark.Disk})
 		}
 	}
@@ -375,7 +384,7 @@ func (b blow) move() {
 		next = next[len(next)-size:]
 	}
 	switch {
-	case c.down > 0:
+	case c.down > 0 || b.closing:
 	case protocol.IsJoint(old) && b.chance(0.5):
 		b.counts["moves abandoned"]++
 		c.write(old, old.Members, nil)

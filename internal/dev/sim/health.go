@@ -183,8 +183,9 @@ func (b blow) stutter() {
 func (b blow) slowDisk() {
 	b = b.onNode()
 	extra := b.between(20*time.Millisecond, 500*time.Millisecond)
-	b.disk.fsync += extra
-	b.during(b.while(), func() { b.during(2*extra, nil, &b.troubles); b.disk.fsync -= extra }, &b.troubles)
+	d := b.disk // The node may have another by the end.
+	d.fsync += extra
+	b.during(b.while(), func() { b.during(2*extra, nil, &b.troubles); d.fsync -= extra }, &b.troubles)
 }
 
 // throttle has a replica ask for a slower storm, which no simulated load is heavy enough to bring about.

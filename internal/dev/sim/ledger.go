@@ -23,6 +23,8 @@ type repo struct {
 	versions []*version
 	// tallies lists who durably recorded what, for the next position.
 	tallies []*tally
+	// reopenedAt is the position from which the survivors went on.
+	reopenedAt uint64
 	// trimmed is set once some replica has let go of history.
 	trimmed bool
 }
@@ -192,8 +194,11 @@ func (w *world) checkDurable() {
 // checkDurable demands that a majority of the group's present members would have the last entry after a power cut.
 // A member whose disk is lost counts as it last was: the others then share a holder with every majority.
 func (r *repo) checkDurable() {
-	head := r.head()
-	if !protocol.IsMajority(r.w.control.config(r.group).Members, func(m *pb.Member) bool {
+	head, config := r.head(), r.w.control.config(r.group)
+	if head.Position == r.reopenedAt && len(config.Members) == 2 { // One survivor may have been ahead of the other.
+		return
+	}
+	if !protocol.IsMajority(config.Members, func(m *pb.Member) bool {
 		s := r.w.durable[protocol.Peer{Node: m.Node, Disk: m.Disk}].copies[r.index]
 		return s.position() >= head.Position || bytes.Equal(s.row.Recorded.GetEntry().GetId(), head.Id)
 	}) {

@@ -82,9 +82,7 @@ func (p *process) send(name string, m *pb.Message) {
 	if publish := m.GetPublish(); publish != nil {
 		p.repoNamed(m.Repo).commit(publish.Position, publish.Id)
 	}
-	if m.GetRecall() != nil {
-		p.recallID = m.Id
-	}
+	p.checkTestimony(to, m)
 	if submit := m.GetSubmit(); submit != nil && p.twoRounds {
 		submit.SeenAt = nil
 	}
@@ -99,6 +97,9 @@ func (p *process) send(name string, m *pb.Message) {
 		m = p.recode(m)
 	}
 	watermark, sentAt, report := p.watermark(), p.now, p.report()
+	if p.set == nil && m.From == pb.Role_WITNESS { // The disk has not been examined.
+		watermark = nil
+	}
 	var arrive func()
 	arrive = func() {
 		switch receiver, j := to.process, p.jamOf(p.machine, to, m); {

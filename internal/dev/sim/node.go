@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 // As in internal/server/node.
 const (
 	reportGap   = 3 * time.Second
-	examineGap  = 100 * time.Millisecond
 	handoverFor = 150 * time.Millisecond
 	drainFor    = 2 * time.Second
 )
@@ -29,11 +27,15 @@ type machine struct {
 	index int
 	// disk is nil in a gateway.
 	disk *disk
-	// saved is the map as control last gave it.
-	saved []*pb.Config
+	// saved and savedRecords are the map as control last gave it.
+	saved        []*pb.Config
+	savedRecords [maxMachines]record
+	memory       memory
 	// process is the latest to run here, and earlier lists all before it.
 	process *process
 	earlier []*process
+	// gone keeps it from starting.
+	gone bool
 	// troubles counts the faults that it is the victim of.
 	troubles int
 }
@@ -46,6 +48,8 @@ type process struct {
 	muted       bool
 	pausedUntil time.Duration
 	skew        time.Duration
+	// working counts its blocking work in progress.
+	working int
 	// sluggish delays the start of blocking work.
 	sluggish  time.Duration
 	cluster   *protocol.Map
@@ -57,9 +61,7 @@ type process struct {
 
 	witnessLoop *loop
 	witness     *witness.Witness
-	// warned is set once a peer answers the Recall with that id with a watermark later than the disk's.
-	recallID uint64
-	warned   bool
+	exam        examination
 	// set is nil until the disk has been examined.
 	set *roles.Set
 }
@@ -80,6 +82,9 @@ func (m *machine) watermark() *pb.Watermark {
 }
 
 func (m *machine) start() {
+	if m.gone || !m.process.dead {
+		return
+	}
 	p := &process{machine: m, skew: m.upTo(2*time.Hour) - time.Hour, cluster: protocol.NewMap(uint32(len(m.saved)))}
 	m.earlier, m.process, p.clientLoop = append(m.earlier, m.process), p, &loop{process: p}
 	p.measuring.monitor = health.New(health.Defaults())
@@ -93,67 +98,12 @@ func (m *machine) start() {
 		m.changed()
 		return
 	}
-	p.witnessLoop = &loop{process: p}
-	p.witness = witness.New(p.witnessLoop)
 	if m.now == 0 { // A new cluster's disks have their ids from control.
+		p.startWitness()
 		p.serve()
 	} else {
-		p.examine()
+		p.claimFolder()
 	}
-}
-
-func later(a, b *pb.Watermark) bool {
-	return a.GetDisk() == b.GetDisk() && (a.GetStarts() > b.GetStarts() || a.GetWrites() > b.GetWrites())
-}
-
-func (p *process) examine() {
-	own := p.watermark()
-	p.warned = false
-	record, controlUp := p.control.recordOf(p)
-	nodes := slices.Sorted(maps.Keys(p.cluster.Shared(p.name)))
-	p.witnessLoop.Do(func() {
-		p.witness.Examine(own, nodes, func(finding witness.Finding) {
-			keeps := witness.Keeps(own, record.watermark, record.dead, finding)
-			told := p.warned || later(record.watermark, own)
-			p.after(0, func() {
-				if keeps && !controlUp && finding != witness.Sound || !p.disk.working() {
-					p.after(examineGap, p.examine)
-				} else {
-					p.examined(keeps, told)
-				}
-			})
-		})
-	})
-}
-
-// examined gives the disk its id. Told says that a peer or control knew it to be old, and said so in time.
-func (p *process) examined(keeps, told bool) {
-	id, d := p.watermark().Disk, p.disk
-	switch {
-	case !keeps && id != 0 && !d.old:
-		p.failf("rule 16: an ordinary restart of %s looked like an old disk", p.name)
-	case keeps && told:
-		p.failf("rule 16: %s kept a disk that it was told is old", p.name)
-	case keeps && d.old && (later(d.heard, p.watermark()) || later(p.control.records[p.index].watermark, p.watermark())):
-		// Every witness is away or has forgotten. That is past the stated limit, so an operator steps in.
-		p.counts["old disks past the limit"]++
-		keeps = false
-	case keeps && d.old:
-		// No other node has heard of the lost writes, so nothing may depend on them.
-		p.counts["old disks that nobody could notice"]++
-		for _, before := range p.earlier {
-			before.muted = true
-		}
-	case d.old:
-		p.counts["old disks noticed"]++
-	}
-	if !keeps {
-		id = p.control.newDiskID(p.machine)
-	}
-	p.tracef(p.name, "has examined its disk, and serves as disk %d", id)
-	d.begin(id)
-	p.checkDurable()
-	p.serve()
 }
 
 func (p *process) serve() {
@@ -183,7 +133,7 @@ func (p *process) setServing(serving bool) {
 }
 
 func (p *process) keepReporting() {
-	p.control.report(p)
+	p.reportToControl()
 	p.after(reportGap, p.keepReporting)
 }
 
@@ -197,8 +147,8 @@ func (p *process) stop(stopped func()) {
 			p.after(handoverFor, drain)
 			return
 		}
-		p.control.report(p)
 		p.disk.syncTo(len(p.disk.images) - 1)
+		p.reportToControl()
 		stopped()
 	}
 	p.after(handoverFor, drain)
@@ -210,6 +160,8 @@ func (p *process) kill() {
 	p.open = slices.DeleteFunc(p.open, func(o *op) bool { return o.gateway == p })
 	if p.disk != nil {
 		p.disk.crash()
+		p.memory.written = pick(p.world, p.memory.written, p.memory.synced)
+		p.memory.synced = p.memory.written
 		p.checkDurable()
 	}
 	p.changed()
@@ -221,16 +173,11 @@ func (p *process) receive(sender *machine, watermark *pb.Watermark, m *pb.Messag
 		p.clientLoop.Do(func() { p.client.Receive(from, m) })
 		return
 	}
-	if watermark != nil && sender != p.machine {
-		p.witnessLoop.Do(func() { p.witness.Heard(sender.name, watermark) })
-		if d := sender.disk; watermark.Disk == d.Watermark().Disk && (d.heard == nil || later(watermark, d.heard)) {
-			d.heard = watermark
-		}
+	if p.witness == nil {
+		return
 	}
-	if m.To == pb.Role_WITNESS {
-		p.warned = p.warned || m.Id == p.recallID && later(m.GetWatermark(), p.watermark())
-		p.witnessLoop.Do(func() { p.witness.Receive(from, m) })
-	} else if p.set != nil {
+	p.hear(from, watermark, m)
+	if m.To != pb.Role_WITNESS && p.set != nil {
 		p.set.Receive(from, m)
 	}
 }

@@ -20,7 +20,7 @@ func (s *scene) damagedProposer() {
 	s.a.process.kill()
 	s.c.process.kill()
 	s.jams = nil
-	s.a.start()
+	s.startWithControl(s.a)
 	s.wait(3 * time.Second)
 	require.Equal(s.t, pb.Verdict_STALE, answer.Outcome.GetVerdict(), answer.Err)
 	s.c.start()

@@ -43,6 +43,11 @@ func TestScenarios(t *testing.T) {
 		{"a member that seems down can still be the witness", (*scene).doubtedWitness},
 		{"a push is not refused for an earlier one's wait", (*scene).latecomer},
 		{"an entry whose only pack is lost does not block its repository", (*scene).lostOrphan},
+		{"an old disk waits for the one peer that saw its last write", (*scene).absentWitness},
+		{"a restarted witness remembers", (*scene).restartedWitness},
+		{"a witness that remembers nothing vouches for nothing", (*scene).forgetfulWitness},
+		{"control's proof of an old disk counts though it comes late", (*scene).lateProof},
+		{"a disk from before a reopening does not return in another's place", (*scene).returnAfterReopening},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
 		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},
@@ -257,7 +262,7 @@ func (s *scene) newDiskCutOff() {
 	s.create(s.a)
 	s.a.process.kill()
 	s.a.disk.erase()
-	s.a.start()
+	s.startWithControl(s.a)
 	s.wait(time.Second)
 	s.move(s.a, s.b, s.c)
 	s.jam(traffic{from: s.a, kind: kind[*pb.Message_List]()})

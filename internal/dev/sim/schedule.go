@@ -75,7 +75,8 @@ func (p *process) spawn(work, done func()) {
 	}
 	t := p.idle[len(p.idle)-1]
 	p.idle = p.idle[:len(p.idle)-1]
-	t.process, t.work, t.done = p, work, done
+	p.working++
+	t.process, t.work, t.done = p, work, func() { p.working--; done() }
 	p.after(p.sluggish+p.hiccup(), t.wake)
 }
 

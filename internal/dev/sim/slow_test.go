@@ -91,7 +91,7 @@ func TestAReplacedDiskIsFilledUnderAnotherCoordinator(t *testing.T) {
 	s.create(s.b)
 	s.a.process.kill()
 	s.a.disk.erase()
-	s.a.start()
+	s.startWithControl(s.a)
 	s.wait(10 * time.Second)
 	s.move(s.a, s.b, s.c)
 	s.b.process.kill()

@@ -98,8 +98,9 @@ func bodyText(m *pb.Message) string {
 		return fmt.Sprintf("%d entries", len(body.Pulled.Parcels))
 	case *pb.Message_Listed:
 		return fmt.Sprintf("%d repositories", len(body.Listed.Repos))
-	case *pb.Message_Watermark:
-		return fmt.Sprintf("disk %d, %d starts, %d writes", body.Watermark.Disk, body.Watermark.Starts, body.Watermark.Writes)
+	case *pb.Message_Recalled:
+		w := body.Recalled.Watermark
+		return fmt.Sprintf("disk %d, %d starts, %d writes, replaced: %t", w.GetDisk(), w.GetStarts(), w.GetWrites(), body.Recalled.Replaced)
 	}
 	return ""
 }

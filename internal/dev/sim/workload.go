@@ -21,6 +21,8 @@ type op struct {
 	began time.Duration
 	// excused is set if a quorum was lost meanwhile, so that the op may fail.
 	excused bool
+	// void is set if its group was reopened meanwhile. What it is told may be of either history.
+	void bool
 	// stranded is set if its staged pack was out of reach meanwhile. It may be refused, but not end as unknown.
 	stranded bool
 
@@ -292,7 +294,11 @@ func (r *repo) read() {
 	default:
 		read.What = &pb.Read_Refs{Refs: &pb.ReadRefs{}}
 	}
-	r.soon(func(gateway *process) { r.locateAndRead(gateway, read, func() {}) })
+	r.soon(func(gateway *process) {
+		if slices.Contains(r.versions, have) { // A gateway's cache knows when its position is of another lineage.
+			r.locateAndRead(gateway, read, func() {})
+		}
+	})
 }
 
 func (r *repo) locateAndRead(gateway *process, read *pb.Read, done func()) {

@@ -1,12 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"quorate/internal/consensus/eventloop"
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
 	"quorate/internal/store"
 	"quorate/internal/wake"
 )
@@ -62,58 +64,106 @@ func (p *process) join(ctx context.Context) error {
 	return p.control.Ready(ctx)
 }
 
-// examine compares the disk with what control and the peers remember of it,
-// and gives it a new id unless it is provably the disk that they knew (rule 16).
-func (n *node) examine(ctx context.Context) error {
-	own, firstDisk := n.store.Watermark(), n.firstDisk
-	if n.firstDisk = 0; own.Disk == 0 && firstDisk != 0 {
-		return n.store.Start(firstDisk)
+// askControl returns control's record of the node or, with an error, what the saved map has of it.
+func (p *process) askControl(ctx context.Context) (witness.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	record, err := p.control.Recorded(ctx, p.cfg.Name)
+	if err != nil {
+		record = p.control.View().Record(p.cfg.Name)
 	}
-	for warned, old := false, false; ; warned = true {
-		recorded := make(chan error, 1)
-		var record clustermap.Record
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, controlTimeout)
-			defer cancel()
-			var err error
-			if record, err = n.control.Recorded(ctx, n.cfg.Name); err != nil {
-				record = n.control.View().Record(n.cfg.Name)
-			}
-			recorded <- err
-		}()
-		peers := slices.Sorted(maps.Keys(n.control.Map().Shared(n.cfg.Name)))
-		finding, err := eventloop.Await(ctx, n.witnessLoop, func(done func(witness.Finding, error)) {
-			n.witness.Examine(own, peers, func(f witness.Finding) { done(f, nil) })
-		})
-		controlErr := <-recorded
-		old = old || !witness.Keeps(own, record.Watermark, record.Dead, finding) // The peer that knew may not answer again.
-		switch {
-		case err != nil:
-			return err
-		case record.Removed:
-			return clustermap.ErrRemoved
-		case own.Disk != 0 && (record.Quarantine || old && len(n.control.View().Reopened()) > 0):
-			return errLost
-		case old && (own.Disk == 0 || controlErr == nil): // The saved map may be as old as the disk, and lack a reopening.
-			n.log.Warn("the disk is empty or old, so the node joins as a new member", "found", own.String(), "recorded", record.Watermark.String())
-			return n.store.Start(newDiskID())
-		case !old && (controlErr == nil || finding == witness.Sound):
-			return n.store.Start(own.Disk)
-		case !warned:
-			n.log.Warn("waiting for control or a peer to vouch for the disk", "old", old, "error", controlErr)
-		}
-		if err := wake.After(ctx, retryGap); err != nil {
-			return err
-		}
-	}
+	return record, err
 }
 
-// testify has the witness answer a message. To a disk that the map calls dead it says what makes any disk old.
-func (n *node) testify(from protocol.Peer, m *pb.Message) {
-	if recall := m.GetRecall(); recall != nil && slices.Contains(n.control.View().Record(from.Node).Dead, recall.Disk) {
-		n.witness.Heard(from.Node, &pb.Watermark{Disk: recall.Disk, Starts: math.MaxUint64})
+// examine compares the disk with what control and the peers remember of it,
+// and gives it a new id unless it is provably a disk that they knew (rule 16).
+func (n *node) examine(ctx context.Context) (err error) {
+	own, firstDisk := n.store.Watermark(), n.firstDisk
+	n.firstDisk = 0
+	if own.Disk == 0 && firstDisk != 0 {
+		return n.store.Start(firstDisk)
 	}
-	n.witness.Receive(from, m)
+	n.unconfirmed, err = store.ReadUnconfirmed(n.cfg.Data)
+	for warned := false; err == nil; err, warned = wake.After(ctx, retryGap), true {
+		evidence := witness.Evidence{Own: own, Unconfirmed: n.unconfirmed}
+		var controlErr error
+		var asking sync.WaitGroup
+		asking.Go(func() { evidence.Record, controlErr = n.askControl(ctx) })
+		peers, err := eventloop.Await(ctx, n.witnessLoop, func(done func(witness.Testimony, error)) {
+			n.witness.Ask(own, n.witnesses(), func(t witness.Testimony) { done(t, nil) })
+		})
+		asking.Wait()
+		if err != nil || errors.Is(controlErr, clustermap.ErrRemoved) {
+			return cmp.Or(err, controlErr)
+		}
+		if n.control.View().Node(n.cfg.Name).GetState() == clustermap.State_REMOVED && controlErr != nil {
+			return clustermap.ErrRemoved
+		}
+		evidence.Peers, evidence.ControlUp = peers, controlErr == nil
+		switch witness.Decide(evidence) {
+		case witness.Keep:
+			return n.keepDisk(evidence)
+		case witness.Renew:
+			n.log.Warn("the disk is empty or old, so the node joins as a new member", "found", own.String(), "recorded", evidence.Record.Usable)
+			return n.store.Start(newDiskID())
+		case witness.Quarantine:
+			return errLost
+		}
+		if !warned {
+			n.log.Warn("waiting for control, or for every peer, to vouch for the disk", "empty", own.Disk == 0, "old", peers.Later || peers.Replaced,
+				"silent", report.Few(peers.Silent), "unknown", report.Few(peers.Unknown), "error", controlErr)
+		}
+	}
+	return err
+}
+
+// witnesses returns the peers that may have heard the disk's last watermark, and may yet answer.
+func (n *node) witnesses() []string {
+	view := n.control.View()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.control.Map().Shared(n.cfg.Name))), func(peer string) bool {
+		return view.Node(peer).GetState() == clustermap.State_REMOVED || view.Node(peer).GetLost()
+	})
+}
+
+// keepDisk starts the disk under its id. If only peers have vouched for it, control has its say later.
+func (n *node) keepDisk(e witness.Evidence) error {
+	if !e.ControlUp && n.unconfirmed.GetDisk() != e.Own.Disk {
+		n.unconfirmed = e.Own
+		// A full disk writes nothing, so its own watermark goes on saying as much.
+		if err := store.WriteUnconfirmed(n.cfg.Data, e.Own); err != nil && !errors.Is(err, store.ErrFull) {
+			return err
+		}
+	}
+	return n.store.Start(e.Own.Disk)
+}
+
+// confirm compares an unconfirmed start with control's record, before a report overwrites that.
+func (n *node) confirm(ctx context.Context) error {
+	n.confirming.Lock()
+	defer n.confirming.Unlock()
+	if n.unconfirmed == nil {
+		return nil
+	}
+	record, err := n.askControl(ctx)
+	if err != nil {
+		return err
+	}
+	if n.unconfirmed.Disk == n.store.Watermark().Disk && record.Disproves(n.unconfirmed) {
+		return clustermap.ErrDiskDead
+	}
+	if err := store.RemoveUnconfirmed(n.cfg.Data); err != nil {
+		return err
+	}
+	n.unconfirmed = nil
+	return nil
+}
+
+// watermark is what the node's messages carry: nothing until the disk has been examined.
+func (n *node) watermark() *pb.Watermark {
+	if !n.examined.Load() {
+		return nil
+	}
+	return n.store.Watermark()
 }
 
 func (p *process) info() *clustermap.Info {
@@ -124,6 +174,9 @@ func (p *process) info() *clustermap.Info {
 }
 
 func (n *node) report(ctx context.Context) error {
+	if err := n.confirm(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	usage := n.store.Usage()

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
+	"quorate/internal/consensus/witness"
 	"quorate/internal/control"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
@@ -53,14 +54,14 @@ func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
 	asFirst, err := clustermap.Connect(&double, report.Process{})
 	require.NoError(t, err)
 	defer asFirst.Close()
-	var record clustermap.Record
+	var record witness.Record
 	require.Eventually(t, func() bool {
 		record, _ = asFirst.Recorded(ctx, "node1") // It fails until control is up.
-		return record.Watermark != nil
+		return len(record.Usable) > 0
 	}, timeout, 10*time.Millisecond, "node1 has not reported")
 
 	// Rather than wait 12 s for the report to lapse, replace it with one that does not count either.
-	require.NoError(t, asFirst.Report(ctx, first.info(), record.Watermark, &clustermap.Usage{ReadOnly: true}))
+	require.NoError(t, asFirst.Report(ctx, first.info(), record.Usable[0], &clustermap.Usage{ReadOnly: true}))
 	startNode(2)
 	startNode(3)
 	require.Eventually(t, func() bool { return asFirst.Map() != nil }, timeout, 10*time.Millisecond, "no placement was made")

@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +78,11 @@ type node struct {
 	witnessLoop, coordinatorLoop, replicaLoop, clientLoop *eventloop.Loop
 
 	witness *witness.Witness
+	// examined is set once the disk has the id under which it serves.
+	examined atomic.Bool
+	// unconfirmed is witness.Evidence's, under confirming once the disk is examined.
+	confirming  sync.Mutex
+	unconfirmed *pb.Watermark
 	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
 	roles   atomic.Pointer[roles.Set]
 	streams atomic.Pointer[bulk.Server]
@@ -129,16 +137,28 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer port.Close()
+	if err := p.claimFolder(ctx); err != nil {
+		return err
+	}
+	folder, err := os.Stat(p.cfg.Data)
+	if err != nil {
+		return err
+	}
+	go p.guardFolder(ctx, folder)
 	if err := n.openStore(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
-	bulkPort := n.connect(port)
-	defer n.disconnect()
+	bulkPort, disconnect, err := n.connect(port)
+	if err != nil {
+		return err
+	}
+	defer disconnect()
 
 	if err := n.examine(ctx); err != nil {
 		return err
 	}
+	n.examined.Store(true)
 	return n.serve(ctx, bulkPort)
 }
 
@@ -155,16 +175,21 @@ func (n *node) openStore() (err error) {
 
 func (n *node) diskDamaged(err error) { n.stop(fmt.Errorf("%w: %w", store.ErrDiskDamaged, err)) }
 
-func (n *node) connect(port net.Listener) net.Listener {
+// connect starts the network and the witness.
+func (n *node) connect(port net.Listener) (bulkPort net.Listener, disconnect func(), _ error) {
+	file, saved, err := openWatermarks(n.cfg.State)
+	if err != nil {
+		return nil, nil, err
+	}
 	n.network = transport.New(transport.Options{
-		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Watermark: n.store.Watermark, Log: n.log,
+		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Watermark: n.watermark, Log: n.log,
 		Receive: n.receive, Health: n.cfg.Health.Settings(),
 		Report: func() health.Report {
 			set := n.roles.Load()
 			return health.Report{SyncDelay: n.store.SyncDelay(), Repairing: set != nil && set.Replica.Repairing()}
 		},
-		Heard: func(node string, watermark *pb.Watermark) {
-			n.witnessLoop.Do(func() { n.witness.Heard(node, watermark) })
+		Heard: func(_ string, watermark *pb.Watermark) {
+			n.witnessLoop.Do(func() { n.witness.Heard(watermark) })
 		},
 		Changed: func(node string, up bool) {
 			if set := n.roles.Load(); set != nil {
@@ -180,20 +205,34 @@ func (n *node) connect(port net.Listener) net.Listener {
 	n.traced = &tracedNetwork{Transport: n.network, tracer: n.tracer, open: map[askedBy][]trace.Span{}}
 	n.witnessLoop, n.coordinatorLoop = eventloop.New(n.traced), eventloop.New(n.traced)
 	n.replicaLoop, n.clientLoop = eventloop.New(n.traced), eventloop.New(n.traced)
-	n.witness = witness.New(n.witnessLoop)
-	return n.network.Listen(port)
-}
-
-func (n *node) disconnect() {
-	for _, l := range []*eventloop.Loop{n.coordinatorLoop, n.replicaLoop, n.clientLoop, n.witnessLoop} {
-		l.Stop()
-	}
-	n.network.Close()
+	n.witness = witness.New(witness.Options{
+		Env: n.witnessLoop, Saved: saved, Rose: func() { wake.Signal(file.rose) },
+		Replaced: func(node string, disk uint64) bool {
+			return slices.Contains(n.control.View().Node(node).GetDead(), disk)
+		},
+	})
+	saving, stopSaving := context.WithCancel(context.Background())
+	var saver sync.WaitGroup
+	saver.Go(func() {
+		file.keep(saving, n.log, func() (heard []*pb.Watermark) {
+			n.witnessLoop.Do(func() { heard = n.witness.Watermarks() })
+			return heard
+		})
+	})
+	return n.network.Listen(port), func() {
+		for _, l := range []*eventloop.Loop{n.coordinatorLoop, n.replicaLoop, n.clientLoop} {
+			l.Stop()
+		}
+		n.network.Close()
+		stopSaving()
+		saver.Wait()
+		n.witnessLoop.Stop()
+	}, nil
 }
 
 func (n *node) receive(from protocol.Peer, m *pb.Message) {
 	if m.To == pb.Role_WITNESS {
-		n.witnessLoop.Do(func() { n.testify(from, m) })
+		n.witnessLoop.Do(func() { n.witness.Receive(from, m) })
 	} else if set := n.roles.Load(); set != nil {
 		n.traced.received(from.Node, m)
 		set.Receive(from, m)

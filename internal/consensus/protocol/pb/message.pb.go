@@ -210,7 +210,7 @@ type Message struct {
 	//	*Message_Pulled
 	//	*Message_Compare
 	//	*Message_Recall
-	//	*Message_Watermark
+	//	*Message_Recalled
 	//	*Message_Relay
 	//	*Message_Survey
 	//	*Message_Surveyed
@@ -553,10 +553,10 @@ func (x *Message) GetRecall() *Recall {
 	return nil
 }
 
-func (x *Message) GetWatermark() *Watermark {
+func (x *Message) GetRecalled() *Recalled {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Watermark); ok {
-			return x.Watermark
+		if x, ok := x.Body.(*Message_Recalled); ok {
+			return x.Recalled
 		}
 	}
 	return nil
@@ -732,8 +732,8 @@ type Message_Recall struct {
 	Recall *Recall `protobuf:"bytes,34,opt,name=recall,proto3,oneof"`
 }
 
-type Message_Watermark struct {
-	Watermark *Watermark `protobuf:"bytes,35,opt,name=watermark,proto3,oneof"`
+type Message_Recalled struct {
+	Recalled *Recalled `protobuf:"bytes,35,opt,name=recalled,proto3,oneof"`
 }
 
 type Message_Relay struct {
@@ -818,7 +818,7 @@ func (*Message_Compare) isMessage_Body() {}
 
 func (*Message_Recall) isMessage_Body() {}
 
-func (*Message_Watermark) isMessage_Body() {}
+func (*Message_Recalled) isMessage_Body() {}
 
 func (*Message_Relay) isMessage_Body() {}
 
@@ -3203,6 +3203,60 @@ func (x *Recall) GetDisk() uint64 {
 	return 0
 }
 
+type Recalled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not set if the node remembers nothing of that disk.
+	Watermark *Watermark `protobuf:"bytes,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// The node's map says that the asker has had another disk since.
+	Replaced      bool `protobuf:"varint,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recalled) Reset() {
+	*x = Recalled{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recalled) ProtoMessage() {}
+
+func (x *Recalled) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
+func (*Recalled) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Recalled) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
+func (x *Recalled) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
 // Relay carries a message between a gateway and a coordinator that it cannot reach.
 type Relay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3216,7 +3270,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3282,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3295,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Relay) GetPeer() string {
@@ -3269,7 +3323,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xee\x0f\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xeb\x0f\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -3305,8 +3359,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x04pull\x18\x1f \x01(\v2\x16.quorate.protocol.PullH\x00R\x04pull\x122\n" +
 	"\x06pulled\x18  \x01(\v2\x18.quorate.protocol.PulledH\x00R\x06pulled\x125\n" +
 	"\acompare\x18! \x01(\v2\x19.quorate.protocol.CompareH\x00R\acompare\x122\n" +
-	"\x06recall\x18\" \x01(\v2\x18.quorate.protocol.RecallH\x00R\x06recall\x12;\n" +
-	"\twatermark\x18# \x01(\v2\x1b.quorate.protocol.WatermarkH\x00R\twatermark\x12/\n" +
+	"\x06recall\x18\" \x01(\v2\x18.quorate.protocol.RecallH\x00R\x06recall\x128\n" +
+	"\brecalled\x18# \x01(\v2\x1a.quorate.protocol.RecalledH\x00R\brecalled\x12/\n" +
 	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relay\x122\n" +
 	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
 	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x125\n" +
@@ -3466,7 +3520,10 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
-	"\x04disk\x18\x01 \x01(\x04R\x04disk\"n\n" +
+	"\x04disk\x18\x01 \x01(\x04R\x04disk\"a\n" +
+	"\bRecalled\x129\n" +
+	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1a\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"n\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1c\n" +
 	"\tforwarded\x18\x02 \x01(\bR\tforwarded\x123\n" +
@@ -3509,7 +3566,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),           // 0: quorate.protocol.Role
 	(Why)(0),            // 1: quorate.protocol.Why
@@ -3554,10 +3611,10 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Survey)(nil),      // 40: quorate.protocol.Survey
 	(*Surveyed)(nil),    // 41: quorate.protocol.Surveyed
 	(*Recall)(nil),      // 42: quorate.protocol.Recall
-	(*Relay)(nil),       // 43: quorate.protocol.Relay
-	nil,                 // 44: quorate.protocol.Surveyed.DigestsEntry
-	(*Epoch)(nil),       // 45: quorate.protocol.Epoch
-	(*Watermark)(nil),   // 46: quorate.protocol.Watermark
+	(*Recalled)(nil),    // 43: quorate.protocol.Recalled
+	(*Relay)(nil),       // 44: quorate.protocol.Relay
+	nil,                 // 45: quorate.protocol.Surveyed.DigestsEntry
+	(*Epoch)(nil),       // 46: quorate.protocol.Epoch
 	(*Config)(nil),      // 47: quorate.protocol.Config
 	(*Push)(nil),        // 48: quorate.protocol.Push
 	(*Outcome)(nil),     // 49: quorate.protocol.Outcome
@@ -3566,11 +3623,12 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Ref)(nil),         // 52: quorate.protocol.Ref
 	(*State)(nil),       // 53: quorate.protocol.State
 	(*Row)(nil),         // 54: quorate.protocol.Row
+	(*Watermark)(nil),   // 55: quorate.protocol.Watermark
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	45, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	46, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3599,8 +3657,8 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	37, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
 	39, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
 	42, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	46, // 31: quorate.protocol.Message.watermark:type_name -> quorate.protocol.Watermark
-	43, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	43, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	44, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
 	40, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
 	41, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	38, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
@@ -3631,20 +3689,21 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	8,  // 60: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
 	21, // 61: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
 	47, // 62: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	45, // 63: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	46, // 63: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
 	47, // 64: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
 	54, // 65: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
 	33, // 66: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
 	13, // 67: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
 	11, // 68: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
 	13, // 69: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	44, // 70: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	2,  // 71: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	45, // 70: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	55, // 71: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	2,  // 72: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -3682,7 +3741,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Pulled)(nil),
 		(*Message_Compare)(nil),
 		(*Message_Recall)(nil),
-		(*Message_Watermark)(nil),
+		(*Message_Recalled)(nil),
 		(*Message_Relay)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Surveyed)(nil),
@@ -3704,7 +3763,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

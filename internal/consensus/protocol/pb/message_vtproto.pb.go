@@ -297,12 +297,12 @@ func (m *Message_Recall) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_Watermark) CloneVT() isMessage_Body {
+func (m *Message_Recalled) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_Watermark)(nil)
+		return (*Message_Recalled)(nil)
 	}
-	r := new(Message_Watermark)
-	r.Watermark = m.Watermark.CloneVT()
+	r := new(Message_Recalled)
+	r.Recalled = m.Recalled.CloneVT()
 	return r
 }
 
@@ -1340,6 +1340,24 @@ func (m *Recall) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Recalled) CloneVT() *Recalled {
+	if m == nil {
+		return (*Recalled)(nil)
+	}
+	r := new(Recalled)
+	r.Watermark = m.Watermark.CloneVT()
+	r.Replaced = m.Replaced
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Recalled) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Relay) CloneVT() *Relay {
 	if m == nil {
 		return (*Relay)(nil)
@@ -2103,8 +2121,8 @@ func (this *Message_Recall) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
-func (this *Message_Watermark) EqualVT(thatIface isMessage_Body) bool {
-	that, ok := thatIface.(*Message_Watermark)
+func (this *Message_Recalled) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_Recalled)
 	if !ok {
 		return false
 	}
@@ -2114,12 +2132,12 @@ func (this *Message_Watermark) EqualVT(thatIface isMessage_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Watermark, that.Watermark; p != q {
+	if p, q := this.Recalled, that.Recalled; p != q {
 		if p == nil {
-			p = &Watermark{}
+			p = &Recalled{}
 		}
 		if q == nil {
-			q = &Watermark{}
+			q = &Recalled{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3557,6 +3575,28 @@ func (this *Recall) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *Recalled) EqualVT(that *Recalled) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Watermark.EqualVT(that.Watermark) {
+		return false
+	}
+	if this.Replaced != that.Replaced {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Recalled) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Recalled)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Relay) EqualVT(that *Relay) bool {
 	if this == that {
 		return true
@@ -4232,15 +4272,15 @@ func (m *Message_Recall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_Watermark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_Recalled) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_Watermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_Recalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Watermark != nil {
-		size, err := m.Watermark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Recalled != nil {
+		size, err := m.Recalled.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -6628,6 +6668,59 @@ func (m *Recall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Recalled) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Recalled) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Recalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replaced {
+		i--
+		if m.Replaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Watermark != nil {
+		size, err := m.Watermark.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7057,14 +7150,14 @@ func (m *Message_Recall) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Message_Watermark) SizeVT() (n int) {
+func (m *Message_Recalled) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Watermark != nil {
-		l = m.Watermark.SizeVT()
+	if m.Recalled != nil {
+		l = m.Recalled.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -7992,6 +8085,23 @@ func (m *Recall) SizeVT() (n int) {
 	_ = l
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Recalled) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Watermark != nil {
+		l = m.Watermark.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Replaced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9332,7 +9442,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 35:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Recalled", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9359,16 +9469,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_Watermark); ok {
-				if err := oneof.Watermark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_Recalled); ok {
+				if err := oneof.Recalled.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Watermark{}
+				v := &Recalled{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_Watermark{Watermark: v}
+				m.Body = &Message_Recalled{Recalled: v}
 			}
 			iNdEx = postIndex
 		case 36:
@@ -14698,6 +14808,113 @@ func (m *Recall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Recalled) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Recalled: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Recalled: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Watermark == nil {
+				m.Watermark = &Watermark{}
+			}
+			if err := m.Watermark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

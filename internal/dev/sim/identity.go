@@ -1,0 +1,318 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/witness"
+)
+
+// As in internal/server/node.
+const (
+	examineGap = 100 * time.Millisecond
+	saveGap    = 5 * time.Millisecond
+	syncGap    = 250 * time.Millisecond
+)
+
+const clusterID = 1
+
+// identity is what a disk's folder says of itself, and the truth about it.
+type identity struct {
+	// owner is nil in a folder that is new, or is from the first release.
+	owner       *witness.Owner
+	unconfirmed *pb.Watermark
+
+	// old is set from when the disk is put back in time until its node has examined it.
+	old bool
+	// disproved is set while an old disk serves that control, and only control, knows to be old.
+	disproved bool
+	// doomed is set from when the disk is lost for good until its node has another.
+	doomed bool
+	// foreign is set in the disk of another node or cluster.
+	foreign bool
+	// hides is the node's own disk, while this one stands in its place.
+	hides *disk
+}
+
+// memory is a node's file of watermarks: as the kernel has it, and as a power cut would leave it.
+type memory struct{ written, synced []*pb.Watermark }
+
+// examination is what a starting process has been told of its disk.
+type examination struct {
+	// remembered is what its own witness started with.
+	remembered []*pb.Watermark
+	saving     bool
+	// The rest is about the answers to the Recall with that id. Warned is set once one has a watermark later than the disk's.
+	recallID uint64
+	warned   bool
+	vouchers []string
+}
+
+func later(a, b *pb.Watermark) bool {
+	return a.GetDisk() == b.GetDisk() && (a.GetStarts() > b.GetStarts() || a.GetWrites() > b.GetWrites())
+}
+
+// claimFolder goes on to examine the disk once it is known to be the node's. A process that refuses it does nothing more.
+func (p *process) claimFolder() {
+	self, d := witness.Owner{Cluster: clusterID, Node: p.name}, p.disk
+	record, controlUp := p.control.recordOf(p)
+	switch witness.Claim(self, d.owner, d.Watermark().Disk, record, controlUp) {
+	case witness.Wait:
+		p.after(examineGap, p.claimFolder)
+	case witness.Refuse:
+		p.counts["foreign disks refused"]++
+		if !d.foreign {
+			p.failf("rule 16: %s refuses its own disk", p.name)
+		}
+	default:
+		if d.foreign {
+			p.failf("rule 16: %s takes a foreign disk for its own", p.name)
+		}
+		d.owner = &self
+		p.startWitness()
+		p.examine()
+	}
+}
+
+func (p *process) startWitness() {
+	p.witnessLoop, p.exam.remembered = &loop{process: p}, p.memory.written
+	p.witness = witness.New(witness.Options{
+		Env: p.witnessLoop, Saved: p.memory.written, Rose: p.saveWatermarks,
+		Replaced: func(node string, disk uint64) bool {
+			return slices.Contains(p.savedRecords[p.named[node].index].dead, disk)
+		},
+	})
+}
+
+func (p *process) saveWatermarks() {
+	if p.exam.saving {
+		return
+	}
+	p.exam.saving = true
+	p.after(p.upTo(saveGap), func() {
+		written, unsynced := p.witness.Watermarks(), !slices.Equal(p.memory.written, p.memory.synced)
+		p.exam.saving, p.memory.written = false, written
+		if !unsynced {
+			p.after(p.upTo(syncGap), func() { p.memory.synced = p.memory.written })
+		}
+	})
+}
+
+// hear takes a message's watermark, and the message too if it is for the witness.
+func (p *process) hear(from protocol.Peer, watermark *pb.Watermark, m *pb.Message) {
+	if watermark != nil && from.Node != p.name {
+		p.witnessLoop.Do(func() { p.witness.Heard(watermark) })
+		if heard := p.heard[watermark.Disk]; heard == nil || later(watermark, heard) {
+			p.heard[watermark.Disk] = watermark
+		}
+	}
+	if m.To != pb.Role_WITNESS {
+		return
+	}
+	if recalled := m.GetRecalled().GetWatermark(); m.Id == p.exam.recallID && recalled != nil {
+		p.exam.warned, p.exam.vouchers = p.exam.warned || later(recalled, p.watermark()), append(p.exam.vouchers, from.Node)
+	}
+	p.witnessLoop.Do(func() { p.witness.Receive(from, m) })
+}
+
+// checkTestimony demands that a witness answers with no less than it had saved before its restart.
+func (p *process) checkTestimony(to *machine, m *pb.Message) {
+	if m.GetRecall() != nil && m.From == pb.Role_WITNESS && m.Id != p.exam.recallID {
+		p.exam.recallID, p.exam.vouchers = m.Id, nil
+	}
+	if m.GetRecalled() == nil || m.Id != to.process.exam.recallID || to.process.dead || to.process.set != nil {
+		return
+	}
+	proves := func(w *pb.Watermark) bool { return later(w, to.watermark()) }
+	if slices.ContainsFunc(p.exam.remembered, proves) {
+		p.counts["old disks that a restarted witness remembered"]++
+		if !proves(m.GetRecalled().Watermark) {
+			p.failf("rule 16: %s has forgotten what it saved of the disk of %s", p.name, to.name)
+		}
+	}
+}
+
+func (p *process) examine() {
+	e := witness.Evidence{Own: p.watermark(), Unconfirmed: p.disk.unconfirmed}
+	e.Record, e.ControlUp = p.control.recordOf(p)
+	peers := slices.DeleteFunc(slices.Sorted(maps.Keys(p.cluster.Shared(p.name))), func(peer string) bool {
+		return p.savedRecords[p.named[peer].index].lost
+	})
+	p.witnessLoop.Do(func() {
+		p.witness.Ask(e.Own, peers, func(t witness.Testimony) {
+			e.Peers = t
+			verdict, warned := witness.Decide(e), p.exam.warned
+			unanimous := len(peers) > 0 && !slices.ContainsFunc(peers, func(peer string) bool { return !slices.Contains(p.exam.vouchers, peer) })
+			p.after(0, func() {
+				switch {
+				case verdict == witness.Wait || !p.disk.working():
+					p.counts["waits for a disk to be vouched for"]++
+					p.after(examineGap, p.examine)
+				case verdict == witness.Keep:
+					p.keep(e, warned, unanimous)
+				default:
+					p.renew(verdict)
+				}
+			})
+		})
+	})
+}
+
+// keep checks the verdict that the disk keeps its id. Warned says that a peer called it old in time.
+func (p *process) keep(e witness.Evidence, warned, unanimous bool) {
+	d, own := p.disk, p.watermark()
+	reported := p.control.records[p.index].watermarkOf(own.Disk)
+	switch {
+	case warned || e.ControlUp && (d.disproved || later(e.Record.Of(own.Disk), own)):
+		p.failf("rule 16: %s kept a disk that it was told is old", p.name)
+	case e.ControlUp && p.control.givenUp(p.machine, e.Record):
+		p.failf("rule 17: %s kept a disk from before a reopening", p.name)
+	case !d.old:
+	case !e.ControlUp && !unanimous:
+		p.failf("rule 16: %s kept an old disk with neither control's word nor every peer's", p.name)
+	case later(p.heard[own.Disk], own) || later(p.control.finishedMoves[own.Disk], own):
+		// Every witness is away, or crashed before it had saved what it heard. That is past the stated limit, so an operator steps in.
+		p.counts["old disks past the limit"]++
+		p.disk.erase()
+		p.renew(witness.Renew)
+		return
+	default:
+		// No other node has heard of the lost writes, so nothing may depend on them.
+		p.counts["old disks that nobody could notice"]++
+		d.disproved = d.disproved || later(reported, own) && !e.ControlUp
+		for _, before := range p.earlier {
+			before.muted = true
+		}
+	}
+	if !e.ControlUp && d.unconfirmed.GetDisk() != own.Disk {
+		d.unconfirmed = own
+	}
+	if e.ControlUp && slices.Contains(e.Record.Replaced, own.Disk) {
+		p.counts["former disks that returned"]++
+	}
+	p.begin(own.Disk)
+}
+
+func (p *process) renew(verdict witness.Verdict) {
+	d, id := p.disk, p.watermark().Disk
+	record := p.control.records[p.index]
+	switch {
+	case id == 0:
+	case d.old || d.disproved:
+		p.counts["old disks noticed"]++
+	case record.watermark.GetDisk() == id:
+		p.failf("rule 16: an ordinary restart of %s looked like an old disk", p.name)
+	case p.control.reopenings() == 0 && record.watermarkOf(id) != nil:
+		p.failf("rule 16: %s does not take back its intact disk", p.name)
+	}
+	if verdict == witness.Quarantine {
+		p.counts["disks set aside"]++
+		d.erase()
+	}
+	d.disproved, d.doomed = false, false
+	p.begin(p.control.newDiskID(p.machine))
+}
+
+func (p *process) begin(id uint64) {
+	p.tracef(p.name, "has examined its disk, and serves as disk %d", id)
+	p.disk.begin(id)
+	p.checkDurable()
+	p.serve()
+}
+
+// reportToControl has control confirm a start that it has not seen, and take the disk's watermark. If it refuses, the node starts again.
+func (p *process) reportToControl() (accepted bool) {
+	if p.control.down > 0 {
+		return false
+	}
+	d := p.disk
+	if d.unconfirmed.GetDisk() == p.watermark().Disk && p.control.evidence(p.machine).Disproves(d.unconfirmed) || !p.control.report(p) {
+		p.counts["disks that control refused"]++
+		blow{machine: p.machine}.crash()
+		return false
+	}
+	if d.disproved {
+		p.failf("rule 16: control's proof that the disk of %s is old was overwritten", p.name)
+	}
+	d.unconfirmed = nil
+	return true
+}
+
+// rollBackUnwatched puts a disk back while control is down, and restarts most other nodes too.
+func (b blow) rollBackUnwatched() {
+	b.during(3*b.while(), b.control.resume, &b.control.down)
+	b.rollBack()
+	for _, m := range b.nodes {
+		if b.chance(0.7) {
+			pick(b.world, blow.crash, blow.crash, blow.forget)(blow{machine: m})
+		}
+	}
+}
+
+// forget loses a node's file of watermarks.
+func (b blow) forget() {
+	b = b.onNode()
+	b.crash()
+	b.memory = memory{}
+}
+
+// atRest reports whether every member of every group has its own sound disk, and nothing else is about to be lost.
+func (w *world) atRest() bool {
+	for _, config := range w.control.configs() {
+		for _, m := range slices.Concat(config.Members, config.Next) {
+			if !w.soundMember(m) {
+				return false
+			}
+		}
+	}
+	return !slices.ContainsFunc(w.nodes, func(m *machine) bool { return m.disk.hides != nil || m.disk.old || m.disk.disproved || m.disk.doomed })
+}
+
+// cover has a node start on another disk for a time.
+func (m *machine) cover(with *disk, d time.Duration) {
+	blow{machine: m}.crash()
+	with.hides, m.disk = m.disk, with
+	m.during(d, func() {
+		blow{machine: m}.crash()
+		m.tracef(m.name, "has its own disk again")
+		m.disk = with.hides
+	}, &m.troubles)
+}
+
+func (m *machine) blankDisk() *disk {
+	return &disk{machine: m, images: []*image{blankImage()}, fsync: m.disk.fsync}
+}
+
+// unmount has some nodes, perhaps all, start on empty folders until their volumes are back.
+func (b blow) unmount() {
+	if !b.atRest() {
+		return
+	}
+	d := 3 * b.while()
+	b.unsettle(d + b.longest)
+	for _, m := range shuffled(b.world, b.nodes)[b.rng.IntN(len(b.nodes)):] {
+		m.cover(m.blankDisk(), d/2+b.upTo(d/2))
+	}
+}
+
+// exchange gives a node, for a time, a copy of another node's disk or the disk of its namesake in another cluster.
+func (b blow) exchange() {
+	b = b.onNode()
+	other := pick(b.world, b.nodes...)
+	if b.disk.hides != nil || b.disk.doomed || other.watermark().Disk == 0 || other.disk.foreign {
+		return
+	}
+	d, contents := b.blankDisk(), *other.disk.images[other.disk.synced]
+	d.foreign, d.images, d.owner = true, []*image{&contents}, &witness.Owner{Cluster: clusterID, Node: other.name}
+	if other == b.machine {
+		d.owner.Cluster++
+		contents.watermark = &pb.Watermark{Disk: b.control.newDiskID(other), Starts: 1}
+	}
+	if b.chance(0.5) {
+		d.owner = nil
+	}
+	b.cover(d, 2*b.while())
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"quorate/internal/consensus/witness"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/store"
+	"quorate/internal/wake"
+)
+
+// folderCheckGap is how long a volume that is mounted over the data folder can go unnoticed.
+const folderCheckGap = 100 * time.Millisecond
+
+// claimFolder makes sure that the data folder is this node's, in this cluster, before anything in it changes (rule 16).
+func (p *process) claimFolder(ctx context.Context) error {
+	dir, self := p.cfg.Data, witness.Owner{Cluster: p.control.View().Cluster().Id, Node: p.cfg.Name}
+	named, err := store.ReadOwner(dir)
+	var disk uint64
+	if err == nil && named == nil {
+		disk, err = store.DiskID(dir)
+	}
+	if err != nil {
+		return err
+	}
+	verdict := witness.Claim(self, named, disk, p.control.View().Record(self.Node), false)
+	if verdict == witness.Wait {
+		p.log.Warn("waiting for control to say whose the data folder is")
+	}
+	for verdict == witness.Wait {
+		if err := wake.After(ctx, retryGap); err != nil {
+			return err
+		}
+		record, err := p.askControl(ctx)
+		verdict = witness.Claim(self, named, disk, record, err == nil || errors.Is(err, clustermap.ErrRemoved))
+	}
+	switch {
+	case verdict == witness.Refuse:
+		return fmt.Errorf("the data folder %s is not this node's: %s; mount this node's own volume there, or empty the folder to have it refilled",
+			dir, whose(self, named, disk))
+	case named != nil:
+		return nil
+	}
+	err = store.WriteOwner(dir, self)
+	if disk != 0 && errors.Is(err, store.ErrFull) {
+		return nil // A full disk still serves reads, and is known by its id again at the next start.
+	}
+	return err
+}
+
+func whose(self witness.Owner, named *witness.Owner, disk uint64) string {
+	switch {
+	case named == nil:
+		return fmt.Sprintf("it holds disk %d, which this cluster has never known as %s's", disk, self.Node)
+	case named.Cluster != self.Cluster:
+		return "it belongs to another cluster"
+	default:
+		return fmt.Sprintf("it belongs to %q", named.Node)
+	}
+}
+
+// guardFolder ends the process if the data folder's path comes to name another folder, as when a
+// volume is mounted late. The store opens files by path, so even closing it would damage that volume.
+func (p *process) guardFolder(ctx context.Context, opened fs.FileInfo) {
+	for wake.After(ctx, folderCheckGap) == nil {
+		if now, err := os.Stat(p.cfg.Data); err == nil && !os.SameFile(opened, now) {
+			p.log.Error("the data folder was exchanged for another while the node ran; start the node again", "folder", p.cfg.Data)
+			os.Exit(1)
+		}
+	}
+}
