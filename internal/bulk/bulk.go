@@ -30,15 +30,6 @@ type Source struct {
 	Nodes []string
 }
 
-// Upload is one request to git upload-pack.
-type Upload struct {
-	Generation uint64
-	// Version is Git's protocol version: 0 or 2.
-	Version int
-	// Request is the client's whole body, uncompressed.
-	Request []byte
-}
-
 // Verified is one replica's state, and what is wrong with it.
 type Verified struct {
 	Repo  string

@@ -33,13 +33,11 @@ const (
 type window int32
 
 const (
-	// narrow is for a gateway's reads, and tight for those beyond narrowReads, as it may hold thousands for slow clients.
-	tight  window = 64 << 10
+	// narrow is for short answers, and wide for packs.
 	narrow window = 256 << 10
 	wide   window = 2 << 20
 	// connectionWindow costs no memory: it is given back as data reaches its stream.
 	connectionWindow = 16 << 20
-	narrowReads      = 128
 )
 
 var errSilent = errors.New("the node stopped answering")
@@ -57,8 +55,6 @@ type Client struct {
 	opts ClientOptions
 	ctx  context.Context
 	stop context.CancelFunc
-
-	reads atomic.Int32
 
 	mu    sync.Mutex
 	conns map[route]*connection
@@ -105,29 +101,53 @@ func (c *Client) Close() {
 	}
 }
 
-// call runs fn against a node, and cancels it if the node goes silent.
-func (c *Client) call(ctx context.Context, to route, fn func(context.Context, bulkpb.BulkClient) error) error {
+// nodeCall is a context for streams to one node, which ends if the node goes silent.
+type nodeCall struct {
+	node   string
+	stub   bulkpb.BulkClient
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// open begins a call, which must be ended.
+func (c *Client) open(ctx context.Context, to route) (*nodeCall, error) {
 	conn, err := c.connect(to)
+	if err != nil {
+		return nil, err
+	}
+	call := &nodeCall{node: to.node, stub: bulkpb.NewBulkClient(conn)}
+	call.ctx, call.cancel = context.WithCancelCause(ctx)
+	watch(call.ctx, conn.ping, pingTimeout, func() {
+		call.cancel(errSilent)
+		c.disconnect(to, conn)
+	})
+	return call, nil
+}
+
+func (call *nodeCall) end() { call.cancel(nil) }
+
+// explain says why a stream of the call failed, if it did.
+func (call *nodeCall) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", call.node, cmp.Or(context.Cause(call.ctx), fromStatus(err)))
+}
+
+// call runs fn against a node.
+func (c *Client) call(ctx context.Context, to route, fn func(context.Context, bulkpb.BulkClient) error) error {
+	call, err := c.open(ctx, to)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer watch(ctx, conn.ping, pingTimeout, func() {
-		cancel(errSilent)
-		c.disconnect(to, conn)
-	})()
-	if err := fn(ctx, bulkpb.NewBulkClient(conn)); err != nil {
-		return fmt.Errorf("%s: %w", to.node, cmp.Or(context.Cause(ctx), fromStatus(err)))
-	}
-	return nil
+	defer call.end()
+	return call.explain(fn(call.ctx, call.stub))
 }
 
 type pinger func(context.Context, *bulkpb.Empty, ...grpc.CallOption) (*bulkpb.Empty, error)
 
-// watch pings a node until stop, and calls silent if it misses too many. A short call sends no ping.
-func watch(ctx context.Context, ping pinger, timeout time.Duration, silent func()) (stop context.CancelFunc) {
-	ctx, stop = context.WithCancel(ctx)
+// watch pings a node until ctx ends, and calls silent if it misses too many. A short call sends no ping.
+func watch(ctx context.Context, ping pinger, timeout time.Duration, silent func()) {
 	go func() {
 		for missed := 0; missed < missedPings; {
 			if wake.After(ctx, timeout/4) != nil {
@@ -136,7 +156,8 @@ func watch(ctx context.Context, ping pinger, timeout time.Duration, silent func(
 			attempt, cancel := context.WithTimeout(ctx, timeout)
 			_, err := ping(attempt, &bulkpb.Empty{})
 			cancel()
-			if missed++; err == nil {
+			missed++
+			if err == nil {
 				missed = 0
 			}
 		}
@@ -144,7 +165,6 @@ func watch(ctx context.Context, ping pinger, timeout time.Duration, silent func(
 			silent()
 		}
 	}()
-	return stop
 }
 
 func (c *Client) connect(to route) (*connection, error) {

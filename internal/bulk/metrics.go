@@ -9,8 +9,9 @@ import (
 
 var (
 	streams     = promauto.NewCounterVec(metric("streams_total", "Streams that this node answered."), []string{"kind", "result"})
-	packings    = promauto.NewCounter(metric("upload_packs_total", "Runs of git upload-pack."))
+	packings    = promauto.NewCounter(metric("upload_packs_total", "Packs begun for clones and large fetches."))
 	cacheHits   = promauto.NewCounter(metric("cache_hits_total", "Clones and fetches that shared another's pack."))
+	retries     = promauto.NewCounter(metric("read_retries_total", "Long reads that this gateway started again at another replica."))
 	copiedBytes = promauto.NewCounter(metric("copied_bytes_total", "Bytes sent to repair peers."))
 )
 

@@ -32,11 +32,7 @@ func (s *service) Plan(ctx context.Context, request *bulkpb.ObjectsRequest) (*bu
 	plan := &bulkpb.Milestones{}
 	// A small copy takes no turn, as a push may be waiting for it.
 	err := s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) error {
-		fetch := view.Fetch
-		if request.Step {
-			fetch = view.FetchLarger
-		}
-		small, err := fetch(&pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true})
+		small, err := view.FetchWhole(&pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true}, request.Step)
 		plan.Pack = small.GetPack()
 		return err
 	})

@@ -3,95 +3,108 @@ package bulk
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/bulk/bulkpb"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store"
+	"quorate/internal/wake"
 )
 
 const (
-	// A node has firstTimeout to take up a read. Those that were only slow
-	// get secondTimeout, once the others have failed too.
-	firstTimeout  = 250 * time.Millisecond
-	secondTimeout = awaitFor + 2*time.Second
-	// A node that says it is busy after this long has had the read wait for a turn.
-	waitedAfter = time.Second
+	// In the first pass over the replicas, each has hurriedTimeout to take up a read and to
+	// answer each ping with its disk. After that, one that is only slow is better than none.
+	hurriedTimeout = 500 * time.Millisecond
+	// maxPasses gives a node that is restarting about ten seconds.
+	maxPasses = 12
+	// maxTakenUp bounds the attempts that cost a node any work.
+	maxTakenUp = 6
 )
 
-var errSlow = errors.New("slow to take up the read")
+var errSlow = errors.New("slow to take up the read, or its disk has stalled")
 
-// read is a stream that any of a repository's replicas could give.
-type read[T any] struct {
-	// open is told whether the node is asked for the second time.
-	open func(_ context.Context, _ bulkpb.BulkClient, again bool) (grpc.ServerStreamingClient[T], error)
-	// consume reports whether another node could start over if it fails.
-	consume func(next func() (*T, error)) (retry bool, err error)
+// attempt is one node's try at a read. Its context ends if the node goes silent, and with the attempt.
+type attempt struct {
+	ctx  context.Context
+	stub bulkpb.BulkClient
+	end  func()
+	// explain turns a stream's error into the reason for it.
+	explain func(error) error
+	// untaken ends the attempt unless the node takes up the read in time.
+	untaken *time.Timer
+	// detach keeps the attempt from ending with its caller's context.
+	detach              func() bool
+	takenUp, handedOver bool
 }
 
-// fromAny asks one node after another until one succeeds, or it is too late to
-// start over. It then returns to those that were slow or busy, and waits for a turn at one.
-func (r read[T]) fromAny(ctx context.Context, c *Client, nodes []string) error {
+// awaitTakeUp returns once the node has a current replica for the read, or the stream has failed.
+func (a *attempt) awaitTakeUp(stream grpc.ClientStream) {
+	header, _ := stream.Header() // If this fails, so does the first Recv, with the reason.
+	a.untaken.Stop()
+	a.takenUp = header != nil
+}
+
+// handOver lets the attempt outlive its caller, for others who share its result. It ends with ctx, or when work returns.
+func (a *attempt) handOver(ctx context.Context, work func() error, done func(error)) {
+	a.detach()
+	a.handedOver = true
+	go func() {
+		defer a.end()
+		defer context.AfterFunc(ctx, a.end)()
+		done(a.explain(work()))
+	}()
+}
+
+// fromAny has one node after another try a read until one succeeds.
+func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt) error) error {
+	pauses := backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, Multiplier: 2, MaxInterval: time.Second}
 	var failures []error
-	queue := slices.Clone(nodes)
-	for i := 0; i < len(queue); i++ {
-		again, timeout, began := i >= len(nodes), firstTimeout, time.Now()
-		if again { // At random, so that a burst waits at all of them.
-			other := i + rand.IntN(len(queue)-i)
-			queue[i], queue[other] = queue[other], queue[i]
-		}
-		if again || i == len(queue)-1 {
-			timeout = secondTimeout
-		}
-		switch retry, err := r.from(ctx, c, queue[i], again, timeout); {
-		case err == nil || !retry || ctx.Err() != nil:
-			return err
-		case errors.Is(err, ErrGeneration):
-			return ErrGeneration
-		case errors.Is(err, ErrBusy) && time.Since(began) >= waitedAfter:
-			return ErrBusy
-		case errors.Is(err, ErrBusy) && !again, errors.Is(err, errSlow) && timeout == firstTimeout:
-			queue = append(queue, queue[i])
-		default:
+	for pass, takenUp := 0, 0; pass < maxPasses && takenUp < maxTakenUp; pass++ {
+		failures = nil
+		for _, node := range nodes {
+			taken, err := c.try(ctx, node, pass == 0, read)
+			switch {
+			case err == nil || ctx.Err() != nil:
+				return err
+			case errors.Is(err, ErrGeneration):
+				return ErrGeneration
+			case taken:
+				takenUp++
+			}
+			retries.Inc()
 			failures = append(failures, err)
+		}
+		if err := wake.After(ctx, pauses.NextBackOff()); err != nil {
+			return err
 		}
 	}
 	return unavailable(failures)
 }
 
-func (r read[T]) from(ctx context.Context, c *Client, node string, again bool, timeout time.Duration) (retry bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	giveUp := func() { cancel(errSlow) }
-	untaken := time.AfterFunc(timeout, giveUp)
-	defer untaken.Stop()
-	retry = true
-	to := route{node, narrow}
-	if c.reads.Add(1) > narrowReads {
-		to.window = tight
+func (c *Client) try(ctx context.Context, node string, hurried bool, read func(*attempt) error) (takenUp bool, _ error) {
+	call, err := c.open(c.ctx, route{node, wide})
+	if err != nil {
+		return false, err
 	}
-	defer c.reads.Add(-1)
-	err = c.call(ctx, to, func(ctx context.Context, stub bulkpb.BulkClient) error {
-		stream, err := r.open(ctx, stub, again)
-		if err != nil {
-			return err
-		}
-		_, _ = stream.Header() // If this fails, so does the first Recv, with the reason.
-		untaken.Stop()
-		// Git may take long to begin. Until it does, leaving a node that is silent or stalled costs nothing.
-		begun := watch(ctx, stub.PingDisk, timeout, giveUp)
-		retry, err = r.consume(func() (*T, error) {
-			defer begun()
-			return stream.Recv()
-		})
-		return err
-	})
-	return retry, err
+	giveUp, timeout := func() { call.cancel(errSlow) }, awaitFor+pingTimeout
+	if hurried {
+		timeout = hurriedTimeout
+		watch(call.ctx, call.stub.PingDisk, 2*timeout, giveUp)
+	}
+	a := &attempt{ctx: call.ctx, stub: call.stub, end: call.end, explain: call.explain, untaken: time.AfterFunc(timeout, giveUp)}
+	a.detach = context.AfterFunc(ctx, a.end)
+	defer a.untaken.Stop()
+	err = read(a)
+	if !a.handedOver {
+		err = a.explain(err)
+		a.detach()
+		a.end()
+	}
+	return a.takenUp, err
 }
 
 // takeUp is with for a gateway's read, which needs a current replica and is told once it has one.
@@ -112,15 +125,14 @@ func (s Source) request() *bulkpb.ReadRequest { return &bulkpb.ReadRequest{Repo:
 // Refs returns a repository's state with all its references, in order.
 func (c *Client) Refs(ctx context.Context, from Source) (*pb.State, []*pb.Ref, error) {
 	var snapshot *pb.Snapshot
-	err := read[pb.Snapshot]{
-		open: func(ctx context.Context, stub bulkpb.BulkClient, _ bool) (grpc.ServerStreamingClient[pb.Snapshot], error) {
-			return stub.Refs(ctx, from.request())
-		},
-		consume: func(next func() (*pb.Snapshot, error)) (retry bool, err error) {
-			snapshot, err = receiveSnapshot(next, nil)
-			return true, err
-		},
-	}.fromAny(ctx, c, from.Nodes)
+	err := c.fromAny(ctx, from.Nodes, func(a *attempt) error {
+		stream, err := a.stub.Refs(a.ctx, from.request())
+		if err == nil {
+			a.awaitTakeUp(stream)
+			snapshot, err = receiveSnapshot(stream.Recv, nil)
+		}
+		return err
+	})
 	return snapshot.GetState(), snapshot.GetRefs(), err
 }
 

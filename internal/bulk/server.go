@@ -24,11 +24,14 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/reads/spool"
 	"quorate/internal/store"
 )
 
 const (
 	maxStreams = 4096
+	// A pack that has been made is kept for equal requests.
+	defaultCacheBytes, keepPacksFor = 16 << 30, 5 * time.Minute
 	// awaitFor is how long a read waits for the replica to reach its position.
 	awaitFor = 3 * time.Second
 	// A repository that Git stumbles on is verified at most once in suspectEvery.
@@ -36,7 +39,7 @@ const (
 	maxSuspects  = 1024
 )
 
-// ServerOptions configures a Server. Only Store and Replica are required.
+// ServerOptions configures a Server. Only Store, Replica and Queue are required.
 type ServerOptions struct {
 	Store   *store.Store
 	Replica Replica
@@ -44,11 +47,9 @@ type ServerOptions struct {
 	Groups func() []uint32
 	// ControlTables answers Client.Tables.
 	ControlTables func(digest uint64) []byte
-	// Queue gives turns to the copies that peers take.
+	// Queue gives turns to packing, and to the copies that peers take.
 	Queue *admission.Queue
-	// Uploads is how many clones and large fetches are packed at once. The default is one a core, and at least 4.
-	Uploads int
-	// CacheBytes bounds the disk that identical clones share. The default is 2 GB.
+	// CacheBytes bounds the disk that identical clones share. The default is 16 GiB.
 	CacheBytes int64
 	Log        *slog.Logger
 }
@@ -66,10 +67,10 @@ type service struct {
 
 	streams *semaphore.Weighted
 	// verifications keeps any number of requests from taking every core.
-	verifications   *semaphore.Weighted
-	stages, uploads *gate
-	cache           *cache
-	touches         singleflight.Group
+	verifications *semaphore.Weighted
+	stages        *gate
+	packs         *spool.Spool
+	touches       singleflight.Group
 
 	// ctx and background are for work that outlives a stream.
 	ctx        context.Context
@@ -95,12 +96,9 @@ func NewServer(opts ServerOptions) (*Server, error) {
 		streams:       semaphore.NewWeighted(maxStreams),
 		verifications: semaphore.NewWeighted(int64(max(verifyWorkers, cores/2))),
 		stages:        newGate(cores, stageWait),
-		uploads:       newGate(cmp.Or(opts.Uploads, cores), uploadWait),
+		packs:         spool.InDir(opts.Store.TempDir(), keepPacksFor, cmp.Or(opts.CacheBytes, defaultCacheBytes)),
 		suspects:      suspects,
 	}
-	s.cache = newCache(opts.Store.TempDir(), cmp.Or(opts.CacheBytes, defaultCacheBytes), func() int64 {
-		return int64(opts.Store.Usage().FreeBytes)
-	})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	server := grpc.NewServer(
 		grpc.ForceServerCodec(vtcodec.Codec{}),
@@ -128,7 +126,7 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) Forget(repo string) { s.service.forget(repo) }
 
 func (s *service) forget(repo string) {
-	s.cache.forget(func(cached string) bool { return cached == repo })
+	s.packs.Forget(func(cached string) bool { return cached == repo })
 }
 
 // Close ends every stream, and returns once the store is no longer in use.
@@ -136,7 +134,7 @@ func (s *Server) Close() {
 	s.service.stop()
 	s.grpc.Stop()
 	s.service.background.Wait()
-	s.service.cache.forget(func(string) bool { return true })
+	s.service.packs.Forget(func(string) bool { return true })
 }
 
 func (s *service) admit(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {

@@ -13,18 +13,18 @@ import (
 	"quorate/internal/git"
 )
 
-type spool struct {
+type testSpool struct {
 	io.ReaderAt
 	closed atomic.Bool
 }
 
-func (s *spool) Close() error {
+func (s *testSpool) Close() error {
 	s.closed.Store(true)
 	return nil
 }
 
 func (c *cluster) stage(pack []byte) error {
-	s := &spool{ReaderAt: bytes.NewReader(pack)}
+	s := &testSpool{ReaderAt: bytes.NewReader(pack)}
 	c.t.Cleanup(func() {
 		c.gateway.Close()
 		require.Eventually(c.t, s.closed.Load, timeout, time.Millisecond)

@@ -46,3 +46,19 @@ func (r *Repos) State(s *Session) (*pb.State, error) {
 	}
 	return state, err
 }
+
+// Read has a current replica serve read for a Git client, to whom a missing or blocked repository is an error.
+func (r *Repos) Read(s *Session, read *pb.Read) (router.Place, *pb.Reading, error) {
+	place, err := r.Cluster.Locate(s.Ctx, s.Repo, read)
+	if err != nil {
+		return place, nil, err
+	}
+	if place.Position == 0 {
+		return place, nil, ErrNoRepository
+	}
+	reading, err := r.Cluster.Read(s.Ctx, place, read)
+	if err == nil {
+		err = s.CheckServed(reading.State)
+	}
+	return place, reading, err
+}

@@ -45,7 +45,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if !protocol.Exists(row.State) {
 		return Exported{}, fmt.Errorf("%s holds no repository %q", dir, repo)
 	}
-	if err := v.layOut(out, func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }); err != nil {
+	if err := v.layOut(out, v.writeRefs, func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }); err != nil {
 		return Exported{}, err
 	}
 	if err := renamePacks(out, v.h.format()); err != nil {

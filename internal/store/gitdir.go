@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -36,7 +37,12 @@ func largeThinPack(p objects.Pack) bool { return p.Size().Exceeds(maxTemporaryPa
 // early. It may have objects that were published after the view.
 //
 // This use is what makes a repository worth the work of packing it well.
-func (v *View) GitDir() (*GitDir, error) {
+func (v *View) GitDir() (*GitDir, error) { return v.forStockGit().checkedGitDir() }
+
+// GitDirOfTags is GitDir with no references but the annotated tags, each under its id. It costs the same however many others there are.
+func (v *View) GitDirOfTags() (*GitDir, error) { return v.forStockGit().gitDirWith(v.writeTags) }
+
+func (v *View) forStockGit() *View {
 	// If either fails, as on a full disk, Git is only slower.
 	_ = v.s.run("complete", v.r.name, func() error { return v.s.complete(v.r.name, largeThinPack) })
 	now := v.r.head.Load()
@@ -47,7 +53,7 @@ func (v *View) GitDir() (*GitDir, error) {
 	if now.era == h.era && now.storageId() == h.storageId() {
 		h.objects = now.objects
 	}
-	return v.of(&h).checkedGitDir()
+	return v.of(&h)
 }
 
 func (v *View) checkedGitDir() (*GitDir, error) {
@@ -57,14 +63,16 @@ func (v *View) checkedGitDir() (*GitDir, error) {
 	return v.uncheckedGitDir()
 }
 
-func (v *View) uncheckedGitDir() (*GitDir, error) {
+func (v *View) uncheckedGitDir() (*GitDir, error) { return v.gitDirWith(v.writeRefs) }
+
+func (v *View) gitDirWith(refs func(io.Writer) error) (*GitDir, error) {
 	var largest uint64
 	published := v.h.published()
 	for _, p := range published.Packs {
 		largest = max(largest, p.Bytes)
 	}
 	dir := &GitDir{v.s.path(tempDir, disk.UniqueName()), published.Size().Bytes - largest}
-	if err := v.layOut(dir.Path, v.s.disk.FS.Link); err != nil {
+	if err := v.layOut(dir.Path, refs, v.s.disk.FS.Link); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
 	return dir, nil
@@ -108,11 +116,11 @@ func (s *Store) Touch() {
 }
 
 // layOut makes dir a bare repository. It goes on past damage, so that what is sound can be set aside.
-func (v *View) layOut(dir string, place func(from, to string) error) error {
+func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, to string) error) error {
 	if err := stock.Init(dir, v.h.format(), cmp.Or(v.h.meta().GetHead(), "refs/heads/main")); err != nil {
 		return err
 	}
-	if err := v.s.disk.Create(filepath.Join(dir, "packed-refs"), v.writeRefs); err != nil {
+	if err := v.s.disk.Create(filepath.Join(dir, "packed-refs"), refs); err != nil {
 		return err
 	}
 	var errs []error
@@ -145,6 +153,18 @@ func (v *View) writeRefs(file io.Writer) error {
 		}
 		_, _ = w.Write(line)
 		return true
+	})
+	return errors.Join(err, w.Flush())
+}
+
+func (v *View) writeTags(file io.Writer) error {
+	w, seen := bufio.NewWriter(file), map[git.ID]bool{}
+	_, _ = w.WriteString("# pack-refs with: peeled fully-peeled \n") // Flush returns the first error.
+	err := v.AllTags(func(tag, peeled git.ID) {
+		if !seen[tag] {
+			seen[tag] = true
+			fmt.Fprintf(w, "%s refs/tags/%s\n^%s\n", tag, tag, peeled)
+		}
 	})
 	return errors.Join(err, w.Flush())
 }

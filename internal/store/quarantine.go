@@ -87,7 +87,8 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 // quarantine keeps what can be read of a head for the operator, as a bare repository.
 func (s *Store) quarantine(r *repo, h *head) error {
 	dir := quarantinePath(s.path(), fileName(r.name))
-	err := (&View{s: s, r: r, h: h}).layOut(dir, os.Link)
+	v := &View{s: s, r: r, h: h}
+	err := v.layOut(dir, v.writeRefs, os.Link)
 	if errors.Is(err, git.ErrDamaged) {
 		err = nil
 	}

@@ -5,7 +5,6 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
-	"quorate/internal/git/fetch"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/objects"
@@ -133,18 +132,4 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 		return nil, err
 	}
 	return result, nil
-}
-
-// Fetch implements replica.View.
-func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
-	return v.fetch(request, fetch.Small)
-}
-
-// FetchLarger is Fetch for an answer that need not fit a message.
-func (v *View) FetchLarger(request *pb.Fetch) (*pb.Fetched, error) {
-	return v.fetch(request, fetch.Budget{Objects: 100_000, Bytes: 96 << 20})
-}
-
-func (v *View) fetch(request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	return fetch.Answer(v.h.source(), request, v.h.tables.Tags, budget)
 }

@@ -1,39 +1,21 @@
 package faults_test
 
 import (
-	"crypto/rand"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"quorate/test/harness"
 )
 
 func TestGitFailingOnEveryNodeDuringAVerifyStopsNothingForGood(t *testing.T) {
 	c := newTrial(t)
-	work, noise := c.NewRepo("app"), make([]byte, 2<<20)
-	_, _ = rand.Read(noise)
-	work.Commit("too large to be checked without Git", "noise", string(noise))
-	work.Git("push", "origin", "main")
-	c.Converge("app")
-
-	stock, err := exec.LookPath("git")
-	require.NoError(t, err)
-	bin := t.TempDir()
-	broken := filepath.Join(bin, "broken")
-	script := fmt.Sprintf("#!/bin/sh\ncase $* in *rev-list*|*index-pack*) [ -e '%s' ] && exit 128;; esac\nexec '%s' \"$@\"\n", broken, stock)
-	require.NoError(t, os.WriteFile(filepath.Join(bin, "git"), []byte(script), 0o700))
-	c.Stop(nodes...)
-	harness.Run(t, []string{"PATH=" + bin + ":" + os.Getenv("PATH")}, "up", "--detach", "--dir", c.Dir, "--port", strconv.Itoa(c.Port)).OK(t)
-	c.Up()
-	c.awaitHealth()
+	c.pushNoise("app")
+	broken := filepath.Join(t.TempDir(), "broken")
+	c.wrapGit(fmt.Sprintf("case $* in *rev-list*|*index-pack*) [ -e '%s' ] && exit 128;; esac", broken))
 
 	require.NoError(t, os.WriteFile(broken, nil, 0o600))
 	require.NotZero(t, c.Try("verify", "app").Code)
@@ -41,8 +23,8 @@ func TestGitFailingOnEveryNodeDuringAVerifyStopsNothingForGood(t *testing.T) {
 	require.NoError(t, os.Remove(broken))
 
 	c.awaitHealth()
-	work.Commit("after", "file", "text")
-	work.Git("push", "origin", "main")
+	c.git.Commit("after", "file", "text")
+	c.git.Git("push", c.Remote(0, "app"), "main:side")
 	c.Quorate("verify", "app")
 	c.requireIdenticalDisks("app")
 }

@@ -287,32 +287,30 @@ func (x *ReadRequest) GetMin() uint64 {
 	return 0
 }
 
-type UploadRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	At         *ReadRequest           `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Version    uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Body       []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
-	// Asks to be told at once, rather than to wait, if no turn is free.
-	Impatient     bool `protobuf:"varint,5,opt,name=impatient,proto3" json:"impatient,omitempty"`
+type FetchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            *ReadRequest           `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	Fetch         *pb.Fetch              `protobuf:"bytes,4,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadRequest) Reset() {
-	*x = UploadRequest{}
+func (x *FetchRequest) Reset() {
+	*x = FetchRequest{}
 	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadRequest) String() string {
+func (x *FetchRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadRequest) ProtoMessage() {}
+func (*FetchRequest) ProtoMessage() {}
 
-func (x *UploadRequest) ProtoReflect() protoreflect.Message {
+func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_bulk_bulkpb_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -324,44 +322,37 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
-func (*UploadRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
+func (*FetchRequest) Descriptor() ([]byte, []int) {
 	return file_internal_bulk_bulkpb_bulk_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *UploadRequest) GetAt() *ReadRequest {
+func (x *FetchRequest) GetAt() *ReadRequest {
 	if x != nil {
 		return x.At
 	}
 	return nil
 }
 
-func (x *UploadRequest) GetGeneration() uint64 {
+func (x *FetchRequest) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *UploadRequest) GetVersion() uint32 {
+func (x *FetchRequest) GetSubject() string {
 	if x != nil {
-		return x.Version
+		return x.Subject
 	}
-	return 0
+	return ""
 }
 
-func (x *UploadRequest) GetBody() []byte {
+func (x *FetchRequest) GetFetch() *pb.Fetch {
 	if x != nil {
-		return x.Body
+		return x.Fetch
 	}
 	return nil
-}
-
-func (x *UploadRequest) GetImpatient() bool {
-	if x != nil {
-		return x.Impatient
-	}
-	return false
 }
 
 type CopyRequest struct {
@@ -1028,7 +1019,7 @@ var File_internal_bulk_bulkpb_bulk_proto protoreflect.FileDescriptor
 
 const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/bulk/bulkpb/bulk.proto\x12\fquorate.bulk\x1a*internal/consensus/protocol/pb/state.proto\"\a\n" +
+	"\x1finternal/bulk/bulkpb/bulk.proto\x12\fquorate.bulk\x1a,internal/consensus/protocol/pb/message.proto\x1a*internal/consensus/protocol/pb/state.proto\"\a\n" +
 	"\x05Empty\"3\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
@@ -1043,15 +1034,14 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"3\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x10\n" +
-	"\x03min\x18\x02 \x01(\x04R\x03min\"\xa6\x01\n" +
-	"\rUploadRequest\x12)\n" +
+	"\x03min\x18\x02 \x01(\x04R\x03min\"\xa2\x01\n" +
+	"\fFetchRequest\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.quorate.bulk.ReadRequestR\x02at\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\x12\x1c\n" +
-	"\timpatient\x18\x05 \x01(\bR\timpatient\"e\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12-\n" +
+	"\x05fetch\x18\x04 \x01(\v2\x17.quorate.protocol.FetchR\x05fetch\"e\n" +
 	"\vCopyRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12*\n" +
 	"\x04pack\x18\x02 \x01(\v2\x16.quorate.protocol.PackR\x04pack\x12\x16\n" +
@@ -1096,13 +1086,13 @@ const file_internal_bulk_bulkpb_bulk_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x18\n" +
 	"\apurging\x18\x02 \x01(\bR\apurging\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\fR\aobjects\x12 \n" +
-	"\vquarantined\x18\x04 \x03(\tR\vquarantined2\xa6\x06\n" +
+	"\vquarantined\x18\x04 \x03(\tR\vquarantined2\xe3\x06\n" +
 	"\x04Bulk\x120\n" +
 	"\x04Ping\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x124\n" +
 	"\bPingDisk\x12\x13.quorate.bulk.Empty\x1a\x13.quorate.bulk.Empty\x12;\n" +
 	"\x05Stage\x12\x1a.quorate.bulk.StageRequest\x1a\x14.quorate.bulk.Staged(\x01\x12@\n" +
-	"\n" +
-	"UploadPack\x12\x1b.quorate.bulk.UploadRequest\x1a\x13.quorate.bulk.Chunk0\x01\x12?\n" +
+	"\x05Round\x12\x1a.quorate.bulk.FetchRequest\x1a\x19.quorate.protocol.Fetched0\x01\x12;\n" +
+	"\x04Pack\x12\x1a.quorate.bulk.FetchRequest\x1a\x13.quorate.bulk.Chunk(\x010\x01\x12?\n" +
 	"\x04Refs\x12\x19.quorate.bulk.ReadRequest\x1a\x1a.quorate.protocol.Snapshot0\x01\x12<\n" +
 	"\bCopyPack\x12\x19.quorate.bulk.CopyRequest\x1a\x13.quorate.bulk.Chunk0\x01\x12C\n" +
 	"\bSnapshot\x12\x19.quorate.bulk.ReadRequest\x1a\x1a.quorate.protocol.Snapshot0\x01\x12>\n" +
@@ -1132,7 +1122,7 @@ var file_internal_bulk_bulkpb_bulk_proto_goTypes = []any{
 	(*StageRequest)(nil),   // 2: quorate.bulk.StageRequest
 	(*Staged)(nil),         // 3: quorate.bulk.Staged
 	(*ReadRequest)(nil),    // 4: quorate.bulk.ReadRequest
-	(*UploadRequest)(nil),  // 5: quorate.bulk.UploadRequest
+	(*FetchRequest)(nil),   // 5: quorate.bulk.FetchRequest
 	(*CopyRequest)(nil),    // 6: quorate.bulk.CopyRequest
 	(*ObjectsRequest)(nil), // 7: quorate.bulk.ObjectsRequest
 	(*Milestone)(nil),      // 8: quorate.bulk.Milestone
@@ -1146,53 +1136,58 @@ var file_internal_bulk_bulkpb_bulk_proto_goTypes = []any{
 	(*Remnants)(nil),       // 16: quorate.bulk.Remnants
 	(*pb.Push)(nil),        // 17: quorate.protocol.Push
 	(pb.Verdict)(0),        // 18: quorate.protocol.Verdict
-	(*pb.Pack)(nil),        // 19: quorate.protocol.Pack
-	(*pb.State)(nil),       // 20: quorate.protocol.State
-	(*pb.Snapshot)(nil),    // 21: quorate.protocol.Snapshot
+	(*pb.Fetch)(nil),       // 19: quorate.protocol.Fetch
+	(*pb.Pack)(nil),        // 20: quorate.protocol.Pack
+	(*pb.State)(nil),       // 21: quorate.protocol.State
+	(*pb.Fetched)(nil),     // 22: quorate.protocol.Fetched
+	(*pb.Snapshot)(nil),    // 23: quorate.protocol.Snapshot
 }
 var file_internal_bulk_bulkpb_bulk_proto_depIdxs = []int32{
 	4,  // 0: quorate.bulk.StageRequest.at:type_name -> quorate.bulk.ReadRequest
 	17, // 1: quorate.bulk.StageRequest.push:type_name -> quorate.protocol.Push
 	18, // 2: quorate.bulk.Staged.verdict:type_name -> quorate.protocol.Verdict
-	4,  // 3: quorate.bulk.UploadRequest.at:type_name -> quorate.bulk.ReadRequest
-	19, // 4: quorate.bulk.CopyRequest.pack:type_name -> quorate.protocol.Pack
-	8,  // 5: quorate.bulk.Milestones.items:type_name -> quorate.bulk.Milestone
-	4,  // 6: quorate.bulk.VerifyRequest.repos:type_name -> quorate.bulk.ReadRequest
-	20, // 7: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
-	12, // 8: quorate.bulk.Repos.items:type_name -> quorate.bulk.Repo
-	20, // 9: quorate.bulk.RemainsRequest.now:type_name -> quorate.protocol.State
-	20, // 10: quorate.bulk.Remnants.state:type_name -> quorate.protocol.State
-	0,  // 11: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
-	0,  // 12: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
-	2,  // 13: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
-	5,  // 14: quorate.bulk.Bulk.UploadPack:input_type -> quorate.bulk.UploadRequest
-	4,  // 15: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
-	6,  // 16: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
-	4,  // 17: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
-	7,  // 18: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
-	7,  // 19: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
-	10, // 20: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
-	11, // 21: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
-	14, // 22: quorate.bulk.Bulk.Tables:input_type -> quorate.bulk.TablesRequest
-	15, // 23: quorate.bulk.Bulk.Remains:input_type -> quorate.bulk.RemainsRequest
-	0,  // 24: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
-	0,  // 25: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
-	3,  // 26: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
-	1,  // 27: quorate.bulk.Bulk.UploadPack:output_type -> quorate.bulk.Chunk
-	21, // 28: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
-	1,  // 29: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
-	21, // 30: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
-	9,  // 31: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
-	1,  // 32: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
-	13, // 33: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
-	13, // 34: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
-	1,  // 35: quorate.bulk.Bulk.Tables:output_type -> quorate.bulk.Chunk
-	16, // 36: quorate.bulk.Bulk.Remains:output_type -> quorate.bulk.Remnants
-	24, // [24:37] is the sub-list for method output_type
-	11, // [11:24] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 3: quorate.bulk.FetchRequest.at:type_name -> quorate.bulk.ReadRequest
+	19, // 4: quorate.bulk.FetchRequest.fetch:type_name -> quorate.protocol.Fetch
+	20, // 5: quorate.bulk.CopyRequest.pack:type_name -> quorate.protocol.Pack
+	8,  // 6: quorate.bulk.Milestones.items:type_name -> quorate.bulk.Milestone
+	4,  // 7: quorate.bulk.VerifyRequest.repos:type_name -> quorate.bulk.ReadRequest
+	21, // 8: quorate.bulk.Repo.state:type_name -> quorate.protocol.State
+	12, // 9: quorate.bulk.Repos.items:type_name -> quorate.bulk.Repo
+	21, // 10: quorate.bulk.RemainsRequest.now:type_name -> quorate.protocol.State
+	21, // 11: quorate.bulk.Remnants.state:type_name -> quorate.protocol.State
+	0,  // 12: quorate.bulk.Bulk.Ping:input_type -> quorate.bulk.Empty
+	0,  // 13: quorate.bulk.Bulk.PingDisk:input_type -> quorate.bulk.Empty
+	2,  // 14: quorate.bulk.Bulk.Stage:input_type -> quorate.bulk.StageRequest
+	5,  // 15: quorate.bulk.Bulk.Round:input_type -> quorate.bulk.FetchRequest
+	5,  // 16: quorate.bulk.Bulk.Pack:input_type -> quorate.bulk.FetchRequest
+	4,  // 17: quorate.bulk.Bulk.Refs:input_type -> quorate.bulk.ReadRequest
+	6,  // 18: quorate.bulk.Bulk.CopyPack:input_type -> quorate.bulk.CopyRequest
+	4,  // 19: quorate.bulk.Bulk.Snapshot:input_type -> quorate.bulk.ReadRequest
+	7,  // 20: quorate.bulk.Bulk.Plan:input_type -> quorate.bulk.ObjectsRequest
+	7,  // 21: quorate.bulk.Bulk.Objects:input_type -> quorate.bulk.ObjectsRequest
+	10, // 22: quorate.bulk.Bulk.Verify:input_type -> quorate.bulk.VerifyRequest
+	11, // 23: quorate.bulk.Bulk.List:input_type -> quorate.bulk.ListRequest
+	14, // 24: quorate.bulk.Bulk.Tables:input_type -> quorate.bulk.TablesRequest
+	15, // 25: quorate.bulk.Bulk.Remains:input_type -> quorate.bulk.RemainsRequest
+	0,  // 26: quorate.bulk.Bulk.Ping:output_type -> quorate.bulk.Empty
+	0,  // 27: quorate.bulk.Bulk.PingDisk:output_type -> quorate.bulk.Empty
+	3,  // 28: quorate.bulk.Bulk.Stage:output_type -> quorate.bulk.Staged
+	22, // 29: quorate.bulk.Bulk.Round:output_type -> quorate.protocol.Fetched
+	1,  // 30: quorate.bulk.Bulk.Pack:output_type -> quorate.bulk.Chunk
+	23, // 31: quorate.bulk.Bulk.Refs:output_type -> quorate.protocol.Snapshot
+	1,  // 32: quorate.bulk.Bulk.CopyPack:output_type -> quorate.bulk.Chunk
+	23, // 33: quorate.bulk.Bulk.Snapshot:output_type -> quorate.protocol.Snapshot
+	9,  // 34: quorate.bulk.Bulk.Plan:output_type -> quorate.bulk.Milestones
+	1,  // 35: quorate.bulk.Bulk.Objects:output_type -> quorate.bulk.Chunk
+	13, // 36: quorate.bulk.Bulk.Verify:output_type -> quorate.bulk.Repos
+	13, // 37: quorate.bulk.Bulk.List:output_type -> quorate.bulk.Repos
+	1,  // 38: quorate.bulk.Bulk.Tables:output_type -> quorate.bulk.Chunk
+	16, // 39: quorate.bulk.Bulk.Remains:output_type -> quorate.bulk.Remnants
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_bulk_bulkpb_bulk_proto_init() }

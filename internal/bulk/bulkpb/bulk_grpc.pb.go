@@ -22,19 +22,20 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Bulk_Ping_FullMethodName       = "/quorate.bulk.Bulk/Ping"
-	Bulk_PingDisk_FullMethodName   = "/quorate.bulk.Bulk/PingDisk"
-	Bulk_Stage_FullMethodName      = "/quorate.bulk.Bulk/Stage"
-	Bulk_UploadPack_FullMethodName = "/quorate.bulk.Bulk/UploadPack"
-	Bulk_Refs_FullMethodName       = "/quorate.bulk.Bulk/Refs"
-	Bulk_CopyPack_FullMethodName   = "/quorate.bulk.Bulk/CopyPack"
-	Bulk_Snapshot_FullMethodName   = "/quorate.bulk.Bulk/Snapshot"
-	Bulk_Plan_FullMethodName       = "/quorate.bulk.Bulk/Plan"
-	Bulk_Objects_FullMethodName    = "/quorate.bulk.Bulk/Objects"
-	Bulk_Verify_FullMethodName     = "/quorate.bulk.Bulk/Verify"
-	Bulk_List_FullMethodName       = "/quorate.bulk.Bulk/List"
-	Bulk_Tables_FullMethodName     = "/quorate.bulk.Bulk/Tables"
-	Bulk_Remains_FullMethodName    = "/quorate.bulk.Bulk/Remains"
+	Bulk_Ping_FullMethodName     = "/quorate.bulk.Bulk/Ping"
+	Bulk_PingDisk_FullMethodName = "/quorate.bulk.Bulk/PingDisk"
+	Bulk_Stage_FullMethodName    = "/quorate.bulk.Bulk/Stage"
+	Bulk_Round_FullMethodName    = "/quorate.bulk.Bulk/Round"
+	Bulk_Pack_FullMethodName     = "/quorate.bulk.Bulk/Pack"
+	Bulk_Refs_FullMethodName     = "/quorate.bulk.Bulk/Refs"
+	Bulk_CopyPack_FullMethodName = "/quorate.bulk.Bulk/CopyPack"
+	Bulk_Snapshot_FullMethodName = "/quorate.bulk.Bulk/Snapshot"
+	Bulk_Plan_FullMethodName     = "/quorate.bulk.Bulk/Plan"
+	Bulk_Objects_FullMethodName  = "/quorate.bulk.Bulk/Objects"
+	Bulk_Verify_FullMethodName   = "/quorate.bulk.Bulk/Verify"
+	Bulk_List_FullMethodName     = "/quorate.bulk.Bulk/List"
+	Bulk_Tables_FullMethodName   = "/quorate.bulk.Bulk/Tables"
+	Bulk_Remains_FullMethodName  = "/quorate.bulk.Bulk/Remains"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -46,8 +47,10 @@ type BulkClient interface {
 	// PingDisk is Ping, but is not answered while the node's disk is stalled.
 	PingDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	Stage(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StageRequest, Staged], error)
-	// These two send their headers once the replica is at the least position.
-	UploadPack(ctx context.Context, in *UploadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	// These three send their headers once the replica is at the least position.
+	Round(ctx context.Context, in *FetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Fetched], error)
+	// The first chunk is a key that names the pack. The pack follows a second, empty request.
+	Pack(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FetchRequest, Chunk], error)
 	Refs(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error)
 	CopyPack(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// The parts of a snapshot add up, and the last has the state.
@@ -105,13 +108,13 @@ func (c *bulkClient) Stage(ctx context.Context, opts ...grpc.CallOption) (grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Bulk_StageClient = grpc.ClientStreamingClient[StageRequest, Staged]
 
-func (c *bulkClient) UploadPack(ctx context.Context, in *UploadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
+func (c *bulkClient) Round(ctx context.Context, in *FetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Fetched], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[1], Bulk_UploadPack_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[1], Bulk_Round_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[UploadRequest, Chunk]{ClientStream: stream}
+	x := &grpc.GenericClientStream[FetchRequest, pb.Fetched]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -122,11 +125,24 @@ func (c *bulkClient) UploadPack(ctx context.Context, in *UploadRequest, opts ...
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_UploadPackClient = grpc.ServerStreamingClient[Chunk]
+type Bulk_RoundClient = grpc.ServerStreamingClient[pb.Fetched]
+
+func (c *bulkClient) Pack(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FetchRequest, Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[2], Bulk_Pack_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FetchRequest, Chunk]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Bulk_PackClient = grpc.BidiStreamingClient[FetchRequest, Chunk]
 
 func (c *bulkClient) Refs(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[2], Bulk_Refs_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[3], Bulk_Refs_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +161,7 @@ type Bulk_RefsClient = grpc.ServerStreamingClient[pb.Snapshot]
 
 func (c *bulkClient) CopyPack(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[3], Bulk_CopyPack_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[4], Bulk_CopyPack_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +180,7 @@ type Bulk_CopyPackClient = grpc.ServerStreamingClient[Chunk]
 
 func (c *bulkClient) Snapshot(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[4], Bulk_Snapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[5], Bulk_Snapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +209,7 @@ func (c *bulkClient) Plan(ctx context.Context, in *ObjectsRequest, opts ...grpc.
 
 func (c *bulkClient) Objects(ctx context.Context, in *ObjectsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[5], Bulk_Objects_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[6], Bulk_Objects_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +228,7 @@ type Bulk_ObjectsClient = grpc.ServerStreamingClient[Chunk]
 
 func (c *bulkClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Repos], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[6], Bulk_Verify_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[7], Bulk_Verify_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -241,7 +257,7 @@ func (c *bulkClient) List(ctx context.Context, in *ListRequest, opts ...grpc.Cal
 
 func (c *bulkClient) Tables(ctx context.Context, in *TablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[7], Bulk_Tables_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[8], Bulk_Tables_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -277,8 +293,10 @@ type BulkServer interface {
 	// PingDisk is Ping, but is not answered while the node's disk is stalled.
 	PingDisk(context.Context, *Empty) (*Empty, error)
 	Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error
-	// These two send their headers once the replica is at the least position.
-	UploadPack(*UploadRequest, grpc.ServerStreamingServer[Chunk]) error
+	// These three send their headers once the replica is at the least position.
+	Round(*FetchRequest, grpc.ServerStreamingServer[pb.Fetched]) error
+	// The first chunk is a key that names the pack. The pack follows a second, empty request.
+	Pack(grpc.BidiStreamingServer[FetchRequest, Chunk]) error
 	Refs(*ReadRequest, grpc.ServerStreamingServer[pb.Snapshot]) error
 	CopyPack(*CopyRequest, grpc.ServerStreamingServer[Chunk]) error
 	// The parts of a snapshot add up, and the last has the state.
@@ -312,8 +330,11 @@ func (UnimplementedBulkServer) PingDisk(context.Context, *Empty) (*Empty, error)
 func (UnimplementedBulkServer) Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error {
 	return status.Error(codes.Unimplemented, "method Stage not implemented")
 }
-func (UnimplementedBulkServer) UploadPack(*UploadRequest, grpc.ServerStreamingServer[Chunk]) error {
-	return status.Error(codes.Unimplemented, "method UploadPack not implemented")
+func (UnimplementedBulkServer) Round(*FetchRequest, grpc.ServerStreamingServer[pb.Fetched]) error {
+	return status.Error(codes.Unimplemented, "method Round not implemented")
+}
+func (UnimplementedBulkServer) Pack(grpc.BidiStreamingServer[FetchRequest, Chunk]) error {
+	return status.Error(codes.Unimplemented, "method Pack not implemented")
 }
 func (UnimplementedBulkServer) Refs(*ReadRequest, grpc.ServerStreamingServer[pb.Snapshot]) error {
 	return status.Error(codes.Unimplemented, "method Refs not implemented")
@@ -406,16 +427,23 @@ func _Bulk_Stage_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Bulk_StageServer = grpc.ClientStreamingServer[StageRequest, Staged]
 
-func _Bulk_UploadPack_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(UploadRequest)
+func _Bulk_Round_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FetchRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(BulkServer).UploadPack(m, &grpc.GenericServerStream[UploadRequest, Chunk]{ServerStream: stream})
+	return srv.(BulkServer).Round(m, &grpc.GenericServerStream[FetchRequest, pb.Fetched]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_UploadPackServer = grpc.ServerStreamingServer[Chunk]
+type Bulk_RoundServer = grpc.ServerStreamingServer[pb.Fetched]
+
+func _Bulk_Pack_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BulkServer).Pack(&grpc.GenericServerStream[FetchRequest, Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Bulk_PackServer = grpc.BidiStreamingServer[FetchRequest, Chunk]
 
 func _Bulk_Refs_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadRequest)
@@ -572,9 +600,15 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 		{
-			StreamName:    "UploadPack",
-			Handler:       _Bulk_UploadPack_Handler,
+			StreamName:    "Round",
+			Handler:       _Bulk_Round_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Pack",
+			Handler:       _Bulk_Pack_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "Refs",

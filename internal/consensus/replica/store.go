@@ -79,7 +79,7 @@ type View interface {
 	Check(push *pb.Push, pack []byte, earlier Checked) (Checked, error)
 	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
 	Expect(pushes []*pb.Push, packs [][]byte)
-	// Fetch answers a small fetch from published objects, or returns git.ErrLarge.
+	// Fetch answers a round of a fetch from published objects, or returns git.ErrLarge if even its negotiation is too long.
 	Fetch(*pb.Fetch) (*pb.Fetched, error)
 	// Ancestors returns stored commits at growing distances behind the default branch's tip. It reads no
 	// object. For some seconds after a large or forced push they may be those of the tip before, or none.

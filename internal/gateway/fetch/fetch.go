@@ -2,11 +2,11 @@
 package fetch
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -14,54 +14,62 @@ import (
 	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/refs"
-	requests "quorate/internal/gateway/request"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
+	"quorate/internal/reads/spool"
+)
+
+const (
+	// maxMessageIDs is the most wants, haves and shallow commits that travel in a message.
+	maxMessageIDs = 8192
+	// pieceBytes of a pack fit one packet, and that one write.
+	pieceBytes = wire.MaxPayloadBytes - 1
+	// maxHeldBytes is the largest pack that stays in memory while its client reads.
+	maxHeldBytes = gateway.SessionBytes
 )
 
 var (
 	fetches = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "quorate_gateway_fetches_total", Help: "Rounds of fetches, answered in process or by stock Git.",
+		Name: "quorate_gateway_fetches_total", Help: "Rounds of fetches, by whether the answer came in a message (in_process) or on a stream (stock).",
 	}, []string{"path"})
-	fetchesInProcess, fetchesRelayed = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
+	fetchesInMessages, fetchesOnStreams = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
 )
 
-// Uploader has stock Git answer a fetch on a replica. A *bulk.Client is one.
-type Uploader interface {
-	UploadPack(context.Context, bulk.Source, bulk.Upload, io.Writer) error
+// Streams answers what is too large for a message. A *bulk.Client is one.
+type Streams interface {
+	Round(context.Context, bulk.Fetch) (*pb.Fetched, error)
+	Pack(context.Context, bulk.Fetch, *spool.Spool) (*spool.Reader, error)
 }
 
 // Service answers fetches. It is safe for concurrent use.
 type Service struct {
 	Repos      *gateway.Repos
 	Advertiser *advertise.Service
-	Bulk       Uploader
-	Limits     *config.Limits
+	Streams    Streams
+	// Packs holds those that clients are reading.
+	Packs  *spool.Spool
+	Limits *config.Limits
 }
 
-// recorder keeps a reader's request as it is parsed, in case stock Git has to answer it.
-type recorder struct {
-	session *gateway.Session
-	limit   int64
-	raw     []byte
+// metered counts a reader's request against its limit and the gateway's memory.
+type metered struct {
+	session     *gateway.Session
+	read, limit int64
 }
 
-func (r *recorder) Read(p []byte) (int, error) {
-	n, err := r.session.Read(p)
-	if int64(len(r.raw)+n) > r.limit {
-		return 0, gateway.OverLimit("the size of this request is", "max_fetch_request_bytes", r.limit)
+func (m *metered) Read(p []byte) (int, error) {
+	n, err := m.session.Read(p)
+	m.read += int64(n)
+	if m.read > m.limit {
+		return 0, gateway.OverLimit("the size of this request is", "max_fetch_request_bytes", m.limit)
 	}
-	if had := cap(r.raw); len(r.raw)+n > had {
-		r.raw = slices.Grow(r.raw, n)
-		if err := r.session.Memory.Take(int64(cap(r.raw) - had)); err != nil {
-			return 0, err
-		}
+	if m.read > gateway.SessionBytes && err == nil {
+		err = m.session.Memory.Take(int64(n))
 	}
-	r.raw = append(r.raw, p[:n]...)
 	return n, err
 }
 
@@ -70,8 +78,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 	if err := svc.Repos.Admit(s); err != nil {
 		return err
 	}
-	request := &recorder{session: s, limit: svc.Limits.MaxFetchRequestBytes, raw: make([]byte, 0, 512)}
-	read, in := wire.ReadWants, wire.NewReader(request)
+	read, in := wire.ReadWants, wire.NewReader(&metered{session: s, limit: svc.Limits.MaxFetchRequestBytes})
 	if s.V2 {
 		read = wire.ReadCommand
 	}
@@ -80,141 +87,108 @@ func (svc *Service) Upload(s *gateway.Session) error {
 	case err != nil:
 		return err
 	case q.Command == wire.CommandList:
-		requests.From(s.Ctx).Operation = requests.List
+		request.From(s.Ctx).Operation = request.List
 		return svc.Advertiser.ListRefs(s, q)
-	case !s.V2 && s.Stateful:
-		return svc.negotiate(s, q, request)
-	case !s.V2:
+	case s.V2 && len(q.Fetch.Wants) == 0 && !q.Fetch.WaitForDone:
+		return nil
+	case s.V2:
+	case s.Stateful:
+		return svc.negotiate(s, q, in)
+	default:
 		// A request may end with its wants, to learn the shallow commits.
-		if err = q.ReadHaves(in); errors.Is(err, io.EOF) {
-			q.General = true
+		if err := q.ReadHaves(in); errors.Is(err, io.EOF) {
+			_, err = svc.sendShallows(s, q)
+			return err
 		} else if err != nil {
 			return err
 		}
 	}
-	return svc.fetch(s, q, request.raw, s)
-}
-
-// fetch answers one stateless round. What stock Git says goes to relay.
-func (svc *Service) fetch(s *gateway.Session, q *wire.Request, raw []byte, relay io.Writer) error {
-	small := &q.Fetch
-	if q.General {
-		small = nil
-	}
-	place, reading, err := svc.read(s, q, small)
+	fetched, rest, err := svc.round(s, q, &q.Fetch)
 	if err != nil {
 		return err
 	}
-	if !q.General && !reading.Large {
-		fetchesInProcess.Inc()
-		buffer := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
-		defer gateway.WriteBuffers.Put(buffer)
-		last, err := q.StreamFetched(buffer[:0], reading.Fetched, s)
-		if err != nil {
-			return err
-		}
-		return s.Answer(last)
-	}
-	upload := bulk.Upload{Generation: reading.State.Meta.Generation, Request: raw}
-	if s.V2 {
-		upload.Version = 2
-	}
-	fetchesRelayed.Inc()
-	return svc.Bulk.UploadPack(s.Ctx, refs.Source(place), upload, relay)
+	return svc.answer(s, q, fetched, rest)
 }
 
-// read gets the repository's state and the answer to fetch, unless that is nil,
-// and checks that the repository may answer q.
-func (svc *Service) read(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (place router.Place, reading *pb.Reading, err error) {
+// round has a current replica answer one round, and checks that the repository may answer q.
+// It also returns where to get the answer's Rest.
+func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, bulk.Fetch, error) {
 	read := &pb.Read{}
-	if fetch != nil {
+	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows) <= maxMessageIDs {
 		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
 		read.What = &pb.Read_Fetch{Fetch: fetch.CloneVT()}
 	}
-	switch place, err = svc.Repos.Locate(s.Ctx, s.Repo, read); {
-	case err != nil:
-	case place.Position == 0:
-		err = gateway.ErrNoRepository
-	default:
-		reading, err = svc.Repos.Cluster.Read(s.Ctx, place, read)
-	}
-	if err == nil {
-		err = s.Memory.Take(int64(len(reading.Fetched.GetPack())))
-	}
-	if err == nil {
-		err = s.CheckServed(reading.State)
-	}
+	place, reading, err := svc.Repos.Read(s, read)
 	if err == nil {
 		err = q.Check(git.Format(reading.State.Meta.Format).Size())
 	}
-	return place, reading, err
-}
-
-// negotiate serves a fetch in protocol 0 on one stream. Replicas keep no state
-// between rounds, so the gateway gathers the common commits and then makes the
-// one stateless request that ends the fetch.
-func (svc *Service) negotiate(s *gateway.Session, q *wire.Request, request *recorder) error {
-	wants := slices.Clip(request.raw)
-	if q.Deepens {
-		if err := svc.fetch(s, q, wants, s); err != nil {
-			return err
-		}
-	}
-	var haves [][]byte
-	for in := wire.NewReader(request); ; {
-		q.Fetch.Haves = nil
-		if err := q.ReadHaves(in); err != nil {
-			return err
-		}
-		if q.Fetch.Done {
-			break
-		}
-		kept, err := svc.acknowledge(s, q)
-		if err != nil {
-			return err
-		}
-		haves = append(haves, kept...)
-	}
-	q.Fetch.Haves = append(haves, q.Fetch.Haves...)
-	return svc.fetch(s, q, q.AppendHaves(wants), &afterFlush{to: s, passed: !q.Deepens})
-}
-
-// acknowledge answers a round of haves, and returns those worth keeping.
-func (svc *Service) acknowledge(s *gateway.Session, q *wire.Request) ([][]byte, error) {
-	if !q.Detailed {
-		// An older client is told of nothing in common until it is done.
-		return q.Fetch.Haves, s.Answer(q.AppendFetched(nil, &pb.Fetched{}))
-	}
-	_, reading, err := svc.read(s, q, &pb.Fetch{Haves: q.Fetch.Haves})
 	if err != nil {
-		return nil, err
+		return nil, bulk.Fetch{}, err
 	}
-	common := reading.Fetched.GetCommon()
-	return common, s.Answer(q.AppendFetched(nil, &pb.Fetched{Common: common}))
+	fetched := reading.Fetched
+	stream := bulk.Fetch{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: s.Subject, Request: fetch}
+	// On a stream, a replica that lacks a want looks whether it has lost it.
+	if fetched == nil || len(fetched.Unknown) > 0 {
+		fetched, err = svc.Streams.Round(s.Ctx, stream)
+	}
+	stream.Request = fetched.GetRest()
+	if stream.Request == nil {
+		fetchesInMessages.Inc()
+	} else {
+		fetchesOnStreams.Inc()
+	}
+	return fetched, stream, err
 }
 
-// afterFlush drops a list of shallow commits that the client already has.
-type afterFlush struct {
-	to     io.Writer
-	passed bool
-	held   []byte
+// answer sends the answer to a round, with its pack if one is due.
+func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetched, rest bulk.Fetch) error {
+	buffer := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
+	defer gateway.WriteBuffers.Put(buffer)
+	opening, packFollows := q.AppendOpening(buffer[:0], fetched)
+	switch {
+	case !packFollows:
+		return s.Answer(opening)
+	case fetched.Rest == nil && len(fetched.Pack) <= maxHeldBytes:
+		return s.Answer(q.AppendEnd(q.AppendPack(opening, fetched.Pack)))
+	}
+	if _, err := s.Write(opening); err != nil {
+		return err
+	}
+	pack, err := svc.spool(s, q, fetched.Pack, rest)
+	if err == nil {
+		defer pack.Close()
+		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
+		defer gateway.WriteBuffers.Put(piece)
+		err = pack.Each(s.Ctx, piece[:pieceBytes], func(data []byte) error {
+			_, err := s.Write(q.AppendPack(buffer[:0], data))
+			return err
+		})
+	}
+	if err == nil {
+		return s.Answer(q.AppendEnd(buffer[:0]))
+	}
+	record := request.From(s.Ctx)
+	failure, told := q.AppendFailure(buffer[:0], gateway.Explain(record, err))
+	if !told {
+		return err
+	}
+	gateway.End(record, err)
+	return s.Answer(failure)
 }
 
-func (a *afterFlush) Write(p []byte) (int, error) {
-	if a.passed {
-		return a.to.Write(p)
+// spool moves a pack out of memory or, if there is none, brings rest from a replica.
+func (svc *Service) spool(s *gateway.Session, q *wire.Request, pack []byte, rest bulk.Fetch) (*spool.Reader, error) {
+	if rest.Request == nil {
+		r, w := svc.Packs.Open(s.Repo, spool.Key{})
+		go func() {
+			_, err := w.Write(pack)
+			w.End(err)
+		}()
+		return r, nil
 	}
-	a.held = append(a.held, p...)
-	for !a.passed {
-		rest := bytes.NewReader(a.held)
-		kind, _, err := wire.NewReader(rest).Next()
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return len(p), nil
-		} else if err != nil {
-			return 0, err
-		}
-		a.held, a.passed = a.held[len(a.held)-rest.Len():], kind == wire.Flush
-	}
-	_, err := a.to.Write(a.held)
-	return len(p), err
+	defer s.KeepAlive(func(waited time.Duration) []byte {
+		return q.AppendNotice(nil, fmt.Sprintf("Preparing the pack (request %s): %v\r", request.From(s.Ctx).ID, waited))
+	}).Stop()
+	defer request.From(s.Ctx).Start(request.Read).Stop()
+	return svc.Streams.Pack(s.Ctx, rest, svc.Packs)
 }

@@ -56,10 +56,12 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		return report(s, p, answer, "")
 	}
 	keepAlive := startKeepAlive(s, p)
-	defer keepAlive.stop() // After a panic, a write would end the process.
-	w.submitting = keepAlive.begin
+	defer keepAlive.Stop() // After a panic, a write would end the process.
+	// The answer begins before the push can apply. Otherwise Git may send the
+	// push again, and the pusher would be told only what became of the copy.
+	w.submitting = keepAlive.Begin
 	answer := svc.write(s.Ctx, w)
-	keepAlive.stop()
+	keepAlive.Stop()
 	svc.Advertiser.Pushed(s, p.Updates, answer.Outcome.GetVerdict())
 	if w.canLand {
 		w.message = joinLines(w.message, landingHint(p.Updates, answer.Outcome))

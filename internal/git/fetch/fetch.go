@@ -1,8 +1,13 @@
-// Package fetch makes small packs for readers without starting a process.
+// Package fetch negotiates with readers and makes their packs, without starting a process.
 package fetch
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"math"
+	"slices"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -10,17 +15,25 @@ import (
 	"quorate/internal/git/pack"
 )
 
-// Tags calls each for the annotated tags under refs/tags/ that finally point to an object.
-type Tags func(peeled git.ID, each func(tag git.ID)) error
+// Refs is a repository's references. They are asked for only by include-tag and deepen-not.
+type Refs interface {
+	// Ref returns a reference's value, or nil.
+	Ref(name string) ([]byte, error)
+	// TagsOf calls each for the annotated tags under refs/tags/ that finally point to an object.
+	TagsOf(peeled git.ID, each func(tag git.ID)) error
+}
 
 // Budget bounds the work for one pack.
 type Budget struct {
-	// Objects bounds the objects sent. The walk visits a third as many commits,
-	// as a commit seldom comes without a tree and a blob.
+	// Objects bounds the objects sent.
 	Objects int
+	// Commits bounds the commits walked. The default is a third of Objects, as a commit seldom comes without a tree and a blob.
+	Commits int
 	// Bytes bounds the size of the pack.
 	Bytes int
 }
+
+func (b Budget) commits() int { return cmp.Or(b.Commits, b.Objects/3) }
 
 // Small is the budget of a fetch whose answer travels in a message.
 var Small = Budget{Objects: 6000, Bytes: protocol.MaxInlinePackBytes}
@@ -30,55 +43,101 @@ const (
 	// inflated, and treeExpansion the same for all the trees that are compared.
 	expansion     = 8
 	treeExpansion = 256
+
+	filterNoBlobs = "blob:none"
 )
 
-// Answer answers one round of a fetch, or returns git.ErrLarge. With Done and
-// no haves, the pack holds all that the wants reach. Tags is called only for include-tag.
-func Answer(stored *pack.Source, request *pb.Fetch, tags Tags, budget Budget) (*pb.Fetched, error) {
-	if len(request.Wants) > budget.Objects || len(request.Haves) > budget.Objects {
-		return nil, git.ErrLarge
-	}
-	source := *stored
-	source.MaxBytes = expansion * uint64(budget.Bytes)
-	s := newSelector(&source, budget, request.Thin)
-	for _, want := range request.Wants {
-		if known, err := s.want(git.IDOf(want)); err != nil {
-			return nil, err
-		} else if !known {
-			return &pb.Fetched{Unknown: want}, nil
-		}
-	}
+// Round answers one round of a fetch. A pack that is due and over the budget is left
+// for the answer's Rest. It returns git.ErrLarge only if the shallow commits are too far to find.
+func Round(stored *pack.Source, request *pb.Fetch, refs Refs, budget Budget) (*pb.Fetched, error) {
 	answer := &pb.Fetched{}
-	for _, have := range request.Haves {
-		if known, err := s.have(git.IDOf(have)); err != nil {
-			return nil, err
-		} else if known {
-			answer.Common = append(answer.Common, have)
-		}
+	rest, err := deepen(stored, request, refs, budget, answer)
+	if rest == nil {
+		return answer, err
 	}
-	if !request.Done && len(answer.Common) == 0 {
-		return answer, nil
+	source := limited(stored, budget)
+	s := newSelector(withoutParents(source, rest.Shallows), budget, rest)
+	s.budget.Objects = math.MaxInt // Negotiation goes on however much is wanted.
+	rest.Haves, answer.Unknown, err = s.start(rest)
+	if err != nil || answer.Unknown != nil {
+		return answer, err
 	}
-	if err := s.walkAll(); err != nil {
-		return nil, err
-	}
-	if !request.Done && !s.ready() {
-		return answer, nil
-	}
-	if err := s.selectAll(); err != nil {
-		return nil, err
-	}
-	if request.IncludeTag {
-		if err := s.includeTags(tags); err != nil {
-			return nil, err
-		}
+	s.budget.Objects = budget.Objects
+	answer.Common = rest.Haves[len(answer.Unshallow):]
+	if due, err := s.due(request, len(answer.Common) > 0); !due {
+		return answer, err
 	}
 	out := bounded{room: budget.Bytes}
-	if _, err := pack.Assemble(&out, &source, s.Selection); err != nil {
-		return nil, err
+	err = git.ErrLarge
+	if len(rest.Wants) <= budget.Objects {
+		err = s.selectAll(rest, refs)
+	}
+	if err == nil {
+		_, err = pack.Assemble(&out, source, s.Selection)
+	}
+	if errors.Is(err, git.ErrLarge) {
+		answer.Rest = rest
+		return answer, nil
 	}
 	answer.Pack = out.Bytes()
-	return answer, nil
+	return answer, err
+}
+
+// due reports whether negotiation is over. It may always say no before the reader is done, at the price of another round.
+func (s *selector) due(request *pb.Fetch, anyCommon bool) (bool, error) {
+	switch {
+	case request.Done:
+		return true, nil
+	case request.WaitForDone || !anyCommon:
+		return false, nil
+	case request.Deepen.GetDepth() == 1 && !request.Deepen.Relative: // Such a want leads nowhere.
+		return true, nil
+	}
+	err := s.walkAll()
+	if errors.Is(err, git.ErrLarge) {
+		return false, nil
+	}
+	return err == nil && s.ready(), err
+}
+
+// Answer is Round for a caller with no use for the rest of a large pack. It returns git.ErrLarge for one.
+func Answer(stored *pack.Source, request *pb.Fetch, refs Refs, budget Budget) (*pb.Fetched, error) {
+	answer, err := Round(stored, request, refs, budget)
+	if err == nil && answer.Rest != nil {
+		return nil, git.ErrLarge
+	}
+	return answer, err
+}
+
+// Write writes the pack that an answer's Rest asks for. Budget.Bytes bounds only
+// what is held in memory. If it returns git.ErrLarge, it has written nothing.
+func Write(out io.Writer, stored *pack.Source, rest *pb.Fetch, refs Refs, budget Budget) error {
+	s := newSelector(withoutParents(stored, rest.Shallows), budget, rest)
+	_, unknown, err := s.start(rest)
+	if err == nil && unknown != nil {
+		err = &git.Missing{IDs: [][]byte{unknown}}
+	}
+	if err == nil {
+		err = s.selectAll(rest, refs)
+	}
+	if err != nil {
+		return err
+	}
+	tooLarge := func(id git.ID) bool {
+		size, err := stored.Size(id)
+		return err == nil && size > uint64(budget.Bytes) // Assemble meets any error again.
+	}
+	if slices.ContainsFunc(s.IDs, tooLarge) {
+		return git.ErrLarge
+	}
+	_, err = pack.Assemble(out, stored, s.Selection)
+	return err
+}
+
+func limited(stored *pack.Source, budget Budget) *pack.Source {
+	source := *stored
+	source.MaxBytes = expansion * uint64(budget.Bytes)
+	return &source
 }
 
 type bounded struct {

@@ -133,13 +133,7 @@ func TestTagsFollowOnlyWhatIsSent(t *testing.T) {
 	tip := repo.Commit("new")
 	repo.Git("tag", "-m", "inner", "inner")
 	repo.Git("tag", "-m", "outer", "outer", "inner")
-	tagged := map[git.ID]git.ID{old: repo.ID("old"), tip: repo.ID("outer")}
-	tags := func(peeled git.ID, each func(tag git.ID)) error {
-		if tag, found := tagged[peeled]; found {
-			each(tag)
-		}
-		return nil
-	}
+	tags := tagRefs{{repo.ID("old"), old}, {repo.ID("outer"), tip}}
 	request := &pb.Fetch{Wants: raw(tip), Haves: raw(old), IncludeTag: true}
 	fetched, err := fetch.Answer(&repo.Store("old", "outer").Source, request, tags, fetch.Small)
 	require.NoError(t, err)
@@ -154,5 +148,45 @@ func BenchmarkOneCommitOfAWideTree(b *testing.B) {
 	store, before, after := wide(b)
 	for b.Loop() {
 		answer(b, store, &pb.Fetch{Wants: raw(after), Haves: raw(before), Thin: true})
+	}
+}
+
+// tagRefs lists annotated tags, each with what it finally points to.
+type tagRefs [][2]git.ID
+
+func (tagRefs) Ref(string) ([]byte, error) { return nil, nil }
+
+func (tags tagRefs) TagsOf(peeled git.ID, each func(tag git.ID)) error {
+	for _, tag := range tags {
+		if tag[1] == peeled {
+			each(tag[0])
+		}
+	}
+	return nil
+}
+
+func TestBasesInThePackAreNamedByOffsetForAReaderThatAsks(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	commits := tangle(repo, rand.New(rand.NewPCG(1, 1)))
+	store := repo.Store("main")
+	for _, offsets := range []bool{false, true} {
+		data := answer(t, store, &pb.Fetch{Wants: raw(commits[len(commits)-1]), Done: true, Offsets: offsets}).Pack
+		client := gittest.New(t, git.SHA1)
+		name := strings.Fields(string(client.Pipe(data, "index-pack", "--stdin", "--strict")))[1]
+		byID, byOffset := 0, 0
+		for line := range strings.Lines(client.Git("verify-pack", "-v", ".git/objects/pack/pack-"+name+".pack")) {
+			var offset int
+			if fields := strings.Fields(line); len(fields) == 7 {
+				_, _ = fmt.Sscan(fields[4], &offset)
+				entry, err := pack.ParseEntry(data, offset, git.SHA1)
+				require.NoError(t, err)
+				if entry.BaseOffset > 0 {
+					byOffset++
+				} else {
+					byID++
+				}
+			}
+		}
+		require.Equal(t, [2]bool{offsets, !offsets}, [2]bool{byOffset > 0, byID > 0})
 	}
 }

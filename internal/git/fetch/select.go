@@ -3,15 +3,19 @@ package fetch
 import (
 	"slices"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
 )
 
+// maxLikeTrees bounds the reader's trees with which a commit without parents is compared.
+const maxLikeTrees = 4
+
 // selector chooses the objects that a reader lacks.
 type selector struct {
 	pack.Selection
-	source *pack.Source
+	source git.Source
 	budget Budget
 	walk   *graph.Walk
 	// commits and trees are the wanted ones.
@@ -20,17 +24,42 @@ type selector struct {
 	// common is the commits among the haves.
 	common []git.ID
 	// held is the blobs among the haves, which a copy that resumes names.
-	held      map[git.ID]bool
-	treeBytes int
+	held map[git.ID]bool
+	// noBlobs leaves out the blobs that are not wanted by name.
+	noBlobs bool
+	// steps counts the commits walked, and treeBytes the trees read.
+	steps, treeBytes int
 }
 
-func newSelector(source *pack.Source, budget Budget, thin bool) *selector {
-	s := &selector{source: source, budget: budget, walk: graph.NewWalk(source), chosen: map[git.ID]bool{}, held: map[git.ID]bool{}}
-	s.Former = map[git.ID]git.ID{}
-	if thin {
+func newSelector(source git.Source, budget Budget, request *pb.Fetch) *selector {
+	s := &selector{
+		source: source, budget: budget, walk: graph.NewWalk(source), chosen: map[git.ID]bool{}, held: map[git.ID]bool{},
+		noBlobs: request.Filter == filterNoBlobs,
+	}
+	s.Former, s.Offsets = map[git.ID]git.ID{}, request.Offsets
+	if request.Thin && request.Filter == "" { // A reader who filters may lack any base.
 		s.Outside = map[git.ID]bool{}
 	}
 	return s
+}
+
+// start takes in the wants and the haves. It returns the haves that are stored or, if there is one, a want that is not.
+func (s *selector) start(request *pb.Fetch) (common [][]byte, unknown []byte, _ error) {
+	for _, want := range request.Wants {
+		if known, err := s.want(git.IDOf(want)); err != nil || !known {
+			return nil, want, err
+		}
+	}
+	for _, have := range request.Haves {
+		known, err := s.have(git.IDOf(have))
+		if err != nil {
+			return nil, nil, err
+		}
+		if known {
+			common = append(common, have)
+		}
+	}
+	return common, nil, nil
 }
 
 func (s *selector) choose(id git.ID) error {
@@ -45,11 +74,12 @@ func (s *selector) choose(id git.ID) error {
 }
 
 func (s *selector) want(id git.ID) (known bool, err error) {
-	kind, err := s.kind(id)
+	kind, err := kindOf(s.source, id)
 	if kind == git.None {
 		return false, err
 	}
-	switch id, kind, err = git.Peel(s.source, id, kind, s.choose); kind {
+	id, kind, err = git.Peel(s.source, id, kind, s.choose)
+	switch kind {
 	case git.Commit:
 		s.commits = append(s.commits, id)
 		err = s.walk.Add(id, false)
@@ -62,7 +92,7 @@ func (s *selector) want(id git.ID) (known bool, err error) {
 }
 
 func (s *selector) have(id git.ID) (known bool, err error) {
-	kind, err := s.kind(id)
+	kind, err := kindOf(s.source, id)
 	switch kind {
 	case git.Commit:
 		s.common = append(s.common, id)
@@ -73,17 +103,17 @@ func (s *selector) have(id git.ID) (known bool, err error) {
 	return kind != git.None, err
 }
 
-func (s *selector) kind(id git.ID) (git.Kind, error) {
-	if len(id.Bytes()) != s.source.ObjectFormat.Size() {
+func kindOf(source git.Source, id git.ID) (git.Kind, error) {
+	if len(id.Bytes()) != source.Format().Size() {
 		return git.None, nil
 	}
-	return s.source.Kind(id)
+	return source.Kind(id)
 }
 
 // walkAll finds the commits that the wants reach and the haves do not.
 func (s *selector) walkAll() error {
-	for limit := s.walk.Len() + s.budget.Objects/3; !s.walk.Done(); {
-		if s.walk.Len() > limit {
+	for ; !s.walk.Done(); s.steps++ {
+		if s.steps > s.budget.commits() {
 			return git.ErrLarge
 		}
 		if err := s.walk.Step(); err != nil {
@@ -118,7 +148,13 @@ func (s *selector) ready() bool {
 	return !slices.ContainsFunc(s.commits, func(id git.ID) bool { return !s.walk.Node(id).Hidden && !lead(id) })
 }
 
-func (s *selector) selectAll() error {
+func (s *selector) selectAll(request *pb.Fetch, refs Refs) error {
+	if request.Filter != "" && !s.noBlobs && len(s.commits)+len(s.trees) > 0 {
+		return git.ErrLarge // Stock Git knows the other filters.
+	}
+	if err := s.walkAll(); err != nil {
+		return err
+	}
 	for _, id := range s.commits {
 		if err := s.commit(s.walk.Node(id)); err != nil {
 			return err
@@ -128,6 +164,9 @@ func (s *selector) selectAll() error {
 		if err := s.tree(id, nil); err != nil {
 			return err
 		}
+	}
+	if request.IncludeTag {
+		return s.includeTags(refs)
 	}
 	return nil
 }
@@ -149,6 +188,11 @@ func (s *selector) commit(node *graph.Node) error {
 		}
 		former = append(former, parent.Tree)
 	}
+	if former == nil { // A shallow reader's new tip has no parent here, but is much like its old one.
+		for _, id := range s.common[:min(len(s.common), maxLikeTrees)] {
+			former = append(former, s.walk.Node(id).Tree)
+		}
+	}
 	return s.tree(node.Tree, former)
 }
 
@@ -161,7 +205,7 @@ func (s *selector) tree(id git.ID, former []git.ID) error {
 	if err != nil {
 		return err
 	}
-	format := s.source.ObjectFormat
+	format := s.source.Format()
 	var first []byte
 	var others []git.Cursor
 	for i, id := range former {
@@ -181,7 +225,9 @@ func (s *selector) tree(id git.ID, former []git.ID) error {
 		case git.Tree:
 			err = s.tree(now.ID(), seekVersions(former, others, now))
 		case git.Blob:
-			_, err = s.version(now.ID(), seekVersions(former, others, now))
+			if !s.noBlobs {
+				_, err = s.version(now.ID(), seekVersions(former, others, now))
+			}
 		}
 		if err != nil {
 			return err
@@ -223,17 +269,18 @@ func (s *selector) version(id git.ID, former []git.ID) (isNew bool, err error) {
 
 func (s *selector) read(tree git.ID) ([]byte, error) {
 	data, err := git.ReadAs(s.source, tree, git.Tree)
-	if s.treeBytes += len(data); s.treeBytes/treeExpansion > s.budget.Bytes {
+	s.treeBytes += len(data)
+	if s.treeBytes/treeExpansion > s.budget.Bytes {
 		return nil, git.ErrLarge
 	}
 	return data, err
 }
 
-func (s *selector) includeTags(tags Tags) error {
+func (s *selector) includeTags(refs Refs) error {
 	var follow []git.ID
 	var err error
 	for i := 0; i < len(s.IDs) && err == nil; i++ {
-		err = tags(s.IDs[i], func(tag git.ID) { follow = append(follow, tag) })
+		err = refs.TagsOf(s.IDs[i], func(tag git.ID) { follow = append(follow, tag) })
 	}
 	for i := 0; i < len(follow) && err == nil; i++ {
 		_, _, err = git.Peel(s.source, follow[i], git.Tag, s.choose)

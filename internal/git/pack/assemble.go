@@ -26,6 +26,8 @@ type Selection struct {
 	Outside map[git.ID]bool
 	// Former gives for some objects an earlier version, which is in IDs or which the reader has.
 	Former map[git.ID]git.ID
+	// Offsets has deltas name the bases that are in the pack by offset.
+	Offsets bool
 }
 
 // Assemble writes a pack, reusing stored bytes where it can.
@@ -33,6 +35,9 @@ func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, erro
 	a := assembler{
 		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)),
 		out: NewWriter(out, source.ObjectFormat, len(selection.IDs)),
+	}
+	if a.Offsets {
+		a.out.offsets = make(map[git.ID]uint64, len(a.IDs))
 	}
 	for _, id := range a.IDs {
 		a.depths[id] = unwritten

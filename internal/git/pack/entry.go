@@ -4,6 +4,7 @@ package pack
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"quorate/internal/git"
 )
@@ -96,12 +97,29 @@ func AppendEntry(b []byte, kind git.Kind, base git.ID, size uint64) []byte {
 	if !base.IsZero() {
 		kind = typeRefDelta
 	}
+	return base.Append(appendKindAndSize(b, kind, size))
+}
+
+// appendOffsetEntry appends the header of a delta whose base begins distance bytes before it.
+func appendOffsetEntry(b []byte, distance, size uint64) []byte {
+	b = appendKindAndSize(b, typeOfsDelta, size)
+	start := len(b)
+	b = append(b, byte(distance&0x7f))
+	for distance >>= 7; distance > 0; distance >>= 7 {
+		distance--
+		b = append(b, byte(distance)|0x80)
+	}
+	slices.Reverse(b[start:])
+	return b
+}
+
+func appendKindAndSize(b []byte, kind git.Kind, size uint64) []byte {
 	b = append(b, byte(kind)<<4|byte(size&15))
 	if size > 15 {
 		b[len(b)-1] |= 0x80
 		b = binary.AppendUvarint(b, size>>4)
 	}
-	return base.Append(b)
+	return b
 }
 
 // AppendHeader appends the header of a pack of count entries.

@@ -11,10 +11,12 @@ import (
 
 // Writer writes a pack. Its first error stays, and Close returns it.
 type Writer struct {
-	out      tally
-	format   git.Format
-	count    int
-	places   []Place
+	out    tally
+	format git.Format
+	count  int
+	places []Place
+	// offsets, unless nil, has where each object begins, for the deltas that follow it.
+	offsets  map[git.ID]uint64
 	checksum []byte
 	header   [64]byte
 }
@@ -79,7 +81,14 @@ func (w *Writer) Packed(id git.ID, p git.Packed) { w.add(id, p, nil) }
 func (w *Writer) add(id git.ID, p git.Packed, data []byte) {
 	offset := w.out.offset
 	w.out.crc = 0
-	_, _ = w.out.Write(AppendEntry(w.header[:0], p.Kind, p.Base, p.Size))
+	if base, earlier := w.offsets[p.Base]; earlier {
+		_, _ = w.out.Write(appendOffsetEntry(w.header[:0], offset-base, p.Size))
+	} else {
+		_, _ = w.out.Write(AppendEntry(w.header[:0], p.Kind, p.Base, p.Size))
+	}
+	if w.offsets != nil {
+		w.offsets[id] = offset
+	}
 	if p.Deflated != nil {
 		_, _ = w.out.Write(p.Deflated)
 	} else {

@@ -3,23 +3,20 @@ package wire
 import (
 	"bytes"
 	"cmp"
-	"fmt"
-	"io"
-	"slices"
+	"math"
+	"net/url"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// FetchCapabilities is what ReadWants and AppendFetched support in protocol 0.
+// FetchCapabilities is what ReadWants and AppendOpening support in protocol 0.
 const FetchCapabilities = "multi_ack thin-pack side-band side-band-64k ofs-delta shallow deepen-since deepen-not " +
 	"deepen-relative no-progress include-tag multi_ack_detailed allow-tip-sha1-in-want allow-reachable-sha1-in-want filter"
 
-const (
-	// A fetch with more wants or more haves is General, and the rest are not kept.
-	maxIDs      = 8192
-	maxPrefixes = 65536
-)
+const maxPrefixes = 65536
 
 // The commands of protocol 2.
 const (
@@ -49,25 +46,31 @@ type Request struct {
 	Prefixes              []string
 	Symrefs, Peel, Unborn bool
 
-	// Fetch holds what a replica needs to answer a plain fetch.
+	// Fetch is what a replica needs to answer a fetch.
 	Fetch pb.Fetch
-	// General says that the fetch needs more than that: it is shallow or
-	// filtered, or comes from a client of an older dialect.
-	General bool
-	// Deepens says that the answer begins with a list of shallow commits.
-	Deepens bool
+	// Quiet says that the client shows no progress.
+	Quiet bool
+	// Acks is how a client of protocol 0 is told of common commits.
+	Acks Acks
 
-	// ByRefs says that those commits depend on the references, and not only on the wants.
-	ByRefs bool
-	// Detailed says that a client of protocol 0 chose multi_ack_detailed.
-	Detailed bool
-
-	sideBand, noDone bool
+	// bandBytes is the most data in one packet of a side band, or zero if the client takes none.
+	bandBytes        int
+	noDone, relative bool
 }
+
+// Acks is a dialect of negotiation in protocol 0.
+type Acks int
+
+// The dialects, by the capability that chooses each.
+const (
+	SingleAck Acks = iota
+	MultiAck
+	MultiAckDetailed
+)
 
 // ReadCommand reads one request of protocol 2.
 func ReadCommand(r *Reader) (*Request, error) {
-	q := &Request{V2: true}
+	q := &Request{V2: true, bandBytes: largeBandBytes}
 	end, err := r.Section(func(line []byte) error {
 		switch key, value, _ := bytes.Cut(line, []byte("=")); string(key) {
 		case "command":
@@ -84,7 +87,6 @@ func ReadCommand(r *Reader) (*Request, error) {
 		return nil
 	})
 	if err != nil || end == Flush {
-		q.General = true
 		return q, requested(q.Command != "", err)
 	}
 	argument := q.fetchArgument
@@ -95,9 +97,8 @@ func ReadCommand(r *Reader) (*Request, error) {
 		err = Error("protocol error: expected a command, its arguments and a flush")
 	}
 	// With no haves there is nothing to negotiate.
-	q.Fetch.Done = q.Fetch.Done || len(q.Fetch.Haves) == 0
-	q.General = q.General || len(q.Fetch.Wants) == 0
-	return q, cutOff(err)
+	q.Fetch.Done = q.Fetch.Done || len(q.Fetch.Haves) == 0 && !q.Fetch.WaitForDone
+	return q, cmp.Or(cutOff(err), q.checkDeepen())
 }
 
 func (q *Request) listArgument(line []byte) error {
@@ -123,17 +124,22 @@ func (q *Request) listArgument(line []byte) error {
 func (q *Request) fetchArgument(line []byte) (err error) {
 	switch word, value, _ := bytes.Cut(line, []byte(" ")); string(word) {
 	case "want":
-		q.Fetch.Wants, err = q.appendParsed(q.Fetch.Wants, value)
+		q.Fetch.Wants, err = appendParsed(q.Fetch.Wants, value)
 	case "have":
-		q.Fetch.Haves, err = q.appendParsed(q.Fetch.Haves, value)
+		q.Fetch.Haves, err = appendParsed(q.Fetch.Haves, value)
 	case "done":
 		q.Fetch.Done = true
-	case "deepen", "deepen-since":
-		q.General, q.Deepens = true, true
-	case "deepen-not":
-		q.General, q.Deepens, q.ByRefs = true, true, true
-	case "shallow", "filter", "wait-for-done":
-		q.General = true
+	case "wait-for-done":
+		q.Fetch.WaitForDone = true
+	case "shallow":
+		q.Fetch.Shallows, err = appendParsed(q.Fetch.Shallows, value)
+	case "deepen", "deepen-since", "deepen-not":
+		err = q.deepen(string(word), string(value))
+	case "filter":
+		if q.Fetch.Filter != "" || !knownFilter(string(value)) {
+			err = malformed("filter is repeated, malformed or not supported", value)
+		}
+		q.Fetch.Filter = string(value)
 	default:
 		if !q.choose(line) {
 			err = malformed("unexpected line", line)
@@ -150,21 +156,68 @@ func (q *Request) choose(name []byte) bool {
 	case "include-tag":
 		q.Fetch.IncludeTag = true
 	case "deepen-relative":
-		q.ByRefs = true
-	case "no-progress", "ofs-delta": // A pack made in process shows none, and names every base by its id.
+		q.relative = true
+	case "no-progress":
+		q.Quiet = true
+	case "ofs-delta":
+		q.Fetch.Offsets = true
 	default:
 		return false
 	}
 	return true
 }
 
-func (q *Request) appendParsed(ids [][]byte, text []byte) ([][]byte, error) {
+func appendParsed(ids [][]byte, text []byte) ([][]byte, error) {
 	id, err := parseID(text)
-	if len(ids) == maxIDs {
-		q.General = true
-		return ids, err
-	}
 	return append(ids, id), err
+}
+
+func (q *Request) deepen(word, value string) error {
+	if q.Fetch.Deepen == nil {
+		q.Fetch.Deepen = &pb.Deepen{}
+	}
+	deepen := q.Fetch.Deepen
+	number, err := strconv.ParseInt(value, 10, 64)
+	switch {
+	case word == "deepen-not":
+		deepen.Excluded = append(deepen.Excluded, value)
+	case err != nil || number <= 0 || word == "deepen" && number > math.MaxInt32:
+		return malformed("invalid "+word, []byte(value))
+	case word == "deepen":
+		deepen.Depth = uint32(number)
+	default:
+		deepen.Since = number
+	}
+	return nil
+}
+
+// checkDeepen ends the reading of the arguments, which come in any order.
+func (q *Request) checkDeepen() error {
+	deepen := q.Fetch.Deepen
+	if deepen == nil {
+		return nil
+	}
+	if deepen.Depth > 0 && (deepen.Since > 0 || deepen.Excluded != nil) {
+		return Error("deepen and deepen-since (or deepen-not) cannot be used together")
+	}
+	deepen.Relative = q.relative
+	return nil
+}
+
+// simpleFilter leaves out sparse:oid, which has Git read a blob of the client's choice as patterns, at any cost.
+var simpleFilter = regexp.MustCompile(`^(blob:none|blob:limit=(0|[1-9]\d{0,17})|blob:limit=[1-9]\d{0,8}[kmgKMG]|tree:(0|[1-9]\d{0,8})|object:type=(blob|tree|commit|tag))$`)
+
+func knownFilter(filter string) bool {
+	parts, combined := strings.CutPrefix(filter, "combine:")
+	if !combined {
+		return simpleFilter.MatchString(filter)
+	}
+	for part := range strings.SplitSeq(parts, "+") {
+		if decoded, err := url.PathUnescape(part); err != nil || !simpleFilter.MatchString(decoded) {
+			return false
+		}
+	}
+	return true
 }
 
 // ReadWants reads the first part of a fetch in protocol 0.
@@ -178,16 +231,24 @@ func ReadWants(r *Reader) (*Request, error) {
 		}
 		return q.fetchArgument(line)
 	})
-	q.General = q.General || !q.Detailed || !q.sideBand
-	return q, requested(q.Command != "", err)
+	return q, cmp.Or(requested(q.Command != "", err), q.checkDeepen())
 }
 
 func (q *Request) chooseAll(capabilities []byte) {
 	for name := range bytes.FieldsSeq(capabilities) {
 		q.choose(name)
-		q.Detailed = q.Detailed || string(name) == "multi_ack_detailed"
-		q.sideBand = q.sideBand || string(name) == "side-band-64k"
-		q.noDone = q.noDone || string(name) == "no-done"
+		switch string(name) {
+		case "multi_ack":
+			q.Acks = max(q.Acks, MultiAck)
+		case "multi_ack_detailed":
+			q.Acks = MultiAckDetailed
+		case "side-band":
+			q.bandBytes = max(q.bandBytes, smallBandBytes)
+		case "side-band-64k":
+			q.bandBytes = largeBandBytes
+		case "no-done":
+			q.noDone = true
+		}
 		if format, ok := bytes.CutPrefix(name, []byte("object-format=")); ok {
 			q.Format = string(format)
 		}
@@ -211,18 +272,10 @@ func (q *Request) ReadHaves(r *Reader) error {
 	return nil
 }
 
-// AppendHaves adds the haves of a client that is done, as ReadHaves reads them.
-func (q *Request) AppendHaves(dst []byte) []byte {
-	for _, id := range q.Fetch.Haves {
-		dst = AppendID(dst, "have ", id, "\n")
-	}
-	return Append(dst, "done\n")
-}
-
 // Check reports whether q suits a repository with ids of that length.
 func (q *Request) Check(idBytes int) error {
 	ok := q.Format == "" || q.Format == FormatName(idBytes)
-	for _, ids := range [][][]byte{q.Fetch.Wants, q.Fetch.Haves} {
+	for _, ids := range [][][]byte{q.Fetch.Wants, q.Fetch.Haves, q.Fetch.Shallows} {
 		for _, id := range ids {
 			ok = ok && len(id) == idBytes
 		}
@@ -231,72 +284,6 @@ func (q *Request) Check(idBytes int) error {
 		return MismatchedFormat(idBytes)
 	}
 	return nil
-}
-
-// AppendFetched adds the answer to one round of a fetch that is not General.
-func (q *Request) AppendFetched(dst []byte, f *pb.Fetched) []byte {
-	dst, _ = q.StreamFetched(dst, f, nil) // Only writing can fail.
-	return dst
-}
-
-// StreamFetched is AppendFetched, but if dst would have to grow for a packet of the pack, it first empties it into w.
-func (q *Request) StreamFetched(dst []byte, f *pb.Fetched, w io.Writer) ([]byte, error) {
-	if len(f.Unknown) > 0 {
-		return AppendError(dst, fmt.Sprintf("upload-pack: not our ref %x", f.Unknown)), nil
-	}
-	acknowledge := q.acknowledgeV0
-	if q.V2 {
-		acknowledge = q.acknowledgeV2
-	}
-	dst, packFollows := acknowledge(dst, f.Common, len(f.Pack) > 0 && len(f.Common) > 0)
-	if !packFollows {
-		return dst, nil
-	}
-	for piece := range slices.Chunk(f.Pack, MaxPayloadBytes-1) {
-		if w != nil && len(dst)+len(piece)+2*len(FlushPacket) >= cap(dst) {
-			if _, err := w.Write(dst); err != nil {
-				return nil, err
-			}
-			dst = dst[:0]
-		}
-		dst = AppendBand(dst, BandData, piece)
-	}
-	return append(dst, FlushPacket...), nil
-}
-
-func (q *Request) acknowledgeV2(dst []byte, common [][]byte, ready bool) (_ []byte, packFollows bool) {
-	if !q.Fetch.Done {
-		dst = Append(dst, "acknowledgments\n")
-		if len(common) == 0 {
-			dst = Append(dst, "NAK\n")
-		}
-		for _, id := range common {
-			dst = AppendID(dst, "ACK ", id, "\n")
-		}
-		if !ready {
-			return append(dst, FlushPacket...), false
-		}
-		dst = append(Append(dst, "ready\n"), DelimPacket...)
-	}
-	return Append(dst, "packfile\n"), true
-}
-
-func (q *Request) acknowledgeV0(dst []byte, common [][]byte, ready bool) (_ []byte, packFollows bool) {
-	var last []byte
-	for _, last = range common {
-		dst = AppendID(dst, "ACK ", last, " common\n")
-	}
-	if ready && !q.Fetch.Done {
-		dst = AppendID(dst, "ACK ", last, " ready\n")
-	}
-	if last == nil || !q.Fetch.Done {
-		dst = Append(dst, "NAK\n")
-	}
-	packFollows = q.Fetch.Done || (ready && q.noDone)
-	if packFollows && last != nil {
-		dst = AppendID(dst, "ACK ", last, "\n")
-	}
-	return dst, packFollows
 }
 
 // AppendHead adds HEAD to a listing. The id is in hexadecimal, and empty if target is unborn.

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,18 +92,58 @@ func TestARoundIsAnsweredAsStockGitAnswersIt(t *testing.T) {
 
 			q, err := readFetch(version == "2", request)
 			require.NoError(t, err)
-			require.False(t, q.General)
 			fetched := &pb.Fetched{}
 			if round[0] == have {
 				fetched.Common = [][]byte{base.Bytes()}
 			}
 			var lines []byte
 			lines, fetched.Pack = splitAnswer(t, stock)
-			ours, pack := splitAnswer(t, q.AppendFetched(nil, fetched))
+			ours, pack := splitAnswer(t, answerOf(q, fetched))
 			require.Equal(t, string(lines), string(ours), "protocol %s, %q", version, round)
 			require.Equal(t, fetched.Pack, pack)
 		}
 	}
+}
+
+func TestOlderDialectsAreAnsweredAsStockGitAnswersThem(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	base, tip := repo.Commit("base", "file", "1"), repo.Commit("tip", "file", "2")
+	for _, acks := range []string{"", " multi_ack", " multi_ack_detailed"} {
+		for _, end := range []string{FlushPacket, "done\n"} {
+			request := packets("want "+tip.String()+acks+" side-band no-progress\n", FlushPacket, "have "+base.String()+"\n", end)
+			lines, pack := splitAnswer(t, repo.Pipe(request, "upload-pack", "--stateless-rpc", "."))
+			q, err := readFetch(false, request)
+			require.NoError(t, err)
+			ours, ourPack := splitAnswer(t, answerOf(q, &pb.Fetched{Common: [][]byte{base.Bytes()}, Pack: []byte(cmp.Or(string(pack), "ready"))}))
+			require.Equal(t, string(lines), string(ours), "%q, %q", acks, end)
+			require.Equal(t, pack, ourPack)
+		}
+	}
+}
+
+func TestBadArgumentsOfAFetchAreRefused(t *testing.T) {
+	read := func(lines ...string) error {
+		_, err := readFetch(true, packets(slices.Concat([]string{"command=fetch", DelimPacket, "want " + one}, lines, []string{"done", FlushPacket})...))
+		return err
+	}
+	for _, lines := range [][]string{
+		{"filter nonsense"}, {"filter sparse:oid=main:file"}, {"filter sparse:path=x"}, {"filter object:type=x"}, {"filter combine:blob:none+~"},
+		{"filter combine:sparse%3Aoid=x"}, {"filter blob:none\n--stdin"}, {"filter blob:none", "filter tree:0"},
+		{"deepen x"}, {"deepen 0"}, {"deepen 4000000000"}, {"deepen-since x"}, {"deepen 1", "deepen-not main"}, {"shallow x"}, {"have x"}, {"nonsense"},
+	} {
+		require.ErrorAs(t, read(lines...), new(Error), "%q", lines)
+	}
+	for _, filter := range []string{"blob:none", "blob:limit=0", "blob:limit=10m", "tree:0", "object:type=commit", "combine:blob%3Anone+tree:2"} {
+		require.NoError(t, read("filter "+filter))
+	}
+}
+
+func answerOf(q *Request, fetched *pb.Fetched) []byte {
+	answer, packFollows := q.AppendOpening(nil, fetched)
+	if packFollows {
+		answer = q.AppendEnd(q.AppendPack(answer, fetched.Pack))
+	}
+	return answer
 }
 
 func readFetch(v2 bool, request []byte) (*Request, error) {
@@ -140,8 +182,8 @@ func FuzzRequests(f *testing.F) {
 			splitAnswer(t, p.AppendReport(nil, Report{Reason: func(ref string) string { return ref }, Message: fmt.Sprint(err)}))
 		}
 		for _, v2 := range []bool{false, true} {
-			if q, err := readFetch(v2, request); err == nil {
-				splitAnswer(t, q.AppendFetched(nil, &pb.Fetched{Common: q.Fetch.Haves, Pack: request}))
+			if q, err := readFetch(v2, request); err == nil && q.bandBytes > 0 {
+				splitAnswer(t, answerOf(q, &pb.Fetched{Common: q.Fetch.Haves, Pack: request}))
 			}
 		}
 	})

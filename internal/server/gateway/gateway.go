@@ -25,13 +25,17 @@ import (
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/memory"
+	"quorate/internal/reads/spool"
 )
+
+// keepPacksFor is how long a gateway keeps a pack for equal requests. The node that made it keeps it longer.
+const keepPacksFor = 30 * time.Second
 
 // bulkClient moves what is too large for a message. A *bulk.Client is one.
 type bulkClient interface {
 	refs.Lister
 	push.Stager
-	fetch.Uploader
+	fetch.Streams
 }
 
 // options is what a gateway needs of the cluster.
@@ -89,7 +93,8 @@ func assemble(o options) *parts {
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Bulk: o.Bulk, Map: o.Map,
 		Spool: g.spool, Rules: o.Rules, Requests: g.requests, Log: o.Log,
 	})
-	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Bulk: o.Bulk, Limits: limits}
+	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, limits.SpoolBytes)
+	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Bulk, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }
 	g.http = &githttp.Handler{

@@ -28,6 +28,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/git/wire"
+	"quorate/internal/reads/spool"
 )
 
 // cluster stands for the replicas of one repository. It believes any pack.
@@ -101,11 +102,6 @@ func (c *cluster) Read(context.Context, router.Place, *pb.Read) (*pb.Reading, er
 
 func (*cluster) ReadSpans(context.Context, string, *pb.ReadRefs) (router.Confirmed, error) {
 	return router.Confirmed{}, router.ErrUnconfirmed
-}
-
-func (*cluster) UploadPack(_ context.Context, _ bulk.Source, _ bulk.Upload, w io.Writer) error {
-	_, err := io.WriteString(w, "relayed")
-	return err
 }
 
 func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
@@ -302,4 +298,12 @@ func (r *rig) logged(pattern string) (line string) {
 		return i >= 0
 	}, 10*time.Second, time.Millisecond, pattern)
 	return line
+}
+
+func (*cluster) Round(context.Context, bulk.Fetch) (*pb.Fetched, error) {
+	return nil, bulk.ErrUnavailable
+}
+
+func (*cluster) Pack(context.Context, bulk.Fetch, *spool.Spool) (*spool.Reader, error) {
+	return nil, bulk.ErrUnavailable
 }

@@ -44,6 +44,14 @@ func (t *Tables) Tags(peeled git.ID, each func(tag git.ID)) error {
 	})
 }
 
+// AllTags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
+func (t *Tables) AllTags(each func(tag, peeled git.ID)) error {
+	return t.tags.Each("", "", func(tag *pb.Ref) bool {
+		each(git.IDOf(tag.Id), git.IDOf([]byte(tag.Name[:len(tag.Id)])))
+		return true
+	})
+}
+
 // tagOf returns a reference's item in the index of tags, or nil.
 func tagOf(ref *pb.Ref) *pb.Ref {
 	if len(ref.GetPeeled()) == 0 || !strings.HasPrefix(ref.Name, tagPrefix) {

@@ -1901,7 +1901,7 @@ func (x *FindPush) GetSince() uint64 {
 	return 0
 }
 
-// Fetch is one round of a Git fetch that may be small enough to answer in process.
+// Fetch is one round of a Git fetch.
 type Fetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Wants [][]byte               `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
@@ -1909,7 +1909,16 @@ type Fetch struct {
 	Done  bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	Thin  bool                   `protobuf:"varint,5,opt,name=thin,proto3" json:"thin,omitempty"`
 	// With include-tag, the annotated tags to add if their targets are sent.
-	IncludeTag    bool `protobuf:"varint,7,opt,name=include_tag,json=includeTag,proto3" json:"include_tag,omitempty"`
+	IncludeTag bool `protobuf:"varint,7,opt,name=include_tag,json=includeTag,proto3" json:"include_tag,omitempty"`
+	// The reader takes deltas that name their bases by offset.
+	Offsets bool `protobuf:"varint,8,opt,name=offsets,proto3" json:"offsets,omitempty"`
+	// No pack is sent before done, however much is in common.
+	WaitForDone bool `protobuf:"varint,9,opt,name=wait_for_done,json=waitForDone,proto3" json:"wait_for_done,omitempty"`
+	// A filter of Git's, such as blob:none.
+	Filter string `protobuf:"bytes,10,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The commits whose parents the reader lacks.
+	Shallows      [][]byte `protobuf:"bytes,11,rep,name=shallows,proto3" json:"shallows,omitempty"`
+	Deepen        *Deepen  `protobuf:"bytes,12,opt,name=deepen,proto3" json:"deepen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1979,21 +1988,135 @@ func (x *Fetch) GetIncludeTag() bool {
 	return false
 }
 
+func (x *Fetch) GetOffsets() bool {
+	if x != nil {
+		return x.Offsets
+	}
+	return false
+}
+
+func (x *Fetch) GetWaitForDone() bool {
+	if x != nil {
+		return x.WaitForDone
+	}
+	return false
+}
+
+func (x *Fetch) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *Fetch) GetShallows() [][]byte {
+	if x != nil {
+		return x.Shallows
+	}
+	return nil
+}
+
+func (x *Fetch) GetDeepen() *Deepen {
+	if x != nil {
+		return x.Deepen
+	}
+	return nil
+}
+
+// Deepen says where a shallow reader's history is to end: at a depth, or else by date and by references.
+type Deepen struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Depth uint32                 `protobuf:"varint,1,opt,name=depth,proto3" json:"depth,omitempty"`
+	// The depth counts from the reader's shallow commits, not from the wants.
+	Relative bool `protobuf:"varint,2,opt,name=relative,proto3" json:"relative,omitempty"`
+	// In seconds.
+	Since         int64    `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Excluded      []string `protobuf:"bytes,4,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deepen) Reset() {
+	*x = Deepen{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deepen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deepen) ProtoMessage() {}
+
+func (x *Deepen) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deepen.ProtoReflect.Descriptor instead.
+func (*Deepen) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Deepen) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *Deepen) GetRelative() bool {
+	if x != nil {
+		return x.Relative
+	}
+	return false
+}
+
+func (x *Deepen) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Deepen) GetExcluded() []string {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
 type Fetched struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The haves that the repository holds.
 	Common [][]byte `protobuf:"bytes,1,rep,name=common,proto3" json:"common,omitempty"`
-	// Empty if negotiation must go on.
+	// Empty if negotiation must go on, or if rest is set.
 	Pack []byte `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
 	// A want that the repository does not hold.
-	Unknown       []byte `protobuf:"bytes,3,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown []byte `protobuf:"bytes,3,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// The commits that become shallow, and those that are so no longer.
+	Shallow   [][]byte `protobuf:"bytes,4,rep,name=shallow,proto3" json:"shallow,omitempty"`
+	Unshallow [][]byte `protobuf:"bytes,5,rep,name=unshallow,proto3" json:"unshallow,omitempty"`
+	// Set if the pack is too large for a message: a request for it that needs no
+	// negotiation and names no reference, so that any replica gives the same objects.
+	Rest *Fetch `protobuf:"bytes,6,opt,name=rest,proto3" json:"rest,omitempty"`
+	// What is wrong with the request, for its sender.
+	Refusal       string `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2128,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2141,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fetched) GetCommon() [][]byte {
@@ -2040,6 +2163,34 @@ func (x *Fetched) GetUnknown() []byte {
 		return x.Unknown
 	}
 	return nil
+}
+
+func (x *Fetched) GetShallow() [][]byte {
+	if x != nil {
+		return x.Shallow
+	}
+	return nil
+}
+
+func (x *Fetched) GetUnshallow() [][]byte {
+	if x != nil {
+		return x.Unshallow
+	}
+	return nil
+}
+
+func (x *Fetched) GetRest() *Fetch {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
+func (x *Fetched) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 type Reading struct {
@@ -2065,7 +2216,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2228,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2241,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reading) GetState() *State {
@@ -2182,7 +2333,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2345,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2358,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lead) GetHandover() bool {
@@ -2235,7 +2386,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2398,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2411,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -2287,7 +2438,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2450,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2463,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Advance) GetPosition() uint64 {
@@ -2332,7 +2483,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2495,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2508,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fenced) GetPosition() uint64 {
@@ -2376,7 +2527,7 @@ type PreVote struct {
 
 func (x *PreVote) Reset() {
 	*x = PreVote{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2539,7 @@ func (x *PreVote) String() string {
 func (*PreVote) ProtoMessage() {}
 
 func (x *PreVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2552,7 @@ func (x *PreVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreVote.ProtoReflect.Descriptor instead.
 func (*PreVote) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{25}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{26}
 }
 
 type Claim struct {
@@ -2414,7 +2565,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2577,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2590,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{26}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Claim) GetConfig() *Config {
@@ -2457,7 +2608,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2620,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2633,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{27}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{28}
 }
 
 type Settled struct {
@@ -2495,7 +2646,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2658,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2671,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{28}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settled) GetRow() *Row {
@@ -2548,7 +2699,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2711,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2724,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{29}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Dissent) GetOutvoted() bool {
@@ -2592,7 +2743,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2755,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2768,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
 }
 
 type Summary struct {
@@ -2633,7 +2784,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2796,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2809,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Summary) GetRepo() string {
@@ -2707,7 +2858,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2870,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2883,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Listed) GetRepos() []*Summary {
@@ -2760,7 +2911,7 @@ type Secure struct {
 
 func (x *Secure) Reset() {
 	*x = Secure{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2923,7 @@ func (x *Secure) String() string {
 func (*Secure) ProtoMessage() {}
 
 func (x *Secure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2936,7 @@ func (x *Secure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secure.ProtoReflect.Descriptor instead.
 func (*Secure) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Secure) GetPosition() uint64 {
@@ -2817,7 +2968,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2980,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2993,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -2884,7 +3035,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3047,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3060,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Pulled) GetParcels() []*Parcel {
@@ -2935,7 +3086,7 @@ type Lagging struct {
 
 func (x *Lagging) Reset() {
 	*x = Lagging{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3098,7 @@ func (x *Lagging) String() string {
 func (*Lagging) ProtoMessage() {}
 
 func (x *Lagging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3111,7 @@ func (x *Lagging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
 func (*Lagging) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
 }
 
 // Compare asks for the repositories of those groups whose digests differ.
@@ -2974,7 +3125,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3137,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3150,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -3029,7 +3180,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3192,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3205,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Survey) GetDigestsOnly() bool {
@@ -3088,7 +3239,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3251,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3264,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -3168,7 +3319,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3331,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3344,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -3215,7 +3366,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3378,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3391,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -3270,7 +3421,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3433,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3446,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Relay) GetPeer() string {
@@ -3436,18 +3587,33 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"\x88\x01\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xac\x02\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05wants\x18\x02 \x03(\fR\x05wants\x12\x14\n" +
 	"\x05haves\x18\x03 \x03(\fR\x05haves\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x12\n" +
 	"\x04thin\x18\x05 \x01(\bR\x04thin\x12\x1f\n" +
 	"\vinclude_tag\x18\a \x01(\bR\n" +
-	"includeTagJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"O\n" +
+	"includeTag\x12\x18\n" +
+	"\aoffsets\x18\b \x01(\bR\aoffsets\x12\"\n" +
+	"\rwait_for_done\x18\t \x01(\bR\vwaitForDone\x12\x16\n" +
+	"\x06filter\x18\n" +
+	" \x01(\tR\x06filter\x12\x1a\n" +
+	"\bshallows\x18\v \x03(\fR\bshallows\x120\n" +
+	"\x06deepen\x18\f \x01(\v2\x18.quorate.protocol.DeepenR\x06deepenJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"l\n" +
+	"\x06Deepen\x12\x14\n" +
+	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
+	"\brelative\x18\x02 \x01(\bR\brelative\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x1a\n" +
+	"\bexcluded\x18\x04 \x03(\tR\bexcluded\"\xce\x01\n" +
 	"\aFetched\x12\x16\n" +
 	"\x06common\x18\x01 \x03(\fR\x06common\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x18\n" +
-	"\aunknown\x18\x03 \x01(\fR\aunknown\"\xc0\x03\n" +
+	"\aunknown\x18\x03 \x01(\fR\aunknown\x12\x18\n" +
+	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
+	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
+	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"\xc0\x03\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x14\n" +
@@ -3566,7 +3732,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),           // 0: quorate.protocol.Role
 	(Why)(0),            // 1: quorate.protocol.Why
@@ -3589,46 +3755,47 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*ReadEntries)(nil), // 18: quorate.protocol.ReadEntries
 	(*FindPush)(nil),    // 19: quorate.protocol.FindPush
 	(*Fetch)(nil),       // 20: quorate.protocol.Fetch
-	(*Fetched)(nil),     // 21: quorate.protocol.Fetched
-	(*Reading)(nil),     // 22: quorate.protocol.Reading
-	(*Lead)(nil),        // 23: quorate.protocol.Lead
-	(*Resolve)(nil),     // 24: quorate.protocol.Resolve
-	(*Advance)(nil),     // 25: quorate.protocol.Advance
-	(*Fenced)(nil),      // 26: quorate.protocol.Fenced
-	(*PreVote)(nil),     // 27: quorate.protocol.PreVote
-	(*Claim)(nil),       // 28: quorate.protocol.Claim
-	(*Settle)(nil),      // 29: quorate.protocol.Settle
-	(*Settled)(nil),     // 30: quorate.protocol.Settled
-	(*Dissent)(nil),     // 31: quorate.protocol.Dissent
-	(*List)(nil),        // 32: quorate.protocol.List
-	(*Summary)(nil),     // 33: quorate.protocol.Summary
-	(*Listed)(nil),      // 34: quorate.protocol.Listed
-	(*Secure)(nil),      // 35: quorate.protocol.Secure
-	(*Pull)(nil),        // 36: quorate.protocol.Pull
-	(*Pulled)(nil),      // 37: quorate.protocol.Pulled
-	(*Lagging)(nil),     // 38: quorate.protocol.Lagging
-	(*Compare)(nil),     // 39: quorate.protocol.Compare
-	(*Survey)(nil),      // 40: quorate.protocol.Survey
-	(*Surveyed)(nil),    // 41: quorate.protocol.Surveyed
-	(*Recall)(nil),      // 42: quorate.protocol.Recall
-	(*Recalled)(nil),    // 43: quorate.protocol.Recalled
-	(*Relay)(nil),       // 44: quorate.protocol.Relay
-	nil,                 // 45: quorate.protocol.Surveyed.DigestsEntry
-	(*Epoch)(nil),       // 46: quorate.protocol.Epoch
-	(*Config)(nil),      // 47: quorate.protocol.Config
-	(*Push)(nil),        // 48: quorate.protocol.Push
-	(*Outcome)(nil),     // 49: quorate.protocol.Outcome
-	(*Voted)(nil),       // 50: quorate.protocol.Voted
-	(*Entry)(nil),       // 51: quorate.protocol.Entry
-	(*Ref)(nil),         // 52: quorate.protocol.Ref
-	(*State)(nil),       // 53: quorate.protocol.State
-	(*Row)(nil),         // 54: quorate.protocol.Row
-	(*Watermark)(nil),   // 55: quorate.protocol.Watermark
+	(*Deepen)(nil),      // 21: quorate.protocol.Deepen
+	(*Fetched)(nil),     // 22: quorate.protocol.Fetched
+	(*Reading)(nil),     // 23: quorate.protocol.Reading
+	(*Lead)(nil),        // 24: quorate.protocol.Lead
+	(*Resolve)(nil),     // 25: quorate.protocol.Resolve
+	(*Advance)(nil),     // 26: quorate.protocol.Advance
+	(*Fenced)(nil),      // 27: quorate.protocol.Fenced
+	(*PreVote)(nil),     // 28: quorate.protocol.PreVote
+	(*Claim)(nil),       // 29: quorate.protocol.Claim
+	(*Settle)(nil),      // 30: quorate.protocol.Settle
+	(*Settled)(nil),     // 31: quorate.protocol.Settled
+	(*Dissent)(nil),     // 32: quorate.protocol.Dissent
+	(*List)(nil),        // 33: quorate.protocol.List
+	(*Summary)(nil),     // 34: quorate.protocol.Summary
+	(*Listed)(nil),      // 35: quorate.protocol.Listed
+	(*Secure)(nil),      // 36: quorate.protocol.Secure
+	(*Pull)(nil),        // 37: quorate.protocol.Pull
+	(*Pulled)(nil),      // 38: quorate.protocol.Pulled
+	(*Lagging)(nil),     // 39: quorate.protocol.Lagging
+	(*Compare)(nil),     // 40: quorate.protocol.Compare
+	(*Survey)(nil),      // 41: quorate.protocol.Survey
+	(*Surveyed)(nil),    // 42: quorate.protocol.Surveyed
+	(*Recall)(nil),      // 43: quorate.protocol.Recall
+	(*Recalled)(nil),    // 44: quorate.protocol.Recalled
+	(*Relay)(nil),       // 45: quorate.protocol.Relay
+	nil,                 // 46: quorate.protocol.Surveyed.DigestsEntry
+	(*Epoch)(nil),       // 47: quorate.protocol.Epoch
+	(*Config)(nil),      // 48: quorate.protocol.Config
+	(*Push)(nil),        // 49: quorate.protocol.Push
+	(*Outcome)(nil),     // 50: quorate.protocol.Outcome
+	(*Voted)(nil),       // 51: quorate.protocol.Voted
+	(*Entry)(nil),       // 52: quorate.protocol.Entry
+	(*Ref)(nil),         // 53: quorate.protocol.Ref
+	(*State)(nil),       // 54: quorate.protocol.State
+	(*Row)(nil),         // 55: quorate.protocol.Row
+	(*Watermark)(nil),   // 56: quorate.protocol.Watermark
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	46, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	47, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3640,39 +3807,39 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	12, // 11: quorate.protocol.Message.record:type_name -> quorate.protocol.Record
 	13, // 12: quorate.protocol.Message.publish:type_name -> quorate.protocol.Publish
 	14, // 13: quorate.protocol.Message.read:type_name -> quorate.protocol.Read
-	22, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
-	23, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
-	24, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
-	25, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
-	26, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
-	27, // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
-	28, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
-	29, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
-	30, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
-	31, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
-	32, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
-	34, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
-	35, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	36, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	37, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	39, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	42, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	43, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	44, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	40, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	41, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	38, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	23, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
+	24, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
+	25, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
+	26, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
+	27, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
+	28, // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
+	29, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
+	30, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
+	31, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
+	32, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
+	33, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
+	35, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
+	36, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
+	37, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	38, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	40, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	43, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	44, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	45, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	41, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	42, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	39, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
 	13, // 36: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13, // 37: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	1,  // 38: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	47, // 39: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	48, // 39: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14, // 40: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	22, // 41: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	48, // 42: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	49, // 43: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	48, // 44: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	50, // 45: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	51, // 46: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	23, // 41: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	49, // 42: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	50, // 43: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	49, // 44: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	51, // 45: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	52, // 46: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 47: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
 	15, // 48: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
 	18, // 49: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
@@ -3680,30 +3847,32 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	20, // 51: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 52: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
 	16, // 53: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	52, // 54: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	53, // 55: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	52, // 56: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 57: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 58: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	51, // 59: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 60: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	21, // 61: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	47, // 62: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	46, // 63: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	47, // 64: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	54, // 65: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	33, // 66: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 67: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 68: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 69: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	45, // 70: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	55, // 71: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	2,  // 72: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	53, // 54: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	21, // 55: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	20, // 56: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	54, // 57: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	53, // 58: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 59: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 60: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	52, // 61: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 62: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	22, // 63: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	48, // 64: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	47, // 65: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	48, // 66: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	55, // 67: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	34, // 68: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 69: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 70: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 71: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	46, // 72: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	56, // 73: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	2,  // 74: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -3763,7 +3932,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

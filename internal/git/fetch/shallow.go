@@ -1,0 +1,268 @@
+package fetch
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+)
+
+// This file finds where a shallow reader's history ends. It gives the answers of Git's upload-pack.
+
+// wholeHistory is the depth that git fetch --unshallow asks for.
+const wholeHistory = math.MaxInt32
+
+// boundary is the end of a history.
+type boundary struct {
+	// last lists the commits whose parents are left out, and inner holds those whose parents are not.
+	last  []git.ID
+	inner map[git.ID]bool
+}
+
+// refusal is a fault in the request.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// deepen notes in answer how the reader's shallow commits change, and returns a request
+// for the same objects that deepens nothing. Its haves begin with answer.Unshallow.
+// It returns no request if answer is a refusal.
+func deepen(source git.Source, request *pb.Fetch, refs Refs, budget Budget, answer *pb.Fetched) (*pb.Fetch, error) {
+	rest := &pb.Fetch{
+		Wants: request.Wants, Haves: request.Haves, Done: true,
+		Thin: request.Thin, IncludeTag: request.IncludeTag, Offsets: request.Offsets, Filter: request.Filter,
+	}
+	if request.Deepen == nil && len(request.Shallows) == 0 {
+		return rest, nil
+	}
+	theirs, err := commitsAmong(source, request.Shallows)
+	var b boundary
+	if err == nil && request.Deepen != nil {
+		b, err = findBoundary(source, request, theirs, refs, budget)
+	}
+	if why, refused := err.(refusal); refused { //nolint:errorlint // It is never wrapped.
+		answer.Refusal = string(why)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	wasShallow := map[git.ID]bool{}
+	for _, id := range theirs {
+		wasShallow[id], rest.Shallows = true, append(rest.Shallows, id.Bytes())
+		if !b.inner[id] {
+			continue
+		}
+		commit, err := git.ReadCommit(source, id)
+		if err != nil {
+			return nil, err
+		}
+		answer.Unshallow = append(answer.Unshallow, id.Bytes())
+		for parent := range commit.Parents() {
+			rest.Wants = append(slices.Clip(rest.Wants), parent.Bytes())
+		}
+	}
+	for _, id := range b.last {
+		if !wasShallow[id] {
+			answer.Shallow = append(answer.Shallow, id.Bytes())
+		}
+	}
+	rest.Shallows, rest.Haves = append(rest.Shallows, answer.Shallow...), slices.Concat(answer.Unshallow, request.Haves)
+	return rest, nil
+}
+
+// commitsAmong returns, once each, those of a reader's shallow commits that are stored.
+func commitsAmong(source git.Source, ids [][]byte) (commits []git.ID, _ error) {
+	seen := map[git.ID]bool{}
+	for _, raw := range ids {
+		id := git.IDOf(raw)
+		switch kind, err := kindOf(source, id); {
+		case err != nil:
+			return nil, err
+		case kind == git.Commit && !seen[id]:
+			seen[id], commits = true, append(commits, id)
+		case kind != git.Commit && kind != git.None:
+			return nil, refusal("invalid shallow object " + id.String())
+		}
+	}
+	return commits, nil
+}
+
+// peeledCommits returns the commits that ids name, through any tags. It leaves out all else.
+func peeledCommits(source git.Source, ids [][]byte) (commits []git.ID, _ error) {
+	for _, raw := range ids {
+		id := git.IDOf(raw)
+		kind, err := kindOf(source, id)
+		if err == nil {
+			id, kind, err = git.Peel(source, id, kind, nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if kind == git.Commit {
+			commits = append(commits, id)
+		}
+	}
+	return commits, nil
+}
+
+func findBoundary(source git.Source, request *pb.Fetch, theirs []git.ID, refs Refs, budget Budget) (boundary, error) {
+	asked := request.Deepen
+	if asked.Depth == wholeHistory {
+		b := boundary{inner: map[git.ID]bool{}}
+		for _, id := range theirs {
+			b.inner[id] = true
+		}
+		return b, nil
+	}
+	if asked.Depth > 0 && asked.Relative {
+		return atDepth(source, theirs, int(asked.Depth)+1, budget)
+	}
+	wanted, err := peeledCommits(source, request.Wants)
+	switch {
+	case err != nil:
+		return boundary{}, err
+	case asked.Depth > 0:
+		return atDepth(source, wanted, int(asked.Depth), budget)
+	}
+	excluded, err := resolve(source, refs, asked.Excluded)
+	if err != nil {
+		return boundary{}, err
+	}
+	return outside(source, wanted, excluded, asked.Since, budget)
+}
+
+// atDepth finds the commits whose shortest way from any start has that many.
+func atDepth(source git.Source, starts []git.ID, depth int, budget Budget) (boundary, error) {
+	b, seen := boundary{inner: map[git.ID]bool{}}, map[git.ID]bool{}
+	add := func(id git.ID) {
+		if !seen[id] {
+			seen[id], b.last = true, append(b.last, id)
+		}
+	}
+	for _, id := range starts {
+		add(id)
+	}
+	for ; depth > 1 && len(b.last) > 0; depth-- {
+		level := b.last
+		b.last = nil
+		if len(b.inner)+len(level) > budget.commits() {
+			return boundary{}, git.ErrLarge
+		}
+		for _, id := range level {
+			commit, err := git.ReadCommit(source, id)
+			if err != nil {
+				return boundary{}, err
+			}
+			b.inner[id] = true
+			for parent := range commit.Parents() {
+				add(parent)
+			}
+		}
+	}
+	return b, nil
+}
+
+// outside finds the history that excluded does not reach and that is no older than since.
+func outside(source git.Source, wanted, excluded []git.ID, since int64, budget Budget) (boundary, error) {
+	walk := graph.NewWalk(youngerThan{source, since})
+	for i, id := range slices.Concat(wanted, excluded) {
+		if err := walk.Add(id, i >= len(wanted)); err != nil {
+			return boundary{}, err
+		}
+	}
+	for limit := walk.Len() + budget.commits(); !walk.Done(); {
+		if walk.Len() > limit {
+			return boundary{}, git.ErrLarge
+		}
+		if err := walk.Step(); err != nil {
+			return boundary{}, err
+		}
+	}
+	leftOut := func(id git.ID) bool { return walk.Node(id).Hidden || walk.Node(id).Time() < since }
+	b, seen := boundary{inner: map[git.ID]bool{}}, map[git.ID]bool{}
+	for queue := slices.Clone(wanted); len(queue) > 0; queue = queue[1:] {
+		id := queue[0]
+		if seen[id] || leftOut(id) {
+			continue
+		}
+		parents := slices.Collect(walk.Node(id).Parents())
+		seen[id], queue = true, append(queue, parents...)
+		if slices.ContainsFunc(parents, leftOut) {
+			b.last = append(b.last, id)
+		} else {
+			b.inner[id] = true
+		}
+	}
+	if len(seen) == 0 {
+		return boundary{}, refusal("no commits selected for shallow requests")
+	}
+	return b, nil
+}
+
+// resolve returns the commits that short names of references stand for, by the rules of gitrevisions(7).
+func resolve(source git.Source, refs Refs, names []string) ([]git.ID, error) {
+	var ids [][]byte
+	for _, name := range names {
+		before := len(ids)
+		for _, rule := range []string{"%s", "refs/%s", "refs/tags/%s", "refs/heads/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD"} {
+			id, err := refs.Ref(fmt.Sprintf(rule, name))
+			if err != nil {
+				return nil, err
+			}
+			if id != nil {
+				ids = append(ids, id)
+			}
+		}
+		if len(ids) != before+1 {
+			return nil, refusal(fmt.Sprintf("deepen-not %.100q is ambiguous, or is not a reference", name))
+		}
+	}
+	return peeledCommits(source, ids)
+}
+
+// grafted is a source in which some commits have no parents, as in a shallow repository.
+type grafted struct {
+	git.Source
+	shallow map[git.ID]bool
+}
+
+func withoutParents(source git.Source, commits [][]byte) git.Source {
+	if len(commits) == 0 {
+		return source
+	}
+	g := grafted{source, make(map[git.ID]bool, len(commits))}
+	for _, id := range commits {
+		g.shallow[git.IDOf(id)] = true
+	}
+	return g
+}
+
+func (g grafted) Read(id git.ID) (git.Object, error) {
+	return readOrphaned(g.Source, id, func(git.CommitHeader) bool { return g.shallow[id] })
+}
+
+// youngerThan is a source in which history ends at each commit from before a time.
+type youngerThan struct {
+	git.Source
+	since int64
+}
+
+func (y youngerThan) Read(id git.ID) (git.Object, error) {
+	return readOrphaned(y.Source, id, func(commit git.CommitHeader) bool { return commit.Time() < y.since })
+}
+
+// readOrphaned reads an object, without its parents if it is a commit for which orphan holds.
+func readOrphaned(source git.Source, id git.ID, orphan func(git.CommitHeader) bool) (git.Object, error) {
+	object, err := source.Read(id)
+	if object.Kind != git.Commit {
+		return object, err
+	}
+	if commit, ok := source.Format().ParseCommit(object.Data); ok && orphan(commit) {
+		object.Data = slices.Concat(hex.AppendEncode([]byte("tree "), commit.Tree.Bytes()), []byte("\n"), commit.Rest)
+	}
+	return object, err
+}

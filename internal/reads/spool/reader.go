@@ -1,0 +1,83 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"io"
+)
+
+// Reader follows an answer from its first byte. It is for one goroutine.
+type Reader struct {
+	answer *answer
+	offset int64
+}
+
+// Await waits until the answer is whole or has overflowed, and returns its writer's error.
+func (r *Reader) Await(ctx context.Context) error {
+	a := r.answer
+	a.spool.mu.Lock()
+	defer a.spool.mu.Unlock()
+	if err := a.wait(ctx, func() bool { return a.ended || a.overflowed }); err != nil {
+		return err
+	}
+	return a.err
+}
+
+// Each calls send with the pieces of the answer, in buffer, following it as it grows.
+func (r *Reader) Each(ctx context.Context, buffer []byte, send func([]byte) error) error {
+	for {
+		n, err := r.read(ctx, buffer)
+		if n == 0 || err != nil {
+			return err
+		}
+		if err := send(buffer[:n]); err != nil {
+			return err
+		}
+	}
+}
+
+// read returns no bytes at the end.
+func (r *Reader) read(ctx context.Context, p []byte) (n int, err error) {
+	a := r.answer
+	a.spool.mu.Lock()
+	defer a.spool.mu.Unlock()
+	if err := a.wait(ctx, func() bool { return a.ended || r.offset < a.size }); err != nil {
+		return 0, err
+	}
+	switch inFile := r.offset - headBytes; {
+	case a.err != nil || r.offset == a.size:
+		return 0, a.err
+	case inFile < 0:
+		n = copy(p, a.head[r.offset:])
+	case inFile < a.fileBytes:
+		file, left := a.file, a.fileBytes-inFile
+		a.spool.mu.Unlock()
+		n, err = file.ReadAt(p[:min(int64(len(p)), left)], inFile)
+		a.spool.mu.Lock()
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+	default:
+		n = copy(p, a.tail[int64(len(a.tail))-(a.size-r.offset):])
+	}
+	r.offset += int64(n)
+	if a.overflowed && r.offset == a.size {
+		a.changed.Broadcast()
+	}
+	return n, err
+}
+
+// Close stops the writer if this was its last reader.
+func (r *Reader) Close() {
+	a, s := r.answer, r.answer.spool
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(a.readers, r)
+	s.uses++
+	a.lastUse = s.uses
+	a.changed.Broadcast()
+	if len(a.readers) == 0 && (!a.ended || s.shared[a.key] != a) {
+		a.cancel()
+		a.unshare()
+	}
+}

@@ -1,0 +1,103 @@
+package spool
+
+import (
+	"context"
+	"os"
+	"time"
+)
+
+// Writer produces an answer. It is for one goroutine.
+type Writer struct {
+	answer *answer
+	// OnOverflow, if set, is called before the writer first has to wait for its readers.
+	OnOverflow func()
+}
+
+// Context ends when the last reader leaves.
+func (w *Writer) Context() context.Context { return w.answer.ctx }
+
+func (w *Writer) Write(p []byte) (int, error) {
+	a, room := w.answer, w.answer.spool.room()
+	a.spool.mu.Lock()
+	defer a.spool.mu.Unlock()
+	defer a.changed.Broadcast()
+	n := min(len(p), headBytes-len(a.head))
+	a.head = append(a.head, p[:n]...)
+	a.size += int64(n)
+	if rest := p[n:]; len(rest) > 0 && (a.overflowed || !a.store(rest, room)) {
+		if !a.overflowed && w.OnOverflow != nil {
+			w.OnOverflow()
+		}
+		a.passThrough(rest)
+	}
+	return len(p), a.ctx.Err()
+}
+
+// End completes the answer. One that failed is not kept, and its readers get err in place of its end.
+func (w *Writer) End(err error) {
+	a, s := w.answer, w.answer.spool
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a.ended, a.err = true, err
+	a.cancel()
+	a.changed.Broadcast()
+	if err != nil || s.shared[a.key] != a {
+		a.unshare()
+		return
+	}
+	a.expiry = time.AfterFunc(s.keepFor, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		a.unshare()
+	})
+	s.evictWhile(func(idle int) bool { return idle > maxIdle })
+}
+
+// store adds p to the file if there is room. It needs mu, and releases it meanwhile.
+func (a *answer) store(p []byte, room int64) bool {
+	s, n := a.spool, int64(len(p))
+	full := func(int) bool { return s.bytes+n > room }
+	s.evictWhile(full)
+	if full(0) {
+		return false
+	}
+	s.bytes += n
+	file := a.file
+	s.mu.Unlock()
+	var err error
+	if file == nil {
+		file, err = os.CreateTemp(s.dir, "answer-")
+		if err == nil {
+			err = os.Remove(file.Name())
+		}
+	}
+	if err == nil {
+		_, err = file.Write(p)
+	}
+	s.mu.Lock()
+	a.file = file
+	if err != nil {
+		s.bytes -= n
+		return false
+	}
+	a.fileBytes += n
+	a.size += n
+	return true
+}
+
+// passThrough hands p to every reader, without keeping it. It needs mu.
+func (a *answer) passThrough(p []byte) {
+	a.unshare()
+	a.overflowed, a.tail = true, p
+	a.size += int64(len(p))
+	a.changed.Broadcast()
+	_ = a.wait(a.ctx, func() bool { // It fails only when no reader is left.
+		for r := range a.readers {
+			if r.offset < a.size {
+				return false
+			}
+		}
+		return true
+	})
+	a.tail = nil
+}

@@ -1,0 +1,71 @@
+package clients
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const tangledCommits = 60
+
+// tangle gives the work tree a history full of merges, with a tag tN on each commit N, a day after the one before.
+func (s *stage) tangle(random *rand.Rand) {
+	var script strings.Builder
+	for i := 1; i <= tangledCommits; i++ {
+		fmt.Fprintf(&script, "commit refs/heads/main\nmark :%d\ncommitter A <a@b> %d +0000\ndata 0\n", i, day(i))
+		if i > 1 {
+			first := max(1, i-1-random.IntN(5))
+			fmt.Fprintf(&script, "from :%d\n", first)
+			if first != i-1 {
+				fmt.Fprintf(&script, "merge :%d\n", i-1)
+			}
+		}
+		content := strings.Repeat("a line that versions share\n", 50) + fmt.Sprint(random.IntN(6))
+		if s.large && i%20 == 1 {
+			content = noise(byte(i), 600<<10)
+		}
+		fmt.Fprintf(&script, "M 100644 inline d%d/f%d\ndata %d\n%s\nreset refs/tags/t%d\nfrom :%[5]d\n", random.IntN(3), random.IntN(3), len(content), content, i)
+	}
+	s.work.Pipe([]byte(script.String()), "fast-import", "--quiet")
+}
+
+// The gateway and the nodes find a shallow client's commits themselves, so they are held to Git's upload-pack.
+func TestShallowFetchesEndWhereStockGitsDo(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	play := func(s *stage, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s.tangle(random)
+		tip := 30
+		s.work.Git("push", "origin", "refs/tags/*", fmt.Sprintf("t%d:refs/heads/main", tip))
+		flags := []string{"--bare", "--no-tags", "--depth=1"}
+		if seed%3 == 0 {
+			flags = append(flags, "--filter=blob:none")
+		}
+		reader := s.clone(flags...)
+		for range 8 {
+			tip += random.IntN(4)
+			s.work.Git("push", "origin", fmt.Sprintf("t%d:refs/heads/main", tip))
+			how := []string{
+				"--depth=1", fmt.Sprint("--depth=", 1+random.IntN(8)), fmt.Sprint("--deepen=", 1+random.IntN(3)), "--no-tags", "--depth=2147483647",
+				fmt.Sprint("--shallow-since=", day(tip-random.IntN(15))), fmt.Sprint("--shallow-exclude=t", tip-1-random.IntN(15)),
+			}[random.IntN(7)]
+			_, err := reader.Try(nil, "fetch", "--no-tags", how, "origin", "+main:main")
+			s.seen = append(s.seen, fmt.Sprint(how, " succeeded: ", err == nil))
+			s.see(reader)
+		}
+	}
+	for seed := range uint64(15) {
+		w := ways[seed%uint64(len(ways))]
+		t.Run(fmt.Sprint(seed, "/", w), func(t *testing.T) {
+			t.Parallel()
+			stock, ours := stockStage(t, w), f.stage(t, w)
+			play(stock, seed)
+			play(ours, seed)
+			require.Equal(t, stock.seen, ours.seen)
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package faults_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/test/harness"
+)
+
+const packsBegun = "quorate_bulk_upload_packs_total"
+
+// wrapGit restarts the nodes with a shell script in place of Git, in which $git is the real one.
+func (c *trial) wrapGit(script string) {
+	stock, err := exec.LookPath("git")
+	require.NoError(c.t, err)
+	bin := c.t.TempDir()
+	require.NoError(c.t, os.WriteFile(filepath.Join(bin, "git"), fmt.Appendf(nil, "#!/bin/sh\ngit='%s'\n%s\nexec \"$git\" \"$@\"\n", stock, script), 0o700))
+	c.Stop(nodes...)
+	harness.Run(c.t, []string{"PATH=" + bin + ":" + os.Getenv("PATH")}, "up", "--detach", "--dir", c.Dir, "--port", strconv.Itoa(c.Port)).OK(c.t)
+	c.Up()
+	c.awaitHealth()
+}
+
+// pushNoise makes a repository whose pack is too large for a message.
+func (c *trial) pushNoise(repo string) {
+	work, noise := c.NewRepo(repo), make([]byte, 4<<20)
+	_, _ = rand.Read(noise)
+	work.Commit("large", "noise", string(noise))
+	work.Git("push", "origin", "main")
+	c.Converge(repo)
+}
+
+func TestACloneOutlivesTheNodeThatServesIt(t *testing.T) {
+	for name, fault := range map[string]func(*trial, ...string){"killed": (*trial).Kill, "paused": (*trial).Pause, "stopped": (*trial).Stop} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrial(t)
+			c.pushNoise("app")
+			// The first pack stops halfway, for as long as the folder is there.
+			held := filepath.Join(t.TempDir(), "held")
+			halfway := filepath.Join(held, "halfway")
+			c.wrapGit(fmt.Sprintf(`case $* in *pack-objects*--stdout*) if mkdir '%s' 2>/dev/null; then
+				"$git" "$@" | { head -c 2000000; touch '%s'; while [ -e '%[1]s' ]; do sleep 0.1; done; }; exit 1; fi;; esac`, held, halfway))
+
+			var clones errgroup.Group
+			for gateway := range gateways {
+				dir := filepath.Join(t.TempDir(), "clone")
+				clones.Go(func() error {
+					_, err := c.git.Try(nil, "-c", "transfer.fsckObjects", "clone", "--bare", c.Remote(gateway, "app"), dir)
+					return err
+				})
+			}
+			require.Eventually(t, func() bool { _, err := os.Stat(halfway); return err == nil }, harness.Timeout, 10*time.Millisecond)
+			var serving []string
+			for _, node := range nodes {
+				if c.count(packsBegun, node) > 0 {
+					serving = append(serving, node)
+				}
+			}
+			require.NotEmpty(t, serving)
+			fault(c, serving[0])
+			if len(serving) > 1 { // On a busy machine a node was slow to take up a clone, and the held pack may be another's.
+				require.NoError(t, os.RemoveAll(held))
+			}
+			require.NoError(t, clones.Wait())
+			if name == "paused" {
+				c.Resume(serving[0])
+			}
+		})
+	}
+}
+
+func TestAShallowCloneOfATipStartsNoProcess(t *testing.T) {
+	c := newTrial(t)
+	c.pushNoise("app")
+	ran := filepath.Join(t.TempDir(), "ran")
+	c.wrapGit(fmt.Sprintf(`case $* in *--stdout*|*upload-pack*) echo "$@" >>'%s';; esac`, ran))
+	for _, flags := range []string{"--depth=1", "--depth=1 --filter=blob:none"} {
+		dir := filepath.Join(t.TempDir(), "clone")
+		c.git.Env = []string{"GIT_NO_LAZY_FETCH=0"}
+		c.git.Git(append([]string{"clone", c.Remote(0, "app"), dir}, strings.Fields(flags)...)...)
+		require.FileExists(t, filepath.Join(dir, "noise"))
+	}
+	require.NoFileExists(t, ran)
+	c.git.Git("clone", "--bare", c.Remote(0, "app"), filepath.Join(t.TempDir(), "whole"))
+	require.FileExists(t, ran)
+}
