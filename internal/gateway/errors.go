@@ -10,10 +10,10 @@ import (
 
 	"quorate/internal/admission"
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
+	"quorate/internal/reads"
 )
 
 // Errors that clients are shown.
@@ -60,7 +60,7 @@ func OutcomeOf(err error) request.Outcome {
 		return request.Busy
 	case is(router.ErrNoQuorum):
 		return request.NoQuorum
-	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, bulk.ErrGeneration), ClientsFault(err):
+	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, reads.ErrGeneration), ClientsFault(err):
 		return request.Rejected
 	}
 	return request.Failed

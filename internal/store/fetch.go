@@ -37,3 +37,13 @@ func (v *View) TagsOf(peeled git.ID, each func(tag git.ID)) error {
 
 // AllTags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
 func (v *View) AllTags(each func(tag, peeled git.ID)) error { return v.h.tables.AllTags(each) }
+
+// Holds returns, once each, those of ids that are on a storage id.
+func (s *Store) Holds(repo string, storageID uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
+	set := git.SetOf(ids)
+	lacking, err := s.Lacks(repo, storageID, format, set.List())
+	for _, id := range lacking {
+		delete(set, git.IDOf(id))
+	}
+	return set.List(), err
+}

@@ -31,7 +31,7 @@ func (s *Store) View(repo string) (replica.View, error) {
 	return v, nil
 }
 
-// Read is View, with the methods that bulk streams need.
+// Read is View, with the methods that streams need.
 func (s *Store) Read(repo string) (*View, error) {
 	r, err := s.pin(repo)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// alpn tells connections for messages from those for bulk streams.
+	// alpn tells connections for messages from those for streams.
 	alpn = "quorate-messages"
 
 	redialAfter      = 50 * time.Millisecond

@@ -11,11 +11,11 @@ import (
 )
 
 // Listen accepts connections on a node's port until Close, which closes it.
-// It returns at once, with a listener of those that are for bulk.Server.Serve.
+// It returns at once, with a listener of those that are for streams.Server.Serve.
 // Each of them is a *tls.Conn that has proved who its peer is.
 func (t *Transport) Listen(l net.Listener) net.Listener {
-	bulk := &handover{addr: l.Addr(), conns: make(chan net.Conn)}
-	bulk.ctx, bulk.close = context.WithCancel(t.ctx)
+	streams := &handover{addr: l.Addr(), conns: make(chan net.Conn)}
+	streams.ctx, streams.close = context.WithCancel(t.ctx)
 	config := t.tlsConfig(alpn, "h2")
 	context.AfterFunc(t.ctx, func() { l.Close() })
 	t.spawn(func() {
@@ -28,20 +28,20 @@ func (t *Transport) Listen(l net.Listener) net.Listener {
 			case err != nil:
 				t.opts.Log.Warn("cannot accept a connection", "error", err)
 				time.Sleep(redialAfter)
-			case !t.spawn(func() { t.accept(raw, config, bulk) }):
+			case !t.spawn(func() { t.accept(raw, config, streams) }):
 				raw.Close()
 			}
 		}
 	})
-	return bulk
+	return streams
 }
 
-func (t *Transport) accept(raw net.Conn, config *tls.Config, bulk *handover) {
+func (t *Transport) accept(raw net.Conn, config *tls.Config, streams *handover) {
 	c := &conn{socket: newSocket(raw)}
 	c.tls = tls.Server(c.socket, config)
 	err := t.handshake(c, func(who auth.Identity) error {
 		if c.tls.ConnectionState().NegotiatedProtocol != alpn {
-			return bulk.give(c.tls)
+			return streams.give(c.tls)
 		}
 		if c.peer = t.peer(who.Name); c.peer == t.self {
 			return errors.New("another process has this one's name")
@@ -81,7 +81,7 @@ func (h *handover) give(c net.Conn) error {
 	case <-h.ctx.Done():
 		return net.ErrClosed
 	case <-time.After(handshakeTimeout):
-		return errors.New("nothing serves bulk streams yet")
+		return errors.New("nothing serves streams yet")
 	}
 }
 

@@ -52,10 +52,10 @@ type delivery struct {
 // process is a transport that records what it is told.
 type process struct {
 	*Transport
-	t      testing.TB
-	bulk   net.Listener
-	inbox  chan delivery
-	writes atomic.Uint64
+	t       testing.TB
+	streams net.Listener
+	inbox   chan delivery
+	writes  atomic.Uint64
 
 	mu      sync.Mutex
 	changes map[string][]bool
@@ -83,7 +83,7 @@ func (n *network) start(name string, role auth.Role, adjust ...func(*Options)) *
 	p.Transport = New(opts)
 	n.t.Cleanup(p.Close)
 	if role == auth.Node {
-		p.bulk = p.Listen(n.listen(name))
+		p.streams = p.Listen(n.listen(name))
 		p.SetServing(true)
 	}
 	return p

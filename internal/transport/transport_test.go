@@ -212,11 +212,11 @@ func TestProcessesTalkOnlyIfTheirVersionsOverlap(t *testing.T) {
 	require.Zero(t, a.UpFor("c"))
 }
 
-func TestBulkStreamsShareThePort(t *testing.T) {
+func TestStreamsShareThePort(t *testing.T) {
 	n := newNetwork(t)
 	node := n.start("node", auth.Node)
 	n.dialRaw("node", "h2")
-	c, err := node.bulk.Accept()
+	c, err := node.streams.Accept()
 	require.NoError(t, err)
 	defer c.Close()
 	require.Equal(t, "gateway", auth.PeerOf(c.(*tls.Conn).ConnectionState()).Name)

@@ -12,13 +12,13 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/planner"
 	"quorate/internal/gateway/request"
+	"quorate/internal/inspect"
 	"quorate/internal/store"
 )
 
@@ -33,10 +33,10 @@ type Repos interface {
 	Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error)
 }
 
-// Nodes asks single nodes. It is a *bulk.Client.
+// Nodes asks single nodes. It is a *inspect.Client.
 type Nodes interface {
-	ListRepos(ctx context.Context, node string, listing bulk.Listing) (bulk.Page, error)
-	Verify(ctx context.Context, node string, repos []bulk.Source) ([]bulk.Verified, error)
+	ListRepos(ctx context.Context, node string, listing inspect.Listing) (inspect.Page, error)
+	Verify(ctx context.Context, node string, repos []inspect.Target) ([]inspect.Verified, error)
 	Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (store.Remains, error)
 }
 
@@ -45,7 +45,7 @@ type Options struct {
 	Access  *auth.Access
 	Cluster router.Cluster
 	Repos   Repos
-	Bulk    Nodes
+	Inspect Nodes
 	Map     *protocol.Map
 	Control *clustermap.Client
 	// Survey has a node compare itself with its peers now.

@@ -17,10 +17,10 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth/authtest"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/inspect"
 )
 
 // These tests hold replicas in states that a real cluster leaves at once. The rest are in test/.
@@ -78,7 +78,7 @@ type world struct {
 	hidden, trimmed uint64
 	fault           map[string]string
 	// page, unless nil, alters a node's listing.
-	page func(node string, page *bulk.Page)
+	page func(node string, page *inspect.Page)
 	// slow nodes miss the deadline of a message.
 	slow   bool
 	answer router.Answer
@@ -137,13 +137,13 @@ func (w *world) Inspect(_ context.Context, repo string) (inspection router.Inspe
 	return inspection, nil
 }
 
-func (w *world) ListRepos(_ context.Context, node string, l bulk.Listing) (page bulk.Page, _ error) {
+func (w *world) ListRepos(_ context.Context, node string, l inspect.Listing) (page inspect.Page, _ error) {
 	if w.held[node] == nil {
 		return page, errors.New("down")
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.held[node])) {
 		if state := w.held[node][name]; name > l.After && protocol.Exists(state) != l.Deleted && len(page.Repos) < l.Limit {
-			page.Repos = append(page.Repos, bulk.Listed{Repo: name, State: state})
+			page.Repos = append(page.Repos, inspect.Listed{Repo: name, State: state})
 		}
 	}
 	for group := range w.groups.Groups() {
@@ -157,10 +157,10 @@ func (w *world) ListRepos(_ context.Context, node string, l bulk.Listing) (page 
 	return page, nil
 }
 
-func (w *world) Verify(_ context.Context, node string, repos []bulk.Source) (found []bulk.Verified, _ error) {
+func (w *world) Verify(_ context.Context, node string, repos []inspect.Target) (found []inspect.Verified, _ error) {
 	for _, source := range repos {
 		repo := source.Repo
-		found = append(found, bulk.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node]})
+		found = append(found, inspect.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node]})
 	}
 	return found, nil
 }
@@ -171,7 +171,7 @@ func ask[T any](w *world, line, body string, status int) (answer T) {
 	method, path, _ := strings.Cut(line, " ")
 	request, recorder := httptest.NewRequest(method, types.Prefix+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.SetBasicAuth("", admin.Secret)
-	New(Options{Access: access, Cluster: w, Repos: w, Bulk: w, Map: w.groups}).ServeHTTP(recorder, request)
+	New(Options{Access: access, Cluster: w, Repos: w, Inspect: w, Map: w.groups}).ServeHTTP(recorder, request)
 	require.Equal(w, status, recorder.Code, recorder.Body.String())
 	require.NoError(w, json.Unmarshal(recorder.Body.Bytes(), &answer))
 	return answer
@@ -212,9 +212,9 @@ func TestListIsNotMisledByAStaleReplica(t *testing.T) {
 }
 
 func TestListCountsOnlyDisksThatHoldTheGroup(t *testing.T) {
-	for _, replaced := range []func(*bulk.Page){
-		func(page *bulk.Page) { page.Disk = 2 },
-		func(page *bulk.Page) { page.Groups = nil },
+	for _, replaced := range []func(*inspect.Page){
+		func(page *inspect.Page) { page.Disk = 2 },
+		func(page *inspect.Page) { page.Groups = nil },
 	} {
 		// Node2 missed the create, node1 is down, and node3 has lost its copy.
 		w := newWorld(t, 3)
@@ -222,7 +222,7 @@ func TestListCountsOnlyDisksThatHoldTheGroup(t *testing.T) {
 		delete(w.held, "node1")
 		clear(w.held["node2"])
 		clear(w.held["node3"])
-		w.page = func(node string, page *bulk.Page) {
+		w.page = func(node string, page *inspect.Page) {
 			if node == "node3" {
 				replaced(page)
 			}
@@ -235,8 +235,8 @@ func TestListSettlesWhatIsOnlyRecorded(t *testing.T) {
 	w, gone := newWorld(t, 3), newHistory(0)
 	gone.add(&pb.Push{Op: pb.Op_OP_DELETE}, &pb.Meta{Generation: 1, StorageId: 1, DeletedMs: 1})
 	w.repos["gone"], w.repos["new"] = gone, newHistory(0)
-	w.page = func(_ string, page *bulk.Page) {
-		page.Repos = []bulk.Listed{{Repo: "gone", State: gone.states[1], Changing: true}, {Repo: "new", Changing: true}}
+	w.page = func(_ string, page *inspect.Page) {
+		page.Repos = []inspect.Listed{{Repo: "gone", State: gone.states[1], Changing: true}, {Repo: "new", Changing: true}}
 	}
 	require.Equal(t, []string{"new"}, w.list(100))
 }

@@ -5,10 +5,10 @@ import (
 	"net/http"
 
 	"quorate/internal/api/types"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/control/planner"
 	"quorate/internal/control/report"
+	"quorate/internal/inspect"
 )
 
 // Admin returns what answers the operator's endpoints.
@@ -18,8 +18,8 @@ func (s *Server) Admin() *planner.Admin {
 
 // heldBy returns the names on one node, or as many as it lists before ctx ends.
 func (s *Server) heldBy(ctx context.Context, node string) (names []string) {
-	for listing := (bulk.Listing{Limit: types.MaxPage}); ; {
-		page, err := s.Bulk.ListRepos(ctx, node, listing)
+	for listing := (inspect.Listing{Limit: types.MaxPage}); ; {
+		page, err := s.Inspect.ListRepos(ctx, node, listing)
 		for _, listed := range page.Repos {
 			names, listing.After = append(names, listed.Repo), listed.Repo
 		}

@@ -13,9 +13,9 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/inspect"
 )
 
 const (
@@ -42,7 +42,7 @@ func (s *Server) listRepos(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), listTimeout)
 	defer cancel()
-	answers, horizon, err := s.gather(ctx, bulk.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted})
+	answers, horizon, err := s.gather(ctx, inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted})
 	if err != nil {
 		return err
 	}
@@ -67,8 +67,8 @@ func (s *Server) listRepos(c *call) error {
 type listings map[string]nodePage
 
 type nodePage struct {
-	bulk.Page
-	byName map[string]bulk.Listed
+	inspect.Page
+	byName map[string]inspect.Listed
 }
 
 // speaksFor reports whether a member of a group has answered, and holds the group on the disk that the configuration names.
@@ -81,7 +81,7 @@ func (l listings) speaksFor(group uint32, m *pb.Member) bool {
 
 // gather asks every node, and succeeds if a majority of every group answers.
 // A node with a full page has told nothing past its last name: horizon is the least of those.
-func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers listings, horizon string, err error) {
+func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers listings, horizon string, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	configs, nodes := make([]*pb.Config, s.Map.Groups()), map[string]bool{}
@@ -96,13 +96,13 @@ func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers list
 
 	type answer struct {
 		node string
-		page bulk.Page
+		page inspect.Page
 		err  error
 	}
 	arrivals := make(chan answer, len(nodes))
 	for node := range nodes {
 		go func() {
-			page, err := s.Bulk.ListRepos(ctx, node, listing)
+			page, err := s.Inspect.ListRepos(ctx, node, listing)
 			arrivals <- answer{node, page, err}
 		}()
 	}
@@ -113,7 +113,7 @@ func (s *Server) gather(ctx context.Context, listing bulk.Listing) (answers list
 		if a.err != nil {
 			continue
 		}
-		repos, byName := a.page.Repos, map[string]bulk.Listed{}
+		repos, byName := a.page.Repos, map[string]inspect.Listed{}
 		for _, listed := range repos {
 			byName[listed.Repo] = listed
 		}

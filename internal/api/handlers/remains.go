@@ -37,7 +37,7 @@ func (s *Server) remains(c *call) error {
 		asking.Go(func() error {
 			name := node.Info.Name
 			found[i] = types.NodeRemains{Node: name, Replica: slices.Contains(members, name), State: types.Down}
-			if r, err := s.Bulk.Remains(c.Context(), name, c.repo, now, objects); err == nil {
+			if r, err := s.Inspect.Remains(c.Context(), name, c.repo, now, objects); err == nil {
 				describeRemains(&found[i], r, now)
 			}
 			return nil

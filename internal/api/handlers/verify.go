@@ -13,11 +13,11 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/request"
+	"quorate/internal/inspect"
 )
 
 func (s *Server) verify(c *call) error {
@@ -79,7 +79,7 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	_ = reads.Wait() // Each audit has its own error.
 
 	type share struct {
-		asked    []bulk.Source
+		asked    []inspect.Target
 		audits   []*audit
 		findings []*types.Finding
 	}
@@ -87,13 +87,13 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	for _, a := range audits {
 		for i, f := range a.Replicas {
 			old := shares[f.Node]
-			shares[f.Node] = share{append(old.asked, bulk.Source{Repo: a.Name, Min: a.committed.Position}), append(old.audits, a), append(old.findings, &a.Replicas[i])}
+			shares[f.Node] = share{append(old.asked, inspect.Target{Repo: a.Name, Min: a.committed.Position}), append(old.audits, a), append(old.findings, &a.Replicas[i])}
 		}
 	}
 	var work sync.WaitGroup
 	for node, share := range shares {
 		work.Go(func() {
-			found, err := s.Bulk.Verify(ctx, node, share.asked)
+			found, err := s.Inspect.Verify(ctx, node, share.asked)
 			for i, a := range share.audits {
 				if err != nil {
 					*share.findings[i] = types.Finding{Replica: types.Replica{Node: node, State: types.Down}, Fault: request.WithoutPaths(err.Error())}
@@ -128,7 +128,7 @@ func (s *Server) begin(ctx context.Context, a *audit) (err error) {
 }
 
 // compare judges what a node found in itself by what was committed when the verification began.
-func (s *Server) compare(ctx context.Context, node string, found bulk.Verified, place router.Place, committed *pb.State) types.Finding {
+func (s *Server) compare(ctx context.Context, node string, found inspect.Verified, place router.Place, committed *pb.State) types.Finding {
 	finding := func(state, fault string) types.Finding {
 		f := types.Finding{Replica: s.describe(place.Repo, node, found.State), Fault: request.WithoutPaths(fault)}
 		f.State = state

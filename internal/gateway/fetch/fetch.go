@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
@@ -20,6 +19,7 @@ import (
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
+	"quorate/internal/reads"
 	"quorate/internal/reads/spool"
 )
 
@@ -39,10 +39,10 @@ var (
 	fetchesInMessages, fetchesOnStreams = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
 )
 
-// Streams answers what is too large for a message. A *bulk.Client is one.
+// Streams answers what is too large for a message. A *reads.Client is one.
 type Streams interface {
-	Round(context.Context, bulk.Fetch) (*pb.Fetched, error)
-	Pack(context.Context, bulk.Fetch, *spool.Spool) (*spool.Reader, error)
+	Round(context.Context, reads.Fetch) (*pb.Fetched, error)
+	Pack(context.Context, reads.Fetch, *spool.Spool) (*spool.Reader, error)
 }
 
 // Service answers fetches. It is safe for concurrent use.
@@ -112,7 +112,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 
 // round has a current replica answer one round, and checks that the repository may answer q.
 // It also returns where to get the answer's Rest.
-func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, bulk.Fetch, error) {
+func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, reads.Fetch, error) {
 	read := &pb.Read{}
 	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows) <= maxMessageIDs {
 		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
@@ -123,10 +123,10 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 		err = q.Check(git.Format(reading.State.Meta.Format).Size())
 	}
 	if err != nil {
-		return nil, bulk.Fetch{}, err
+		return nil, reads.Fetch{}, err
 	}
 	fetched := reading.Fetched
-	stream := bulk.Fetch{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: s.Subject, Request: fetch}
+	stream := reads.Fetch{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: s.Subject, Request: fetch}
 	// On a stream, a replica that lacks a want looks whether it has lost it.
 	if fetched == nil || len(fetched.Unknown) > 0 {
 		fetched, err = svc.Streams.Round(s.Ctx, stream)
@@ -141,7 +141,7 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 }
 
 // answer sends the answer to a round, with its pack if one is due.
-func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetched, rest bulk.Fetch) error {
+func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetched, rest reads.Fetch) error {
 	buffer := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 	defer gateway.WriteBuffers.Put(buffer)
 	opening, packFollows := q.AppendOpening(buffer[:0], fetched)
@@ -177,7 +177,7 @@ func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetc
 }
 
 // spool moves a pack out of memory or, if there is none, brings rest from a replica.
-func (svc *Service) spool(s *gateway.Session, q *wire.Request, pack []byte, rest bulk.Fetch) (*spool.Reader, error) {
+func (svc *Service) spool(s *gateway.Session, q *wire.Request, pack []byte, rest reads.Fetch) (*spool.Reader, error) {
 	if rest.Request == nil {
 		r, w := svc.Packs.Open(s.Repo, spool.Key{})
 		go func() {

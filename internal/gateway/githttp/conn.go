@@ -14,11 +14,11 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
+	"quorate/internal/reads"
 )
 
 // A shorter listing is sent faster than it is compressed.
@@ -188,7 +188,7 @@ func statusOf(err error) int {
 		return own.status
 	}
 	switch {
-	case errors.Is(err, gateway.ErrNoRepository), errors.Is(err, bulk.ErrGeneration):
+	case errors.Is(err, gateway.ErrNoRepository), errors.Is(err, reads.ErrGeneration):
 		return http.StatusNotFound
 	case errors.Is(err, auth.ErrForbidden), errors.Is(err, gateway.ErrBlocked):
 		return http.StatusForbidden

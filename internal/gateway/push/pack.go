@@ -11,12 +11,12 @@ import (
 	"sync"
 
 	"quorate/internal/admission"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
+	"quorate/internal/staging"
 )
 
 const (
@@ -30,7 +30,7 @@ var errSpool = fmt.Errorf("%w: this gateway cannot store a large pack now, try a
 type pack struct {
 	about  *pb.Pack
 	inline []byte
-	spool  bulk.Spool
+	spool  staging.Spool
 	// stagedFor is the configuration whose nodes were last sent the spool.
 	stagedFor *pb.Config
 	// senders may read the spool after the push has ended.
@@ -46,7 +46,7 @@ func (p *pack) demote() {
 }
 
 // share returns the spool, which stays open at least until the result is closed.
-func (p *pack) share() bulk.Spool {
+func (p *pack) share() staging.Spool {
 	p.senders.Add(1)
 	return sharedSpool{p.spool, p.senders.Done}
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 
 	"quorate/internal/admission"
-	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -16,11 +15,12 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/request"
+	"quorate/internal/staging"
 )
 
-// Stager hands a large pack to a group's replicas. A *bulk.Client is one.
+// Stager hands a large pack to a group's replicas. A *staging.Client is one.
 type Stager interface {
-	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack bulk.Spool) error
+	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack staging.Spool) error
 }
 
 // Options is what a Service is built on.
@@ -28,7 +28,7 @@ type Options struct {
 	Config     *config.Gateway
 	Repos      *gateway.Repos
 	Advertiser *advertise.Service
-	Bulk       Stager
+	Stager     Stager
 	Map        *protocol.Map
 	// Spool bounds the packs that wait on disk.
 	Spool *admission.Budget

@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/admission"
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -17,6 +16,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
+	"quorate/internal/transport/streams"
 )
 
 const (
@@ -105,7 +105,7 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 		} else if err != nil {
 			return failed(err)
 		}
-		if err := svc.stage(ctx, w, place); errors.Is(err, bulk.ErrUnavailable) && svc.stranded(w) {
+		if err := svc.stage(ctx, w, place); errors.Is(err, streams.ErrUnavailable) && svc.stranded(w) {
 			continue
 		} else if err != nil {
 			return failed(err)
@@ -188,7 +188,7 @@ func (svc *Service) stage(ctx context.Context, w *write, place router.Place) err
 	}
 	w.pack.stagedFor = svc.Map.Config(svc.Map.Group(w.repo))
 	defer request.From(ctx).Start(request.Stage).Stop()
-	return svc.Bulk.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, svc.submission(w), w.pack.share())
+	return svc.Stager.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, svc.submission(w), w.pack.share())
 }
 
 // stranded reports whether the group has moved since w's pack was sent to it.

@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
 
-	"quorate/internal/bulk"
 	"quorate/internal/cache"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/reads"
 )
 
 const (
@@ -51,9 +51,9 @@ type Cluster interface {
 	ReadSpans(ctx context.Context, repo string, read *pb.ReadRefs) (router.Confirmed, error)
 }
 
-// Lister fetches a listing that is too long for a message. A *bulk.Client is one.
+// Lister fetches a listing that is too long for a message. A *reads.Client is one.
 type Lister interface {
-	Refs(context.Context, bulk.Source) (*pb.State, []*pb.Ref, error)
+	Refs(context.Context, reads.Source) (*pb.State, []*pb.Ref, error)
 }
 
 // Cache holds the views of the repositories used last. It is safe for concurrent use.
@@ -112,9 +112,9 @@ func (c *Cache) keep(e *entry) *entry {
 	return kept
 }
 
-// Source returns where a bulk stream may serve a read at place.
-func Source(place router.Place) bulk.Source {
-	return bulk.Source{Repo: place.Repo, Min: place.Position, Nodes: place.Nodes}
+// Source returns where a stream may serve a read at place.
+func Source(place router.Place) reads.Source {
+	return reads.Source{Repo: place.Repo, Min: place.Position, Nodes: place.Nodes}
 }
 
 // request is one call of Current. Its steps return a nil view if there is more to do.

@@ -18,11 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"quorate/internal/bulk"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/git/wire"
+	"quorate/internal/reads"
 )
 
 // replica is the naive twin of a view: a map, and every change ever made. It stands for the whole cluster.
@@ -38,7 +38,7 @@ type replica struct {
 	// afterSpans, if set, runs between a read of spans and its answer's arrival.
 	afterSpans func()
 	// reads counts the round trips that follow a Locate, and listed the references that were sent.
-	reads, bulks, listed atomic.Int32
+	reads, streamed, listed atomic.Int32
 }
 
 func newReplica() *replica { return &replica{refs: map[string]*pb.Ref{}, position: 1} }
@@ -142,8 +142,8 @@ func (r *replica) ReadSpans(_ context.Context, _ string, read *pb.ReadRefs) (rou
 	return confirmed, nil
 }
 
-func (r *replica) Refs(context.Context, bulk.Source) (*pb.State, []*pb.Ref, error) {
-	r.bulks.Add(1)
+func (r *replica) Refs(context.Context, reads.Source) (*pb.State, []*pb.Ref, error) {
+	r.streamed.Add(1)
 	return r.state(), r.sorted(), nil
 }
 
@@ -265,11 +265,11 @@ func TestAListingThatDoesNotMatchItsDigestIsNotServed(t *testing.T) {
 	require.Nil(t, c.Peek("r"))
 }
 
-func TestALongListingComesByBulk(t *testing.T) {
+func TestALongListingComesOnAStream(t *testing.T) {
 	r := newReplica().fill(10)
 	r.large = true
 	require.Len(t, slices.Collect(r.view(t, New(r, r, 1<<30)).From("")), 10)
-	require.EqualValues(t, 1, r.bulks.Load())
+	require.EqualValues(t, 1, r.streamed.Load())
 }
 
 func TestANewLineageIsNotComparedWithTheOld(t *testing.T) {
@@ -337,7 +337,7 @@ func TestAFetchOfBranchesLeavesManyOtherReferencesUnread(t *testing.T) {
 	r := newReplica().fill(10)
 	r.large = true
 	require.False(t, r.view(t, New(r, r, 1<<30), "refs/heads/", "refs/tags/").Covers(Everything))
-	require.Zero(t, r.bulks.Load())
+	require.Zero(t, r.streamed.Load())
 }
 
 func TestTheLeastRecentlyUsedRepositoriesMakeRoom(t *testing.T) {

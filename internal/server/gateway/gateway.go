@@ -31,10 +31,9 @@ import (
 // keepPacksFor is how long a gateway keeps a pack for equal requests. The node that made it keeps it longer.
 const keepPacksFor = 30 * time.Second
 
-// bulkClient moves what is too large for a message. A *bulk.Client is one.
-type bulkClient interface {
+// reader reads what is too large for a message. A *reads.Client is one.
+type reader interface {
 	refs.Lister
-	push.Stager
 	fetch.Streams
 }
 
@@ -42,7 +41,8 @@ type bulkClient interface {
 type options struct {
 	Config  *config.Gateway
 	Cluster router.Cluster
-	Bulk    bulkClient
+	Reads   reader
+	Stager  push.Stager
 	Map     *protocol.Map
 	// Up reports whether a node is answering.
 	Up     func(node string) bool
@@ -80,7 +80,7 @@ func assemble(o options) *parts {
 	cluster := gateway.Cluster{Cluster: o.Cluster, Queue: admission.NewQueue(&admission.Load{}, policies), Reachable: func(repo string) bool {
 		return o.reachable(o.Map.Group(repo))
 	}}
-	repos := &gateway.Repos{Cluster: cluster, Refs: refs.New(cluster, o.Bulk, cmp.Or(limits.RefCacheBytes, memory.References.Bytes()))}
+	repos := &gateway.Repos{Cluster: cluster, Refs: refs.New(cluster, o.Reads, cmp.Or(limits.RefCacheBytes, memory.References.Bytes()))}
 	g := &parts{
 		options:    o,
 		cluster:    cluster,
@@ -90,11 +90,11 @@ func assemble(o options) *parts {
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),
 	}
 	g.pushes = push.New(push.Options{
-		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Bulk: o.Bulk, Map: o.Map,
+		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map,
 		Spool: g.spool, Rules: o.Rules, Requests: g.requests, Log: o.Log,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, limits.SpoolBytes)
-	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Bulk, Packs: packs, Limits: limits}
+	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }
 	g.http = &githttp.Handler{

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -25,6 +24,7 @@ import (
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/transport/streams"
 )
 
 const trunk = "refs/heads/main"
@@ -287,7 +287,7 @@ func TestAPackThatAMoveLeavesBehindIsStagedAgain(t *testing.T) {
 		report  string
 		stages  int
 	}{
-		"while it is sent":             {true, bulk.ErrUnavailable, nil, "ok ", 2},
+		"while it is sent":             {true, streams.ErrUnavailable, nil, "ok ", 2},
 		"before the vote":              {true, nil, refused, "ok ", 2},
 		"but not if it may apply":      {true, nil, unknown, "outcome unknown", 1},
 		"and not if nothing has moved": {false, nil, refused, "no quorum", 1},

@@ -22,19 +22,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth/authtest"
-	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/git/wire"
+	"quorate/internal/reads"
 	"quorate/internal/reads/spool"
+	"quorate/internal/staging"
+	"quorate/internal/transport/streams"
 )
 
 // cluster stands for the replicas of one repository. It believes any pack.
 type cluster struct {
 	router.Cluster
-	bulkClient
+	reader
 
 	mu       sync.Mutex
 	position uint64
@@ -131,7 +133,7 @@ func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
 	return decided(&pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, c.position)
 }
 
-func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64, push *pb.Push, pack bulk.Spool) error {
+func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64, push *pb.Push, pack staging.Spool) error {
 	defer pack.Close()
 	data, err := io.ReadAll(io.NewSectionReader(pack, 0, int64(push.Pack.Size)))
 	c.mu.Lock()
@@ -167,7 +169,7 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	access, admin := authtest.NewAccess(t)
 	log := &lines{}
 	g := assemble(options{
-		Config: cfg, Cluster: c, Bulk: c, Map: protocol.NewMap(1), Access: access, Up: func(string) bool { return true },
+		Config: cfg, Cluster: c, Reads: c, Stager: c, Map: protocol.NewMap(1), Access: access, Up: func(string) bool { return true },
 		Rules: func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	g.Map.Learn(&pb.Config{Version: 1, Members: []*pb.Member{{Node: "node1"}}})
@@ -300,10 +302,10 @@ func (r *rig) logged(pattern string) (line string) {
 	return line
 }
 
-func (*cluster) Round(context.Context, bulk.Fetch) (*pb.Fetched, error) {
-	return nil, bulk.ErrUnavailable
+func (*cluster) Round(context.Context, reads.Fetch) (*pb.Fetched, error) {
+	return nil, streams.ErrUnavailable
 }
 
-func (*cluster) Pack(context.Context, bulk.Fetch, *spool.Spool) (*spool.Reader, error) {
-	return nil, bulk.ErrUnavailable
+func (*cluster) Pack(context.Context, reads.Fetch, *spool.Spool) (*spool.Reader, error) {
+	return nil, streams.ErrUnavailable
 }

@@ -15,7 +15,6 @@ import (
 
 	"quorate/internal/api/handlers"
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
@@ -23,7 +22,11 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
+	"quorate/internal/inspect"
+	"quorate/internal/reads"
+	"quorate/internal/staging"
 	"quorate/internal/telemetry"
+	"quorate/internal/transport/streams"
 )
 
 var errListener = errors.New("cannot accept connections")
@@ -68,12 +71,13 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	}
 	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default()})
 	defer cluster.Close()
-	streams := bulk.NewClient(bulk.ClientOptions{TLS: peers, Address: ctl.Address, Log: slog.Default()})
-	defer streams.Close()
-	go ctl.FollowNodes(ctx, streams.Tables)
+	nodes := streams.NewClient(streams.ClientOptions{TLS: peers, Address: ctl.Address})
+	defer nodes.Close()
+	inspector := inspect.NewClient(nodes)
+	go ctl.FollowNodes(ctx, inspector.Tables)
 
 	g := assemble(options{
-		Config: cfg, Cluster: cluster, Bulk: streams, Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,
+		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,
 		Up: func(node string) bool { return cluster.UpFor(node) > 0 },
 	})
 	ctl.TellBusiest(g.busiest)
@@ -83,7 +87,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		return err
 	}
 	defer closeSSH()
-	rest := handlers.New(handlers.Options{Access: access, Cluster: g.cluster, Repos: g, Bulk: streams, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
+	rest := handlers.New(handlers.Options{Access: access, Cluster: g.cluster, Repos: g, Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
 	routes.open(&endpoints{
 		parts: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.

@@ -19,7 +19,6 @@ import (
 
 	"quorate/internal/admission"
 	"quorate/internal/auth"
-	"quorate/internal/bulk"
 	"quorate/internal/config"
 	"quorate/internal/consensus/eventloop"
 	"quorate/internal/consensus/health"
@@ -31,9 +30,15 @@ import (
 	"quorate/internal/control/report"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
+	"quorate/internal/inspect"
+	"quorate/internal/reads"
+	"quorate/internal/reads/views"
+	"quorate/internal/repair/copier"
+	"quorate/internal/staging"
 	"quorate/internal/store"
 	"quorate/internal/telemetry"
 	"quorate/internal/transport"
+	"quorate/internal/transport/streams"
 	"quorate/internal/wake"
 )
 
@@ -84,8 +89,8 @@ type node struct {
 	confirming  sync.Mutex
 	unconfirmed *pb.Watermark
 	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
-	roles   atomic.Pointer[roles.Set]
-	streams atomic.Pointer[bulk.Server]
+	roles atomic.Pointer[roles.Set]
+	reads atomic.Pointer[reads.Service]
 	// heeded is the last result of reopeningsHeeded.
 	heeded atomic.Uint64
 }
@@ -149,7 +154,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
-	bulkPort, disconnect, err := n.connect(port)
+	streamsPort, disconnect, err := n.connect(port)
 	if err != nil {
 		return err
 	}
@@ -159,7 +164,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	n.examined.Store(true)
-	return n.serve(ctx, bulkPort)
+	return n.serve(ctx, streamsPort)
 }
 
 func (n *node) openStore() (err error) {
@@ -168,7 +173,7 @@ func (n *node) openStore() (err error) {
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
 		Roomy:   func() { n.stop(errRoomy) },
-		Damaged: n.diskDamaged, Unsound: n.Damaged, Queue: n.queue, MemberDown: n.memberDown, Turn: n.turn, Purged: n.purged, Undelivered: n.courier.Note,
+		Damaged: n.diskDamaged, Unsound: n.Damaged, Queue: n.queue, MemberDown: n.memberDown, Turn: n.turn, Purged: n.forgetPacks, Undelivered: n.courier.Note,
 	})
 	return err
 }
@@ -176,7 +181,7 @@ func (n *node) openStore() (err error) {
 func (n *node) diskDamaged(err error) { n.stop(fmt.Errorf("%w: %w", store.ErrDiskDamaged, err)) }
 
 // connect starts the network and the witness.
-func (n *node) connect(port net.Listener) (bulkPort net.Listener, disconnect func(), _ error) {
+func (n *node) connect(port net.Listener) (streamsPort net.Listener, disconnect func(), _ error) {
 	file, saved, err := openWatermarks(n.cfg.State)
 	if err != nil {
 		return nil, nil, err
@@ -240,24 +245,18 @@ func (n *node) receive(from protocol.Peer, m *pb.Message) {
 }
 
 // serve takes part in the cluster until ctx ends, and then hands over.
-func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
-	copier := bulk.NewClient(bulk.ClientOptions{TLS: n.tls, Address: n.control.Address, Log: n.log})
-	defer copier.Close()
+func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
+	peers := streams.NewClient(streams.ClientOptions{TLS: n.tls, Address: n.control.Address})
+	defer peers.Close()
 	moved := newBatch[*pb.Config]()
 	set := roles.Start(roles.Options{
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
-		Disk: queuedDisk{n.store, n.queue}, Peers: copier.Peers(n.store), Load: &n.load, RepairPolicy: admission.NodePolicies().Repair,
+		Disk: queuedDisk{n.store, n.queue}, Peers: copier.Peers(peers, n.store), Load: &n.load, RepairPolicy: admission.NodePolicies().Repair,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
 	})
 	n.roles.Store(set)
-	streams, err := bulk.NewServer(bulk.ServerOptions{Store: n.store, Replica: n, Groups: n.memberOf, ControlTables: n.control.Tables, Queue: n.queue, Log: n.log})
-	if err != nil {
-		return err
-	}
-	defer streams.Close()
-	n.streams.Store(streams)
-	go func() { n.stop(streams.Serve(bulkPort)) }()
+	defer n.serveStreams(streamsPort)()
 	n.network.SetServing(true)
 	n.log.Info("serving", "listen", n.cfg.Listen, "disk", n.store.Watermark().Disk)
 
@@ -274,7 +273,22 @@ func (n *node) serve(ctx context.Context, bulkPort net.Listener) error {
 	return context.Cause(ctx)
 }
 
-// Await implements bulk.Replica.
+// serveStreams returns a function that stops them, after which they no longer use the store.
+func (n *node) serveStreams(port net.Listener) (stop func()) {
+	opener := views.New(n.store, n, n.log)
+	reader := reads.NewService(opener, n.queue, reads.CacheBytes)
+	n.reads.Store(reader)
+	server := streams.NewServer(reader, staging.NewService(opener), &copier.Service{Views: opener, Queue: n.queue},
+		&inspect.Service{Views: opener, Groups: n.memberOf, ControlTables: n.control.Tables})
+	go func() { n.stop(server.Serve(port)) }()
+	return func() {
+		server.Close()
+		reader.Close()
+		opener.Close()
+	}
+}
+
+// Await implements views.Replica.
 func (n *node) Await(ctx context.Context, repo string, least uint64) error {
 	reached, err := eventloop.Await(ctx, n.replicaLoop, func(done func(bool, error)) {
 		n.roles.Load().Replica.Await(repo, least, func(reached bool) { done(reached, nil) })
@@ -285,16 +299,17 @@ func (n *node) Await(ctx context.Context, repo string, least uint64) error {
 	return err
 }
 
-// Damaged implements bulk.Replica. Damage found before the roles start is found again by the scrub.
+// Damaged implements views.Replica. Damage found before the roles start is found again by the scrub.
 func (n *node) Damaged(repo string) {
+	n.forgetPacks(repo)
 	if set := n.roles.Load(); set != nil {
 		n.replicaLoop.Do(func() { set.Replica.Suspect(repo) })
 	}
 }
 
-func (n *node) purged(repo string) {
-	if streams := n.streams.Load(); streams != nil {
-		streams.Forget(repo)
+func (n *node) forgetPacks(repo string) {
+	if reader := n.reads.Load(); reader != nil {
+		reader.Forget(repo)
 	}
 }
 

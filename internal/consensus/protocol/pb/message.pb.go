@@ -2197,7 +2197,7 @@ type Reading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *State                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	Stale bool                   `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
-	// The answer does not fit a message: ask for it on a bulk stream.
+	// The answer does not fit a message: ask for it on a stream.
 	Large bool `protobuf:"varint,3,opt,name=large,proto3" json:"large,omitempty"`
 	// All references in order, or those of each of spans in turn.
 	Refs  []*Ref  `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`

@@ -1,0 +1,112 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/inspect/inspectpb"
+	"quorate/internal/reads/views"
+	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
+)
+
+const verifyWorkers = 4
+
+// verifications keeps any number of requests from taking every core.
+var verifications = semaphore.NewWeighted(int64(max(verifyWorkers, runtime.GOMAXPROCS(0)/2)))
+
+// Service answers a Client.
+type Service struct {
+	inspectpb.UnimplementedInspectServer
+	Views *views.Opener
+	// Groups returns, in order, the groups of which the node's disk is a member.
+	Groups func() []uint32
+	// ControlTables answers Client.Tables.
+	ControlTables func(digest uint64) []byte
+}
+
+// Register implements streams.Service.
+func (s *Service) Register(r grpc.ServiceRegistrar) { inspectpb.RegisterInspectServer(r, s) }
+
+// Verify is a stream so that it counts against the limit on streams.
+func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStreamingServer[inspectpb.Repos]) error {
+	ctx, page := stream.Context(), &inspectpb.Repos{}
+	var group errgroup.Group
+	group.SetLimit(verifyWorkers)
+	lag, cancel := context.WithTimeout(ctx, views.AwaitFor)
+	defer cancel()
+	for _, at := range request.Repos {
+		repo := at.Repo
+		r := &inspectpb.Repo{Name: repo}
+		page.Items = append(page.Items, r)
+		group.Go(func() error {
+			err := cmp.Or(ctx.Err(), protocol.ValidRepoName(repo))
+			if err == nil {
+				_ = s.Views.Replica.Await(lag, repo, at.Min) // The caller sees the position of one that stays behind.
+				err = verifications.Acquire(ctx, 1)
+			}
+			if err != nil {
+				return err
+			}
+			defer verifications.Release(1)
+			if r.State, err = s.Views.Verify(ctx, repo); err != nil {
+				r.Fault = err.Error()
+				s.Views.Log.Warn("verification failed", "repo", repo, "error", err)
+			}
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return stream.Send(page)
+}
+
+// List returns a page of the node's repositories.
+func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*inspectpb.Repos, error) {
+	page, limit := &inspectpb.Repos{Disk: s.Views.Store.Watermark().GetDisk()}, int(min(request.Limit, MaxListed))
+	err := s.Views.Store.Repos(request.Prefix, request.After, func(name string, row *pb.Row) bool {
+		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })
+		if changing || request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
+			state := row.State.CloneVT()
+			if state.Meta != nil {
+				state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
+			}
+			page.Items = append(page.Items, &inspectpb.Repo{Name: name, State: state, Changing: changing})
+		}
+		return len(page.Items) < limit && ctx.Err() == nil
+	})
+	// Asked last, since a node drops a group's repositories only after it has left the group.
+	if s.Groups != nil {
+		page.Groups = s.Groups()
+	}
+	return page, errors.Join(err, ctx.Err())
+}
+
+// Tables sends the node's copy of control's tables.
+func (s *Service) Tables(request *inspectpb.TablesRequest, stream grpc.ServerStreamingServer[streamspb.Chunk]) error {
+	for data := range slices.Chunk(s.ControlTables(request.Digest), streams.ChunkBytes) {
+		if err := stream.Send(&streamspb.Chunk{Data: data}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Remains says what is left of objects that were ordered destroyed.
+func (s *Service) Remains(_ context.Context, request *inspectpb.RemainsRequest) (*inspectpb.Remnants, error) {
+	if err := protocol.ValidRepoName(request.Repo); err != nil {
+		return nil, err
+	}
+	r, err := s.Views.Store.Remains(request.Repo, request.Now, request.Objects)
+	return &inspectpb.Remnants{State: r.State, Purging: r.Purging, Objects: r.Objects, Quarantined: r.Quarantined}, err
+}

@@ -1,0 +1,37 @@
+// Package reads serves the reads whose answers are too large for a message.
+//
+// Every read begins with the router, which learns the repository's position from
+// a majority and has a current replica answer in a message if it can. What is
+// left comes here, on a stream, from any replica that has reached that position.
+package reads
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
+)
+
+// ErrGeneration says that the repository was deleted or made anew.
+var ErrGeneration = streams.Typed(errors.New("repository was deleted or made anew"))
+
+var retries = promauto.NewCounter(streams.Metric("read_retries_total", "Long reads that this gateway started again at another replica."))
+
+// Source says where a read may be served.
+type Source struct {
+	Repo string
+	// Min is the least position.
+	Min uint64
+	// Nodes are tried in order.
+	Nodes []string
+}
+
+func (s Source) request() *streamspb.At { return &streamspb.At{Repo: s.Repo, Min: s.Min} }
+
+// Client is a gateway's side of a read. It is safe for concurrent use.
+type Client struct{ streams *streams.Client }
+
+// NewClient returns a client whose reads end when s is closed.
+func NewClient(s *streams.Client) *Client { return &Client{s} }

@@ -1,0 +1,77 @@
+package reads
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/reads/readspb"
+	"quorate/internal/reads/spool"
+)
+
+// This file is a gateway's side of a fetch that is too large for a message.
+
+// Fetch is one request of a reader.
+type Fetch struct {
+	From       Source
+	Generation uint64
+	// Subject is whose turn the work takes.
+	Subject string
+	Request *pb.Fetch
+}
+
+func (f Fetch) request() *readspb.FetchRequest {
+	return &readspb.FetchRequest{At: f.From.request(), Generation: f.Generation, Subject: f.Subject, Fetch: f.Request}
+}
+
+// order sends equal requests to one replica, through any gateway, and spreads different ones.
+func (f Fetch) order() []string {
+	digest, nodes := digestOf(f.Request), slices.Sorted(slices.Values(f.From.Nodes))
+	first := binary.BigEndian.Uint64(digest[:]) % uint64(max(len(nodes), 1))
+	return slices.Concat(nodes[first:], nodes[:first])
+}
+
+// Round answers a round of a fetch. Any pack is left for the answer's Rest.
+func (c *Client) Round(ctx context.Context, f Fetch) (fetched *pb.Fetched, err error) {
+	err = c.fromAny(ctx, f.From.Nodes, func(a *attempt) error {
+		stream, err := a.stub.Round(a.ctx, f.request())
+		if err == nil {
+			a.awaitTakeUp(stream)
+			fetched, err = stream.Recv()
+		}
+		return err
+	})
+	return fetched, err
+}
+
+// Pack brings into packs the pack that an answer's Rest asks for, and returns a reader of it.
+func (c *Client) Pack(ctx context.Context, f Fetch, packs *spool.Spool) (*spool.Reader, error) {
+	return c.spoolFromAny(ctx, f.order(), func(a *attempt) (*spool.Reader, error) { return openPack(a, f, packs) })
+}
+
+// openPack asks a node what the pack would be, and has it sent unless it is in the spool.
+func openPack(a *attempt, f Fetch, packs *spool.Spool) (*spool.Reader, error) {
+	stream, err := a.stub.Pack(a.ctx)
+	if err != nil {
+		return nil, err
+	}
+	_ = stream.Send(f.request()) // If this fails, so does Recv, with the reason.
+	a.awaitTakeUp(stream)
+	key, err := stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	if len(key.Data) != len(spool.Key{}) {
+		return nil, errors.New("the node did not name the pack")
+	}
+	r, w := packs.Open(f.From.Repo, spool.Key(key.Data))
+	if w == nil {
+		a.end()
+		return r, nil
+	}
+	_ = stream.Send(&readspb.FetchRequest{})
+	a.handOver(stream.Recv, w)
+	return r, nil
+}

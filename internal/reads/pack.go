@@ -1,0 +1,185 @@
+package reads
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"google.golang.org/grpc"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/stock"
+	"quorate/internal/reads/readspb"
+	"quorate/internal/reads/spool"
+	"quorate/internal/store"
+	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
+)
+
+// This file is a node's side of a fetch that is too large for a message.
+
+// A clone gets only the stored deltas if more than this awaits a repack. Git
+// would search it for each clone, at several times the cost of all the rest.
+const maxSearchedBytes = 16 << 20
+
+var (
+	// anyNegotiation finds the shallow commits however far they are, and makes no pack.
+	anyNegotiation = fetch.Budget{Commits: 1 << 24}
+	// inProcess is the largest pack that needs no stock Git: the tip of a very large tree, or some thousands of commits.
+	inProcess = fetch.Budget{Objects: 250_000, Commits: 5000, Bytes: 16 << 20}
+)
+
+// Round answers a round whose request, or whose way to the shallow commits, is too long for a message.
+func (s *Service) Round(request *readspb.FetchRequest, stream grpc.ServerStreamingServer[pb.Fetched]) error {
+	var fetched *pb.Fetched
+	err := s.takeUp(stream, request.At, func(view *store.View) error {
+		if err := suits(request, view); err != nil {
+			return err
+		}
+		return s.Queue.Do(stream.Context(), packing(request), func() (err error) {
+			fetched, err = view.Round(request.Fetch, anyNegotiation)
+			if len(fetched.GetUnknown()) > 0 {
+				return s.Views.HoldsTips(request.At.Repo, view, request.Fetch.Wants)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(fetched)
+}
+
+// Pack names the pack's content and then, if the gateway asks a second time, sends it.
+func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, streamspb.Chunk]) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	var key spool.Key
+	if err := s.takeUp(stream, request.At, func(view *store.View) (err error) {
+		key, err = s.keyOf(request, view)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := stream.Send(&streamspb.Chunk{Data: key[:]}); err != nil {
+		return err
+	}
+	if _, err := stream.Recv(); err != nil {
+		cacheHits.Inc()
+		return nil // The gateway has that pack already.
+	}
+	r, w := s.packs.Open(request.At.Repo, key)
+	defer r.Close()
+	if w == nil {
+		cacheHits.Inc()
+	} else {
+		s.background.Go(func() { w.End(s.makePack(request, w)) })
+	}
+	return send(stream.Context(), r, stream.Send)
+}
+
+// keyOf hashes all that a pack depends on. That is not the position, so it is still shared while pushes land.
+func (s *Service) keyOf(request *readspb.FetchRequest, view *store.View) (spool.Key, error) {
+	if err := suits(request, view); err != nil {
+		return spool.Key{}, err
+	}
+	// A want may be gone here though the replica that negotiated had it, as after a purge.
+	repo, meta := request.At.Repo, view.Row().State.Meta
+	lacking, err := s.Views.Store.Lacks(repo, meta.StorageId, meta.Format, request.Fetch.Wants)
+	if err == nil && len(lacking) > 0 {
+		err = errors.Join(fmt.Errorf("object %x is not here", lacking[0]), s.Views.HoldsTips(repo, view, lacking))
+	}
+	if err != nil {
+		return spool.Key{}, err
+	}
+	h := sha256.New()
+	fmt.Fprintf(h, "%q %d %d %d %x", repo, meta.Generation, meta.StorageId, meta.PurgedMs, digestOf(request.Fetch))
+	if request.Fetch.IncludeTag {
+		err = view.AllTags(func(tag, _ git.ID) { h.Write(tag.Bytes()) })
+	}
+	return spool.Key(h.Sum(nil)), err
+}
+
+func digestOf(request *pb.Fetch) [sha256.Size]byte {
+	data, _ := request.MarshalVT() // Generated code fails only for foreign message types.
+	return sha256.Sum256(data)
+}
+
+func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error {
+	ctx, rest := w.Context(), request.Fetch.CloneVT()
+	turn, err := s.turnToWrite(request, w)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	packings.Inc()
+	var dir *store.GitDir
+	err = s.Views.With(request.At, func(view *store.View) (err error) { // A view of its own, as the wait may have been long.
+		if err := suits(request, view); err != nil {
+			return err
+		}
+		if err := writeInProcess(w, view, rest); !errors.Is(err, git.ErrLarge) {
+			return err
+		}
+		// Replicas prune at different times, and Git stops at a commit that it cannot find.
+		meta := view.Row().State.Meta
+		for _, ids := range []*[][]byte{&rest.Haves, &rest.Shallows} {
+			if *ids, err = s.Views.Store.Holds(request.At.Repo, meta.StorageId, meta.Format, *ids); err != nil {
+				return err
+			}
+		}
+		dir, err = view.GitDirOfTags()
+		return err
+	})
+	if dir == nil {
+		return err
+	}
+	defer s.background.Go(func() { _ = dir.Close() }) // A stalled disk must not hold up the end of the answer.
+	err = packWithGit(ctx, w, dir, rest)
+	if err != nil && ctx.Err() == nil {
+		s.Views.Suspect(request.At.Repo, err)
+	}
+	return err
+}
+
+// writeInProcess leaves a whole history to stock Git, which copies it from its packs with their bitmaps.
+func writeInProcess(w io.Writer, view *store.View, rest *pb.Fetch) error {
+	if len(rest.Haves)+len(rest.Shallows) == 0 && rest.Filter == "" {
+		return git.ErrLarge
+	}
+	buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
+	if err := view.WriteRest(buffered, rest, inProcess); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+// packWithGit runs pack-objects as Git's own upload-pack would.
+func packWithGit(ctx context.Context, w io.Writer, dir *store.GitDir, rest *pb.Fetch) error {
+	args := []string{"--shallow-file", "", "pack-objects", "--revs", "--stdout", "--quiet"}
+	for flag, wanted := range map[string]bool{
+		"--thin": rest.Thin, "--shallow": rest.Thin && len(rest.Shallows) > 0, "--delta-base-offset": rest.Offsets,
+		"--include-tag": rest.IncludeTag, "--filter=" + rest.Filter: rest.Filter != "",
+		"--window=0": len(rest.Haves) == 0 && dir.ScatteredBytes > maxSearchedBytes,
+	} {
+		if wanted {
+			args = append(args, flag)
+		}
+	}
+	var shallows strings.Builder
+	for _, id := range rest.Shallows {
+		fmt.Fprintf(&shallows, "--shallow %x\n", id)
+	}
+	cmd := stock.Git{Dir: dir.Path}.Command(ctx, args...)
+	cmd.Stdin, cmd.Stdout = io.MultiReader(strings.NewReader(shallows.String()), stock.Revisions(rest.Wants, rest.Haves)), w
+	cmd.WaitDelay = 0 // Git may end while its last bytes wait for a slow reader. The writer itself ends with ctx.
+	return stock.RunNice(cmd)
+}

@@ -1,0 +1,98 @@
+// Package copier copies packs, objects and snapshots from one replica to another.
+package copier
+
+import (
+	"context"
+	"errors"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/git"
+	"quorate/internal/repair/copier/copierpb"
+	"quorate/internal/staging"
+	"quorate/internal/store"
+	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
+)
+
+// sliceBytes is about the most that is lost when a copy is cut off.
+const sliceBytes = 64 << 20
+
+// peers copies from other nodes into this one's store.
+type peers struct {
+	streams     *streams.Client
+	ctx         context.Context
+	store       *store.Store
+	sliceBytes  uint64
+	windowBytes int
+}
+
+// Peers returns the means to copy into a node's store. Closing c ends its copies.
+func Peers(c *streams.Client, into *store.Store) replica.Peers {
+	return &peers{c, c.Context(), into, sliceBytes, windowBytes}
+}
+
+// CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
+func (p *peers) CopyPack(node, repo string, push *pb.Push) error {
+	received, err := p.store.Received(p.ctx, repo, push.Pack)
+	if err != nil {
+		return err
+	}
+	return streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
+		stream, err := stub.CopyPack(ctx, &copierpb.CopyRequest{Repo: repo, Pack: push.Pack, Offset: received})
+		if err != nil {
+			return err
+		}
+		// The source may be waiting for a Stage, and ours would hold up the gateway's.
+		first, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		pack := streams.ReadChunks(first.Data, stream.Recv)
+		return staging.Outcome(pack, p.store.Resume(ctx, repo, push, first.Offset, pack))
+	})
+}
+
+func (p *peers) CopyObjects(node, repo string, storageID uint64, ids [][]byte) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	format := pb.ObjectFormat_SHA1
+	if len(ids[0]) == git.SHA256.Size() {
+		format = pb.ObjectFormat_SHA256
+	}
+	return streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
+		c := copying{p, stub, repo, storageID, format}
+		return c.copyObjects(ctx, ids)
+	})
+}
+
+func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) {
+	var snapshot *pb.Snapshot
+	err := streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
+		stream, err := stub.Snapshot(ctx, &streamspb.At{Repo: repo, Min: mine.GetState().GetPosition()})
+		if err != nil {
+			return err
+		}
+		add := func(entries []*pb.Entry) error { return p.store.AddHistory(repo, entries) }
+		if snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes}); err != nil {
+			return err
+		}
+		if !whole(snapshot) {
+			return errors.New("its snapshot does not add up")
+		}
+		// Only now that a sound copy is at hand.
+		if mine.GetDiverged() {
+			if err := p.store.QuarantineDamaged(ctx, repo); err != nil {
+				return err
+			}
+		}
+		meta := snapshot.State.GetMeta()
+		c := copying{p, stub, repo, meta.GetStorageId(), meta.GetFormat()}
+		return c.copySnapshot(ctx, snapshot)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}

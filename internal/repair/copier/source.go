@@ -1,0 +1,127 @@
+package copier
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"quorate/internal/admission"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/git"
+	"quorate/internal/reads/views"
+	"quorate/internal/repair/copier/copierpb"
+	"quorate/internal/store"
+	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
+)
+
+var (
+	copiedBytes = promauto.NewCounter(streams.Metric("copied_bytes_total", "Bytes sent to repair peers."))
+	_           = streams.Typed(replica.ErrNoPack)
+)
+
+// Service is the side of a copy that gives. Peers is the side that takes.
+type Service struct {
+	copierpb.UnimplementedSourceServer
+	Views *views.Opener
+	Queue *admission.Queue
+}
+
+// Register implements streams.Service.
+func (s *Service) Register(r grpc.ServiceRegistrar) { copierpb.RegisterSourceServer(r, s) }
+
+// CopyPack sends a staged pack.
+func (s *Service) CopyPack(request *copierpb.CopyRequest, stream grpc.ServerStreamingServer[streamspb.Chunk]) error {
+	if err := protocol.ValidRepoName(request.Repo); err != nil {
+		return err
+	}
+	pack, err := s.Views.Store.Staged(stream.Context(), request.Repo, request.Pack)
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	if _, err := io.CopyN(io.Discard, pack, int64(request.Offset)); err != nil {
+		return err
+	}
+	// It takes no turn, as a push is waiting for it.
+	return chunksAt(request.Offset, stream.Send).CopyFrom(pack)
+}
+
+// Snapshot does not wait for the replica to be current: a published state is true, however old.
+func (s *Service) Snapshot(at *streamspb.At, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	turn, err := s.Queue.Acquire(stream.Context(), repairOf(at.Repo))
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	send := func(part *pb.Snapshot) error {
+		copiedBytes.Add(float64(part.SizeVT()))
+		return turn.Outside(stream.Context(), func() error { return stream.Send(part) })
+	}
+	return s.Views.With(at, func(view *store.View) error {
+		snapshot, err := views.Snapshot(view)
+		if err != nil {
+			return err
+		}
+		if err := view.History(at.Min, func(page []*pb.Entry) error { return send(&pb.Snapshot{Entries: page}) }); err != nil {
+			return err
+		}
+		return sendSnapshot(snapshot, send)
+	})
+}
+
+// Objects sends one pack.
+func (s *Service) Objects(request *copierpb.ObjectsRequest, stream grpc.ServerStreamingServer[streamspb.Chunk]) error {
+	ctx := stream.Context()
+	return s.Queue.Do(ctx, repairOf(request.Repo), func() error { // Stock Git computes throughout, so the turn lasts.
+		return s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) error {
+			w := bufio.NewWriterSize(chunksAt(0, stream.Send), streams.ChunkBytes)
+			if err := view.WritePack(ctx, w, wants, haves); err != nil {
+				return err
+			}
+			return w.Flush()
+		})
+	})
+}
+
+func repairOf(repo string) admission.Work { return admission.Work{Class: admission.Repair, Repo: repo} }
+
+// chunksAt returns a writer of data that starts at offset.
+func chunksAt(offset uint64, send func(*streamspb.Chunk) error) streams.ChunkWriter {
+	return func(data []byte) error {
+		copiedBytes.Add(float64(len(data)))
+		chunk := &streamspb.Chunk{Data: data, Offset: offset}
+		offset += uint64(len(data))
+		return send(chunk)
+	}
+}
+
+// withObjects calls use with those of the request's ids that are here, if any want is.
+func (s *Service) withObjects(ctx context.Context, request *copierpb.ObjectsRequest, use func(view *store.View, wants, haves [][]byte) error) error {
+	return s.Views.With(&streamspb.At{Repo: request.Repo}, func(view *store.View) error {
+		meta := view.Row().GetState().GetMeta()
+		if meta.GetStorageId() != request.StorageId || request.StorageId == 0 {
+			return fmt.Errorf("the replica does not have storage id %d", request.StorageId)
+		}
+		wants, err1 := s.Views.Store.Holds(request.Repo, meta.StorageId, meta.Format, request.Wants)
+		haves, err2 := s.Views.Store.Holds(request.Repo, meta.StorageId, meta.Format, request.Haves)
+		err := errors.Join(err1, err2)
+		if err == nil && len(wants) < len(request.Wants) {
+			err = s.Views.HoldsTips(request.Repo, view, request.Wants)
+		}
+		if err != nil || len(wants) == 0 {
+			return err
+		}
+		if err = use(view, wants, haves); err != nil && ctx.Err() == nil && !errors.Is(err, git.ErrLarge) {
+			s.Views.Suspect(request.Repo, err)
+		}
+		return err
+	})
+}

@@ -1,0 +1,134 @@
+// Package staging hands a pack that is too large for a message to a group's replicas, before its push is submitted.
+package staging
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/staging/stagingpb"
+	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
+)
+
+const (
+	// A replica outside the majority gets stragglerGrace, and as long again as
+	// the majority took. If that is not enough it copies the pack from a peer.
+	stragglerGrace = 15 * time.Second
+)
+
+// Spool holds a whole pack. An *os.File will do.
+type Spool interface {
+	io.ReaderAt
+	io.Closer
+}
+
+type result struct {
+	node   string
+	staged *stagingpb.Staged
+	err    error
+}
+
+// Client stages packs. It is safe for concurrent use.
+type Client struct {
+	streams *streams.Client
+	log     *slog.Logger
+}
+
+// NewClient returns a client whose work ends when s is closed.
+func NewClient(s *streams.Client, log *slog.Logger) *Client { return &Client{s, log} }
+
+// Stage streams the pack that push.Pack describes to all of a group's nodes,
+// and returns once a majority has checked and staged it under push.Rules. The
+// rest go on for a while, so Stage itself closes pack, whatever the outcome.
+// If a majority finds the pack invalid the error is a *git.Rejection.
+func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, least uint64, push *pb.Push, pack Spool) error {
+	// The caller may go on to change its push while stragglers are still sending.
+	first := &stagingpb.StageRequest{At: &streamspb.At{Repo: repo, Min: least}, Push: push.CloneVT()}
+	nodes, start := protocol.NodesOf(config), time.Now()
+	results := make(chan result, len(nodes))
+	sending, cancel := context.WithCancel(c.streams.Context())
+	var senders sync.WaitGroup
+	for _, node := range nodes {
+		senders.Go(func() {
+			r := result{node: node}
+			r.err = streams.Call(sending, c.streams, node, streams.Narrow, stagingpb.NewStagingClient, func(ctx context.Context, stub stagingpb.StagingClient) (err error) {
+				r.staged, err = sendPack(ctx, stub, first, pack)
+				return err
+			})
+			if r.err != nil && sending.Err() == nil {
+				c.log.Warn("could not stage a pack", "repo", repo, "error", r.err)
+			}
+			results <- r
+		})
+	}
+	err := tally(ctx, config, results)
+	var grace time.Duration
+	if err == nil {
+		grace = stragglerGrace + time.Since(start)
+	}
+	deadline := time.AfterFunc(grace, cancel)
+	go func() {
+		senders.Wait()
+		deadline.Stop()
+		cancel()
+		pack.Close()
+	}()
+	return err
+}
+
+// tally returns as soon as a majority agrees, or none can.
+func tally(ctx context.Context, config *pb.Config, results <-chan result) error {
+	pending := protocol.NodesOf(config)
+	var staged, rejected []protocol.Peer
+	var failures []error
+	possible := func(peers []protocol.Peer) bool {
+		return protocol.HasMajority(config, func(m *pb.Member) bool {
+			return slices.Contains(pending, m.Node) || slices.Contains(peers, protocol.Peer{Node: m.Node, Disk: m.Disk})
+		})
+	}
+	for possible(staged) || possible(rejected) {
+		var r result
+		select {
+		case r = <-results:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		pending = slices.DeleteFunc(pending, func(node string) bool { return node == r.node })
+		switch peer := (protocol.Peer{Node: r.node, Disk: r.staged.GetDisk()}); {
+		case r.err != nil:
+			failures = append(failures, r.err)
+		case r.staged.Verdict == pb.Verdict_VERDICT_NONE:
+			if staged = append(staged, peer); protocol.IsQuorum(config, staged) {
+				return nil
+			}
+		default:
+			if rejected = append(rejected, peer); protocol.IsQuorum(config, rejected) {
+				return &git.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
+			}
+		}
+	}
+	return streams.Unavailable(failures)
+}
+
+func sendPack(ctx context.Context, stub stagingpb.StagingClient, first *stagingpb.StageRequest, pack io.ReaderAt) (*stagingpb.Staged, error) {
+	stream, err := stub.Stage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err = stream.Send(first); err == nil {
+		send := streams.ChunkWriter(func(data []byte) error { return stream.Send(&stagingpb.StageRequest{Data: data}) })
+		err = send.CopyFrom(io.NewSectionReader(pack, 0, int64(first.Push.GetPack().GetSize())))
+	}
+	if err != nil && !errors.Is(err, io.EOF) { // EOF means that the node has answered early.
+		return nil, err
+	}
+	return stream.CloseAndRecv()
+}
