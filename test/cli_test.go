@@ -112,7 +112,8 @@ func TestTokensAndKeysChangeOnEveryGateway(t *testing.T) {
 	rotated := c.Quorate("token", "rotate")
 	for _, url := range c.URLs {
 		harness.Eventually(t, func() error {
-			return client.New([]string{url}, rotated, nil).Do(t.Context(), "GET", "tokens/self", nil, nil)
+			_, err := client.New([]string{url}, rotated, nil).OwnToken(t.Context())
+			return err
 		})
 	}
 	work.Git("ls-remote", "origin")

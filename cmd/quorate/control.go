@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net/http"
-	"net/url"
 	"os"
 	"time"
 
@@ -40,7 +38,8 @@ func (c *controlSet) Run(s *session) error {
 		return errors.New("--grace is out of range")
 	}
 	settings := report.Settings{Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())), MovesPerNode: c.MovesPerNode}
-	if err := s.Do(s.ctx, http.MethodPatch, "control/settings", settings, &settings); err != nil {
+	settings, err := s.ConfigureControl(s.ctx, settings)
+	if err != nil {
 		return err
 	}
 	return output(s.json, settings, func(w io.Writer) {
@@ -54,8 +53,8 @@ type controlSnapshot struct {
 }
 
 func (c *controlSnapshot) Run(s *session) error {
-	var snapshot types.Snapshot
-	if err := s.Do(s.ctx, http.MethodGet, "control/snapshot", nil, &snapshot); err != nil {
+	snapshot, err := s.SnapshotControl(s.ctx)
+	if err != nil {
 		return err
 	}
 	f, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -90,8 +89,8 @@ type controlReopen struct {
 }
 
 func (c *controlReopen) Run(s *session) error {
-	var r report.Reopening
-	if err := s.Do(s.ctx, http.MethodPost, "control/reopen", types.ReopenRequest{Lost: c.Lost, AcceptLoss: c.AcceptLoss}, &r); err != nil {
+	r, err := s.ReopenGroups(s.ctx, types.ReopenRequest{Lost: c.Lost, AcceptLoss: c.AcceptLoss})
+	if err != nil {
 		return err
 	}
 	if err := output(s.json, r, func(w io.Writer) { printReopening(w, &r) }); err != nil || r.Done {
@@ -131,5 +130,5 @@ type controlForget struct {
 }
 
 func (c *controlForget) Run(s *session) error {
-	return s.done(s.Do(s.ctx, http.MethodDelete, "control/processes?name="+url.QueryEscape(c.Name), nil, nil), "Forgotten")
+	return s.done(s.ForgetProcess(s.ctx, c.Name), "Forgotten")
 }

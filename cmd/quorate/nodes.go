@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -88,7 +87,7 @@ func (c *nodesDrain) Run(s *session) error {
 			return errors.New("no node is down")
 		}
 	}
-	if err := s.ChangeNodes(s.ctx, "drain", c.Nodes); err != nil || c.NoWait {
+	if err := s.DrainNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}); err != nil || c.NoWait {
 		return s.done(err, "Draining. `quorate nodes list` shows \"drained\" when it is safe to stop.")
 	}
 	return c.follow(s)
@@ -99,7 +98,7 @@ func (c *nodesDrain) follow(s *session) error {
 	const stuckAfter = 30 * time.Second
 	c.Nodes = slices.Compact(slices.Sorted(slices.Values(c.Nodes)))
 	for last, changed := -1, time.Now(); ; {
-		list, err := s.Drains(s.ctx)
+		list, err := s.ListDrains(s.ctx)
 		if err != nil {
 			return fmt.Errorf("the drain goes on, and this command follows it again: %w", err)
 		}
@@ -138,13 +137,13 @@ type nodeNames struct {
 type nodesUndrain struct{ nodeNames }
 
 func (c *nodesUndrain) Run(s *session) error {
-	return s.done(s.ChangeNodes(s.ctx, "undrain", c.Nodes), "Taking groups again: "+report.Few(c.Nodes))
+	return s.done(s.UndrainNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Taking groups again: "+report.Few(c.Nodes))
 }
 
 type nodesRemove struct{ nodeNames }
 
 func (c *nodesRemove) Run(s *session) error {
-	return s.done(s.ChangeNodes(s.ctx, "remove", c.Nodes), "Removed: "+report.Few(c.Nodes))
+	return s.done(s.RemoveNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Removed: "+report.Few(c.Nodes))
 }
 
 type nodesPin struct {
@@ -153,7 +152,7 @@ type nodesPin struct {
 }
 
 func (c *nodesPin) Run(s *session) error {
-	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", types.PinRequest{Repo: c.Repo, Machines: c.Machines}, nil), "Pinned")
+	return s.done(s.PinRepo(s.ctx, types.PinRequest{Repo: c.Repo, Machines: c.Machines}), "Pinned")
 }
 
 type nodesUnpin struct {
@@ -161,5 +160,5 @@ type nodesUnpin struct {
 }
 
 func (c *nodesUnpin) Run(s *session) error {
-	return s.done(s.Do(s.ctx, http.MethodPost, "nodes/pin", types.PinRequest{Repo: c.Repo}, nil), "Unpinned")
+	return s.done(s.PinRepo(s.ctx, types.PinRequest{Repo: c.Repo}), "Unpinned")
 }

@@ -114,7 +114,7 @@ type repoDelete struct {
 }
 
 func (c *repoDelete) Run(s *session) error {
-	return s.done(s.Delete(s.ctx, c.Name, c.Generation), "Deleted "+c.Name)
+	return s.done(s.Delete(s.ctx, c.Name, client.IfGeneration(c.Generation)), "Deleted "+c.Name)
 }
 
 type repoUndelete struct{ repoName }

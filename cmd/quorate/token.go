@@ -77,12 +77,14 @@ type tokenRevoke struct {
 	Token string `arg:"" help:"The token, or its id."`
 }
 
-func (c *tokenRevoke) Run(s *session) error { return s.done(s.RevokeToken(s.ctx, c.Token), "Revoked") }
+func (c *tokenRevoke) Run(s *session) error {
+	return s.done(s.RevokeToken(s.ctx, types.RevokeRequest{Token: c.Token}), "Revoked")
+}
 
 type tokenKeys struct{}
 
 func (*tokenKeys) Run(s *session) error {
-	list, err := s.SigningKeys(s.ctx)
+	list, err := s.ListSigningKeys(s.ctx)
 	if err != nil {
 		return err
 	}
@@ -100,7 +102,7 @@ func (*tokenKeys) Run(s *session) error {
 type tokenRotate struct{}
 
 func (*tokenRotate) Run(s *session, parent *tokenCommand) error {
-	issued, err := s.RotateKey(s.ctx)
+	issued, err := s.RotateSigningKey(s.ctx)
 	if err != nil {
 		return err
 	}
@@ -114,7 +116,9 @@ type tokenRetire struct {
 	Key string `arg:"" help:"The key's id."`
 }
 
-func (c *tokenRetire) Run(s *session) error { return s.done(s.RetireKey(s.ctx, c.Key), "Retired") }
+func (c *tokenRetire) Run(s *session) error {
+	return s.done(s.RetireSigningKey(s.ctx, c.Key), "Retired")
+}
 
 type tokenRecover struct {
 	NewKey bool `help:"Replace the key first, as it was retired. Then copy each gateway's token.key to its machine, and restart it."`

@@ -57,7 +57,7 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode) (R
 	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(saved, maps.Keys(live)))))
 	return t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
 		if _, listed := live[name]; listed {
-			now, err := t.Client.Describe(ctx, name, true)
+			now, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true})
 			if err == nil {
 				return t.save(ctx, f, now, mode)
 			} else if !absent(err) {
@@ -179,7 +179,7 @@ func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, err
 	all, err := r.refs(ctx)
 	var now types.Description
 	if err == nil {
-		now, err = r.Client.Describe(ctx, r.name, true)
+		now, err = r.Client.Describe(ctx, r.name, types.DescribeRepoParams{Secrets: true})
 	}
 	if absent(err) || err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
 		err = fmt.Errorf("it was deleted, or its settings changed, meanwhile: %w", errTransient)

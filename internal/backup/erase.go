@@ -40,7 +40,7 @@ type Copy struct {
 
 // Erase prunes a repository unless it is purged, waits until every replica has destroyed the objects, and returns the copies that remain.
 func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
-	before, err := t.Client.Remains(ctx, e.Repo, e.Objects)
+	before, err := t.Client.Remains(ctx, e.Repo, types.ShowRemainsParams{Object: e.Objects})
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (t *Transfer) prune(ctx context.Context, repo string) error {
 // awaitErasure waits for every replica, and for the other nodes that answer. It returns the last that it heard.
 func (t *Transfer) awaitErasure(ctx context.Context, e Erasure) (types.Remains, error) {
 	for end, told := time.Now().Add(e.Timeout), time.Now(); ; {
-		remains, err := t.Client.Remains(ctx, e.Repo, e.Objects)
+		remains, err := t.Client.Remains(ctx, e.Repo, types.ShowRemainsParams{Object: e.Objects})
 		var awaited []string
 		for _, n := range remains.Nodes {
 			if n.State != types.Erased && (n.Replica || n.State != types.Down) {
@@ -133,7 +133,7 @@ func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _
 	relatives[root] = types.Summary{}
 	delete(relatives, e.Repo)
 	for _, name := range slices.Sorted(maps.Keys(relatives)) {
-		remains, err := t.Client.Remains(ctx, name, e.Objects)
+		remains, err := t.Client.Remains(ctx, name, types.ShowRemainsParams{Object: e.Objects})
 		if absent(err) || client.Status(err) == http.StatusBadRequest { // Its objects are of another format.
 			continue
 		} else if err != nil {

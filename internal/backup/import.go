@@ -79,7 +79,7 @@ type importer struct {
 var errNeedsClone = errors.New("the whole history is needed")
 
 func (i *importer) run(ctx context.Context, source string) error {
-	switch there, err := i.Client.Describe(ctx, i.name, false); {
+	switch there, err := i.Client.Describe(ctx, i.name, types.DescribeRepoParams{}); {
 	case err == nil:
 		if err := i.adopt(there.Summary); err != nil {
 			return err

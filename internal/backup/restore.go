@@ -99,7 +99,7 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 	if err != nil {
 		return false, err
 	}
-	there, err := r.to.Client.Describe(ctx, r.to.name, true)
+	there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{Secrets: true})
 	if absent(err) {
 		return r.restoreAbsent(ctx, tombstone, goal)
 	}

@@ -88,7 +88,7 @@ var features = map[string]func(*forge, *stage){
 		f.configure(s, types.Settings{Blocked: new(true)})
 		require.Contains(s, s.fails(s.work, "ls-remote"), "blocked")
 		require.Contains(s, s.fails(s.work, "push", "origin", "main:other"), "blocked")
-		require.NoError(s, f.API.Delete(s.Context(), s.name, 0))
+		require.NoError(s, f.API.Delete(s.Context(), s.name))
 		require.Contains(s, s.fails(s.work, "ls-remote"), "not found")
 		require.NoError(s, f.API.Undelete(s.Context(), s.name))
 		f.configure(s, types.Settings{Blocked: new(false)})

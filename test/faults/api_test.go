@@ -83,7 +83,7 @@ func TestDeletedRepositoryDoesNotReturnWithAStaleReplica(t *testing.T) {
 		c.Converge(repo)
 	}
 	c.Kill("node1")
-	require.NoError(t, c.API.Delete(t.Context(), "gone", 0))
+	require.NoError(t, c.API.Delete(t.Context(), "gone"))
 	require.NoError(t, c.API.Purge(t.Context(), "again"))
 	again := c.NewRepo("again")
 	again.Commit("later generation")

@@ -114,9 +114,9 @@ func settingsComeBackLast(b backups) {
 	require.Equal(b, 2, b.save())
 	b.to.Quorate("restore", b.dir)
 	for _, name := range []string{b.repo, b.repo + "/empty"} {
-		was, err := b.from.API.Describe(b.Context(), name, true)
+		was, err := b.from.API.Describe(b.Context(), name, types.DescribeRepoParams{Secrets: true})
 		require.NoError(b, err)
-		is, err := b.to.API.Describe(b.Context(), name, true)
+		is, err := b.to.API.Describe(b.Context(), name, types.DescribeRepoParams{Secrets: true})
 		require.NoError(b, err)
 		require.Equal(b, was.Settings, is.Settings)
 		require.Equal(b, was.ObjectFormat, is.ObjectFormat)

@@ -62,7 +62,7 @@ func (l *listener) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	assert.NoError(l, json.Unmarshal(body, &delivery))
 	assert.Equal(l, "post-receive", r.Header.Get(webhook.EventHeader))
 	assert.Equal(l, webhook.Sign(hookSecret, body), r.Header.Get(webhook.SignatureHeader))
-	seen, unreadable := l.c.API.Describe(r.Context(), delivery.Repository, false)
+	seen, unreadable := l.c.API.Describe(r.Context(), delivery.Repository, types.DescribeRepoParams{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, event := range delivery.Events {

@@ -1,4 +1,5 @@
-// Package client calls a cluster's API.
+// Package client calls a cluster's API. It has a generated method for each operation of openapi.yaml.
+// If the server answered, a method's error is a *types.Error.
 package client
 
 import (
@@ -10,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -66,7 +66,7 @@ func (c *Client) URL(ctx context.Context) (string, error) {
 	answers := make(chan answer, len(c.urls))
 	for _, url := range c.urls {
 		url = strings.TrimSuffix(url, "/")
-		go func() { answers <- answer{url, c.send(ctx, http.MethodGet, url+"/healthz", nil, nil, nil)} }()
+		go func() { answers <- answer{url, c.probe(ctx, url+"/healthz")} }()
 	}
 	var errs []error
 	for range c.urls {
@@ -86,60 +86,40 @@ func (c *Client) Ready(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.send(ctx, http.MethodGet, url+"/readyz?all", nil, nil, nil)
+	return c.probe(ctx, url+"/readyz?all")
 }
 
-// Do sends in as JSON to a path under /api/v1/, and reads the answer into out.
-// Either may be nil. If the server answered, the error is a *types.Error.
-func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
-	return c.do(ctx, method, path, http.Header{}, in, out)
-}
-
-func (c *Client) do(ctx context.Context, method, path string, header http.Header, in, out any) error {
-	url, err := c.URL(ctx)
+// probe asks a path that needs no token, and whose answer is only its status.
+func (c *Client) probe(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	var body []byte
-	if in != nil {
-		if body, err = json.Marshal(in); err != nil {
-			return err
-		}
-		header.Set("Content-Type", "application/json")
+	answer, err := c.send(request)
+	if err != nil {
+		return err
 	}
-	if c.Transferring {
-		header.Set(types.TransferHeader, "true")
-	}
-	header.Set("Authorization", "Bearer "+c.Token)
-	err = c.send(ctx, method, url+types.Prefix+strings.TrimPrefix(path, types.Prefix), header, body, out)
+	return discard(answer)
+}
+
+// discard reads an answer to its end, so that its connection can be used again.
+func discard(answer io.ReadCloser) error {
+	defer answer.Close()
+	_, err := io.Copy(io.Discard, answer)
+	return err
+}
+
+// open is send for the chosen gateway, which is given up if it cannot be reached.
+func (c *Client) open(request *http.Request) (io.ReadCloser, error) {
+	answer, err := c.send(request)
 	if err != nil && Status(err) == 0 {
 		c.chosen.Store(nil)
 	}
-	return err
+	return answer, err
 }
 
-func (c *Client) send(ctx context.Context, method, url string, header http.Header, body []byte, out any) error {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	maps.Copy(request.Header, header)
-	answer, err := c.open(request)
-	if err != nil {
-		return err
-	}
-	defer answer.Close()
-	if out != nil {
-		if err := json.NewDecoder(answer).Decode(out); err != nil {
-			return fmt.Errorf("reading the answer from %s: %w", url, err)
-		}
-	}
-	_, err = io.Copy(io.Discard, answer)
-	return err
-}
-
-// open returns the body of a successful answer.
-func (c *Client) open(request *http.Request) (io.ReadCloser, error) {
+// send returns the body of a successful answer.
+func (c *Client) send(request *http.Request) (io.ReadCloser, error) {
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return nil, err
@@ -162,9 +142,4 @@ func Status(err error) int {
 		return e.Status
 	}
 	return 0
-}
-
-func fetch[T any](ctx context.Context, c *Client, method, path string, in any) (out T, err error) {
-	err = c.Do(ctx, method, path, in, &out)
-	return out, err
 }

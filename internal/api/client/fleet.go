@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -18,11 +17,11 @@ const (
 
 // Status asks every process how it is. It asks again until the cluster is
 // healthy or wait has passed, and returns the last answer.
-func (c *Client) Status(ctx context.Context, wait time.Duration) (report.Status, error) {
+func (c *Client) Status(ctx context.Context, wait time.Duration) (types.Status, error) {
 	for end := time.Now().Add(wait); ; {
 		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, statusTimeout)
-		status, err := fetch[report.Status](attempt, c, http.MethodGet, "status", nil)
+		status, err := c.GetStatus(attempt)
 		cancel()
 		ourFault := Status(err) > 0 && Status(err) < http.StatusInternalServerError
 		if err == nil && status.Healthy || ourFault || !time.Now().Before(end) {
@@ -33,14 +32,4 @@ func (c *Client) Status(ctx context.Context, wait time.Duration) (report.Status,
 			return status, err
 		}
 	}
-}
-
-// ChangeNodes does "drain", "undrain" or "remove" to nodes.
-func (c *Client) ChangeNodes(ctx context.Context, action string, nodes []string) error {
-	return c.Do(ctx, http.MethodPost, "nodes/"+action, types.NodesRequest{Nodes: nodes}, nil)
-}
-
-// Drains returns the progress of every draining node.
-func (c *Client) Drains(ctx context.Context) (types.DrainList, error) {
-	return fetch[types.DrainList](ctx, c, http.MethodGet, "nodes/drain", nil)
 }

@@ -5,16 +5,10 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strconv"
 	"time"
 
 	"quorate/internal/api/types"
 )
-
-// Describe returns all of a repository but its references.
-func (c *Client) Describe(ctx context.Context, repo string, secrets bool) (types.Description, error) {
-	return fetch[types.Description](ctx, c, http.MethodGet, path(repo, "description?secrets="+strconv.FormatBool(secrets)), nil)
-}
 
 // Transfer sends a request to a service of Git's protocol 2, as an admin, and returns the answer. Repo must be a valid name.
 func (c *Client) Transfer(ctx context.Context, repo, service string, body io.Reader, size int64) (io.ReadCloser, error) {
@@ -30,11 +24,7 @@ func (c *Client) Transfer(ctx context.Context, repo, service string, body io.Rea
 		"Authorization": {"Bearer " + c.Token}, "Content-Type": {"application/x-" + service + "-request"},
 		"Git-Protocol": {"version=2"}, types.TransferHeader: {"true"},
 	}
-	answer, err := c.open(request)
-	if err != nil && Status(err) == 0 {
-		c.chosen.Store(nil)
-	}
-	return answer, err
+	return c.open(request)
 }
 
 // LimitSilence makes a call fail once no byte has moved for that long. Call it before any other method.

@@ -3,18 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/api/types"
 )
-
-// Verify has every replica of a repository check itself.
-func (c *Client) Verify(ctx context.Context, repo string) (types.Verification, error) {
-	return fetch[types.Verification](ctx, c, http.MethodPost, path(repo, "verify"), nil)
-}
 
 // Report is the result of VerifyAll.
 type Report struct {
@@ -32,7 +26,7 @@ func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int, pr
 	checks.SetLimit(parallel)
 	check := func(batch []string) {
 		checks.Go(func() error {
-			found, err := fetch[types.Failures](ctx, c, http.MethodPost, "verify", types.VerifyRequest{Names: batch})
+			found, err := c.VerifyRepos(ctx, types.VerifyRequest{Names: batch})
 			if err != nil {
 				return err
 			}

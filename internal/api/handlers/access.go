@@ -37,7 +37,7 @@ func (s *Server) createToken(c *call) error {
 	return reply(c, http.StatusCreated, issued)
 }
 
-func (s *Server) ownToken(c *call) error { return reply(c, http.StatusOK, c.token) }
+func (s *Server) showToken(c *call) error { return reply(c, http.StatusOK, c.token) }
 
 func (s *Server) revokeToken(c *call) error {
 	request, err := decode[types.RevokeRequest](c)
@@ -51,11 +51,11 @@ func (s *Server) revokeToken(c *call) error {
 	return c.done(err)
 }
 
-func (s *Server) listKeys(c *call) error {
+func (s *Server) listSigningKeys(c *call) error {
 	return reply(c, http.StatusOK, types.KeyList{Keys: s.Access.Keys()})
 }
 
-func (s *Server) rotateKey(c *call) error {
+func (s *Server) rotateSigningKey(c *call) error {
 	issued, err := s.Access.Rotate(c.Context(), c.token)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (s *Server) rotateKey(c *call) error {
 	return reply(c, http.StatusCreated, issued)
 }
 
-func (s *Server) retireKey(c *call) error {
+func (s *Server) retireSigningKey(c *call) error {
 	err := s.Access.Retire(c.Context(), c.token, c.query("id"))
 	if err == nil {
 		c.audit("signing key retired", "key", c.query("id"))

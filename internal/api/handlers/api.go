@@ -16,7 +16,6 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/planner"
 	"quorate/internal/gateway/request"
 	"quorate/internal/inspect"
 	"quorate/internal/store"
@@ -61,8 +60,9 @@ type Server struct {
 
 // route is an endpoint and the scope that it needs: over the repository in its path or, if there is none, over all.
 type route struct {
-	scope  auth.Scope
-	handle func(*call) error
+	method, path string
+	scope        auth.Scope
+	handle       func(*call) error
 }
 
 // anyToken is the scope of an endpoint that makes its own checks.
@@ -72,37 +72,12 @@ const repoPath = "repos/{name}"
 
 // New returns the API.
 func New(o Options) *Server {
-	s := &Server{Options: o}
-	s.routes = map[string]map[string]route{
-		"repos":                     {"GET": {anyToken, s.listRepos}},
-		repoPath:                    {"GET": {auth.Read, s.show}, "PUT": {auth.Admin, s.create}, "DELETE": {auth.Admin, s.delete}},
-		repoPath + "/-/undelete":    {"POST": {auth.Admin, s.perform(pb.Op_OP_UNDELETE)}},
-		repoPath + "/-/purge":       {"POST": {auth.Admin, s.perform(pb.Op_OP_PURGE)}},
-		repoPath + "/-/prune":       {"POST": {auth.Admin, s.perform(pb.Op_OP_PRUNE)}},
-		repoPath + "/-/remains":     {"GET": {auth.Admin, s.remains}},
-		repoPath + "/-/settings":    {"GET": {auth.Admin, s.settings}, "PATCH": {auth.Admin, s.patchSettings}},
-		repoPath + "/-/description": {"GET": {auth.Admin, s.description}},
-		repoPath + "/-/protections": {"PUT": {auth.Admin, s.protect}, "PATCH": {auth.Admin, s.tighten}, "DELETE": {auth.Admin, s.unprotect}},
-		repoPath + "/-/refs":        {"GET": {auth.Read, s.listRefs}, "POST": {auth.Write, s.updateRefs}},
-		repoPath + "/-/events":      {"GET": {auth.Read, s.events}},
-		repoPath + "/-/verify":      {"POST": {auth.Admin, s.verify}},
-		"verify":                    {"POST": {anyToken, s.verifyBatch}},
-		"tokens":                    {"POST": {anyToken, s.createToken}},
-		"tokens/self":               {"GET": {anyToken, s.ownToken}},
-		"tokens/revoke":             {"POST": {auth.Admin, s.revokeToken}},
-		"signing-keys":              {"GET": {auth.Admin, s.listKeys}, "POST": {auth.Admin, s.rotateKey}, "DELETE": {auth.Admin, s.retireKey}},
-		"ssh-keys":                  {"GET": {auth.Admin, s.listSSHKeys}, "POST": {auth.Admin, s.addSSHKey}, "DELETE": {auth.Admin, s.removeSSHKey}},
-		"ssh-keys/revoke":           {"POST": {auth.Admin, s.revokeCertificates}},
-		"status":                    {"GET": {auth.Admin, s.status}},
-		"nodes/drain":               {"GET": {auth.Admin, s.drains}, "POST": {auth.Admin, s.changeNodes((*planner.Admin).Drain)}},
-		"nodes/undrain":             {"POST": {auth.Admin, s.changeNodes((*planner.Admin).Undrain)}},
-		"nodes/remove":              {"POST": {auth.Admin, s.changeNodes((*planner.Admin).Remove)}},
-		"nodes/pin":                 {"POST": {auth.Admin, s.pin}},
-		"control/settings":          {"PATCH": {auth.Admin, s.configureControl}},
-		"control/reopen":            {"POST": {auth.Admin, s.reopen}},
-		"control/snapshot":          {"GET": {auth.Admin, s.snapshot}},
-		"control/processes":         {"DELETE": {auth.Admin, s.forget}},
-		"openapi.yaml":              {"GET": {anyToken, serveSpecification}},
+	s := &Server{Options: o, routes: map[string]map[string]route{}}
+	for _, r := range s.operations() {
+		if s.routes[r.path] == nil {
+			s.routes[r.path] = map[string]route{}
+		}
+		s.routes[r.path][r.method] = r
 	}
 	return s
 }
@@ -161,7 +136,7 @@ func (c *call) need(target string, scope auth.Scope) error {
 	return nil
 }
 
-func serveSpecification(c *call) error {
+func (*Server) getSpecification(c *call) error {
 	c.w.Header().Set("Content-Type", "application/yaml")
 	_, _ = io.WriteString(c.w, types.Specification)
 	return nil

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
@@ -24,25 +23,6 @@ import (
 )
 
 // These tests hold replicas in states that a real cluster leaves at once. The rest are in test/.
-
-func TestOpenAPIFileHasExactlyTheServersRoutesAndScopes(t *testing.T) {
-	spec, err := openapi3.NewLoader().LoadFromData([]byte(types.Specification))
-	require.NoError(t, err)
-	require.NoError(t, spec.Validate(t.Context()))
-	var served, described []string
-	for path, methods := range New(Options{}).routes {
-		for method, r := range methods {
-			served = append(served, fmt.Sprintf("%s /%s %s", method, path, r.scope))
-		}
-	}
-	for path, item := range spec.Paths.Map() {
-		for method, operation := range item.Operations() {
-			scope, _ := operation.Extensions["x-scope"].(string)
-			described = append(described, fmt.Sprintf("%s %s %s", method, path, scope))
-		}
-	}
-	require.ElementsMatch(t, served, described)
-}
 
 // history is a repository's states and entries, by position.
 type history struct {

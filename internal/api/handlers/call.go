@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -43,7 +42,7 @@ func (c *call) admin() bool { return c.token.Allows(c.repo, auth.Admin) }
 func (c *call) transfer() bool { return c.Header.Get(types.TransferHeader) != "" && c.admin() }
 
 func problem(status int, format string, args ...any) *types.Error {
-	return &types.Error{Status: status, Message: fmt.Sprintf(format, args...)}
+	return types.Errorf(status, format, args...)
 }
 
 func invalid(format string, args ...any) *types.Error {
@@ -54,7 +53,7 @@ var errNoRepo = problem(http.StatusNotFound, "no such repository")
 
 func (c *call) fail(err error) {
 	// What is not the client's fault is the cluster's, and worth a retry.
-	e := &types.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+	e := problem(http.StatusServiceUnavailable, "%v", err)
 	switch {
 	case errors.As(err, &e):
 	case errors.Is(err, auth.ErrUnauthenticated):

@@ -16,7 +16,7 @@ const pageUpdates = 10_000
 
 var errCursor = problem(http.StatusGone, "the cursor is not of this repository's present generation: start again from 0")
 
-func (s *Server) events(c *call) error {
+func (s *Server) listEvents(c *call) error {
 	cursor, afterErr := c.number("after")
 	generation, generationErr := c.number("generation")
 	all, allErr := c.flag("all")

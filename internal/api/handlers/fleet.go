@@ -29,9 +29,11 @@ func (s *Server) heldBy(ctx context.Context, node string) (names []string) {
 	}
 }
 
-func (s *Server) status(c *call) error { return reply(c, http.StatusOK, s.Admin().Status(c.Context())) }
+func (s *Server) getStatus(c *call) error {
+	return reply(c, http.StatusOK, s.Admin().Status(c.Context()))
+}
 
-func (s *Server) drains(c *call) error {
+func (s *Server) listDrains(c *call) error {
 	drains, err := s.Admin().Drains(c.Context())
 	if err != nil {
 		return err
@@ -39,20 +41,22 @@ func (s *Server) drains(c *call) error {
 	return reply(c, http.StatusOK, types.DrainList{Drains: drains})
 }
 
-func (s *Server) changeNodes(change func(*planner.Admin, context.Context, []string) error) func(*call) error {
-	return func(c *call) error {
-		request, err := decode[types.NodesRequest](c)
-		if err != nil {
-			return err
-		}
-		if len(request.Nodes) == 0 {
-			return invalid("name at least one node")
-		}
-		return c.done(change(s.Admin(), c.Context(), request.Nodes))
+func (s *Server) drainNodes(c *call) error   { return changeNodes(c, s.Admin().Drain) }
+func (s *Server) undrainNodes(c *call) error { return changeNodes(c, s.Admin().Undrain) }
+func (s *Server) removeNodes(c *call) error  { return changeNodes(c, s.Admin().Remove) }
+
+func changeNodes(c *call, change func(context.Context, []string) error) error {
+	request, err := decode[types.NodesRequest](c)
+	if err != nil {
+		return err
 	}
+	if len(request.Nodes) == 0 {
+		return invalid("name at least one node")
+	}
+	return c.done(change(c.Context(), request.Nodes))
 }
 
-func (s *Server) pin(c *call) error {
+func (s *Server) pinRepo(c *call) error {
 	request, err := decode[types.PinRequest](c)
 	if err != nil {
 		return err
@@ -74,7 +78,7 @@ func (s *Server) configureControl(c *call) error {
 	return reply(c, http.StatusOK, settings)
 }
 
-func (s *Server) reopen(c *call) error {
+func (s *Server) reopenGroups(c *call) error {
 	request, err := decode[types.ReopenRequest](c)
 	if err != nil {
 		return err
@@ -86,7 +90,7 @@ func (s *Server) reopen(c *call) error {
 	return reply(c, http.StatusOK, reopening)
 }
 
-func (s *Server) snapshot(c *call) error {
+func (s *Server) snapshotControl(c *call) error {
 	data, err := s.Admin().Snapshot(c.Context())
 	if err != nil {
 		return err
@@ -94,4 +98,6 @@ func (s *Server) snapshot(c *call) error {
 	return reply(c, http.StatusOK, types.Snapshot{Data: data})
 }
 
-func (s *Server) forget(c *call) error { return c.done(s.Admin().Forget(c.Context(), c.query("name"))) }
+func (s *Server) forgetProcess(c *call) error {
+	return c.done(s.Admin().Forget(c.Context(), c.query("name")))
+}

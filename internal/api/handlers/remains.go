@@ -15,8 +15,8 @@ import (
 	"quorate/internal/store"
 )
 
-// remains asks every node, as one that has left the group may have set a copy aside.
-func (s *Server) remains(c *call) error {
+// showRemains asks every node, as one that has left the group may have set a copy aside.
+func (s *Server) showRemains(c *call) error {
 	now, _, err := s.state(c.Context(), c.repo)
 	if err != nil || now.GetPosition() == 0 {
 		return cmp.Or[error](err, errNoRepo)

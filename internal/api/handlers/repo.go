@@ -56,7 +56,7 @@ func undeletable(state *pb.State) bool {
 	return !protocol.Exists(state) && state.GetMeta().GetStorageId() != 0
 }
 
-func (s *Server) create(c *call) error {
+func (s *Server) createRepo(c *call) error {
 	request, err := decode[types.CreateRequest](c)
 	if err != nil {
 		return err
@@ -124,20 +124,18 @@ func (c *call) tag(state *pb.State) {
 	c.w.Header().Set("ETag", fmt.Sprintf(`"%d"`, state.GetMeta().GetGeneration()))
 }
 
-func (s *Server) delete(c *call) error {
-	_, err := s.write(c, &pb.Push{Op: pb.Op_OP_DELETE})
+func (s *Server) deleteRepo(c *call) error   { return s.perform(c, pb.Op_OP_DELETE) }
+func (s *Server) undeleteRepo(c *call) error { return s.perform(c, pb.Op_OP_UNDELETE) }
+func (s *Server) purgeRepo(c *call) error    { return s.perform(c, pb.Op_OP_PURGE) }
+func (s *Server) pruneRepo(c *call) error    { return s.perform(c, pb.Op_OP_PRUNE) }
+
+// perform carries out an operation that takes no arguments.
+func (s *Server) perform(c *call, op pb.Op) error {
+	_, err := s.write(c, &pb.Push{Op: op})
 	return c.done(err)
 }
 
-// perform returns the endpoint of an operation that takes no arguments.
-func (s *Server) perform(op pb.Op) func(*call) error {
-	return func(c *call) error {
-		_, err := s.write(c, &pb.Push{Op: op})
-		return c.done(err)
-	}
-}
-
-func (s *Server) show(c *call) error {
+func (s *Server) showRepo(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), showTimeout)
 	defer cancel()
 	state, _, doubt := s.state(ctx, c.repo)

@@ -41,7 +41,7 @@ func describeSettings(meta *pb.Meta) types.Settings {
 	}
 }
 
-func (s *Server) settings(c *call) error {
+func (s *Server) getSettings(c *call) error {
 	state, _, err := s.state(c.Context(), c.repo)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (s *Server) settings(c *call) error {
 	return reply(c, http.StatusOK, describeSettings(state.Meta))
 }
 
-func (s *Server) patchSettings(c *call) error {
+func (s *Server) changeSettings(c *call) error {
 	patch, err := decode[types.Settings](c)
 	if err != nil {
 		return err

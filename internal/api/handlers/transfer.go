@@ -10,7 +10,7 @@ import (
 	"quorate/internal/consensus/protocol"
 )
 
-func (s *Server) description(c *call) error {
+func (s *Server) describeRepo(c *call) error {
 	secrets, err := c.flag("secrets")
 	if err == nil && secrets {
 		err = c.need(auth.Everything, auth.Admin)

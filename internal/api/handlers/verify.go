@@ -20,7 +20,7 @@ import (
 	"quorate/internal/inspect"
 )
 
-func (s *Server) verify(c *call) error {
+func (s *Server) verifyRepo(c *call) error {
 	audit := s.audit(c.Context(), []string{c.repo})[0]
 	if audit.err != nil {
 		return audit.err
@@ -28,7 +28,7 @@ func (s *Server) verify(c *call) error {
 	return reply(c, http.StatusOK, audit.Verification)
 }
 
-func (s *Server) verifyBatch(c *call) error {
+func (s *Server) verifyRepos(c *call) error {
 	batch, err := decode[types.VerifyRequest](c)
 	if err != nil {
 		return err

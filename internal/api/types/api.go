@@ -1,8 +1,9 @@
-// Package types holds the requests and answers of /api/v1, which openapi.yaml describes. It imports no server.
+// Package types holds the requests and answers of /api/v1, most of which are generated from openapi.yaml. It imports no server.
 package types
 
 import (
 	_ "embed"
+	"fmt"
 
 	"quorate/internal/auth"
 )
@@ -15,6 +16,8 @@ const (
 	MaxPage = 1000
 	// MaxRepoPage is that for repositories, of which every page asks every node.
 	MaxRepoPage = 20_000
+	// MaxVerified is the most repositories that one request may verify.
+	MaxVerified = 256
 )
 
 const (
@@ -31,14 +34,15 @@ const (
 //go:embed openapi.yaml
 var Specification string
 
-// Error is the body of every answer that is not a success.
+// Error is an answer that is not a success.
 type Error struct {
-	Status  int    `json:"-"`
-	Message string `json:"error"`
-	// Refs has, after a lost race, the present values of the references that differed.
-	Refs []Ref `json:"refs,omitempty"`
-	// Resume is, for a reader who fell off the end of the events, the earliest cursor that still works.
-	Resume *uint64 `json:"resume,omitempty"`
+	Status int `json:"-"`
+	ErrorBody
+}
+
+// Errorf returns an answer with that status and message.
+func Errorf(status int, format string, args ...any) *Error {
+	return &Error{Status: status, ErrorBody: ErrorBody{Message: fmt.Sprintf(format, args...)}}
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -1,3 +1,5 @@
+# This file is the source of the Go types, the client and the server's routes: run `go generate .` after a change.
+# An operation is answered by the handler that its operationId names. Keys that start with x-go- or x-omit shape only the Go code.
 openapi: 3.0.3
 info:
   title: Quorate
@@ -18,7 +20,7 @@ paths:
       operationId: listRepos
       summary: List repositories in order of name. Needs read scope over all that start with the prefix.
       parameters:
-        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/namePrefix"
         - $ref: "#/components/parameters/after"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 100}}
         - {name: deleted, in: query, description: List deleted repositories instead., schema: {type: boolean}}
@@ -29,6 +31,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       operationId: showRepo
+      x-go-name: Show
       summary: Describe a repository and its replicas. The ETag is the generation.
       x-scope: read
       responses:
@@ -36,6 +39,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: createRepo
+      x-go-name: Create
       summary: Create a repository. A deleted name gets 409 until it is purged.
       x-scope: admin
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}}}
@@ -45,6 +49,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteRepo
+      x-go-name: Delete
       summary: Delete a repository. It can be brought back for 14 days.
       x-scope: admin
       parameters: [{$ref: "#/components/parameters/ifMatch"}]
@@ -55,6 +60,7 @@ paths:
     parameters: &write [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/ifMatch"}]
     post:
       operationId: undeleteRepo
+      x-go-name: Undelete
       summary: Bring a deleted repository back, in a new generation.
       x-scope: admin
       responses: *done
@@ -62,6 +68,7 @@ paths:
     parameters: *write
     post:
       operationId: purgeRepo
+      x-go-name: Purge
       summary: Delete a repository if it is not yet deleted, and destroy its contents.
       x-scope: admin
       responses: *done
@@ -69,6 +76,7 @@ paths:
     parameters: *write
     post:
       operationId: pruneRepo
+      x-go-name: Prune
       summary: Have every replica destroy the objects that no reference reaches.
       x-scope: admin
       responses: *done
@@ -76,6 +84,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       operationId: showRemains
+      x-go-name: Remains
       summary: Ask every node how far it is with the repository's prunes and purges.
       x-scope: admin
       parameters:
@@ -87,6 +96,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       operationId: getSettings
+      x-go-name: Settings
       summary: Show the settings.
       x-scope: admin
       responses: &settings
@@ -94,6 +104,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: changeSettings
+      x-go-name: Configure
       summary: Change the settings that the body has, all at once. A list is replaced whole.
       x-scope: admin
       parameters: [{$ref: "#/components/parameters/ifMatch"}]
@@ -103,6 +114,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       operationId: describeRepo
+      x-go-name: Describe
       summary: Show all of a repository but its references, from one current state.
       x-scope: admin
       parameters:
@@ -114,12 +126,14 @@ paths:
     parameters: *write
     put:
       operationId: protect
+      x-go-name: ReplaceProtection
       summary: Add a protection rule, in place of any with its pattern.
       x-scope: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Protection"}}}}
       responses: *settings
     patch:
       operationId: tighten
+      x-go-name: Protect
       summary: Add to the rule with a pattern, or make one. What the body leaves out, or gives as false, stays as it is.
       x-scope: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Protection"}}}}
@@ -137,7 +151,7 @@ paths:
       summary: List references in order of name, hidden ones too. Pages with one position are of one snapshot.
       x-scope: read
       parameters:
-        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/namePrefix"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -145,6 +159,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: updateRefs
+      x-go-name: SwapRefs
       summary: Compare and swap references, all or none. Only admin scope may write hidden ones.
       x-scope: write
       parameters:
@@ -175,6 +190,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
       operationId: verifyRepo
+      x-go-name: Verify
       summary: Have every replica recompute its digest and check its objects, and compare them.
       x-scope: admin
       responses:
@@ -184,25 +200,9 @@ paths:
     post:
       operationId: verifyRepos
       summary: Verify several repositories at once. Needs admin scope over each.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [names]
-              properties:
-                names: {type: array, minItems: 1, maxItems: 256, items: {type: string}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/VerifyRequest"}}}}
       responses:
-        "200":
-          description: Those that are not known to be sound. One that could not be checked has an error.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [failed]
-                properties:
-                  failed: {type: array, items: {$ref: "#/components/schemas/Verification"}}
+        "200": {description: Those that are not known to be sound., content: {application/json: {schema: {$ref: "#/components/schemas/Failures"}}}}
         default: {$ref: "#/components/responses/Error"}
   /tokens:
     post:
@@ -210,11 +210,12 @@ paths:
       summary: Make a token. Needs admin scope over all that its glob matches, for all of its life.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
       responses: &issued
-        "201": {description: The new token., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        "201": {description: The new token., content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
         default: {$ref: "#/components/responses/Error"}
   /tokens/self:
     get:
       operationId: showToken
+      x-go-name: OwnToken
       summary: Describe the caller's token.
       responses:
         "200": {description: The token., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
@@ -273,18 +274,7 @@ paths:
       operationId: revokeCertificates
       summary: End SSH certificates, named by their key alone, or by their authority and either a serial number or a key id.
       x-scope: admin
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              properties:
-                key: {type: string, description: The fingerprint of the key that they certify.}
-                authority: {type: string, description: The fingerprint of the authority that signed them.}
-                serial: {type: integer, minimum: 0}
-                key_id: {type: string}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Certificates"}}}}
       responses: *done
   /status:
     get:
@@ -375,12 +365,13 @@ components:
     basic: {type: http, scheme: basic}
   parameters:
     name: {name: name, in: path, required: true, description: "The repository. Its slashes may be escaped or not.", schema: {type: string, maxLength: 200}}
-    prefix: {name: prefix, in: query, description: List only names that start with this., schema: {type: string}}
+    namePrefix: {name: prefix, in: query, description: List only names that start with this., schema: {type: string}}
     after: {name: after, in: query, description: The next of the page before., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     ifMatch: {name: If-Match, in: header, description: The generation that the write is meant for., schema: {type: string}}
   responses:
     Error:
+      x-go-name: ErrorResponse
       description: >
         400 malformed. 401 no valid token. 403 the token, a setting, a rule or the
         pre-receive webhook forbids it. 404 not found. 409 lost a race. 410 the
@@ -389,23 +380,24 @@ components:
         apply, and never will. 504 unknown: it applies whole or not at all.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
-    Count: {type: integer, format: int64, minimum: 0}
-    Time: {type: string, format: date-time}
+    Count: {type: integer, format: int64, minimum: 0, x-go-type: uint64}
+    Time: {type: string, format: date-time, x-omitzero: true, x-omitempty: false}
     ID: {type: string, pattern: "^([0-9a-fA-F]{40}|[0-9a-fA-F]{64})?$", description: "An object's id. All zeros, or nothing, is no value."}
-    Format: {type: string, enum: [sha1, sha256]}
-    Scope: {type: string, enum: [read, write, admin]}
+    Format: {type: string, enum: [sha1, sha256], x-go-type: string}
+    Scope: {type: string, enum: [read, write, admin], x-go-type: auth.Scope}
     Issuers:
       type: array
       description: The subjects by whose tokens a token or key was made, from the first admin's down. Set by the server.
       items: {type: string}
     Error:
+      x-go-name: ErrorBody
       type: object
       additionalProperties: false
       required: [error]
       properties:
-        error: {type: string}
+        error: {type: string, x-go-name: Message}
         refs: {type: array, description: "With 409, the present values of those that differed.", items: {$ref: "#/components/schemas/Ref"}}
-        resume: {type: integer, format: int64, description: "With 410, the earliest cursor that still works."}
+        resume: {type: integer, format: int64, x-go-type: uint64, x-go-type-skip-optional-pointer: false, description: "With 410, the earliest cursor that still works."}
     CreateRequest:
       type: object
       additionalProperties: false
@@ -416,9 +408,8 @@ components:
         blocked: {type: boolean}
     Summary:
       type: object
-      additionalProperties: false
       required: [name, generation, head, position, object_format]
-      properties: &summary
+      properties:
         name: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
         head: {type: string, description: The default branch's full name.}
@@ -427,59 +418,78 @@ components:
         deleted: {$ref: "#/components/schemas/Time"}
         purged: {type: boolean, description: "It is deleted, its contents are destroyed, and its name is free."}
     Description:
-      type: object
-      additionalProperties: false
-      required: [name, generation, head, position, object_format, version, settings]
-      properties:
-        <<: *summary
-        version: {type: string, description: Changes with every write.}
-        pruned: {$ref: "#/components/schemas/Time"}
-        settings: {$ref: "#/components/schemas/Settings"}
+      allOf:
+        - $ref: "#/components/schemas/Summary"
+        - type: object
+          required: [version, settings]
+          properties:
+            version: {type: string, description: Changes with every write.}
+            pruned: {$ref: "#/components/schemas/Time"}
+            settings: {$ref: "#/components/schemas/Settings"}
     Repo:
-      type: object
-      additionalProperties: false
-      required: [name, generation, head, position, object_format, quorum, coordinator, replicas]
-      properties:
-        <<: *summary
-        quorum: {type: boolean, description: "If false, the rest may be out of date."}
-        coordinator: {type: string}
-        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+      allOf:
+        - $ref: "#/components/schemas/Summary"
+        - type: object
+          required: [quorum, coordinator, replicas]
+          properties:
+            quorum: {type: boolean, description: "If false, the rest may be out of date."}
+            coordinator: {type: string}
+            replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
     Replica:
       type: object
-      additionalProperties: false
       required: [node, state, position, digest]
       properties:
         node: {type: string}
-        state: {type: string, enum: [current, stale, down, damaged], description: Only verify finds one damaged.}
+        state: {type: string, enum: [current, stale, down, damaged], x-go-type: string, description: Only verify finds one damaged.}
         position: {$ref: "#/components/schemas/Count"}
         digest: {type: string}
-        fault: {type: string, description: What verify found wrong.}
+    Finding:
+      allOf:
+        - $ref: "#/components/schemas/Replica"
+        - type: object
+          properties:
+            fault: {type: string, description: What verify found wrong.}
     Verification:
       type: object
-      additionalProperties: false
       required: [name, ok, replicas]
       properties:
         name: {type: string}
-        ok: {type: boolean}
-        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
-        error: {type: string}
+        ok: {type: boolean, x-go-name: OK, description: "Every replica is sound, and holds what the others held at its position."}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+    VerifyRequest:
+      type: object
+      additionalProperties: false
+      required: [names]
+      properties:
+        names: {type: array, minItems: 1, maxItems: 256, items: {type: string}}
+    Failures:
+      type: object
+      additionalProperties: false
+      required: [failed]
+      properties:
+        failed: {type: array, items: {$ref: "#/components/schemas/Failure"}}
+    Failure:
+      allOf:
+        - $ref: "#/components/schemas/Verification"
+        - type: object
+          properties:
+            error: {type: string, description: Set if it could not be checked.}
     Remains:
       type: object
       additionalProperties: false
       required: [nodes]
       properties:
-        nodes:
-          type: array
-          items:
-            type: object
-            additionalProperties: false
-            required: [node, replica, state]
-            properties:
-              node: {type: string}
-              replica: {type: boolean}
-              state: {type: string, enum: [erased, erasing, stale, down]}
-              objects: {type: array, description: Those asked about that it holds., items: {$ref: "#/components/schemas/ID"}}
-              quarantined: {type: array, description: Folders within its data folder that have a copy which was set aside., items: {type: string}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeRemains"}}
+    NodeRemains:
+      type: object
+      additionalProperties: false
+      required: [node, replica, state]
+      properties:
+        node: {type: string}
+        replica: {type: boolean}
+        state: {type: string, enum: [erased, erasing, stale, down], x-go-type: string}
+        objects: {type: array, description: Those asked about that it holds., items: {$ref: "#/components/schemas/ID"}}
+        quarantined: {type: array, description: Folders within its data folder that have a copy which was set aside., items: {type: string}}
     RepoPage:
       type: object
       additionalProperties: false
@@ -489,27 +499,28 @@ components:
         next: {type: string}
     Settings:
       type: object
+      description: An answer has every setting, and a request has those to change.
       additionalProperties: false
       properties:
-        default_branch: {type: string}
-        landing: {type: boolean}
-        landing_strict: {type: boolean, description: A landing merges no lines.}
-        landing_merge_commits: {type: boolean, description: Signed commits and merges land under a merge commit.}
-        read_only: {type: boolean}
-        blocked: {type: boolean}
-        hidden: {type: array, description: Prefixes that Git pushers neither see nor write., items: {type: string}}
-        protections: {type: array, items: {$ref: "#/components/schemas/Protection"}}
-        lfs_url: {type: string, description: The Git LFS server to which clients are sent. Empty for the cluster's.}
-        pre_receive: {$ref: "#/components/schemas/Webhook"}
-        post_receive: {$ref: "#/components/schemas/Webhook"}
+        default_branch: {type: string, x-go-type-skip-optional-pointer: false}
+        landing: {type: boolean, x-go-type-skip-optional-pointer: false}
+        landing_strict: {type: boolean, description: A landing merges no lines., x-go-type-skip-optional-pointer: false}
+        landing_merge_commits: {type: boolean, description: Signed commits and merges land under a merge commit., x-go-type-skip-optional-pointer: false}
+        read_only: {type: boolean, x-go-type-skip-optional-pointer: false}
+        blocked: {type: boolean, x-go-type-skip-optional-pointer: false}
+        hidden: {type: array, description: Prefixes that Git pushers neither see nor write., items: {type: string}, x-go-type-skip-optional-pointer: false}
+        protections: {type: array, items: {$ref: "#/components/schemas/Protection"}, x-go-type-skip-optional-pointer: false}
+        lfs_url: {type: string, description: The Git LFS server to which clients are sent. Empty for the cluster's., x-go-type-skip-optional-pointer: false}
+        pre_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
+        post_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
     Protection:
       type: object
       additionalProperties: false
       required: [pattern]
       properties:
         pattern: {type: string, description: "A reference's full name, in which * matches any run of characters."}
-        no_force: {type: boolean}
-        no_delete: {type: boolean}
+        no_force: {type: boolean, x-omitempty: false}
+        no_delete: {type: boolean, x-omitempty: false}
         pushers: {type: array, description: The only subjects who may change the references., items: {type: string}}
     Webhook:
       type: object
@@ -541,8 +552,8 @@ components:
       required: [ref, new]
       properties:
         ref: {type: string}
-        old: {$ref: "#/components/schemas/ID"}
-        new: {$ref: "#/components/schemas/ID"}
+        old: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: string, x-omitempty: false}
+        new: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: "*string", description: "Leaving it out is an error, and never a delete."}
     UpdateRequest:
       type: object
       additionalProperties: false
@@ -561,7 +572,7 @@ components:
       required: [position, op, pusher, time, updates]
       properties:
         position: {$ref: "#/components/schemas/Count"}
-        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire]}
+        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire], x-go-type: string}
         pusher: {type: string}
         issued_by: {$ref: "#/components/schemas/Issuers"}
         time: {$ref: "#/components/schemas/Time"}
@@ -576,32 +587,53 @@ components:
         generation: {$ref: "#/components/schemas/Count"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {$ref: "#/components/schemas/Count"}
-    TokenRequest:
+    Grant:
       type: object
-      additionalProperties: false
+      x-go-type: auth.Grant
       required: [repo, scope]
       properties:
-        <<: &grant
-          subject: {type: string, description: Who is recorded as the pusher.}
-          repo: {type: string, description: "A glob, in which * matches any run of characters."}
-          scope: {$ref: "#/components/schemas/Scope"}
-          refs: &refPrefixes {type: array, items: {type: string}, description: "With the write scope, the prefixes of the only references that may be written."}
-          also:
-            type: array
-            description: What is allowed over other globs.
-            items: {type: object, additionalProperties: false, required: [repo, scope], properties: {repo: {type: string}, scope: {$ref: "#/components/schemas/Scope"}, refs: *refPrefixes}}
-          issued_by: {$ref: "#/components/schemas/Issuers"}
-        ttl: {type: string, default: 24h}
+        subject: {type: string, description: Who is recorded as the pusher.}
+        repo: {type: string, description: "A glob, in which * matches any run of characters."}
+        scope: {$ref: "#/components/schemas/Scope"}
+        refs: &refPrefixes {type: array, items: {type: string}, description: "With the write scope, the prefixes of the only references that may be written."}
+        also:
+          type: array
+          description: What is allowed over other globs.
+          items: {type: object, additionalProperties: false, required: [repo, scope], properties: {repo: {type: string}, scope: {$ref: "#/components/schemas/Scope"}, refs: *refPrefixes}}
+        issued_by: {$ref: "#/components/schemas/Issuers"}
+    TokenRequest:
+      allOf:
+        - $ref: "#/components/schemas/Grant"
+        - type: object
+          properties:
+            ttl: {type: string, default: 24h}
     Token:
+      x-go-type: auth.Token
+      allOf:
+        - $ref: "#/components/schemas/Grant"
+        - type: object
+          required: [subject, id, expires, key]
+          properties:
+            id: {type: string}
+            expires: {$ref: "#/components/schemas/Time"}
+            key: {type: string, description: The id of the key that signed it.}
+    IssuedToken:
+      x-go-type: auth.Issued
+      allOf:
+        - $ref: "#/components/schemas/Token"
+        - type: object
+          required: [token]
+          properties:
+            token: {type: string, description: What its holder presents. It is given only once.}
+    Certificates:
       type: object
+      x-go-type: auth.Certificates
       additionalProperties: false
-      required: [subject, repo, scope, id, expires, key]
       properties:
-        <<: *grant
-        id: {type: string}
-        expires: {$ref: "#/components/schemas/Time"}
-        key: {type: string, description: The id of the key that signed it.}
-        token: {type: string, description: "What its holder presents. Given only once, as it is made."}
+        key: {type: string, description: The fingerprint of the key that they certify.}
+        authority: {type: string, description: The fingerprint of the authority that signed them.}
+        serial: {type: integer, minimum: 0}
+        key_id: {type: string}
     RevokeRequest:
       type: object
       additionalProperties: false
@@ -617,20 +649,22 @@ components:
           type: array
           items:
             type: object
+            x-go-type: auth.KeyInfo
             additionalProperties: false
             required: [id]
             properties:
               id: {type: string}
               created: {$ref: "#/components/schemas/Time"}
     SSHKey:
-      type: object
-      additionalProperties: false
-      required: [subject, repo, scope, public_key]
-      properties:
-        <<: *grant
-        public_key: {type: string, description: As in id_ed25519.pub.}
-        authority: {type: boolean, description: "It signs user certificates, whose first principal is the pusher."}
-        fingerprint: {type: string, description: Set by the server.}
+      x-go-type: auth.SSHKey
+      allOf:
+        - $ref: "#/components/schemas/Grant"
+        - type: object
+          required: [subject, public_key]
+          properties:
+            public_key: {type: string, description: As in id_ed25519.pub.}
+            authority: {type: boolean, description: "It signs user certificates, whose first principal is the pusher."}
+            fingerprint: {type: string, description: Set by the server.}
     SSHKeyPage:
       type: object
       additionalProperties: false
@@ -638,131 +672,149 @@ components:
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/SSHKey"}}
         next: {type: string}
-    Names: {type: array, nullable: true, items: {type: string}}
+    Names: {type: array, nullable: true, items: {type: string}, x-go-type-skip-optional-pointer: true}
     Status:
       type: object
       additionalProperties: false
+      required: [healthy, problems, control_up, processes, nodes, groups, settings]
       properties:
-        healthy: {type: boolean}
+        healthy: {type: boolean, description: "There are no problems: every process is up, and no replica is stale or moving."}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
-        control_up: {type: boolean}
+        control_up: {type: boolean, description: "False if control has no majority. Then processes lists only control's addresses, and the rest comes from the gateway's saved map."}
         planner: {type: string}
-        processes: {type: array, items: {$ref: "#/components/schemas/Process"}}
-        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        processes: {type: array, items: {$ref: "#/components/schemas/Presence"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         groups: {$ref: "#/components/schemas/Groups"}
-        repositories:
-          type: object
-          description: Each repository by the worst that is true of it. Absent while control is down.
-          additionalProperties: false
-          properties:
-            total: {$ref: "#/components/schemas/Count"}
-            unavailable: {$ref: "#/components/schemas/Count"}
-            unwritable: {$ref: "#/components/schemas/Count"}
-            short: {$ref: "#/components/schemas/Count"}
-        busiest:
-          type: array
-          description: Git requests over all gateways, at least, in this minute and the last.
-          items:
-            type: object
-            additionalProperties: false
-            properties:
-              repo: {type: string}
-              requests: {$ref: "#/components/schemas/Count"}
-        closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}}
-        pins: {type: array, items: {$ref: "#/components/schemas/Pin"}}
+        repositories: {allOf: [{$ref: "#/components/schemas/Repositories"}], x-go-type: Repositories, x-go-type-skip-optional-pointer: false, description: Absent while control is down.}
+        busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: "The repositories with the most requests, over all gateways that answered."}
+        closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}, description: "The first few closed groups."}
+        pins: {type: array, items: {$ref: "#/components/schemas/PinStatus"}}
         settings: {$ref: "#/components/schemas/ControlSettings"}
+    Repositories:
+      type: object
+      description: Counts each repository by the worst that is true of it, from the nodes' last reports.
+      additionalProperties: false
+      required: [total, unavailable, unwritable, short]
+      properties:
+        total: {type: integer}
+        unavailable: {type: integer, description: Those that refuse pushes and reads.}
+        unwritable: {type: integer, description: Those that refuse only pushes.}
+        short: {type: integer, description: "Those that are served, but have too few copies that are up and can write."}
+    Busy:
+      type: object
+      additionalProperties: false
+      required: [repo, requests]
+      properties:
+        repo: {type: string}
+        requests: {type: integer, description: It had at least this many Git requests in this minute and the last.}
     Problem:
       type: object
       additionalProperties: false
+      required: [what, do]
       properties:
         what: {type: string}
         do: {type: string}
     Process:
       type: object
-      additionalProperties: false
+      required: [name, role]
       properties:
         name: {type: string}
-        role: {type: string}
+        role: {type: string, description: "Either gateway or control."}
         address: {type: string}
-        up: {type: boolean}
-    Node:
+    Presence:
+      allOf:
+        - $ref: "#/components/schemas/Process"
+        - type: object
+          required: [up]
+          properties:
+            up: {type: boolean, description: It answered just now.}
+            busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: A gateway's part of the cluster's busiest.}
+    NodeStatus:
       type: object
       additionalProperties: false
+      required: [name, address, zone, machine, weight, up, groups, homes, repositories, free_bytes, total_bytes, stale]
       properties:
         name: {type: string}
         address: {type: string}
         zone: {type: string}
         machine: {type: string}
-        weight: {type: number}
+        weight: {type: number, format: double}
         up: {type: boolean}
-        silent_seconds: {$ref: "#/components/schemas/Count"}
-        wrong_disk: {type: boolean}
-        drain: {$ref: "#/components/schemas/Drain"}
-        groups: {$ref: "#/components/schemas/Count"}
-        homes: {$ref: "#/components/schemas/Count"}
+        silent_seconds: {type: integer, description: "How long the planner has missed its reports."}
+        wrong_disk: {type: boolean, description: "It answers from another disk than the map's."}
+        drain: {allOf: [{$ref: "#/components/schemas/Drain"}], x-go-type: Drain, x-go-type-skip-optional-pointer: false}
+        groups: {type: integer}
+        homes: {type: integer}
         repositories: {$ref: "#/components/schemas/Count"}
         free_bytes: {$ref: "#/components/schemas/Count"}
         total_bytes: {$ref: "#/components/schemas/Count"}
         nearly_full: {type: boolean}
         read_only: {type: boolean}
-        stale: {$ref: "#/components/schemas/Count"}
-        stale_names: {$ref: "#/components/schemas/Names"}
-        unchecked: {$ref: "#/components/schemas/Names"}
-        slow: {type: string, enum: [slow network, slow disk]}
-        slow_peers: {$ref: "#/components/schemas/Names"}
+        stale: {type: integer, description: "How many of its replicas are stale."}
+        stale_names: {type: array, items: {type: string}, description: "A few of its stale replicas."}
+        unchecked: {type: array, items: {type: string}, description: "A few of the peers that are up, but that it could not compare itself with."}
+        slow: {type: string, enum: [slow network, slow disk], x-go-type: string, description: "Set if the gateway finds it slow. Other nodes then coordinate and serve in its place."}
+        slow_peers: {type: array, items: {type: string}, description: "A few of the peers that it finds slow."}
     Groups:
       type: object
       additionalProperties: false
+      required: [total, moving, waiting, short, unavailable, closed, unwritable]
       properties:
-        total: {$ref: "#/components/schemas/Count"}
-        moving: {$ref: "#/components/schemas/Count"}
-        waiting: {$ref: "#/components/schemas/Count"}
-        short: {$ref: "#/components/schemas/Count"}
-        unavailable: {$ref: "#/components/schemas/Count"}
-        closed: {$ref: "#/components/schemas/Count"}
-        unwritable: {$ref: "#/components/schemas/Count"}
+        total: {type: integer}
+        moving: {type: integer}
+        waiting: {type: integer}
+        short: {type: integer, description: "Groups with fewer sound members than the cluster's replicas."}
+        unavailable: {type: integer, description: "Groups with no majority up."}
+        closed: {type: integer, description: "Groups that have lost their majority for good."}
+        unwritable: {type: integer, description: "Groups with a majority up, of which too few can write."}
     ClosedGroup:
       type: object
       additionalProperties: false
+      required: [group, survivors, repos]
       properties:
-        group: {$ref: "#/components/schemas/Count"}
+        group: {type: integer, format: uint32, minimum: 0}
         survivors: {$ref: "#/components/schemas/Names"}
         repos: {$ref: "#/components/schemas/Names"}
-    Pin:
+    PinStatus:
       type: object
       additionalProperties: false
+      required: [repo, group, machines]
       properties:
         repo: {type: string}
-        group: {$ref: "#/components/schemas/Count"}
+        group: {type: integer, format: uint32, minimum: 0}
         machines: {$ref: "#/components/schemas/Names"}
     ControlSettings:
       type: object
       additionalProperties: false
       properties:
-        replicas: {$ref: "#/components/schemas/Count"}
-        grace_seconds: {$ref: "#/components/schemas/Count"}
-        moves_per_node: {$ref: "#/components/schemas/Count"}
+        replicas: {type: integer, format: uint32, minimum: 0, x-omitempty: false}
+        grace_seconds: {type: integer, format: uint32, minimum: 0, x-omitempty: false}
+        moves_per_node: {type: integer, format: uint32, minimum: 0, x-omitempty: false}
     Drain:
       type: object
       additionalProperties: false
+      required: [node, groups_left, groups_at_start]
       properties:
         node: {type: string}
-        groups_left: {$ref: "#/components/schemas/Count"}
-        groups_at_start: {$ref: "#/components/schemas/Count"}
-        seconds_left: {$ref: "#/components/schemas/Count"}
+        groups_left: {type: integer, description: "The node is safe to stop once none are left."}
+        groups_at_start: {type: integer}
+        seconds_left: {type: integer, description: "Absent until there is progress to judge by."}
     DrainList:
       type: object
       additionalProperties: false
+      required: [drains]
       properties:
         drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
     NodesRequest:
       type: object
       additionalProperties: false
+      required: [nodes]
       properties:
         nodes: {$ref: "#/components/schemas/Names"}
     PinRequest:
       type: object
       additionalProperties: false
+      required: [repo]
       properties:
         repo: {type: string}
         machines: {$ref: "#/components/schemas/Names"}
@@ -775,15 +827,17 @@ components:
     Reopening:
       type: object
       additionalProperties: false
+      required: [lost, groups, emptied, closed, done]
       properties:
         lost: {$ref: "#/components/schemas/Names"}
-        groups: {$ref: "#/components/schemas/Count"}
-        returnable: {$ref: "#/components/schemas/Names"}
-        emptied: {$ref: "#/components/schemas/Count"}
+        groups: {type: integer}
+        returnable: {type: array, items: {type: string}, description: "The nodes that now run on other disks. Until the groups are reopened, their former disks would be members again if they came back intact."}
+        emptied: {type: integer, description: "How many of the groups have no survivor."}
         closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}}
         done: {type: boolean}
     Snapshot:
       type: object
       additionalProperties: false
+      required: [data]
       properties:
         data: {type: string, format: byte}

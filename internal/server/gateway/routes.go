@@ -91,7 +91,7 @@ func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operatio
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Retry-After", "1")
 		w.WriteHeader(http.StatusServiceUnavailable)
-		_ = json.NewEncoder(w).Encode(types.Error{Status: http.StatusServiceUnavailable, Message: err.Error()})
+		_ = json.NewEncoder(w).Encode(types.ErrorBody{Message: err.Error()})
 		return
 	}
 	defer leave()
