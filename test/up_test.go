@@ -181,3 +181,22 @@ func TestDemoRunsToItsEndAndCleansUp(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, left)
 }
+
+func TestStatusNamesANodeThatNeverJoined(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	obstacle := filepath.Join(c.Dir, "node4", "FORMAT")
+	require.NoError(t, os.MkdirAll(filepath.Dir(obstacle), 0o700))
+	require.NoError(t, os.WriteFile(obstacle, []byte("quorate store 999\n"), 0o600))
+	c.TryUp("--nodes=4").Fails(t, "node4")
+	status := c.Try("status")
+	status.Fails(t, "not healthy")
+	require.Contains(t, status.Stdout, "never joined: node4")
+
+	require.NoError(t, os.Remove(obstacle))
+	c.Up()
+	c.Quorate("status", "--wait=2m")
+	c.Quorate("nodes", "drain", "node4")
+	c.Quorate("nodes", "remove", "node4")
+	c.Quorate("status", "--wait=2m")
+}

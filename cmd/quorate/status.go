@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/control/report"
+	"quorate/internal/provision"
 )
 
 // These keep the status on one screen.
@@ -20,7 +21,11 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(s *session) error {
-	status, err := s.Status(s.ctx, c.Wait)
+	planned, err := provision.PlannedNodes(c.folder())
+	if err != nil {
+		return err
+	}
+	status, err := s.Status(s.ctx, c.Wait, planned...)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,21 @@ func ReadCluster(dir string) (*Cluster, error) {
 	return &c, readJSON(filepath.Join(dir, clusterFile), &c)
 }
 
+// PlannedNodes names the nodes that init or up has configured in dir. A folder without a plan, or no folder, has none.
+func PlannedNodes(dir string) (names []string, _ error) {
+	if dir == "" {
+		return nil, nil
+	}
+	var plan Plan
+	if err := readJSON(filepath.Join(dir, "plan.json"), &plan); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, node := range plan.Of(auth.Node) {
+		names = append(names, node.Name)
+	}
+	return names, nil
+}
+
 // Describe rewrites cluster.json. It keeps the token there, or makes one if there is none.
 func (f *Folder) Describe(running []Running) (*Cluster, error) {
 	old, err := ReadCluster(f.Dir)

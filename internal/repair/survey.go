@@ -14,7 +14,9 @@ const (
 	surveyGrace = 100 * time.Millisecond
 	// surveyTimeout bounds the wait for comparisons, which a long backlog holds back.
 	surveyTimeout = 2 * time.Second
-	maxNamed      = 20
+	// pingWait is long enough for a peer that does not answer a ping to be found down.
+	pingWait = 750 * time.Millisecond
+	maxNamed = 20
 )
 
 // sumDigests answers with one digest for each peer, from which the asker can tell the pairs that need no comparison.
@@ -28,9 +30,10 @@ func (f *Finder) sumDigests(answer func(protocol.Body)) {
 	answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: f.Disk.Watermark().Disk, Digests: digests}})
 }
 
-// survey compares the node now with every peer that is not known to be alike, and counts its stale replicas.
+// survey compares the node now with its peers, and counts its stale replicas. Of a
+// peer that is known to be alike, it checks only that the link works.
 func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
-	peers := slices.DeleteFunc(f.Peers(), func(peer string) bool { return slices.Contains(alike, peer) })
+	peers := f.Peers()
 	unchecked := slices.Clone(peers)
 	targets := map[string]uint64{}
 	left, ended := len(peers), false
@@ -76,7 +79,18 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 				end()
 			}
 		}
-		f.compareInTurn(peer, compared)
+		if !slices.Contains(alike, peer) {
+			f.compareInTurn(peer, compared)
+			continue
+		}
+		f.Env.Ping(peer) // An idle link may have been broken for minutes.
+		f.Env.After(pingWait, func() {
+			if f.Env.UpFor(peer) > 0 {
+				compared(&comparison{complete: true})
+			} else {
+				f.compare(peer, compared)
+			}
+		})
 	}
 	if left == 0 {
 		end()

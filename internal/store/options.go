@@ -40,6 +40,11 @@ type Options struct {
 	// Turn returns this node's index among a repository's replicas, and their
 	// number. Replicas start heavy housekeeping in turns.
 	Turn func(repo string) (index, replicas int)
+	// Reopened reports whether a group has ever been reopened. A quarantined copy
+	// of one of its repositories may then be the only one of the pushes that were lost.
+	Reopened func(group uint32) bool
+	// Superseded reports whether what the store holds of a group may be from before the group's last reopening.
+	Superseded func(group uint32) bool
 	// History is how long entries, and the objects that they name, are kept.
 	// The default is 14 days, and the least is 30 hours.
 	History time.Duration
@@ -83,6 +88,12 @@ func (o Options) withDefaults() Options {
 	}
 	if o.MemberDown == nil {
 		o.MemberDown = func() bool { return false }
+	}
+	if o.Reopened == nil {
+		o.Reopened = func(uint32) bool { return false }
+	}
+	if o.Superseded == nil {
+		o.Superseded = func(uint32) bool { return false }
 	}
 	if o.Turn == nil {
 		o.Turn = func(string) (int, int) { return 0, 1 }

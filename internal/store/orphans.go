@@ -56,8 +56,8 @@ func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *pb.
 		dir := s.path(quarantineDir, aside.Name())
 		if isQuarantinedDisk(aside) {
 			err = errors.Join(err, s.purgeOrphansOnDisk(ctx, dir, current))
-		} else if name, unread := os.ReadFile(filepath.Join(dir, descriptionFile)); unread == nil {
-			err = errors.Join(err, s.purgeAmong(ctx, census{strings.TrimSuffix(string(name), "\n"): {}}, current))
+		} else if name, unread := s.quarantinedRepo(aside); unread == nil {
+			err = errors.Join(err, s.purgeAmong(ctx, census{name: {}}, current))
 		}
 	}
 	return err
@@ -86,7 +86,7 @@ func (s *Store) purgeAmong(ctx context.Context, repos census, current func(strin
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if row.State.Position > 0 || !copied.doomedBy(current(name)) {
+		if row.State.Position > 0 || s.irreplaceable(name) || !copied.doomedBy(current(name)) {
 			continue
 		}
 		err = s.update(name, durably, func(c *change) error {

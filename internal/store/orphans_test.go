@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,11 +13,6 @@ import (
 
 func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 	const secret = "a secret that must go"
-	quarantineDisk := func(n *node) {
-		require.NoError(n.t, n.Close())
-		require.NoError(n.t, Quarantine(n.path()))
-		n.open()
-	}
 	for name, orphan := range map[string]func(*node){
 		"a replica of a group that left": func(n *node) {
 			v := n.view(demo)
@@ -25,13 +21,13 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 		},
 		"a disk without its manifest and its log": func(n *node) {
 			n.foldNow(demo)
-			quarantineDisk(n)
+			n.quarantineDisk()
 			for _, path := range append(n.glob("aside/*/db/MANIFEST*"), n.glob("aside/*/log/*")...) {
 				require.NoError(n.t, os.Remove(path))
 			}
 		},
 		"a disk with damaged tables": func(n *node) {
-			quarantineDisk(n)
+			n.quarantineDisk()
 			for _, table := range n.glob("aside/*/db/*.sst") {
 				require.NoError(n.t, os.Truncate(table, 100))
 			}
@@ -76,4 +72,77 @@ func TestADiskThatWasSetAsideKeepsWhatItHadPrunedItself(t *testing.T) {
 	require.False(t, purgeLevel{storageId: 7, purgedMs: 5}.doomedBy(pruned))
 	require.True(t, purgeLevel{storageId: 7, purgedMs: 4}.doomedBy(pruned))
 	require.False(t, purgeLevel{}.doomedBy(nil))
+}
+
+// leaked returns a node whose demo holds a secret, in the log and in a pack.
+func leaked(t *testing.T, options Options, secret string) *node {
+	n, client := started(t, options)
+	plain(client)
+	client.Commit("oops", "packed", secret)
+	n.stageHead(demo, client).commit()
+	client.Commit("oops", "logged", secret+" again")
+	n.runHead(demo, client).commit()
+	return n
+}
+
+func (n *node) quarantineDisk() {
+	require.NoError(n.t, n.Close())
+	require.NoError(n.t, Quarantine(n.path()))
+	n.open()
+}
+
+func TestOnlyAnOperatorDeletesACopyFromBeforeAReopening(t *testing.T) {
+	const lost = "a push that the survivor lacked"
+	always := func(uint32) bool { return true }
+	for name, setAside := range map[string]func(*node){
+		"a disk":                   (*node).quarantineDisk,
+		"a group that a node left": func(n *node) { require.NoError(n.t, n.Drop(n.group(demo))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := leaked(t, Options{Reopened: always, Superseded: always}, lost)
+			setAside(n)
+			now := &pb.State{Position: 9, Born: 5, Meta: &pb.Meta{Generation: 2, StorageId: 2, PurgedMs: 5}}
+			current := func(string) *pb.State { return now }
+			require.NoError(t, n.PurgeOrphans(t.Context(), current))
+			require.NoError(t, n.purge())
+			n.create(demo, git.SHA1)
+			n.alter(demo, func(m *pb.Meta) { m.Generation, m.StorageId, m.PurgedMs = 2, 2, 5 })
+			require.NoError(t, n.purge())
+			n.Store.options.History = -time.Hour
+			require.NoError(t, n.expireQuarantine(time.Now().Add(time.Hour)))
+			require.NoError(t, n.ExpireDisks(t.Context(), current))
+
+			require.NotEmpty(t, n.filesWith(lost+" again"))
+			require.NotEmpty(t, append(n.glob("aside/*/packs/*/*.pack"), n.glob("aside/*/objects/pack/*.pack")...))
+			remains, err := n.Remains(demo, now, nil)
+			require.NoError(t, err)
+			require.Len(t, remains.Quarantined, 1, "erasing a secret must name the copy")
+			require.False(t, remains.Purging)
+		})
+	}
+}
+
+func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T) {
+	for name, makeDue := range map[string]func(*node){
+		"old":        func(n *node) { n.Store.options.History = -time.Hour },
+		"in the way": func(n *node) { n.space.free.Store(n.space.reserve.Load()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := leaked(t, Options{}, "content")
+			state := n.row(demo).State
+			n.quarantineDisk()
+			n.space.free.Store(n.space.total.Load())
+			stays := func(answer *pb.State) bool {
+				current := func(string) *pb.State { return answer }
+				require.NoError(t, n.PurgeOrphans(t.Context(), current))
+				require.NoError(t, n.ExpireDisks(t.Context(), current))
+				return len(n.glob("aside/*")) > 0
+			}
+			require.True(t, stays(state))
+			makeDue(n)
+			require.True(t, stays(nil))
+			require.NotEmpty(t, n.glob("aside/*/packs/*/*.pack"))
+			require.False(t, stays(state))
+		})
+	}
 }

@@ -102,7 +102,7 @@ func (s *Store) purge() error {
 func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
 	doomed, destroyed := map[string]bool{}, map[string]uint64{}
 	for name, purge := range due {
-		if !purge.Moved {
+		if !purge.Moved && !s.irreplaceable(name) {
 			doomed[fileName(name)], destroyed[name] = true, math.MaxUint64
 		}
 		earlier := func(p *stagedPack) bool {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/store/disk"
 )
@@ -18,7 +19,8 @@ const (
 	// quarantinedDisk stands for a repository in the name of a whole disk that was set aside.
 	quarantinedDisk = "disk"
 	// descriptionFile has the name of a repository that was set aside.
-	descriptionFile = "description"
+	descriptionFile      = "description"
+	quarantineTimeLayout = "20060102T150405"
 )
 
 // Quarantine moves the contents of a closed store to a subfolder, which leaves an empty disk.
@@ -39,8 +41,26 @@ func Quarantine(dir string) error {
 
 // quarantinePath returns a new name under which to set something aside.
 func quarantinePath(dir, what string) string {
-	return filepath.Join(dir, quarantineDir, what+"-"+time.Now().UTC().Format("20060102T150405")+"-"+disk.UniqueName()[:6])
+	return filepath.Join(dir, quarantineDir, what+"-"+time.Now().UTC().Format(quarantineTimeLayout)+"-"+disk.UniqueName()[:6])
 }
+
+// quarantinedBefore reports whether a name from quarantinePath is from before a time.
+func quarantinedBefore(child fs.DirEntry, limit time.Time) bool {
+	_, rest, _ := strings.Cut(child.Name(), "-")
+	stamp, _, _ := strings.Cut(rest, "-")
+	at, err := time.Parse(quarantineTimeLayout, stamp)
+	return err == nil && at.Before(limit)
+}
+
+// quarantinedRepo returns the name of the repository whose copy a child of the quarantine is.
+func (s *Store) quarantinedRepo(child fs.DirEntry) (string, error) {
+	name, err := os.ReadFile(s.path(quarantineDir, child.Name(), descriptionFile))
+	return strings.TrimSuffix(string(name), "\n"), err
+}
+
+// irreplaceable reports whether a quarantined copy of a repository may hold
+// pushes that the cluster has lost. Only an operator deletes such a copy.
+func (s *Store) irreplaceable(repo string) bool { return s.options.Reopened(s.group(repo)) }
 
 func isQuarantinedDisk(child fs.DirEntry) bool {
 	return strings.HasPrefix(child.Name(), quarantinedDisk+"-")
@@ -102,10 +122,49 @@ func (s *Store) quarantine(r *repo, h *head) error {
 	return nil
 }
 
-// expireQuarantine deletes the repositories that were set aside before a time. Whole disks are the operator's to delete.
+// expireQuarantine deletes the repositories that were set aside before a time.
 func (s *Store) expireQuarantine(before time.Time) error {
 	return removeIn(s.path(quarantineDir), func(child fs.DirEntry) bool {
-		info, err := child.Info()
-		return err == nil && !isQuarantinedDisk(child) && info.ModTime().Before(before)
+		repo, unnamed := s.quarantinedRepo(child)
+		return !isQuarantinedDisk(child) && quarantinedBefore(child, before) && (unnamed != nil || !s.irreplaceable(repo))
 	})
+}
+
+// ExpireDisks deletes the disks that were set aside more than History ago, or at once if they
+// stand in the way of the refill. The caller has found that no group is closed. A repository's
+// copy goes only if it is not irreplaceable, and a quorum answers for it: see PurgeOrphans for current.
+func (s *Store) ExpireDisks(ctx context.Context, current func(repo string) *pb.State) error {
+	children, err := os.ReadDir(s.path(quarantineDir))
+	if s.options.readOnly {
+		return err
+	}
+	for _, child := range children {
+		if isQuarantinedDisk(child) && (s.space.tight() || quarantinedBefore(child, time.Now().Add(-s.options.History))) {
+			err = errors.Join(err, s.expireDisk(ctx, s.path(quarantineDir, child.Name()), current))
+		}
+	}
+	return err
+}
+
+func (s *Store) expireDisk(ctx context.Context, dir string, current func(string) *pb.State) error {
+	repos, err := readCensus(dir)
+	if err != nil {
+		return err
+	}
+	replaced := map[string]bool{}
+	for name := range repos {
+		if ctx.Err() == nil && !s.irreplaceable(name) && current(name) != nil {
+			replaced[fileName(name)] = true
+		}
+	}
+	// A damaged disk's census may lack names, so after any reopening its log and database stay.
+	whole := len(replaced) == len(repos)
+	for group := range s.options.Groups {
+		whole = whole && !s.options.Reopened(group)
+	}
+	if !whole {
+		return removeIn(filepath.Join(dir, packsDir), func(child fs.DirEntry) bool { return replaced[child.Name()] })
+	}
+	s.options.Log.Info("deleting a disk that was set aside, as the cluster has all that it held", "path", dir)
+	return removeIn(filepath.Dir(dir), func(child fs.DirEntry) bool { return child.Name() == filepath.Base(dir) })
 }

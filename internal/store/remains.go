@@ -29,7 +29,7 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 	if err != nil {
 		return Remains{}, err
 	}
-	r, orphaned := Remains{State: row.State}, row.State.Position == 0
+	r, orphaned := Remains{State: row.State}, row.State.Position == 0 && !s.irreplaceable(repo)
 	copies, err := os.ReadDir(s.path(quarantineDir))
 	if err != nil {
 		return r, err
@@ -42,7 +42,7 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 			level, listed := repos[repo]
 			r.Purging = r.Purging || orphaned && (err != nil || listed && level.doomedBy(now))
 			_, err = os.Stat(s.path(dir, packsDir, fileName(repo)))
-			held = err == nil
+			held = err == nil || listed && s.irreplaceable(repo)
 		} else if held && orphaned {
 			r.Purging = r.Purging || purgeLevel{}.doomedBy(now)
 		}

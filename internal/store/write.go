@@ -239,6 +239,7 @@ func (s *Store) MarkDiverged(repo string) error {
 }
 
 // Drop implements replica.Store. Files, and bytes in the log, go soon after.
+// What a reopening has superseded is quarantined first.
 func (s *Store) Drop(group uint32) error {
 	repos, err := s.List(group)
 	if err != nil {
@@ -257,6 +258,11 @@ func (s *Store) Drop(group uint32) error {
 		defer r.writing.Unlock()
 		c := s.begin(r, b)
 		defer c.tableChange.Cancel()
+		if s.options.Superseded(group) && c.storageId() != 0 {
+			if err := s.quarantine(r, c.was); err != nil {
+				return err
+			}
+		}
 		c.dropObjects(0)
 		pending := s.purgeOf(r.name)
 		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})

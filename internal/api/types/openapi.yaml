@@ -684,6 +684,7 @@ components:
         planner: {type: string}
         processes: {type: array, items: {$ref: "#/components/schemas/Presence"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        removed: {type: array, items: {type: string}, description: The nodes that have been removed.}
         groups: {$ref: "#/components/schemas/Groups"}
         repositories: {allOf: [{$ref: "#/components/schemas/Repositories"}], x-go-type: Repositories, x-go-type-skip-optional-pointer: false, description: Absent while control is down.}
         busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: "The repositories with the most requests, over all gateways that answered."}

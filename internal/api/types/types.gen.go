@@ -431,6 +431,9 @@ type Status struct {
 	Problems  []Problem    `json:"problems"`
 	Processes []Presence   `json:"processes"`
 
+	// Removed The nodes that have been removed.
+	Removed []string `json:"removed,omitempty"`
+
 	// Repositories Absent while control is down.
 	Repositories *Repositories   `json:"repositories,omitempty"`
 	Settings     ControlSettings `json:"settings"`

@@ -47,7 +47,9 @@ func (r Record) Of(disk uint64) *pb.Watermark {
 }
 
 // Knows reports whether a disk is, or once was, this node's.
-func (r Record) Knows(disk uint64) bool { return r.Of(disk) != nil || slices.Contains(r.Replaced, disk) }
+func (r Record) Knows(disk uint64) bool {
+	return r.Of(disk) != nil || slices.Contains(r.Replaced, disk)
+}
 
 // Disproves reports whether the record shows that a disk was old when it had a watermark.
 func (r Record) Disproves(watermark *pb.Watermark) bool {

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 )
 
@@ -150,6 +151,15 @@ func encode(m interface{ MarshalVT() ([]byte, error) }) string {
 	data, _ := m.MarshalVT() // Generated code fails only for foreign message types.
 	return string(data)
 }
+
+// Sound reports whether a member's disk can still come back.
+func (v *View) Sound(m *pb.Member) bool {
+	n := v.Node(m.Node)
+	return n.GetDisk() == m.Disk && n.GetState() != State_REMOVED
+}
+
+// Closed reports whether a group has lost a majority of its members' disks.
+func (v *View) Closed(c *pb.Config) bool { return !protocol.IsMajority(c.GetMembers(), v.Sound) }
 
 // Reopened returns the groups that have ever been reopened.
 func (v *View) Reopened() (configs []*pb.Config) {

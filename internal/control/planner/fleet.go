@@ -63,16 +63,7 @@ func newFleet(view *clustermap.View, conditionOf func(node string) condition) *f
 	return f
 }
 
-// sound reports whether a member's disk can still come back.
-func (f *fleet) sound(m *pb.Member) bool {
-	n := f.nodes[f.index[m.Node]]
-	return n.Disk == m.Disk && n.State != clustermap.State_REMOVED
-}
-
-func (f *fleet) up(m *pb.Member) bool { return f.sound(m) && f.conditions[f.index[m.Node]].up }
-
-// closed reports whether a majority of the group is gone for good.
-func (f *fleet) closed(c *pb.Config) bool { return !protocol.IsMajority(c.Members, f.sound) }
+func (f *fleet) up(m *pb.Member) bool { return f.view.Sound(m) && f.conditions[f.index[m.Node]].up }
 
 // takes reports whether a node can store a copy now.
 func (f *fleet) takes(n int) bool { return f.conditions[n].up && !f.conditions[n].usage.GetReadOnly() }
@@ -173,7 +164,7 @@ func (f *fleet) renewed(m *pb.Member) bool {
 func (f *fleet) hopeless(c *pb.Config) bool {
 	lively := func(m *pb.Member) bool {
 		condition := f.conditions[f.index[m.Node]]
-		return f.sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
+		return f.view.Sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
 	}
 	lost := func(m *pb.Member) bool { return !lively(m) }
 	return protocol.IsJoint(c) && (slices.ContainsFunc(protocol.Additions(c), lost) || !protocol.IsMajority(c.Next, lively))

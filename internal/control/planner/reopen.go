@@ -21,18 +21,18 @@ func (f *fleet) premature(c *pb.Config) bool {
 }
 
 func (f *fleet) closedGroups() []*pb.Config {
-	return slices.DeleteFunc(slices.Clone(f.view.Configs()), func(c *pb.Config) bool { return !f.closed(c) })
+	return slices.DeleteFunc(slices.Clone(f.view.Configs()), func(c *pb.Config) bool { return !f.view.Closed(c) })
 }
 
 func (f *fleet) survivors(members []*pb.Member) []*pb.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return !f.sound(m) })
+	return slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return !f.view.Sound(m) })
 }
 
 // successors returns the present disks of a group's nodes. One that took the place
 // of an old copy of a member's disk still has that copy's repositories.
 func (f *fleet) successors(c *pb.Config) (members []*pb.Member) {
 	for _, name := range protocol.NodesOf(c) {
-		if m := f.member(f.index[name]); m.Disk != 0 && f.sound(m) {
+		if m := f.member(f.index[name]); m.Disk != 0 && f.view.Sound(m) {
 			members = append(members, m)
 		}
 	}

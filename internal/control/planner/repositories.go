@@ -11,7 +11,7 @@ import (
 )
 
 // writable reports whether a member can take part in a push now.
-func (f *fleet) writable(m *pb.Member) bool { return f.sound(m) && f.takes(f.index[m.Node]) }
+func (f *fleet) writable(m *pb.Member) bool { return f.view.Sound(m) && f.takes(f.index[m.Node]) }
 
 // countRepositories goes by each group's fullest copy, as a stale one may lack some.
 func (f *fleet) countRepositories() *report.Repositories {

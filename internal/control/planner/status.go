@@ -45,6 +45,11 @@ func (a *Admin) Status(ctx context.Context) *report.Status {
 	})
 	s.Planner, s.Settings = known.plan.Planner, settingsOf(known.view.Cluster())
 	s.Nodes, s.Groups, s.Pins = f.describe(surveys), f.count(f.steps()), pins(known.view)
+	for _, n := range f.nodes {
+		if n.State == clustermap.State_REMOVED {
+			s.Removed = append(s.Removed, n.Info.Name)
+		}
+	}
 	s.Closed = a.describeClosed(ctx, f, f.closedGroups())
 	if s.ControlUp {
 		s.Repositories, s.Busiest = f.countRepositories(), busiest(s.Processes)
@@ -139,7 +144,7 @@ func (f *fleet) count(steps []step) report.Groups {
 		if len(f.survivors(c.Members)) < int(f.view.Cluster().Replicas) {
 			counts.Short++
 		}
-		if f.closed(c) {
+		if f.view.Closed(c) {
 			counts.Closed++
 		} else if !protocol.IsMajority(c.Members, f.up) {
 			counts.Unavailable++

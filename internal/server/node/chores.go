@@ -43,14 +43,19 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*pb.Co
 	chores.Wait()
 }
 
-// purgeOrphans keeps asking after the repositories of which the node has only set-aside copies.
+// purgeOrphans keeps asking after the repositories of which the node has only set-aside copies,
+// and deletes the set-aside disks that are no longer needed.
 func (n *node) purgeOrphans(ctx context.Context, cluster router.Cluster) {
+	current := func(repo string) *pb.State {
+		state, _, _ := router.Current(ctx, cluster, repo) // The next round asks again.
+		return state
+	}
 	for gap := orphanGap; wake.After(ctx, gap) == nil; {
 		began := time.Now()
-		err := n.store.PurgeOrphans(ctx, func(repo string) *pb.State {
-			state, _, _ := router.Current(ctx, cluster, repo) // The next round asks again.
-			return state
-		})
+		err := n.store.PurgeOrphans(ctx, current)
+		if view := n.control.View(); err == nil && !slices.ContainsFunc(view.Configs(), view.Closed) {
+			err = n.store.ExpireDisks(ctx, current)
+		}
 		if gap = min(orphanGap+orphanRest*time.Since(began), expireGap); err != nil && ctx.Err() == nil {
 			n.log.Warn("could not check set-aside copies for purges", "error", err)
 		}

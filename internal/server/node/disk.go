@@ -195,6 +195,13 @@ func (n *node) reopeningsHeeded() uint64 {
 	return n.heeded.Load()
 }
 
+func (n *node) reopened(group uint32) bool { return n.control.Map().Config(group).GetLineage() > 0 }
+
+// superseded holds until the node has left the reopened groups that it is not in.
+func (n *node) superseded(group uint32) bool {
+	return n.reopened(group) && n.heeded.Load() < n.control.View().Reopenings()
+}
+
 // final reports whether control's answer to a report ends the node's run.
 func final(err error) bool {
 	return errors.Is(err, clustermap.ErrDiskDead) || errors.Is(err, clustermap.ErrRemoved) || errors.Is(err, clustermap.ErrUnfit)

@@ -173,7 +173,8 @@ func (n *node) openStore() (err error) {
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
 		Roomy:   func() { n.stop(errRoomy) },
-		Damaged: n.diskDamaged, Unsound: n.Damaged, Queue: n.queue, MemberDown: n.memberDown, Turn: n.turn, Purged: n.forgetPacks, Undelivered: n.courier.Note,
+		Damaged: n.diskDamaged, Unsound: n.Damaged, Queue: n.queue, MemberDown: n.memberDown, Turn: n.turn,
+		Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.courier.Note,
 	})
 	return err
 }
