@@ -288,7 +288,9 @@ func (m *machine) blankDisk() *disk {
 
 // unmount has some nodes, perhaps all, start on empty folders until their volumes are back.
 func (b blow) unmount() {
-	if !b.atRest() {
+	// A group that is short of members could move onto two of the stand-ins, and would lose both at once.
+	short := func(c *pb.Config) bool { return len(c.Members) < 3 }
+	if !b.atRest() || slices.ContainsFunc(b.control.configs(), short) {
 		return
 	}
 	d := 3 * b.while()
