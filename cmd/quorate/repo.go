@@ -179,6 +179,7 @@ type repoSettings struct {
 	LandingMergeCommits *bool     `negatable:"" help:"Land signed commits and merges under a merge commit, which keeps their ids."`
 	ReadOnly            *bool     `negatable:"" help:"Refuse pushes."`
 	Blocked             *bool     `negatable:"" help:"Refuse pushes and reads."`
+	StaleReads          *bool     `negatable:"" help:"Without a quorum, serve readers who ask for it from one replica."`
 	Hidden              []refName `sep:"none" placeholder:"PREFIX,..." help:"Prefixes that pushers neither see nor write. Empty for none."`
 	LFSURL              *string   `name:"lfs-url" placeholder:"URL" help:"The Git LFS server to which clients are sent. Empty for the cluster's."`
 	PreReceive          *string   `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
@@ -187,7 +188,7 @@ type repoSettings struct {
 
 func (c *repoSettings) Run(s *session) error {
 	patch := types.Settings{
-		DefaultBranch: (*string)(c.DefaultBranch), ReadOnly: c.ReadOnly, Blocked: c.Blocked,
+		DefaultBranch: (*string)(c.DefaultBranch), ReadOnly: c.ReadOnly, Blocked: c.Blocked, StaleReads: c.StaleReads,
 		Landing: c.Landing, LandingStrict: c.LandingStrict, LandingMergeCommits: c.LandingMergeCommits,
 		PreReceive: webhook(c.PreReceive), PostReceive: webhook(c.PostReceive), LFSURL: c.LFSURL,
 	}
@@ -222,6 +223,7 @@ func (s *session) printSettings(settings types.Settings, err error) error {
 		fmt.Fprintf(w, "default branch\t%s\nlanding\t%t\nlanding strict\t%t\nlanding merge commits\t%t\nread-only\t%t\nblocked\t%t\nhidden\t%s\npre-receive\t%s\npost-receive\t%s\n",
 			*settings.DefaultBranch, *settings.Landing, *settings.LandingStrict, *settings.LandingMergeCommits, *settings.ReadOnly, *settings.Blocked,
 			strings.Join(*settings.Hidden, ","), settings.PreReceive.URL, settings.PostReceive.URL)
+		fmt.Fprintf(w, "stale reads\t%t\n", *settings.StaleReads)
 		fmt.Fprintf(w, "lfs-url\t%s\n", *settings.LFSURL)
 		for _, p := range *settings.Protections {
 			fmt.Fprintf(w, "protected\t%s\tno-force=%t no-delete=%t pushers=%q\n", p.Pattern, p.NoForce, p.NoDelete, p.Pushers)

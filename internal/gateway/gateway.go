@@ -77,6 +77,8 @@ type Session struct {
 	// Writable is what the client's token or key confines a push to, and Prefixes what the client narrows it to, if anything.
 	Writable auth.Writable
 	Prefixes []string
+	// Stale is nil unless the client is a reader who allows stale reads.
+	Stale *StaleReads
 	// Stateful says that one stream carries the whole conversation, so its end marks nothing.
 	Stateful bool
 	// SizeHint is the length of the input, or 0 if that is not known.
@@ -96,6 +98,8 @@ type Conn interface {
 	Answer(data []byte) error
 	// List sends a listing as all of an answer.
 	List(*refs.Listing) error
+	// WarnStale says, before the answer, that it is of a position which may be stale.
+	WarnStale(protocol.Position)
 	// Interrupt sends message to a client that is still sending, and discards
 	// the rest of its input for a while: Git reads no report until it has finished.
 	Interrupt(message []byte)

@@ -12,6 +12,8 @@ import (
 type Repos struct {
 	Cluster Cluster
 	Refs    *refs.Cache
+	// StaleRefs is for router.StaleReads, so that what one replica alone has shown never reaches Refs.
+	StaleRefs *refs.Cache
 }
 
 // Locate asks a majority of repo's replicas where it stands. One of them may answer next as well.
@@ -25,6 +27,11 @@ func (*Repos) Admit(s *Session) error { return s.Memory.Take(SessionBytes) }
 // Open returns the current view of some references for a Git client, to whom a missing or blocked repository is an error.
 func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
 	_, view, err := r.Refs.Current(s.Ctx, s.Repo, want)
+	if s.mayReadStale(err) {
+		if place, stale, failed := r.StaleRefs.Current(s.Ctx, s.Repo, refs.Everything); failed == nil {
+			view, err = stale, s.acceptStale(place, stale.State, err)
+		}
+	}
 	if err == nil {
 		err = s.CheckServed(view.State)
 	}
@@ -40,25 +47,30 @@ func (r *Repos) State(s *Session) (*pb.State, error) {
 		}
 		return view.State, nil
 	}
-	state, _, err := router.Current(s.Ctx, r.Cluster, s.Repo)
-	if err == nil {
-		err = s.CheckServed(state)
-	}
-	return state, err
+	_, reading, err := r.Read(s, &pb.Read{})
+	return reading.GetState(), err
 }
 
 // Read has a current replica serve read for a Git client, to whom a missing or blocked repository is an error.
 func (r *Repos) Read(s *Session, read *pb.Read) (router.Place, *pb.Reading, error) {
-	place, err := r.Cluster.Locate(s.Ctx, s.Repo, read)
-	if err != nil {
+	place, reading, err := locateAndRead(s, r.Cluster, read)
+	if s.mayReadStale(err) {
+		if alone, stale, failed := locateAndRead(s, router.StaleReads{Cluster: r.Cluster}, read); failed == nil {
+			place, reading, err = alone, stale, s.acceptStale(alone, stale.State, err)
+		}
+	}
+	if err == nil {
+		err = s.CheckServed(reading.GetState())
+	}
+	return place, reading, err
+}
+
+// locateAndRead returns no reading for a name that was never used.
+func locateAndRead(s *Session, cluster refs.Cluster, read *pb.Read) (router.Place, *pb.Reading, error) {
+	place, err := cluster.Locate(s.Ctx, s.Repo, read)
+	if err != nil || place.Position == 0 {
 		return place, nil, err
 	}
-	if place.Position == 0 {
-		return place, nil, ErrNoRepository
-	}
-	reading, err := r.Cluster.Read(s.Ctx, place, read)
-	if err == nil {
-		err = s.CheckServed(reading.State)
-	}
+	reading, err := cluster.Read(s.Ctx, place, read)
 	return place, reading, err
 }

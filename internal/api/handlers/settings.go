@@ -35,7 +35,7 @@ func describeSettings(meta *pb.Meta) types.Settings {
 	return types.Settings{
 		DefaultBranch: new(strings.TrimPrefix(types.EscapeRef(meta.Head), branches)),
 		Landing:       &s.Landing, LandingStrict: &s.LandingStrict, LandingMergeCommits: &s.LandingMergeCommits,
-		ReadOnly: &s.ReadOnly, Blocked: &s.Blocked,
+		ReadOnly: &s.ReadOnly, Blocked: &s.Blocked, StaleReads: &s.StaleReads,
 		Hidden: &hidden, Protections: &protections, LFSURL: &s.LfsUrl,
 		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
 	}
@@ -146,6 +146,7 @@ func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 		}
 	}
 	s.Landing = *cmp.Or(patch.Landing, &s.Landing)
+	s.StaleReads = *cmp.Or(patch.StaleReads, &s.StaleReads)
 	s.LandingStrict = *cmp.Or(patch.LandingStrict, &s.LandingStrict)
 	s.LandingMergeCommits = *cmp.Or(patch.LandingMergeCommits, &s.LandingMergeCommits)
 	s.ReadOnly = *cmp.Or(patch.ReadOnly, &s.ReadOnly)

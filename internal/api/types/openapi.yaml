@@ -504,6 +504,7 @@ components:
       properties:
         default_branch: {type: string, x-go-type-skip-optional-pointer: false}
         landing: {type: boolean, x-go-type-skip-optional-pointer: false}
+        stale_reads: {type: boolean, description: "Without a quorum, a Git reader who asks for it is served from one replica.", x-go-type-skip-optional-pointer: false}
         landing_strict: {type: boolean, description: A landing merges no lines., x-go-type-skip-optional-pointer: false}
         landing_merge_commits: {type: boolean, description: Signed commits and merges land under a merge commit., x-go-type-skip-optional-pointer: false}
         read_only: {type: boolean, x-go-type-skip-optional-pointer: false}

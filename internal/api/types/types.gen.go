@@ -404,6 +404,9 @@ type Settings struct {
 	PreReceive  *Webhook      `json:"pre_receive,omitempty"`
 	Protections *[]Protection `json:"protections,omitempty"`
 	ReadOnly    *bool         `json:"read_only,omitempty"`
+
+	// StaleReads Without a quorum, a Git reader who asks for it is served from one replica.
+	StaleReads *bool `json:"stale_reads,omitempty"`
 }
 
 // Snapshot defines model for Snapshot.

@@ -62,7 +62,7 @@ func (p *repo) read(req request, read *pb.Read) {
 		}
 	}
 	if read.GetInspect() != nil {
-		answer(&pb.Reading{State: p.row.State, Stale: p.stale()}, pb.Why_WHY_NONE)
+		answer(&pb.Reading{State: p.row.State, Stale: p.stale(), Diverged: p.row.Diverged}, pb.Why_WHY_NONE)
 		return
 	}
 	p.awaitFor(req, read.Min, func() { p.serve(read, answer) })

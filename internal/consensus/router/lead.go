@@ -31,8 +31,8 @@ type detour struct {
 
 // group is what the client knows of one group's coordinator.
 type group struct {
-	*Client
-	id uint32
+	client *Client
+	id     uint32
 	// epoch is the highest heard of, and over one that its node said it does not lead.
 	epoch, over *pb.Epoch
 	// lost is set once a read has waited in vain for a majority to be up. Later
@@ -52,7 +52,7 @@ type route struct {
 func (c *Client) group(id uint32) *group {
 	g := c.groups[id]
 	if g == nil {
-		g = &group{Client: c, id: id}
+		g = &group{client: c, id: id}
 		c.groups[id] = g
 	}
 	return g
@@ -71,20 +71,20 @@ func (g *group) lead(done func(*route)) {
 
 // knownRoute returns nil if the members must be asked who coordinates.
 func (g *group) knownRoute() *route {
-	node, config := g.epoch.GetNode(), g.cluster.Config(g.id)
+	node, config := g.epoch.GetNode(), g.client.cluster.Config(g.id)
 	if node == "" || protocol.CompareEpochs(g.epoch, g.over) == 0 || g.epoch.Version < config.GetVersion() {
 		return nil
 	}
-	if !protocol.Avoids(config, g.env, node) {
+	if !protocol.Avoids(config, g.client.env, node) {
 		return &route{g.epoch, node}
 	}
-	d, ok := g.detours[node]
-	if !ok || g.env.UpFor(d.via) == 0 {
+	d, ok := g.client.detours[node]
+	if !ok || g.client.env.UpFor(d.via) == 0 {
 		return nil
 	}
-	if now := g.now(); now.After(d.checkAt) {
-		g.detours[node] = detour{via: d.via, checkAt: now.Add(detourFor)}
-		g.env.After(0, func() { g.checkDetour(node) })
+	if now := g.client.now(); now.After(d.checkAt) {
+		g.client.detours[node] = detour{via: d.via, checkAt: now.Add(detourFor)}
+		g.client.env.After(0, func() { g.checkDetour(node) })
 	}
 	return &route{g.epoch, d.via}
 }
@@ -93,7 +93,7 @@ func (g *group) knownRoute() *route {
 func (g *group) checkDetour(node string) {
 	g.seek(true, func(r *route) {
 		if r == nil || r.epoch.Node != node {
-			delete(g.detours, node)
+			delete(g.client.detours, node)
 		}
 	})
 }
@@ -102,30 +102,31 @@ func (g *group) checkDetour(node string) {
 func (g *group) seek(afresh bool, done func(*route)) {
 	g.seekers = append(g.seekers, done)
 	if len(g.seekers) == 1 {
-		(&search{group: g, began: g.now(), afresh: afresh}).next()
+		(&search{client: g.client, group: g, began: g.client.now(), afresh: afresh}).next()
 	}
 }
 
 // ask sends m to the coordinator, and calls done with its answer or, if none comes, nil.
 func (g *group) ask(r *route, m *pb.Message, wait time.Duration, done func(*pb.Message)) {
-	g.send(r, g.calls.Expect(r.via, m, wait, func(answer *pb.Message) {
+	g.send(r, g.client.calls.Expect(r.via, m, wait, func(answer *pb.Message) {
 		g.answered(r, answer)
 		done(answer)
 	}))
 }
 
 func (g *group) send(r *route, m *pb.Message) {
-	if m.Epoch = r.epoch; r.via != r.epoch.Node {
+	m.Epoch = r.epoch
+	if r.via != r.epoch.Node {
 		m = protocol.Relayed(m, r.epoch.Node, false)
 	}
-	g.env.Send(r.via, m)
+	g.client.env.Send(r.via, m)
 }
 
 // answered gives up a route whose coordinator has gone.
 func (g *group) answered(r *route, answer *pb.Message) {
 	switch why := answer.GetRefusal().GetWhy(); {
 	case answer == nil:
-		delete(g.detours, r.epoch.Node)
+		delete(g.client.detours, r.epoch.Node)
 	case why == pb.Why_NOT_COORDINATOR || why == pb.Why_NO_QUORUM || why == pb.Why_UNCERTAIN:
 		g.over = protocol.MaxEpoch(g.over, r.epoch)
 	}
@@ -134,8 +135,9 @@ func (g *group) answered(r *route, answer *pb.Message) {
 // search asks the members in turn to lead the group. All clients ask in much the same
 // order, the last coordinator first unless it is down or slow, so that claims seldom cross.
 type search struct {
-	*group
-	began time.Time
+	client *Client
+	group  *group
+	began  time.Time
 	// asked lists the nodes asked in this round, and trying those through which an answer is awaited on the side.
 	asked, trying []string
 	pause         time.Duration
@@ -147,13 +149,13 @@ func (s *search) next() {
 	if s.ended {
 		return
 	}
-	config := s.cluster.Config(s.id)
-	if config == nil || s.now().Sub(s.began) > s.slowAfter(seekTimeout) {
+	config := s.client.cluster.Config(s.group.id)
+	if config == nil || s.client.now().Sub(s.began) > s.client.slowAfter(seekTimeout) {
 		s.end(nil)
 		return
 	}
-	nodes := protocol.Candidates(config, s.env)
-	if last := s.epoch.GetNode(); slices.Contains(nodes, last) && !protocol.Avoids(config, s.env, last) {
+	nodes := protocol.Candidates(config, s.client.env)
+	if last := s.group.epoch.GetNode(); slices.Contains(nodes, last) && !protocol.Avoids(config, s.client.env, last) {
 		nodes = slices.Insert(nodes, 0, last)
 	}
 	i := slices.IndexFunc(nodes, func(node string) bool { return !slices.Contains(s.asked, node) })
@@ -163,16 +165,16 @@ func (s *search) next() {
 	}
 	node := nodes[i]
 	s.asked = append(s.asked, node)
-	if protocol.Avoids(config, s.env, node) {
+	if protocol.Avoids(config, s.client.env, node) {
 		s.tryOnTheSide(node, node, config)
 		s.next()
 		return
 	}
-	s.calls.Ask(node, s.request(config), s.slowAfter(leadTimeout), func(answer *pb.Message) {
+	s.client.calls.Ask(node, s.request(config), s.client.slowAfter(leadTimeout), func(answer *pb.Message) {
 		switch {
 		case answer.GetDone() != nil:
 			s.end(&route{answer.Epoch, node})
-		case answer.GetRefusal().GetWhy() == pb.Why_LOYAL && s.epoch != nil && protocol.Avoids(config, s.env, s.epoch.Node):
+		case answer.GetRefusal().GetWhy() == pb.Why_LOYAL && s.group.epoch != nil && protocol.Avoids(config, s.client.env, s.group.epoch.Node):
 			s.loyal(config)
 		default:
 			s.next()
@@ -182,14 +184,14 @@ func (s *search) next() {
 
 // loyal follows a member's word that the group keeps a coordinator which this client finds down or slow.
 func (s *search) loyal(config *pb.Config) {
-	if r := s.knownRoute(); r != nil && !s.afresh || s.ended {
+	if r := s.group.knownRoute(); r != nil && !s.afresh || s.ended {
 		s.end(r)
 		return
 	}
-	for _, via := range protocol.Candidates(config, s.env) { // The quickest way wins.
-		s.tryOnTheSide(via, s.epoch.Node, config)
+	for _, via := range protocol.Candidates(config, s.client.env) { // The quickest way wins.
+		s.tryOnTheSide(via, s.group.epoch.Node, config)
 	}
-	if s.now().Sub(s.began) < s.slowAfter(stickFor) {
+	if s.client.now().Sub(s.began) < s.client.slowAfter(stickFor) {
 		s.again()
 	} else {
 		s.next()
@@ -202,29 +204,29 @@ func (s *search) tryOnTheSide(via, node string, config *pb.Config) {
 		return
 	}
 	s.trying = append(s.trying, via)
-	m := s.calls.Expect(via, s.request(config), s.slowAfter(leadTimeout), func(answer *pb.Message) {
+	m := s.client.calls.Expect(via, s.request(config), s.client.slowAfter(leadTimeout), func(answer *pb.Message) {
 		s.trying = slices.DeleteFunc(s.trying, func(other string) bool { return other == via })
 		if answer.GetDone() != nil && !s.ended {
-			s.detours[node] = detour{via: via, checkAt: s.now().Add(detourFor)}
+			s.client.detours[node] = detour{via: via, checkAt: s.client.now().Add(detourFor)}
 			s.end(&route{answer.Epoch, via})
 		}
 	})
 	if via != node {
 		m = protocol.Relayed(m, node, false)
 	}
-	s.env.Send(via, m)
+	s.client.env.Send(via, m)
 }
 
 func (s *search) request(config *pb.Config) *pb.Message {
 	return &pb.Message{
-		To: pb.Role_COORDINATOR, From: pb.Role_CLIENT, Group: s.id, Epoch: s.epoch,
+		To: pb.Role_COORDINATOR, From: pb.Role_CLIENT, Group: s.group.id, Epoch: s.group.epoch,
 		Body: &pb.Message_Lead{Lead: &pb.Lead{Config: config}},
 	}
 }
 
 func (s *search) again() {
 	s.asked, s.pause = nil, min(s.pause+seekGap, 10*seekGap)
-	s.env.After(s.pause, s.next)
+	s.client.env.After(s.pause, s.next)
 }
 
 func (s *search) end(r *route) {
@@ -232,8 +234,8 @@ func (s *search) end(r *route) {
 		return
 	}
 	s.ended = true
-	seekers := s.seekers
-	s.seekers = nil
+	seekers := s.group.seekers
+	s.group.seekers = nil
 	for _, done := range seekers {
 		done(r)
 	}

@@ -9,6 +9,13 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
+// This file finds the position from which a repository may be read (rule 12).
+//
+// Invariants:
+//   - An acknowledged push is recorded or published on a majority, so it is no later than the
+//     furthest that any majority reaches. A probe ends when some replica has published that far.
+//   - A caller waits for a probe that was sent after its call, as an earlier one may miss a push.
+
 const (
 	// probeGap is the wait before silent replicas are asked again.
 	probeGap = 100 * time.Millisecond
@@ -16,22 +23,15 @@ const (
 	widenAfter = 2 * time.Millisecond
 	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
 	advanceAfter = 25 * time.Millisecond
-	// freshFor is how long a located position spares a push its own probe. It
-	// is short, so that a push is not sent into a quorum lost long before.
-	freshFor = 250 * time.Millisecond
 	// maxStranded bounds the calls that wait for a majority to come up. In a wide
 	// outage they would fill the gateway, and leave no room for sound repositories.
 	maxStranded = 2048
 )
 
 // probe is one round of asking a repository's replicas how far they are.
-//
-// An acknowledged push is recorded or published on a majority, so it is no
-// later than the furthest that any majority reaches. The probe ends when some
-// replica has published that far.
 type probe struct {
-	*Client
-	call.Call
+	client *Client
+	call   call.Call
 	repo   string
 	sentAt time.Time
 	config *pb.Config
@@ -71,7 +71,6 @@ type standing struct {
 // Locate finds a position that includes every push acknowledged before the call.
 // Next, if not nil, is the read that the caller expects to make there.
 func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
-	// A probe that is already on its way may miss a push acknowledged since.
 	now := c.env.Now()
 	queued, busy := c.locating[repo]
 	c.locating[repo] = append(queued, locator{done, c.now().Add(readTimeout), next})
@@ -88,17 +87,17 @@ func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
 }
 
 func (c *Client) newProbe(repo string) *probe {
-	p := &probe{Client: c, repo: repo, began: c.now(), waiting: c.locating[repo]}
+	p := &probe{client: c, repo: repo, began: c.now(), waiting: c.locating[repo]}
 	c.locating[repo] = nil
-	p.Answer, p.Late = p.heard, p.late
+	p.call.Answer, p.call.Late = p.heard, p.late
 	return p
 }
 
 func (p *probe) open(wait time.Duration) {
-	p.calls.Close(&p.Call)
-	p.config, p.standings, p.awaited, p.early = p.cluster.Config(p.cluster.Group(p.repo)), nil, 0, Early{}
-	p.sentAt, p.Among = p.env.Now(), protocol.NodesOf(p.config)
-	p.calls.Open(&p.Call, p.slowAfter(wait))
+	p.client.calls.Close(&p.call)
+	p.config, p.standings, p.awaited, p.early = p.client.cluster.Config(p.client.cluster.Group(p.repo)), nil, 0, Early{}
+	p.sentAt, p.call.Among = p.client.env.Now(), protocol.NodesOf(p.config)
+	p.client.calls.Open(&p.call, p.client.slowAfter(wait))
 }
 
 func (p *probe) start() {
@@ -122,27 +121,27 @@ func (p *probe) startLean(piggyback *pb.Read) {
 	} else {
 		p.open(hedgeAfter)
 	}
-	need, turn := len(p.Among)/2+1, int(p.env.Random()>>33)%max(len(p.Among), 1)
-	nodes := slices.Concat(p.Among[turn:], p.Among[:turn])
-	protocol.SortByHealth(nodes, p.config, p.env)
-	if len(nodes) == 0 || p.env.Health(nodes[need-1]) < protocol.Recovering || protocol.IsJoint(p.config) {
+	need, turn := len(p.call.Among)/2+1, int(p.client.env.Random()>>33)%max(len(p.call.Among), 1)
+	nodes := slices.Concat(p.call.Among[turn:], p.call.Among[:turn])
+	protocol.SortByHealth(nodes, p.config, p.client.env)
+	if len(nodes) == 0 || p.client.env.Health(nodes[need-1]) < protocol.Recovering || protocol.IsJoint(p.config) {
 		p.start()
 		return
 	}
 	chosen := nodes[:need]
 	p.spared = nodes[need:]
 	p.early.Read = piggyback
-	p.env.Send(chosen[0], p.question(0, piggyback))
+	p.client.env.Send(chosen[0], p.question(0, piggyback))
 	plain := p.question(0, nil)
 	for _, node := range chosen[1:] {
-		p.env.Send(node, plain)
+		p.client.env.Send(node, plain)
 	}
 }
 
 // widen asks those that were spared.
 func (p *probe) widen() {
 	for _, node := range p.spared {
-		p.env.Send(node, p.question(0, nil))
+		p.client.env.Send(node, p.question(0, nil))
 	}
 	p.spared = nil
 }
@@ -150,9 +149,9 @@ func (p *probe) widen() {
 // ask probes the replicas that have not answered or, given a position to wait for, all.
 func (p *probe) ask(position uint64, piggyback *pb.Read) {
 	m := p.question(position, piggyback)
-	for _, node := range p.Among {
+	for _, node := range p.call.Among {
 		if position > 0 || p.unheard(node) {
-			p.env.Send(node, m)
+			p.client.env.Send(node, m)
 		}
 	}
 	p.spared = nil
@@ -163,8 +162,8 @@ func (p *probe) unheard(node string) bool {
 }
 
 func (p *probe) question(position uint64, piggyback *pb.Read) *pb.Message {
-	m := p.message(pb.Role_REPLICA, p.repo, &pb.Message_Probe{Probe: &pb.Probe{MapVersion: p.config.GetVersion(), Min: position, Piggyback: piggyback}})
-	m.Id = p.ID()
+	m := p.client.message(pb.Role_REPLICA, p.repo, &pb.Message_Probe{Probe: &pb.Probe{MapVersion: p.config.GetVersion(), Min: position, Piggyback: piggyback}})
+	m.Id = p.call.ID()
 	return m
 }
 
@@ -193,7 +192,7 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 		published, reach = max(published, s.published), max(reach, s.reach)
 	}
 	if !p.quorate && p.covered(reach) {
-		p.observe(p.env.Now().Sub(p.sentAt))
+		p.client.observe(p.client.env.Now().Sub(p.sentAt))
 	}
 	switch {
 	case p.covered(published):
@@ -206,7 +205,7 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 		} else {
 			p.ask(reach, nil)
 		}
-		p.calls.Wait(&p.Call, p.slowAfter(advanceAfter))
+		p.client.calls.Wait(&p.call, p.client.slowAfter(advanceAfter))
 		p.makeWay()
 	}
 }
@@ -218,15 +217,17 @@ func (p *probe) covered(position uint64) bool {
 	})
 }
 
-func (p *probe) outdated() bool { return p.cluster.Config(p.cluster.Group(p.repo)) != p.config }
+func (p *probe) outdated() bool {
+	return p.client.cluster.Config(p.client.cluster.Group(p.repo)) != p.config
+}
 
 func (p *probe) late() {
 	// A newer configuration may have a majority.
-	g, reachable := p.group(p.cluster.Group(p.repo)), p.outdated() || protocol.Reachable(p.config, p.env)
+	g, reachable := p.client.group(p.client.cluster.Group(p.repo)), p.outdated() || protocol.Reachable(p.config, p.client.env)
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
 	p.strand(!reachable)
-	hopeless := (g.lost || p.stranded > maxStranded) && !reachable && !p.quorate && p.now().Sub(p.began) >= probeGap
-	for ; len(p.waiting) > 0 && (hopeless || p.now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
+	hopeless := (g.lost || p.client.stranded > maxStranded) && !reachable && !p.quorate && p.client.now().Sub(p.began) >= probeGap
+	for ; len(p.waiting) > 0 && (hopeless || p.client.now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
 		g.lost = !reachable
 		p.waiting[0].done(Place{}, errNoMajority)
 	}
@@ -239,35 +240,36 @@ func (p *probe) late() {
 		return
 	case p.awaited > 0 && !p.advancing:
 		p.advancing = true
-		p.Advance(p.repo, p.awaited, func() { p.advancing = false })
+		p.client.Advance(p.repo, p.awaited, func() { p.advancing = false })
 		p.ask(p.awaited, nil)
 	}
-	for _, node := range p.Among {
+	for _, node := range p.call.Among {
 		if p.unheard(node) && !slices.Contains(p.spared, node) {
-			p.env.Ping(node)
+			p.client.env.Ping(node)
 		}
 	}
 	p.ask(0, nil)
-	p.calls.Wait(&p.Call, p.slowAfter(probeGap))
+	p.client.calls.Wait(&p.call, p.client.slowAfter(probeGap))
 }
 
 // strand says whether the probe's callers are waiting for a majority to come up.
 func (p *probe) strand(is bool) {
-	p.stranded -= p.strands
-	if p.strands = 0; is {
+	p.client.stranded -= p.strands
+	p.strands = 0
+	if is {
 		p.strands = len(p.waiting)
 	}
-	p.stranded += p.strands
+	p.client.stranded += p.strands
 }
 
 // makeWay starts the next probe, if anyone waits for one.
 func (p *probe) makeWay() {
 	switch {
 	case p.quorate:
-	case len(p.locating[p.repo]) > 0:
-		p.newProbe(p.repo).start()
+	case len(p.client.locating[p.repo]) > 0:
+		p.client.newProbe(p.repo).start()
 	default:
-		delete(p.locating, p.repo)
+		delete(p.client.locating, p.repo)
 	}
 	p.quorate = true
 }
@@ -282,61 +284,26 @@ func (p *probe) found(position uint64) {
 			first++
 		}
 	}
-	protocol.SortByHealth(place.Nodes[:first], p.config, p.env)
-	if first < len(place.Nodes) && p.env.Health(place.Nodes[0]).IsSlow() { // Another that is a moment behind will be quicker.
-		protocol.SortByHealth(place.Nodes, p.config, p.env)
+	protocol.SortByHealth(place.Nodes[:first], p.config, p.client.env)
+	if first < len(place.Nodes) && p.client.env.Health(place.Nodes[0]).IsSlow() { // Another that is a moment behind will be quicker.
+		protocol.SortByHealth(place.Nodes, p.config, p.client.env)
 	}
 	if place.Lineage > 0 { // Streams go by name, and a node that has not answered may be on a disk from before the reopening.
 		place.Nodes = slices.DeleteFunc(place.Nodes, p.unheard)
 	}
-	p.group(p.config.Group).lost = false
+	p.client.group(p.config.Group).lost = false
 	sound := protocol.HasMajority(p.config, func(m *pb.Member) bool {
 		return slices.ContainsFunc(p.standings, func(s standing) bool { return s.Is(m) && !s.stale && max(s.reach, s.published) >= position })
 	})
-	p.located.put(p.env.Now(), p.repo, knownPosition{position, place.Lineage, sound})
+	p.client.located.put(p.client.env.Now(), p.repo, knownPosition{position, place.Lineage, sound})
 	p.end(place)
 }
 
 func (p *probe) end(place Place) {
-	p.calls.Close(&p.Call)
+	p.client.calls.Close(&p.call)
 	p.strand(false)
 	p.makeWay()
 	for _, l := range p.waiting {
 		l.done(place, nil)
 	}
-}
-
-type knownPosition struct {
-	position, lineage uint64
-	// sound is set if a majority had reached the position, and was not stale.
-	sound bool
-}
-
-// recentPositions remembers located positions for between one and two times freshFor.
-type recentPositions struct {
-	young, old map[string]knownPosition
-	since      time.Time
-}
-
-func (r *recentPositions) age(now time.Time) {
-	if elapsed := now.Sub(r.since); elapsed > freshFor || r.young == nil {
-		if r.old = r.young; elapsed > 2*freshFor {
-			r.old = nil
-		}
-		r.young, r.since = make(map[string]knownPosition, len(r.old)), now
-	}
-}
-
-func (r *recentPositions) put(now time.Time, repo string, known knownPosition) {
-	r.age(now)
-	r.young[repo] = known
-}
-
-func (r *recentPositions) get(now time.Time, repo string) (knownPosition, bool) {
-	r.age(now)
-	known, ok := r.young[repo]
-	if !ok {
-		known, ok = r.old[repo]
-	}
-	return known, ok
 }

@@ -2,7 +2,6 @@ package router
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +10,12 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
+
+// This file submits a push to its group's coordinator (rule 4).
+//
+// Invariants:
+//   - At most one submission of a push can still apply. Another is sent only when the last never will.
+//   - A push is refused only while none of its submissions can apply.
 
 const (
 	// suspectAfter is how long a submission may go unanswered before the client asks what became of it.
@@ -21,14 +26,14 @@ const (
 	maxRetryGap    = 100 * time.Millisecond
 )
 
-// pushing is one push from its first submission to its answer. At most one
-// submission can still apply: another is sent only when the last never will.
-type pushing struct {
-	*group
-	repo string
-	push *pb.Push
-	pack []byte
-	done func(Answer)
+// pendingPush is one push from its first submission to its answer.
+type pendingPush struct {
+	client *Client
+	group  *group
+	repo   string
+	push   *pb.Push
+	pack   []byte
+	done   func(Answer)
 	// since is a position that was published before any submission was sent.
 	since   uint64
 	lineage uint64
@@ -43,10 +48,11 @@ type pushing struct {
 
 // submission is a push under one id, valid in one epoch.
 type submission struct {
-	*pushing
-	call.Call
-	id    []byte
-	epoch *pb.Epoch
+	client *Client
+	push   *pendingPush
+	call   call.Call
+	id     []byte
+	epoch  *pb.Epoch
 	// giveUpAt is when the outcome is declared unknown, unless the coordinator says that it is at work.
 	giveUpAt  time.Time
 	resolving bool
@@ -56,7 +62,7 @@ type submission struct {
 // Push applies push at most once, and calls done with its answer.
 func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)) {
 	now := c.env.Now()
-	p := &pushing{group: c.group(c.cluster.Group(repo)), repo: repo, push: push, pack: pack, done: done, began: now, deadline: c.now().Add(protocol.TimeoutOf(push))}
+	p := &pendingPush{client: c, group: c.group(c.cluster.Group(repo)), repo: repo, push: push, pack: pack, done: done, began: now, deadline: c.now().Add(protocol.TimeoutOf(push))}
 	p.lineage = c.cluster.Config(p.group.id).GetLineage()
 	if known, ok := c.located.get(now, repo); ok && known.lineage == p.lineage {
 		p.since, p.seenSound = known.position, known.sound
@@ -74,7 +80,7 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 	})
 }
 
-func (p *pushing) refuse(reason error) {
+func (p *pendingPush) refuse(reason error) {
 	answer := Answer{Status: Refused, Err: reason}
 	if p.last != nil {
 		answer.ID = p.last.id
@@ -83,18 +89,19 @@ func (p *pushing) refuse(reason error) {
 }
 
 // later calls fn after a pause that grows with each call, and at once the first time.
-func (p *pushing) later(fn func()) {
+func (p *pendingPush) later(fn func()) {
 	pause := p.pause
-	if p.pause = min(2*pause+retryGap, maxRetryGap); pause == 0 {
+	p.pause = min(2*pause+retryGap, maxRetryGap)
+	if pause == 0 {
 		fn()
 	} else {
-		p.env.After(pause, fn)
+		p.client.env.After(pause, fn)
 	}
 }
 
-func (p *pushing) attempt() {
-	p.lead(func(r *route) {
-		switch left := p.deadline.Sub(p.now()); {
+func (p *pendingPush) attempt() {
+	p.group.lead(func(r *route) {
+		switch left := p.deadline.Sub(p.client.now()); {
 		case left <= 0:
 			p.refuse(errNoMajority)
 		case r == nil:
@@ -105,25 +112,25 @@ func (p *pushing) attempt() {
 	})
 }
 
-func (p *pushing) submit(r *route, timeout time.Duration) {
-	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.env.Random()), p.env.Random())
-	s := &submission{pushing: p, id: id, epoch: r.epoch}
+func (p *pendingPush) submit(r *route, timeout time.Duration) {
+	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.client.env.Random()), p.client.env.Random())
+	s := &submission{client: p.client, push: p, id: id, epoch: r.epoch}
 	// A push that is submitted again takes two rounds, which find out why one did not do.
 	var seenAt *uint64
 	if p.last == nil && p.seenSound {
 		seenAt = &p.since
 	}
 	p.last = s
-	s.Node, s.Late = r.via, s.suspect
-	s.Answer = func(_ protocol.Peer, m *pb.Message) {
-		p.answered(r, m)
+	s.call.Node, s.call.Late = r.via, s.suspect
+	s.call.Answer = func(_ protocol.Peer, m *pb.Message) {
+		p.group.answered(r, m)
 		s.heard(m)
 	}
-	m := p.message(pb.Role_COORDINATOR, p.repo, &pb.Message_Submit{Submit: &pb.Submit{
+	m := p.client.message(pb.Role_COORDINATOR, p.repo, &pb.Message_Submit{Submit: &pb.Submit{
 		Push: protocol.WithID(p.push, id, p.began), Pack: p.pack, TimeoutMs: uint32(timeout.Milliseconds()), SeenAt: seenAt,
 	}})
-	m.Id = p.calls.Open(&s.Call, p.slowAfter(suspectAfter))
-	p.send(r, m)
+	m.Id = p.client.calls.Open(&s.call, p.client.slowAfter(suspectAfter))
+	p.group.send(r, m)
 }
 
 // heard takes the coordinator's own answer to the submission.
@@ -135,10 +142,10 @@ func (s *submission) heard(m *pb.Message) {
 		s.suspect()
 	case pb.Why_BUSY:
 		s.close()
-		s.refuse(fmt.Errorf("%w: %s; try again shortly", admission.ErrBusy, refusal.Detail))
+		s.push.refuse(fmt.Errorf("%w: %s; try again shortly", admission.ErrBusy, refusal.Detail))
 	case pb.Why_EXPIRED:
 		s.close()
-		s.refuse(noQuorum("no majority of the repository's replicas agreed in time; try again later"))
+		s.push.refuse(noQuorum("no majority of the repository's replicas agreed in time; try again later"))
 	default:
 		s.void()
 	}
@@ -146,13 +153,13 @@ func (s *submission) heard(m *pb.Message) {
 
 func (s *submission) close() {
 	s.closed = true
-	s.calls.Close(&s.Call)
+	s.client.calls.Close(&s.call)
 }
 
 // void follows proof that the submission never applied and never will.
 func (s *submission) void() {
 	s.close()
-	s.later(s.attempt)
+	s.push.later(s.push.attempt)
 }
 
 func (s *submission) decided(r *pb.Result) {
@@ -161,75 +168,10 @@ func (s *submission) decided(r *pb.Result) {
 	if r.Outcome.Verdict == pb.Verdict_REPEATED {
 		answer.Outcome, answer.Position = r.Outcome.First, r.Outcome.FirstPosition
 	}
-	s.done(answer)
+	s.push.done(answer)
 }
 
 func (s *submission) unknown(reason error) {
 	s.close()
-	s.done(Answer{Status: Unknown, ID: s.id, Err: reason})
-}
-
-// suspect starts to ask what became of the submission. Its own answer may still come first.
-func (s *submission) suspect() {
-	if !s.resolving {
-		resolves.Inc()
-		s.resolving, s.giveUpAt = true, s.now().Add(resolveTimeout)
-		s.resolve()
-	}
-}
-
-func (s *submission) resolve() {
-	if s.closed {
-		return
-	}
-	if s.now().After(s.giveUpAt) {
-		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
-		return
-	}
-	s.lead(func(r *route) {
-		if r == nil || s.closed {
-			s.later(s.resolve)
-			return
-		}
-		m := s.message(pb.Role_COORDINATOR, s.repo, &pb.Message_Resolve{Resolve: &pb.Resolve{Id: s.id, Epoch: s.epoch}})
-		s.ask(r, m, s.slowAfter(leadTimeout), func(answer *pb.Message) {
-			switch {
-			case s.closed:
-			case answer.GetFenced() != nil:
-				s.find(answer.GetFenced().Position)
-			case answer.GetRefusal().GetWhy() == pb.Why_BUSY:
-				s.giveUpAt = s.now().Add(resolveTimeout)
-				s.env.After(suspectAfter/2, s.resolve)
-			default:
-				s.later(s.resolve)
-			}
-		})
-	})
-}
-
-// find looks for the submission, which has applied by position if it ever will.
-func (s *submission) find(position uint64) {
-	config := s.cluster.Config(s.group.id)
-	if config.Lineage != s.lineage {
-		s.unknown(noQuorum("the repository was reopened from a survivor while the push was in flight"))
-		return
-	}
-	if position <= s.since {
-		s.void()
-		return
-	}
-	read := &pb.Read{What: &pb.Read_Find{Find: &pb.FindPush{Id: s.id, Since: s.since}}}
-	s.Read(Place{Repo: s.repo, Position: position, Lineage: s.lineage}, read, func(reading *pb.Reading, err error) {
-		switch {
-		case s.closed:
-		case errors.Is(err, ErrTrimmed):
-			s.unknown(noQuorum("the replicas' history does not show whether the push applied"))
-		case err != nil:
-			s.later(s.resolve)
-		case reading.Found != nil:
-			s.decided(reading.Found)
-		default:
-			s.void()
-		}
-	})
+	s.push.done(Answer{Status: Unknown, ID: s.id, Err: reason})
 }

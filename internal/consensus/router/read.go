@@ -13,17 +13,12 @@ const (
 	// hedgeAfter is how long a replica gets before the next is asked as well. It doubles each time.
 	hedgeAfter    = 15 * time.Millisecond
 	maxHedgeAfter = 500 * time.Millisecond
-	// inspectTimeout is how long a replica gets before it is shown as down.
-	inspectTimeout = time.Second
-	surveyTimeout  = 5 * time.Second
-	// surveyGap is the wait before a silent node is looked at again.
-	surveyGap = 500 * time.Millisecond
 )
 
 // reading is one read, put to one replica after another until any answers.
 type reading struct {
-	*Client
-	call.Call
+	client   *Client
+	call     call.Call
 	request  *pb.Message
 	done     func(*pb.Reading, error)
 	deadline time.Time
@@ -42,30 +37,31 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 		return
 	}
 	r := &reading{
-		Client: c, done: done, deadline: c.now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
+		client: c, done: done, deadline: c.now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
 		request: c.message(pb.Role_REPLICA, place.Repo, &pb.Message_Read{Read: &pb.Read{Min: place.Position, What: read.What}}),
 	}
-	r.Answer, r.Late = r.heard, r.next
-	r.request.Id = c.calls.Open(&r.Call, r.hedge)
+	r.call.Answer, r.call.Late = r.heard, r.next
+	r.request.Id = c.calls.Open(&r.call, r.hedge)
 	r.next()
 }
 
 func (r *reading) next() {
-	if r.now().After(r.deadline) {
+	if r.client.now().After(r.deadline) {
 		r.end(nil, errNoMajority)
 		return
 	}
 	if len(r.left) == 0 {
-		r.left = protocol.Candidates(r.cluster.Config(r.request.Group), r.env)
+		r.left = protocol.Candidates(r.client.cluster.Config(r.request.Group), r.client.env)
 	}
 	for asked := false; !asked && len(r.left) > 0; r.left = r.left[1:] {
-		if asked = r.env.UpFor(r.left[0]) > 0; asked {
-			r.Node = r.left[0]
-			r.env.Send(r.Node, r.request)
+		asked = r.client.env.UpFor(r.left[0]) > 0
+		if asked {
+			r.call.Node = r.left[0]
+			r.client.env.Send(r.call.Node, r.request)
 		}
 	}
-	r.calls.Wait(&r.Call, r.hedge)
-	r.hedge = min(2*r.hedge, r.slowAfter(maxHedgeAfter))
+	r.client.calls.Wait(&r.call, r.hedge)
+	r.hedge = min(2*r.hedge, r.client.slowAfter(maxHedgeAfter))
 }
 
 func (r *reading) heard(from protocol.Peer, m *pb.Message) {
@@ -75,11 +71,11 @@ func (r *reading) heard(from protocol.Peer, m *pb.Message) {
 	case pb.Why_UNSUPPORTED:
 		r.unable, r.why = append(r.unable, from.Node), ErrUnsupported
 	}
-	mayHaveIt := func(node string) bool { return r.env.UpFor(node) > 0 && !slices.Contains(r.unable, node) }
+	mayHaveIt := func(node string) bool { return r.client.env.UpFor(node) > 0 && !slices.Contains(r.unable, node) }
 	switch {
-	case m.GetReading() != nil && protocol.Believes(r.cluster.Config(r.request.Group), from, m.Epoch):
+	case m.GetReading() != nil && protocol.Believes(r.client.cluster.Config(r.request.Group), from, m.Epoch):
 		r.end(m.GetReading(), nil)
-	case r.why != nil && !slices.ContainsFunc(protocol.NodesOf(r.cluster.Config(r.request.Group)), mayHaveIt):
+	case r.why != nil && !slices.ContainsFunc(protocol.NodesOf(r.client.cluster.Config(r.request.Group)), mayHaveIt):
 		r.end(nil, r.why)
 	case len(r.left) > 0:
 		r.next()
@@ -87,97 +83,6 @@ func (r *reading) heard(from protocol.Peer, m *pb.Message) {
 }
 
 func (r *reading) end(answer *pb.Reading, err error) {
-	r.calls.Close(&r.Call)
+	r.client.calls.Close(&r.call)
 	r.done(answer, err)
-}
-
-// Inspect asks every replica of a repository for its state.
-func (c *Client) Inspect(repo string, done func(Inspection, error)) {
-	g := c.group(c.cluster.Group(repo))
-	config := c.cluster.Config(g.id)
-	nodes := protocol.NodesOf(config)
-	if len(nodes) == 0 {
-		done(Inspection{}, errNoMajority)
-		return
-	}
-	replicas, left := make([]Replica, len(nodes)), len(nodes)
-	for i, node := range nodes {
-		wait := c.slowAfter(inspectTimeout)
-		if c.env.UpFor(node) == 0 {
-			wait = probeGap // It may only be that nothing has dialled it yet.
-		}
-		read := &pb.Message_Read{Read: &pb.Read{What: &pb.Read_Inspect{Inspect: &pb.Done{}}}}
-		c.askPatiently(node, c.message(pb.Role_REPLICA, repo, read), wait, func(answer *pb.Message) {
-			reading := answer.GetReading()
-			// A member that is being added does not count yet, whatever it holds.
-			joining := slices.ContainsFunc(protocol.Additions(config), func(m *pb.Member) bool { return m.Node == node })
-			replicas[i] = Replica{Node: node, Down: reading == nil, Stale: reading.GetStale() || reading != nil && joining, State: reading.GetState()}
-			if left--; left == 0 {
-				done(summarize(replicas, g.epoch.GetNode()), nil)
-			}
-		})
-	}
-}
-
-// askPatiently is Table.Ask for an answer that only this node can give, so it goes on waiting if the node turns slow.
-func (c *Client) askPatiently(node string, m *pb.Message, wait time.Duration, done func(*pb.Message)) {
-	deadline, asked := c.now().Add(wait), &call.Call{Node: node}
-	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
-		c.calls.Close(asked)
-		done(answer)
-	}
-	asked.Late = func() {
-		if left := deadline.Sub(c.now()); left > 0 && c.env.UpFor(node) > 0 {
-			c.calls.Wait(asked, left)
-		} else {
-			asked.Answer(protocol.Peer{}, nil)
-		}
-	}
-	m.Id = c.calls.Open(asked, wait)
-	c.env.Send(node, m)
-}
-
-// liveLag is how many entries a replica on the live stream may be behind when all are asked at once.
-const liveLag = 2
-
-func summarize(replicas []Replica, lastCoordinator string) Inspection {
-	inspection := Inspection{Replicas: replicas}
-	var newest uint64
-	for _, r := range replicas {
-		if newest = max(newest, r.State.GetPosition()); !r.Down && (inspection.Coordinator == "" || r.Node == lastCoordinator) {
-			inspection.Coordinator = r.Node
-		}
-	}
-	for i, r := range replicas {
-		replicas[i].Stale = r.Stale || !r.Down && r.State.GetPosition()+liveLag < newest
-	}
-	return inspection
-}
-
-// Survey has a node compare itself with its peers now. One that falls silent
-// is not given up on: that may come of the work that a whole fleet was just asked for.
-func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)) {
-	m := &pb.Message{To: pb.Role_REPAIR, From: pb.Role_CLIENT, Body: &pb.Message_Survey{Survey: survey}}
-	deadline, asked := c.now().Add(surveyTimeout), &call.Call{Node: node}
-	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
-		c.calls.Close(asked)
-		if s := answer.GetSurveyed(); s != nil {
-			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Health: c.env.Health(node), SlowPeers: s.SlowPeers, Digests: s.Digests}, nil)
-		} else {
-			done(Survey{}, ErrNoAnswer)
-		}
-	}
-	asked.Late = func() {
-		switch left := deadline.Sub(c.now()); {
-		case left <= 0:
-			asked.Answer(protocol.Peer{}, nil)
-		case c.env.UpFor(node) == 0:
-			c.calls.Wait(asked, min(left, surveyGap))
-		default:
-			c.calls.Wait(asked, left)
-			c.env.Send(node, m) // The first may have gone with a connection.
-		}
-	}
-	m.Id = c.calls.Open(asked, surveyTimeout)
-	c.env.Send(node, m)
 }

@@ -88,6 +88,7 @@ type Inspection struct {
 	// Coordinator is the node that coordinates the group, or would if asked.
 	Coordinator string
 	Replicas    []Replica
+	Lineage     uint64
 }
 
 // Replica is one node's copy. State is nil if the node is down or the name was never used there.
@@ -95,7 +96,11 @@ type Replica struct {
 	Node  string
 	Down  bool
 	Stale bool
-	State *pb.State
+	// Diverged says why it is stale: not only behind, but suspected of differing from the others.
+	Diverged bool
+	State    *pb.State
+	// Member says that the disk which answered is the one that the map names.
+	Member bool
 }
 
 // Survey is what a node found when it compared itself with its peers.

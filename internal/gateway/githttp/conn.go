@@ -2,6 +2,7 @@ package githttp
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"quorate/internal/auth"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
@@ -148,6 +150,10 @@ func acceptsGzip(encodings string) bool {
 		}
 	}
 	return false
+}
+
+func (c *httpConn) WarnStale(at protocol.Position) {
+	c.w.Header().Set(StalePositionHeader, fmt.Sprint(at))
 }
 
 func (c *httpConn) Interrupt(message []byte) {

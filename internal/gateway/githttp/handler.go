@@ -24,6 +24,10 @@ import (
 const (
 	// PrefixesHeader narrows a push's advertisement to the prefixes that it lists.
 	PrefixesHeader = "Quorate-Prefixes"
+	// StaleReadsHeader allows a stale read, from "any" position or from the one that it names.
+	StaleReadsHeader = "Quorate-Stale-Reads"
+	// StalePositionHeader has the position of an answer that may be stale.
+	StalePositionHeader = "Quorate-Stale-Position"
 	// RequestIDHeader has the id under which a request is in the access log.
 	RequestIDHeader = "Quorate-Request-Id"
 )
@@ -114,6 +118,12 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, grant *auth.Grant, rep
 	if service == gateway.ReceivePack {
 		s.Writable = grant.Writable(repo)
 		if s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...); err != nil {
+			return err
+		}
+	}
+	if from := header[StaleReadsHeader]; from != nil && service == gateway.UploadPack {
+		s.Stale, err = gateway.ParseStaleReads(from[len(from)-1]) // Git sends the header of its command line last.
+		if err != nil {
 			return err
 		}
 	}

@@ -135,11 +135,16 @@ func parseCommand(s *gateway.Session, command string) (service string, err error
 	}
 	var lists []string
 	for _, flag := range words[1 : len(words)-1] {
-		list, ok := strings.CutPrefix(flag, prefixesFlag)
-		if !ok || words[0] != gateway.ReceivePack {
-			return "", wire.Error(fmt.Sprintf("unknown argument %q", flag))
+		if list, ok := strings.CutPrefix(flag, prefixesFlag); ok && words[0] == gateway.ReceivePack {
+			lists = append(lists, list)
+		} else if from, ok := strings.CutPrefix(flag, "--stale-reads="); ok && words[0] == gateway.UploadPack {
+			s.Stale, err = gateway.ParseStaleReads(from)
+		} else {
+			err = wire.Error(fmt.Sprintf("unknown argument %q", flag))
 		}
-		lists = append(lists, list)
+		if err != nil {
+			return "", err
+		}
 	}
 	s.Repo = repoOf(words[len(words)-1])
 	s.Prefixes, err = gateway.ParsePrefixes(lists...)

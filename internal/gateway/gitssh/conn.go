@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git/wire"
@@ -15,8 +16,10 @@ import (
 
 // sshConn is one channel.
 type sshConn struct {
-	channel ssh.Channel
-	idle    time.Duration
+	// warnedOf is the stale position that the client was last told of.
+	warnedOf protocol.Position
+	channel  ssh.Channel
+	idle     time.Duration
 	// hangUp closes the whole connection: nothing less wakes a blocked channel.
 	hangUp func()
 }
@@ -85,6 +88,14 @@ func (c *sshConn) Answer(data []byte) error {
 }
 
 func (c *sshConn) List(listing *refs.Listing) error { return gateway.SendListing(listing, c.Answer) }
+
+func (c *sshConn) WarnStale(at protocol.Position) {
+	if at != c.warnedOf {
+		defer c.watch().Stop()
+		c.warnedOf = at
+		fmt.Fprint(c.channel.Stderr(), gateway.StaleWarning(at))
+	}
+}
 
 func (c *sshConn) Interrupt(message []byte) {
 	_ = c.Answer(message)

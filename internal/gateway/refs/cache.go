@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,8 @@ type Cache struct {
 	// Concurrent callers share a read of one repository's changes, or of all its references.
 	changes, listings singleflight.Group
 	longListings      chan struct{}
+	// reported is its part of the metric cachedBytes.
+	reported atomic.Int64
 }
 
 // New returns a cache of maxBytes.
@@ -108,7 +111,8 @@ func (c *Cache) keep(e *entry) *entry {
 		}
 		return e
 	})
-	cachedBytes.Set(float64(c.entries.Bytes()))
+	now := c.entries.Bytes()
+	cachedBytes.Add(float64(now - c.reported.Swap(now)))
 	return kept
 }
 

@@ -107,11 +107,16 @@ func (q *Request) AppendPack(dst, piece []byte) []byte {
 
 // AppendNotice adds a line of progress or, for a client that shows none, a packet that only keeps its connection open.
 func (q *Request) AppendNotice(dst []byte, text string) []byte {
-	switch {
-	case q.bandBytes == 0:
-		return dst
-	case q.Quiet:
+	if q.Quiet && q.bandBytes > 0 {
 		return append(dst, KeepAlive...)
+	}
+	return q.AppendWarning(dst, text)
+}
+
+// AppendWarning is AppendNotice for what even a quiet client should print.
+func (q *Request) AppendWarning(dst []byte, text string) []byte {
+	if q.bandBytes == 0 {
+		return dst
 	}
 	return AppendBand(dst, BandProgress, []byte(text))
 }

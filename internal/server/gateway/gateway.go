@@ -80,7 +80,10 @@ func assemble(o options) *parts {
 	cluster := gateway.Cluster{Cluster: o.Cluster, Queue: admission.NewQueue(&admission.Load{}, policies), Reachable: func(repo string) bool {
 		return o.reachable(o.Map.Group(repo))
 	}}
-	repos := &gateway.Repos{Cluster: cluster, Refs: refs.New(cluster, o.Reads, cmp.Or(limits.RefCacheBytes, memory.References.Bytes()))}
+	refBytes := cmp.Or(limits.RefCacheBytes, memory.References.Bytes())
+	repos := &gateway.Repos{
+		Cluster: cluster, Refs: refs.New(cluster, o.Reads, refBytes), StaleRefs: refs.New(router.StaleReads{Cluster: cluster}, o.Reads, refBytes/8),
+	}
 	g := &parts{
 		options:    o,
 		cluster:    cluster,

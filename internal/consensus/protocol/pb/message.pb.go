@@ -2194,9 +2194,10 @@ func (x *Fetched) GetRefusal() string {
 }
 
 type Reading struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	State *State                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Stale bool                   `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	State    *State                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Stale    bool                   `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	Diverged bool                   `protobuf:"varint,12,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The answer does not fit a message: ask for it on a stream.
 	Large bool `protobuf:"varint,3,opt,name=large,proto3" json:"large,omitempty"`
 	// All references in order, or those of each of spans in turn.
@@ -2254,6 +2255,13 @@ func (x *Reading) GetState() *State {
 func (x *Reading) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *Reading) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
 	}
 	return false
 }
@@ -3613,10 +3621,11 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
 	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
 	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
-	"\arefusal\x18\a \x01(\tR\arefusal\"\xc0\x03\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"\xdc\x03\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x14\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1a\n" +
+	"\bdiverged\x18\f \x01(\bR\bdiverged\x12\x14\n" +
 	"\x05large\x18\x03 \x01(\bR\x05large\x12)\n" +
 	"\x04refs\x18\x04 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x12,\n" +
 	"\x05spans\x18\n" +

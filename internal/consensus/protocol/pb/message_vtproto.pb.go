@@ -927,6 +927,7 @@ func (m *Reading) CloneVT() *Reading {
 	r := new(Reading)
 	r.State = m.State.CloneVT()
 	r.Stale = m.Stale
+	r.Diverged = m.Diverged
 	r.Large = m.Large
 	r.Delta = m.Delta
 	r.Found = m.Found.CloneVT()
@@ -3193,6 +3194,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 				return false
 			}
 		}
+	}
+	if this.Diverged != that.Diverged {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5849,6 +5853,16 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Diverged {
+		i--
+		if m.Diverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Changes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8081,6 +8095,9 @@ func (m *Reading) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Diverged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13425,6 +13442,26 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -634,6 +634,8 @@ type Settings struct {
 	Blocked     bool          `protobuf:"varint,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	PreReceive  *Webhook      `protobuf:"bytes,6,opt,name=pre_receive,json=preReceive,proto3" json:"pre_receive,omitempty"`
 	PostReceive *Webhook      `protobuf:"bytes,7,opt,name=post_receive,json=postReceive,proto3" json:"post_receive,omitempty"`
+	// Without a quorum, a reader who asks for it is served from one replica.
+	StaleReads bool `protobuf:"varint,8,opt,name=stale_reads,json=staleReads,proto3" json:"stale_reads,omitempty"`
 	// Where Git LFS clients are sent.
 	LfsUrl string `protobuf:"bytes,40,opt,name=lfs_url,json=lfsUrl,proto3" json:"lfs_url,omitempty"`
 	// A landing merges no lines: a file that both sides changed is a conflict.
@@ -721,6 +723,13 @@ func (x *Settings) GetPostReceive() *Webhook {
 		return x.PostReceive
 	}
 	return nil
+}
+
+func (x *Settings) GetStaleReads() bool {
+	if x != nil {
+		return x.StaleReads
+	}
+	return false
 }
 
 func (x *Settings) GetLfsUrl() string {
@@ -2030,7 +2039,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\apushers\x18\x04 \x03(\tR\apushers\"3\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xa1\x03\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xc2\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\alanding\x18\x01 \x01(\bR\alanding\x12\x16\n" +
 	"\x06hidden\x18\x02 \x03(\tR\x06hidden\x12>\n" +
@@ -2039,7 +2048,9 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12:\n" +
 	"\vpre_receive\x18\x06 \x01(\v2\x19.quorate.protocol.WebhookR\n" +
 	"preReceive\x12<\n" +
-	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\x12\x17\n" +
+	"\fpost_receive\x18\a \x01(\v2\x19.quorate.protocol.WebhookR\vpostReceive\x12\x1f\n" +
+	"\vstale_reads\x18\b \x01(\bR\n" +
+	"staleReads\x12\x17\n" +
 	"\alfs_url\x18( \x01(\tR\x06lfsUrl\x12%\n" +
 	"\x0elanding_strict\x18\x14 \x01(\bR\rlandingStrict\x122\n" +
 	"\x15landing_merge_commits\x18\x15 \x01(\bR\x13landingMergeCommits\"\xc2\x02\n" +

@@ -162,6 +162,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.Blocked = m.Blocked
 	r.PreReceive = m.PreReceive.CloneVT()
 	r.PostReceive = m.PostReceive.CloneVT()
+	r.StaleReads = m.StaleReads
 	r.LfsUrl = m.LfsUrl
 	r.LandingStrict = m.LandingStrict
 	r.LandingMergeCommits = m.LandingMergeCommits
@@ -874,6 +875,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if !this.PostReceive.EqualVT(that.PostReceive) {
+		return false
+	}
+	if this.StaleReads != that.StaleReads {
 		return false
 	}
 	if this.LandingStrict != that.LandingStrict {
@@ -1918,6 +1922,16 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.StaleReads {
+		i--
+		if m.StaleReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.PostReceive != nil {
 		size, err := m.PostReceive.MarshalToSizedBufferVT(dAtA[:i])
@@ -3331,6 +3345,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.PostReceive != nil {
 		l = m.PostReceive.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StaleReads {
+		n += 2
 	}
 	if m.LandingStrict {
 		n += 3
@@ -4845,6 +4862,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StaleReads = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LandingStrict", wireType)

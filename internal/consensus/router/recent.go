@@ -1,0 +1,43 @@
+package router
+
+import "time"
+
+// freshFor is how long a located position spares a push its own probe. It
+// is short, so that a push is not sent into a quorum lost long before.
+const freshFor = 250 * time.Millisecond
+
+type knownPosition struct {
+	position, lineage uint64
+	// sound is set if a majority had reached the position, and was not stale.
+	sound bool
+}
+
+// recentPositions remembers located positions for between one and two times freshFor.
+type recentPositions struct {
+	young, old map[string]knownPosition
+	since      time.Time
+}
+
+func (r *recentPositions) age(now time.Time) {
+	if elapsed := now.Sub(r.since); elapsed > freshFor || r.young == nil {
+		r.old = r.young
+		if elapsed > 2*freshFor {
+			r.old = nil
+		}
+		r.young, r.since = make(map[string]knownPosition, len(r.old)), now
+	}
+}
+
+func (r *recentPositions) put(now time.Time, repo string, known knownPosition) {
+	r.age(now)
+	r.young[repo] = known
+}
+
+func (r *recentPositions) get(now time.Time, repo string) (knownPosition, bool) {
+	r.age(now)
+	known, ok := r.young[repo]
+	if !ok {
+		known, ok = r.old[repo]
+	}
+	return known, ok
+}

@@ -1,0 +1,79 @@
+package router
+
+import (
+	"errors"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// This file finds out what became of a submission whose answer is late or lost (rule 11).
+//
+// Invariants:
+//   - A submission is void only once the coordinator has fenced it, so that it can
+//     no longer apply, and a replica at the fence has not found it in history.
+//   - The outcome is unknown only if that proof cannot be had.
+
+// suspect starts to ask what became of the submission. Its own answer may still come first.
+func (s *submission) suspect() {
+	if !s.resolving {
+		resolves.Inc()
+		s.resolving, s.giveUpAt = true, s.client.now().Add(resolveTimeout)
+		s.resolve()
+	}
+}
+
+func (s *submission) resolve() {
+	if s.closed {
+		return
+	}
+	if s.client.now().After(s.giveUpAt) {
+		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
+		return
+	}
+	s.push.group.lead(func(r *route) {
+		if r == nil || s.closed {
+			s.push.later(s.resolve)
+			return
+		}
+		m := s.client.message(pb.Role_COORDINATOR, s.push.repo, &pb.Message_Resolve{Resolve: &pb.Resolve{Id: s.id, Epoch: s.epoch}})
+		s.push.group.ask(r, m, s.client.slowAfter(leadTimeout), func(answer *pb.Message) {
+			switch {
+			case s.closed:
+			case answer.GetFenced() != nil:
+				s.find(answer.GetFenced().Position)
+			case answer.GetRefusal().GetWhy() == pb.Why_BUSY:
+				s.giveUpAt = s.client.now().Add(resolveTimeout)
+				s.client.env.After(suspectAfter/2, s.resolve)
+			default:
+				s.push.later(s.resolve)
+			}
+		})
+	})
+}
+
+// find looks for the submission, which has applied by position if it ever will.
+func (s *submission) find(position uint64) {
+	config := s.client.cluster.Config(s.push.group.id)
+	if config.Lineage != s.push.lineage {
+		s.unknown(noQuorum("the repository was reopened from a survivor while the push was in flight"))
+		return
+	}
+	if position <= s.push.since {
+		s.void()
+		return
+	}
+	read := &pb.Read{What: &pb.Read_Find{Find: &pb.FindPush{Id: s.id, Since: s.push.since}}}
+	s.client.Read(Place{Repo: s.push.repo, Position: position, Lineage: s.push.lineage}, read, func(reading *pb.Reading, err error) {
+		switch {
+		case s.closed:
+		case errors.Is(err, ErrTrimmed):
+			s.unknown(noQuorum("the replicas' history does not show whether the push applied"))
+		case err != nil:
+			s.push.later(s.resolve)
+		case reading.Found != nil:
+			s.decided(reading.Found)
+		default:
+			s.void()
+		}
+	})
+}

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+	"quorate/internal/git/wire"
+)
+
+// StaleReads is a reader's consent to a state that may lack acknowledged pushes, if there is no quorum.
+type StaleReads struct {
+	// Least is the earliest position that the reader takes.
+	Least protocol.Position
+	// Served is the position of the stale state that the session was last given, or zero.
+	Served protocol.Position
+}
+
+// ParseStaleReads reads a reader's consent: "any", or the least position.
+func ParseStaleReads(value string) (*StaleReads, error) {
+	if value == "any" {
+		return &StaleReads{}, nil
+	}
+	least, err := strconv.ParseUint(value, 10, 64)
+	if err != nil {
+		return nil, wire.Error(fmt.Sprintf(`stale reads are allowed from "any" or from a position, not from %q`, value))
+	}
+	return &StaleReads{Least: protocol.Position(least)}, nil
+}
+
+// StaleWarning is for a person.
+func StaleWarning(at protocol.Position) string {
+	return fmt.Sprintf("warning: there is no quorum, so this is one replica's state at position %d, which may be stale\n", at)
+}
+
+// mayReadStale reports whether a session whose read has failed with err may try one replica alone. A backup never may.
+func (s *Session) mayReadStale(err error) bool {
+	return s.Stale != nil && !s.Transfer && errors.Is(err, router.ErrNoQuorum)
+}
+
+// acceptStale returns nil if state may be served in place of the failure noQuorum, and tells the client so.
+func (s *Session) acceptStale(place router.Place, state *pb.State, noQuorum error) error {
+	at := place.At(state.GetPosition())
+	switch {
+	case !protocol.Exists(state) || state.Meta.Settings.GetBlocked() || !state.Meta.Settings.GetStaleReads():
+		return fmt.Errorf("%w; the repository does not allow stale reads", noQuorum)
+	case at < s.Stale.Least:
+		return fmt.Errorf("%w; the latest state at hand is at position %d, not yet at %d", noQuorum, at, s.Stale.Least)
+	}
+	staleReads.Inc()
+	s.Stale.Served = at
+	s.WarnStale(at)
+	return nil
+}
+
+var staleReads = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "quorate_gateway_stale_reads_total", Help: "Reads that one replica served without a quorum.",
+})
