@@ -44,6 +44,8 @@ type Witness struct {
 	// heard is in the order in which the disks were first heard of, and index finds one by its id.
 	heard []*pb.Watermark
 	index map[uint64]int
+	// own is this node's watermark, once it has asked about it.
+	own *pb.Watermark
 	// disproved is set once a peer has shown this node's disk to be old. That peer may not answer again.
 	disproved bool
 }
@@ -81,6 +83,8 @@ func (w *Witness) Watermarks() []*pb.Watermark { return slices.Clone(w.heard) }
 func (w *Witness) Receive(from protocol.Peer, m *pb.Message) {
 	recall := m.GetRecall()
 	if recall == nil {
+		// An answer that comes after its round has ended is proof all the same.
+		w.disproved = w.disproved || Behind(w.own, m.GetRecalled().GetWatermark())
 		w.calls.Deliver(from, m)
 		return
 	}
@@ -105,6 +109,7 @@ type Testimony struct {
 
 // Ask compares own, the disk's watermark, with what peers have heard. It waits briefly for absent ones.
 func (w *Witness) Ask(own *pb.Watermark, peers []string, done func(Testimony)) {
+	w.own = own
 	env := w.options.Env
 	deadline := env.Now().Add(absentFor)
 	testimony := Testimony{Silent: slices.Clone(peers)}
@@ -121,7 +126,6 @@ func (w *Witness) Ask(own *pb.Watermark, peers []string, done func(Testimony)) {
 		}
 		testimony.Silent = slices.Delete(testimony.Silent, i, i+1)
 		testimony.Replaced = testimony.Replaced || recalled.Replaced
-		w.disproved = w.disproved || Behind(own, recalled.Watermark)
 		if recalled.Watermark == nil {
 			testimony.Unknown = append(testimony.Unknown, from.Node)
 		} else {

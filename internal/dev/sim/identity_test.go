@@ -111,3 +111,28 @@ func (s *scene) returnAfterReopening() {
 	s.until(func() bool { return s.b.process.serving })
 	require.Zero(s.t, s.b.disk.copyOf(s.r.name).position(), "the history that was given up is no head start")
 }
+
+// D was being added, and has a push that the survivor lacks. Its disk is full when it should drop that.
+func (s *scene) aheadOfTheSurvivor() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.jam(traffic{to: s.c})
+	s.move(s.a, s.b, s.d)
+	s.tell(s.a, s.b, s.d, s.g1)
+	s.takesPush()
+	s.until(func() bool { return s.d.disk.copyOf(s.r.name).position() == s.r.head().Position })
+	lost := []*machine{s.a, s.b}
+	for _, m := range lost {
+		m.process.kill()
+		m.gone, m.disk.doomed = true, true
+	}
+	s.jams, s.control.waiting, s.control.down = nil, nil, 0
+	s.shortest, s.longest = 30*time.Second, 31*time.Second
+	s.d.disk.full++
+	s.declareLost(lost)
+	s.wait(time.Second)
+	s.d.process.reportToControl()
+	s.wait(5 * time.Second)
+	require.Equal(s.t, []string{s.c.name}, protocol.NodesOf(s.control.config(0)))
+	s.d.disk.full--
+}

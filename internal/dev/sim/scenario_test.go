@@ -48,6 +48,7 @@ func TestScenarios(t *testing.T) {
 		{"a witness that remembers nothing vouches for nothing", (*scene).forgetfulWitness},
 		{"control's proof of an old disk counts though it comes late", (*scene).lateProof},
 		{"a disk from before a reopening does not return in another's place", (*scene).returnAfterReopening},
+		{"a node joins a reopened group only once it has dropped the old lineage", (*scene).aheadOfTheSurvivor},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
 		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},
