@@ -59,6 +59,9 @@ type Policy struct {
 	// The number of turns moves between Least and Most, so as to keep the slowdown of live work at Tolerance.
 	Least, Most int
 	Tolerance   float64
+	// BroadTolerance takes the place of Tolerance while live work is spread over very many repositories.
+	// The quiet ones are then the load themselves, and a tight limit would only leave the cluster idle.
+	BroadTolerance float64
 	// MaxWaiting bounds the queue. When it is full, the longest line's newest work is refused.
 	MaxWaiting int
 	// MaxWait, unless zero, refuses new work at once if it would wait longer, and any work that has waited twice as long.
@@ -83,6 +86,6 @@ func NodePolicies() Policies {
 // GatewayPolicies returns the policies of a gateway, where a live turn is one call to the cluster.
 func GatewayPolicies(maxWaiting int, maxWait time.Duration) Policies {
 	p := NodePolicies()
-	p.Live = Policy{Least: 4, Most: 1 << 14, Tolerance: 1.5, MaxWaiting: maxWaiting, MaxWait: maxWait}
+	p.Live = Policy{Least: 4, Most: 1 << 14, Tolerance: 1.5, BroadTolerance: 16, MaxWaiting: maxWaiting, MaxWait: maxWait}
 	return p
 }

@@ -15,13 +15,19 @@ const (
 	settledGrowth = 1.25
 	// futileTime is how long work is held to its floor before the delay is taken to have another cause.
 	futileTime = time.Second
+	// A repository is light if it has had less than this part of the recent turns.
+	lightShare = 0.001
+	// Work is narrow if light repositories have up to narrowShare of the turns, and broad from broadShare on.
+	narrowShare, broadShare = 0.2, 0.4
 )
 
 // demand tells a queue of our own making from a cluster that has become slower, as when
 // a route gets longer or every disk stalls. Holding work back cures the first, and only adds to the second.
 type demand struct {
-	load      *Load
-	tolerance float64
+	load   *Load
+	policy Policy
+	// turns counts the recent turns, and lightTurns those of them that went to light repositories.
+	turns, lightTurns float64
 	// arrivals counts new work since reviewed, and waited says whether any of it found no turn.
 	arrivals int
 	waited   bool
@@ -35,6 +41,20 @@ type demand struct {
 	slowdown        float64
 }
 
+// count takes in a turn for a repository that has recently had so many.
+func (d *demand) count(recent float64) {
+	d.turns++
+	if recent < lightShare*d.turns {
+		d.lightTurns++
+	}
+}
+
+// tolerance returns the slowdown to allow, which rises with the breadth of the work.
+func (d *demand) tolerance() float64 {
+	breadth := (d.lightTurns/max(d.turns, 1/lightShare) - narrowShare) / (broadShare - narrowShare)
+	return d.policy.Tolerance + min(max(breadth, 0), 1)*max(d.policy.BroadTolerance-d.policy.Tolerance, 0)
+}
+
 // review takes in a reading, and reports whether the limit should heed it.
 func (d *demand) review(now time.Time, slowdown float64, atFloor bool) (heed bool) {
 	elapsed := max(now.Sub(d.reviewed), time.Millisecond).Seconds()
@@ -44,7 +64,7 @@ func (d *demand) review(now time.Time, slowdown float64, atFloor bool) (heed boo
 	follow(&d.present, float64(d.arrivals)/elapsed, presentTime)
 	waited := d.waited
 	d.arrivals, d.waited, d.reviewed = 0, false, now
-	if slowdown <= d.tolerance {
+	if slowdown <= d.tolerance() {
 		if slowdown > 0 && !waited {
 			follow(&d.usual, d.present, usualTime)
 		}

@@ -49,11 +49,15 @@ func (l *Limit) adjust(now time.Time, slowdown float64) {
 	if l.slots > least && l.slots < most && 2*peak >= l.slots {
 		l.load.noteHeld(now)
 	}
-	if l.demand != nil && !l.demand.review(now, slowdown, l.slots <= least && peak <= least) {
-		slowdown = 0
+	tolerance := l.policy.Tolerance
+	if l.demand != nil {
+		tolerance = l.demand.tolerance()
+		if !l.demand.review(now, slowdown, l.slots <= least && peak <= least) {
+			slowdown = 0
+		}
 	}
 	// The roots damp the answer to a signal that lags. A rise is the more careful: it may hurt.
-	switch factor := math.Sqrt(l.policy.Tolerance / max(slowdown, 1)); {
+	switch factor := math.Sqrt(tolerance / max(slowdown, 1)); {
 	case slowdown == 0: // There is no live work to protect, or holding this work back would not help it.
 		l.slots *= 2
 	case factor >= 1:

@@ -57,7 +57,7 @@ func newPool(name string, policy Policy, load *Load) *pool {
 	p := &pool{
 		policy: policy, load: load, live: name == "live", gauges: newPoolGauges(name),
 		limit: NewLimit(load, policy), accounts: map[string]*account{},
-		demand: demand{load: load, tolerance: policy.Tolerance},
+		demand: demand{load: load, policy: policy},
 	}
 	if p.live {
 		p.limit.demand = &p.demand
@@ -161,6 +161,7 @@ func (p *pool) dequeue(t *Turn) {
 func (p *pool) grant(t *Turn, now time.Time) {
 	t.state, t.granted, t.place = held, now, p.held.PushBack(t)
 	t.account.holding++
+	p.demand.count(t.account.recent)
 	t.account.recent++
 	t.account.since = now
 	p.reorder(t.account)
@@ -237,6 +238,8 @@ func (p *pool) forgetUsage(now time.Time) {
 		return
 	}
 	p.halved = now
+	p.demand.turns /= 2
+	p.demand.lightTurns /= 2
 	for name, a := range p.accounts {
 		a.recent /= 2
 		if a.recent < 0.25 {

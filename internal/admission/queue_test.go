@@ -203,6 +203,23 @@ func TestAQuietRepositoryIsServedAtThreeTimesCapacity(t *testing.T) {
 	}
 }
 
+// A real cluster does more for each write to the disk and the network, the more work it is given at once.
+func TestBroadWorkMayFillAClusterThatBatches(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		const rate, batchTime = 8000, 20 * time.Millisecond
+		var inside atomic.Int32
+		serve := func(turn *Turn) {
+			time.Sleep(modelWork + batchTime*time.Duration(min(inside.Add(1), 100))/100)
+			inside.Add(-1)
+			turn.Observe()
+		}
+		all := m.offer(rate, 4*time.Second, serve, names("r", 5000)...)
+		m.clients.Wait()
+		require.Zero(t, len(all.refused))
+		require.Less(t, p99(all.waits), 2*(modelWork+batchTime))
+	})
+}
+
 func TestABurstThatCanWaitIsNotRefused(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		m.offer(100, 3*time.Second, m.serve, names("quiet", 100)...)
