@@ -102,7 +102,7 @@ type checked struct {
 // Expect implements replica.View.
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 	if v.ahead == nil {
-		v.ahead = intake.ScanAhead(v.h.source(), pushes, packs)
+		v.ahead = v.s.intake(v.r.name, v.h.source()).CheckAhead(pushes, packs)
 	}
 }
 

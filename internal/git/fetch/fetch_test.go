@@ -103,7 +103,7 @@ func TestOneChangeToAWideTreeIsASmallAnswer(t *testing.T) {
 	require.Equal(t, raw(before), fetched.Common)
 	require.Equal(t, 3, count(t, git.SHA1, fetched.Pack))
 	require.Less(t, len(fetched.Pack), 500)
-	require.Less(t, store.Lookups, 20)
+	require.Less(t, int(store.Lookups.Load()), 20)
 }
 
 func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ import (
 type Store struct {
 	pack.Source
 	// Lookups counts the questions asked of the store.
-	Lookups int
+	Lookups atomic.Int64
 	records map[git.ID]git.Packed
 	t       testing.TB
 }
@@ -28,7 +29,7 @@ func NewStore(t testing.TB, format git.Format) *Store {
 	s := &Store{records: map[git.ID]git.Packed{}, t: t}
 	s.Source = pack.Source{ObjectFormat: format, Cache: pack.NewCache(128 << 20), Scratch: pack.Scratch(t.TempDir())}
 	s.Recent = func(id git.ID) (git.Packed, bool) {
-		s.Lookups++
+		s.Lookups.Add(1)
 		packed, found := s.records[id]
 		return packed, found
 	}

@@ -75,11 +75,11 @@ func TestReachesReadsOnlyWhatLiesBetween(t *testing.T) {
 	tip := h.extend(2000)
 	side := h.commit(2001, h.ids[1990])
 	for _, pair := range [][2]git.ID{{side, tip}, {tip, side}, {h.ids[1990], tip}} {
-		h.Lookups = 0
+		h.Lookups.Store(0)
 		reached, err := graph.Reaches(h, pair[0], pair[1])
 		require.NoError(t, err)
 		require.False(t, reached)
-		require.Less(t, h.Lookups, 20)
+		require.Less(t, int(h.Lookups.Load()), 20)
 	}
 }
 

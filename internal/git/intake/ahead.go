@@ -1,81 +1,92 @@
 package intake
 
 import (
-	"context"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/git/pack"
 )
 
-// scansAhead bounds the packs that wait inflated.
-const scansAhead = 4
+// maxAheadWorkers is enough to stay ahead of the landings, each of which costs about as much as a check.
+const maxAheadWorkers = 4
 
-// Ahead scans the inline packs of a run on another processor. The checks must
-// go one after another, but a scan needs nothing of the repository.
+// Ahead checks the inline packs of a run on other processors. Landings must be
+// replayed one after another, but a pack seldom needs anything of an earlier one.
+//
+// Invariant: a check made ahead is used only where one made in turn would give the
+// same result. So it changes the time that a run takes, and never a verdict.
 type Ahead struct {
-	// left is what scans has yet to give, in order.
-	left  []expected
-	scans chan scanned
-	stop  context.CancelFunc
+	unused map[*pb.Push]*earlyCheck
+	// taken counts the checks that workers have begun, or that Stop has called off.
+	taken   atomic.Int64
+	workers sync.WaitGroup
 }
 
-type expected struct {
+// earlyCheck is the check of a pack against the published objects alone.
+type earlyCheck struct {
 	push *pb.Push
 	data []byte
+	done chan struct{}
+	// checked is nil if the check failed, which it might not on top of the earlier pushes.
+	checked *Checked
 }
 
-type scanned struct {
-	*job
-	err error
-}
-
-// ScanAhead starts on packs, each of which belongs to the push at its index.
-func ScanAhead(source *pack.Source, pushes []*pb.Push, packs [][]byte) *Ahead {
-	ctx, stop := context.WithCancel(context.Background())
-	a := &Ahead{scans: make(chan scanned, scansAhead), stop: stop}
+// CheckAhead starts on packs, each of which belongs to the push at its index. The repository's source must be safe for concurrent use.
+func (r Repo) CheckAhead(pushes []*pb.Push, packs [][]byte) *Ahead {
+	a := &Ahead{unused: map[*pb.Push]*earlyCheck{}}
+	var checks []*earlyCheck
 	for i, push := range pushes {
 		if len(packs[i]) > 0 {
-			a.left = append(a.left, expected{push, packs[i]})
+			a.unused[push] = &earlyCheck{push: push, data: packs[i], done: make(chan struct{})}
+			checks = append(checks, a.unused[push])
 		}
 	}
-	go func(all []expected) {
-		defer close(a.scans)
-		for i := 0; i < len(all) && ctx.Err() == nil; i++ {
-			a.scans <- scanNow(source, all[i].push, all[i].data)
-		}
-	}(a.left)
+	for range min(maxAheadWorkers, len(checks), (runtime.GOMAXPROCS(0)+1)/2) {
+		a.workers.Go(func() {
+			for i := a.taken.Add(1) - 1; i < int64(len(checks)); i = a.taken.Add(1) - 1 {
+				checks[i].checked, _ = r.checkInTurn(checks[i].push, checks[i].data, nil)
+				close(checks[i].done)
+			}
+		})
+	}
 	return a
 }
 
-func scanNow(source *pack.Source, push *pb.Push, data []byte) scanned {
-	j := &job{ctx: context.Background(), source: source}
-	return scanned{j, j.start(push.GetRules(), data)}
-}
-
-// scan returns the scan of a pack, and drops those of the pushes before it. A nil Ahead has none ready.
-func (a *Ahead) scan(source *pack.Source, push *pb.Push, data []byte) scanned {
-	if a != nil {
-		same := func(e expected) bool { return e.push == push && len(e.data) == len(data) && &e.data[0] == &data[0] }
-		if at := slices.IndexFunc(a.left, same); at >= 0 {
-			for range at {
-				(<-a.scans).free()
-			}
-			a.left = a.left[at+1:]
-			return <-a.scans
-		}
+// take returns a push's check on top of earlier, or nil if it must be made in turn. A nil Ahead has none.
+func (a *Ahead) take(push *pb.Push, data []byte, earlier *Checked) *Checked {
+	if a == nil {
+		return nil
 	}
-	return scanNow(source, push, data)
+	early := a.unused[push]
+	if early == nil || len(data) != len(early.data) || &data[0] != &early.data[0] {
+		return nil
+	}
+	delete(a.unused, push)
+	<-early.done
+	c := early.checked
+	if c == nil || earlier == nil {
+		return c
+	}
+	c.stackOn(earlier)
+	// In turn, the check would have left out an object that an earlier push brings.
+	brought := func(o object) bool {
+		_, found := c.chain.find(o.id, c.place)
+		return found
+	}
+	if len(c.chain.stagedBefore(c.place)) > 0 || slices.ContainsFunc(c.objects, brought) {
+		return nil
+	}
+	return c
 }
 
-// Stop drops the scans that were not used. A nil Ahead has none.
+// Stop calls off the checks that have not begun, and waits for the others. A nil Ahead has none.
 func (a *Ahead) Stop() {
 	if a == nil {
 		return
 	}
-	a.stop()
-	a.left = nil
-	for unused := range a.scans {
-		unused.free()
-	}
+	a.taken.Add(int64(len(a.unused)))
+	a.workers.Wait()
+	a.unused = nil
 }

@@ -57,12 +57,19 @@ func (r Repo) begin(push *pb.Push, earlier *Checked) (*Checked, error) {
 	r.Ahead = nil // The Checked outlives the run.
 	c := &Checked{repo: r, push: push, limits: limits, before: *r.Source}
 	if earlier != nil {
-		c.chain, c.place = earlier.chain.through(earlier), earlier.place+1
-		c.before = r.Source.With(func(id git.ID) (git.Packed, bool) { return c.chain.find(id, c.place) })
-		c.before.Files = slices.Concat(r.Source.Files, c.chain.stagedBefore(c.place))
+		c.stackOn(earlier)
+	} else {
+		c.all = c.before.With(c.own)
 	}
-	c.all = c.before.With(c.own)
 	return c, nil
+}
+
+// stackOn has c read the objects of earlier, and of the pushes before that one.
+func (c *Checked) stackOn(earlier *Checked) {
+	c.chain, c.place = earlier.chain.through(earlier), earlier.place+1
+	c.before = c.repo.Source.With(func(id git.ID) (git.Packed, bool) { return c.chain.find(id, c.place) })
+	c.before.Files = slices.Concat(c.repo.Source.Files, c.chain.stagedBefore(c.place))
+	c.all = c.before.With(c.own)
 }
 
 func (c *Checked) own(id git.ID) (git.Packed, bool) {

@@ -7,6 +7,7 @@
 package intake
 
 import (
+	"context"
 	"runtime/debug"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -21,25 +22,31 @@ type Repo struct {
 	// Source holds the published objects.
 	Source *pack.Source
 	Graph  *graph.Cache
-	// Ahead, unless nil, may have scanned the packs that Check is given.
+	// Ahead, unless nil, may have checked the packs that Check is given.
 	Ahead *Ahead
 }
 
 // Check takes in a push with its inline pack, which may be empty and is kept.
 // Earlier is the accepted push before this one in the run, or nil.
 func (r Repo) Check(push *pb.Push, data []byte, earlier *Checked) (*Checked, error) {
+	if c := r.Ahead.take(push, data, earlier); c != nil {
+		return c, nil
+	}
+	return r.checkInTurn(push, data, earlier)
+}
+
+func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checked, error) {
 	c, err := r.begin(push, earlier)
 	if err != nil || len(data) == 0 {
 		return c, err
 	}
 	c.bytes = len(data)
-	j := r.Ahead.scan(r.Source, push, data)
+	j := &job{ctx: context.Background(), source: &c.before}
 	defer j.free()
-	if j.err != nil {
-		return nil, j.err
+	if err := j.start(push.GetRules(), data); err != nil {
+		return nil, err
 	}
-	j.source = &c.before
-	j.keep = func(i int32, object, from *base) error { return c.keepEntry(j.job, i, object, from) }
+	j.keep = func(i int32, object, from *base) error { return c.keepEntry(j, i, object, from) }
 	if err := j.run(data, c.forget); err != nil {
 		return nil, err
 	}

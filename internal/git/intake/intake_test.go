@@ -248,9 +248,9 @@ func TestOneChangeToAWideTreeCostsFewLookups(t *testing.T) {
 	}
 	s.Add(version(0))
 	for _, data := range [][]byte{asDelta, whole} {
-		s.Lookups = 0
+		s.Lookups.Store(0)
 		require.NoError(t, s.judge(nil, data))
-		require.Less(t, s.Lookups, 30)
+		require.Less(t, int(s.Lookups.Load()), 30)
 	}
 }
 
@@ -262,11 +262,11 @@ func TestChainsOfStoredDeltasStayShort(t *testing.T) {
 	}
 	s.Cache = nil
 	for n := range 200 {
-		s.Lookups = 0
+		s.Lookups.Store(0)
 		object, err := s.Read(id(version(n)))
 		require.NoError(t, err)
 		require.Equal(t, version(n), object)
-		require.LessOrEqual(t, s.Lookups, 3)
+		require.LessOrEqual(t, int(s.Lookups.Load()), 3)
 	}
 }
 
@@ -360,35 +360,48 @@ func TestNamingEachTagOfAChainCostsFewLookups(t *testing.T) {
 		tags, kind = append(tags, s.Add(git.Object{Kind: git.Tag, Data: text})), git.Tag
 	}
 	checked := s.accept(gittest.Pack(git.SHA1))
-	s.Lookups = 0
+	s.Lookups.Store(0)
 	for _, tag := range tags[1:] {
 		_, peeled, err := checked.Target(tag.Bytes())
 		require.NoError(t, err)
 		require.Equal(t, end.Bytes(), peeled)
 	}
-	require.Positive(t, s.Lookups)
-	require.Less(t, s.Lookups, 10*length)
+	require.Positive(t, int(s.Lookups.Load()))
+	require.Less(t, int(s.Lookups.Load()), 10*length)
 }
 
-func TestPacksScannedAheadMeetTheirOwnVerdicts(t *testing.T) {
+func TestPacksCheckedAheadFareAsTheyWouldInTurn(t *testing.T) {
 	s := emptyServer(t)
+	whole := func(n int) []byte { return gittest.Pack(git.SHA1, version(n)) }
+	packs := [][]byte{
+		whole(0), nil, whole(1), whole(2)[:20],
+		whole(1), // Sent twice.
+		gittest.WritePack(git.SHA1, 1, func(w *pack.Writer) { writeDelta(w, version(3), version(1)) }),
+		gittest.WritePack(git.SHA1, 1, func(w *pack.Writer) { writeDelta(w, version(4), version(2)) }),
+		gittest.Pack(git.SHA1, gittest.Tree(gittest.Entry("100644 file", id(version(0))))),
+		whole(5), whole(6), whole(7),
+	}
 	var pushes []*pb.Push
-	var packs [][]byte
-	for n := range 30 {
+	for range packs {
 		pushes = append(pushes, &pb.Push{})
-		packs = append(packs, gittest.WritePack(git.SHA1, 1, func(w *pack.Writer) { w.Object(id(version(n)), git.Blob, version(n).Data) }))
 	}
-	packs[1], packs[3] = nil, packs[3][:len(packs[3])-1]
-	s.Ahead = intake.ScanAhead(s.Repo.Source, pushes, packs)
+	run := func() (results []string) {
+		var earlier *intake.Checked
+		for _, n := range []int{0, 1, 2, 3, 4, 5, 6, 7, 9, 9} { // Some are passed over, and one is asked for twice.
+			checked, err := s.Check(pushes[n], packs[n], earlier)
+			results = append(results, verdict(err))
+			if err == nil {
+				_, _, err = checked.Target(id(version(0)).Bytes())
+				results, earlier = append(results, fmt.Sprint(objectIDs(checked), checked.Edge(), err)), checked
+			}
+		}
+		return results
+	}
+	inTurn := run()
+	require.Subset(t, inTurn, []string{"accepted", "INVALID", "missing"})
+	s.Ahead = s.CheckAhead(pushes, packs)
 	defer s.Ahead.Stop()
-
-	_, err := s.Check(pushes[3], packs[3], nil)
-	require.Equal(t, "INVALID", verdict(err))
-	for _, n := range []int{4, 12, 0, 12, 13} { // Some are passed over, and some come late or twice.
-		checked, err := s.Check(pushes[n], packs[n], nil)
-		require.NoError(t, err)
-		require.Equal(t, []git.ID{id(version(n))}, objectIDs(checked))
-	}
+	require.Equal(t, inTurn, run())
 }
 
 func requireHas(t *testing.T, file *pack.File, id git.ID) {

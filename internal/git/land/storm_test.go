@@ -91,9 +91,9 @@ func TestEveryLandingOfLongRunsArrivesAtACostThatDoesNotGrow(t *testing.T) {
 	s := newStorm(t, 50)
 	for range 5 {
 		pushes := s.next(300)
-		s.store.Lookups = 0
+		s.store.Lookups.Store(0)
 		s.run(pushes)
-		require.Less(t, s.store.Lookups, 30*len(pushes))
+		require.Less(t, int(s.store.Lookups.Load()), 30*len(pushes))
 	}
 	s.store.Cache = nil
 	commit, err := git.ReadCommit(s.store, s.tip)

@@ -46,10 +46,11 @@ func TestTheListCoversTheLineAndCostsOnlyWhatIsNew(t *testing.T) {
 	for i := range 300 {
 		requireCovers(t, list, line)
 		count := 1 + i%3*i%20
-		line, store.Lookups = extend(store, line, "a", count), 0
+		line = extend(store, line, "a", count)
+		store.Lookups.Store(0)
 		list, err = Follow(store, list, "main", line[len(line)-1], count)
 		require.NoError(t, err)
-		require.Equal(t, count, store.Lookups)
+		require.Equal(t, count, int(store.Lookups.Load()))
 	}
 }
 
