@@ -172,6 +172,7 @@ func (p *repo) advance() {
 }
 
 func (p *repo) step() {
+	p.followLineage()
 	o := p.offers[p.published()+1]
 	switch {
 	case p.doubt.unflagged:

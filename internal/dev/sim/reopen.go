@@ -159,5 +159,5 @@ func (c *control) mayJoin(config *pb.Config, node *machine) bool {
 
 // givenUp reports whether a record says that a node's disk was declared lost.
 func (c *control) givenUp(m *machine, record witness.Record) bool {
-	return m.disk.doomed && slices.Contains(record.Replaced, m.watermark().Disk)
+	return m.disk.doomed && !c.w.closing && slices.Contains(record.Replaced, m.watermark().Disk)
 }
