@@ -49,6 +49,33 @@ func (e Entry) Kind() Kind {
 	}
 }
 
+// The modes of entries, as git ls-tree shows them.
+const (
+	ModeFolder     = "040000"
+	ModeFile       = "100644"
+	ModeExecutable = "100755"
+	ModeSymlink    = "120000"
+	ModeSubmodule  = "160000"
+)
+
+// Mode returns the mode for which Git takes the entry's, or nothing if there is no entry.
+func (e Entry) Mode() string {
+	switch kind := e.mode & modeType; {
+	case !e.Exists():
+		return ""
+	case kind == modeFolder:
+		return ModeFolder
+	case kind == modeSymlink:
+		return ModeSymlink
+	case kind != modeFile:
+		return ModeSubmodule
+	case e.mode&0o100 != 0:
+		return ModeExecutable
+	default:
+		return ModeFile
+	}
+}
+
 // IsSymlink reports whether the entry is a symbolic link.
 func (e Entry) IsSymlink() bool { return e.mode&modeType == modeSymlink }
 

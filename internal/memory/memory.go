@@ -31,9 +31,11 @@ const (
 	Objects Share = 100
 	// Ancestry is the first-parent history of busy branches.
 	Ancestry Share = 20
+	// Browsing is the commit graphs of the repositories that the API reads.
+	Browsing Share = 40
 	// Coordinating is the pushes that wait at a coordinator, and Voting those that wait at a replica.
-	Coordinating Share = 95
-	Voting       Share = 95
+	Coordinating Share = 75
+	Voting       Share = 75
 	// LogQueue is the writes that wait for the log.
 	LogQueue Share = 30
 )

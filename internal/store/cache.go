@@ -101,6 +101,7 @@ func (r *repo) unpin() {
 func (s *Store) forgetIdle() error {
 	s.repos.Age()
 	s.objects.Cache.Age()
+	s.browsing.Age()
 	s.disk.Age()
 	return nil
 }

@@ -232,7 +232,7 @@ func (v *View) writeReachable(base string) error {
 	if large {
 		// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
 		graph := stock.Git{Dir: dir.Path, Config: []string{"commitGraph.generationVersion=1"}}
-		if err := stock.RunNice(graph.Command(ctx, "commit-graph", "write", "--reachable", "--no-progress")); err != nil {
+		if err := stock.RunNice(graph.Command(ctx, "commit-graph", "write", "--reachable", "--changed-paths", "--no-progress")); err != nil {
 			return err
 		}
 		_ = os.Rename(filepath.Join(dir.Path, "objects", "info", "commit-graph"), made+objects.GraphExt) // There is none without commits.

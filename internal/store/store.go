@@ -26,6 +26,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
+	"quorate/internal/git/browse"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
 	"quorate/internal/memory"
@@ -49,17 +50,18 @@ type Store struct {
 	options Options
 	temp    string
 	// format is the version in the folder's stamp.
-	format  uint32
-	disk    *disk.Disk
-	lock    *pebble.Lock
-	db      *db.DB
-	log     *wal.Log
-	space   space
-	repos   *cache.Cache[string, *repo]
-	staging staging
-	keeper  keeper
-	objects *objects.Shared
-	graph   *graph.Cache
+	format   uint32
+	disk     *disk.Disk
+	lock     *pebble.Lock
+	db       *db.DB
+	log      *wal.Log
+	space    space
+	repos    *cache.Cache[string, *repo]
+	staging  staging
+	keeper   keeper
+	objects  *objects.Shared
+	graph    *graph.Cache
+	browsing *browse.Cache
 
 	// ctx ends at Close.
 	ctx     context.Context
@@ -88,7 +90,7 @@ var _ replica.Store = (*Store)(nil)
 func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{},
-		graph: graph.NewCache(),
+		graph: graph.NewCache(), browsing: browse.NewCache(memory.Browsing.Bytes()),
 	}
 	s.temp, s.disk = s.path(tempDir), disk.New(s.options.fs)
 	s.objects = &objects.Shared{

@@ -112,10 +112,15 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 		r.Found, err = find(v, what.Find)
 	case *pb.Read_Fetch:
 		if protocol.Exists(r.State) {
-			if r.Fetched, err = v.Fetch(what.Fetch); errors.Is(err, git.ErrLarge) {
-				r.Large, err = true, nil
-			}
+			r.Fetched, err = v.Fetch(what.Fetch)
 		}
+	case *pb.Read_Browse:
+		if protocol.Exists(r.State) {
+			r.Browsed, err = v.Browse(what.Browse)
+		}
+	}
+	if errors.Is(err, git.ErrLarge) {
+		r.Large, err = true, nil
 	}
 	return r, err
 }

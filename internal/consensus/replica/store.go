@@ -81,6 +81,8 @@ type View interface {
 	Expect(pushes []*pb.Push, packs [][]byte)
 	// Fetch answers a round of a fetch from published objects, or returns git.ErrLarge if even its negotiation is too long.
 	Fetch(*pb.Fetch) (*pb.Fetched, error)
+	// Browse answers a small question about the published contents, or returns git.ErrLarge.
+	Browse(*pb.Browse) (*pb.Browsed, error)
 	// Ancestors returns stored commits at growing distances behind the default branch's tip. It reads no
 	// object. For some seconds after a large or forced push they may be those of the tip before, or none.
 	Ancestors(branch string) ([][]byte, error)

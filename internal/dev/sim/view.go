@@ -128,6 +128,9 @@ func (s *stored) pack(position uint64, wanted *pb.Pack) ([]byte, error) {
 	return nil, replica.ErrNoPack
 }
 
+// Browse has no answer, as simulated commits hold no files.
+func (view) Browse(*pb.Browse) (*pb.Browsed, error) { return nil, git.ErrLarge }
+
 func (v view) Fetch(fetch *pb.Fetch) (*pb.Fetched, error) {
 	var wanted objectSet
 	for _, id := range fetch.Wants {

@@ -81,3 +81,24 @@ func (r *Reader) Close() {
 		a.unshare()
 	}
 }
+
+// Stream returns r as a reader that fails once ctx has ended. Closing it closes r.
+func (r *Reader) Stream(ctx context.Context) io.ReadCloser { return stream{r, ctx} }
+
+type stream struct {
+	r   *Reader
+	ctx context.Context
+}
+
+func (s stream) Read(p []byte) (int, error) {
+	n, err := s.r.read(s.ctx, p)
+	if n == 0 && len(p) > 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (s stream) Close() error {
+	s.r.Close()
+	return nil
+}

@@ -278,6 +278,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 func (n *node) serveStreams(port net.Listener) (stop func()) {
 	opener := views.New(n.store, n, n.log)
 	reader := reads.NewService(opener, n.queue, reads.CacheBytes)
+	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
 	server := streams.NewServer(reader, staging.NewService(opener), &copier.Service{Views: opener, Queue: n.queue},
 		&inspect.Service{Views: opener, Groups: n.memberOf, ControlTables: n.control.Tables})

@@ -1499,6 +1499,7 @@ type Read struct {
 	//	*Read_Find
 	//	*Read_Fetch
 	//	*Read_Inspect
+	//	*Read_Browse
 	What          isRead_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1593,6 +1594,15 @@ func (x *Read) GetInspect() *Done {
 	return nil
 }
 
+func (x *Read) GetBrowse() *Browse {
+	if x != nil {
+		if x, ok := x.What.(*Read_Browse); ok {
+			return x.Browse
+		}
+	}
+	return nil
+}
+
 type isRead_What interface {
 	isRead_What()
 }
@@ -1618,6 +1628,10 @@ type Read_Inspect struct {
 	Inspect *Done `protobuf:"bytes,6,opt,name=inspect,proto3,oneof"`
 }
 
+type Read_Browse struct {
+	Browse *Browse `protobuf:"bytes,20,opt,name=browse,proto3,oneof"`
+}
+
 func (*Read_Refs) isRead_What() {}
 
 func (*Read_Entries) isRead_What() {}
@@ -1627,6 +1641,8 @@ func (*Read_Find) isRead_What() {}
 func (*Read_Fetch) isRead_What() {}
 
 func (*Read_Inspect) isRead_What() {}
+
+func (*Read_Browse) isRead_What() {}
 
 // ReadRefs with neither field asks for all references.
 type ReadRefs struct {
@@ -2211,6 +2227,7 @@ type Reading struct {
 	Fetched *Fetched     `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	// With references, unless nothing changed: commits at growing distances behind the tip of HEAD's branch.
 	Ancestors     [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Browsed       *Browsed `protobuf:"bytes,20,opt,name=browsed,proto3" json:"browsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2325,6 +2342,13 @@ func (x *Reading) GetFetched() *Fetched {
 func (x *Reading) GetAncestors() [][]byte {
 	if x != nil {
 		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Reading) GetBrowsed() *Browsed {
+	if x != nil {
+		return x.Browsed
 	}
 	return nil
 }
@@ -3482,7 +3506,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a*internal/consensus/protocol/pb/state.proto\"\xeb\x0f\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\xeb\x0f\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -3571,14 +3595,15 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"5\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xaa\x02\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xde\x02\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\x04R\x03min\x120\n" +
 	"\x04refs\x18\x02 \x01(\v2\x1a.quorate.protocol.ReadRefsH\x00R\x04refs\x129\n" +
 	"\aentries\x18\x03 \x01(\v2\x1d.quorate.protocol.ReadEntriesH\x00R\aentries\x120\n" +
 	"\x04find\x18\x04 \x01(\v2\x1a.quorate.protocol.FindPushH\x00R\x04find\x12/\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.quorate.protocol.FetchH\x00R\x05fetch\x122\n" +
-	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspectB\x06\n" +
+	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspect\x122\n" +
+	"\x06browse\x18\x14 \x01(\v2\x18.quorate.protocol.BrowseH\x00R\x06browseB\x06\n" +
 	"\x04whatJ\x04\b\a\x10\b\"L\n" +
 	"\bReadRefs\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12,\n" +
@@ -3621,7 +3646,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
 	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
 	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
-	"\arefusal\x18\a \x01(\tR\arefusal\"\xdc\x03\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"\x91\x04\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1a\n" +
@@ -3635,7 +3660,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12.\n" +
 	"\x05found\x18\a \x01(\v2\x18.quorate.protocol.ResultR\x05found\x123\n" +
 	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\x12\x1c\n" +
-	"\tancestors\x18\t \x03(\fR\tancestors\"T\n" +
+	"\tancestors\x18\t \x03(\fR\tancestors\x123\n" +
+	"\abrowsed\x18\x14 \x01(\v2\x19.quorate.protocol.BrowsedR\abrowsed\"T\n" +
 	"\x04Lead\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\bR\bhandover\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"H\n" +
@@ -3796,10 +3822,12 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Outcome)(nil),     // 50: quorate.protocol.Outcome
 	(*Voted)(nil),       // 51: quorate.protocol.Voted
 	(*Entry)(nil),       // 52: quorate.protocol.Entry
-	(*Ref)(nil),         // 53: quorate.protocol.Ref
-	(*State)(nil),       // 54: quorate.protocol.State
-	(*Row)(nil),         // 55: quorate.protocol.Row
-	(*Watermark)(nil),   // 56: quorate.protocol.Watermark
+	(*Browse)(nil),      // 53: quorate.protocol.Browse
+	(*Ref)(nil),         // 54: quorate.protocol.Ref
+	(*State)(nil),       // 55: quorate.protocol.State
+	(*Browsed)(nil),     // 56: quorate.protocol.Browsed
+	(*Row)(nil),         // 57: quorate.protocol.Row
+	(*Watermark)(nil),   // 58: quorate.protocol.Watermark
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
@@ -3855,33 +3883,35 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	19, // 50: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
 	20, // 51: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 52: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	16, // 53: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	53, // 54: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	21, // 55: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	20, // 56: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	54, // 57: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	53, // 58: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 59: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 60: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	52, // 61: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 62: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	22, // 63: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	48, // 64: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	47, // 65: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	48, // 66: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	55, // 67: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	34, // 68: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 69: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 70: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 71: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	46, // 72: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	56, // 73: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	2,  // 74: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	53, // 53: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	16, // 54: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	54, // 55: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	21, // 56: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	20, // 57: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	55, // 58: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	54, // 59: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 60: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 61: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	52, // 62: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 63: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	22, // 64: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	56, // 65: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	48, // 66: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	47, // 67: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	48, // 68: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	57, // 69: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	34, // 70: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 71: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 72: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 73: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	46, // 74: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	58, // 75: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	2,  // 76: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -3889,6 +3919,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 	if File_internal_consensus_protocol_pb_message_proto != nil {
 		return
 	}
+	file_internal_consensus_protocol_pb_browse_proto_init()
 	file_internal_consensus_protocol_pb_state_proto_init()
 	file_internal_consensus_protocol_pb_message_proto_msgTypes[0].OneofWrappers = []any{
 		(*Message_Refusal)(nil),
@@ -3934,6 +3965,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Read_Find)(nil),
 		(*Read_Fetch)(nil),
 		(*Read_Inspect)(nil),
+		(*Read_Browse)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -678,6 +678,15 @@ func (m *Read_Inspect) CloneVT() isRead_What {
 	return r
 }
 
+func (m *Read_Browse) CloneVT() isRead_What {
+	if m == nil {
+		return (*Read_Browse)(nil)
+	}
+	r := new(Read_Browse)
+	r.Browse = m.Browse.CloneVT()
+	return r
+}
+
 func (m *ReadRefs) CloneVT() *ReadRefs {
 	if m == nil {
 		return (*ReadRefs)(nil)
@@ -932,6 +941,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.Delta = m.Delta
 	r.Found = m.Found.CloneVT()
 	r.Fetched = m.Fetched.CloneVT()
+	r.Browsed = m.Browsed.CloneVT()
 	if rhs := m.Refs; rhs != nil {
 		tmpContainer := make([]*Ref, len(rhs))
 		for k, v := range rhs {
@@ -2814,6 +2824,31 @@ func (this *Read_Inspect) EqualVT(thatIface isRead_What) bool {
 	return true
 }
 
+func (this *Read_Browse) EqualVT(thatIface isRead_What) bool {
+	that, ok := thatIface.(*Read_Browse)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Browse, that.Browse; p != q {
+		if p == nil {
+			p = &Browse{}
+		}
+		if q == nil {
+			q = &Browse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ReadRefs) EqualVT(that *ReadRefs) bool {
 	if this == that {
 		return true
@@ -3196,6 +3231,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 		}
 	}
 	if this.Diverged != that.Diverged {
+		return false
+	}
+	if !this.Browsed.EqualVT(that.Browsed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5303,6 +5341,27 @@ func (m *Read_Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Read_Browse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_Browse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Browse != nil {
+		size, err := m.Browse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ReadRefs) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5852,6 +5911,18 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Browsed != nil {
+		size, err := m.Browsed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Diverged {
 		i--
@@ -7828,6 +7899,18 @@ func (m *Read_Inspect) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Read_Browse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Browse != nil {
+		l = m.Browse.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ReadRefs) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8098,6 +8181,10 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.Diverged {
 		n += 2
+	}
+	if m.Browsed != nil {
+		l = m.Browsed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11760,6 +11847,47 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				m.What = &Read_Inspect{Inspect: v}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Browse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.What.(*Read_Browse); ok {
+				if err := oneof.Browse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Browse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.What = &Read_Browse{Browse: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13462,6 +13590,42 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Diverged = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Browsed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Browsed == nil {
+				m.Browsed = &Browsed{}
+			}
+			if err := m.Browsed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,130 @@
+package browse
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/stock"
+)
+
+const (
+	// An archive is broken off after ArchiveTimeout, or at MaxArchiveBytes as Git writes it.
+	ArchiveTimeout  = time.Hour
+	MaxArchiveBytes = 32 << 30
+	// MaxArchiveFiles bounds the files and folders in an archive, which Git holds in an index.
+	MaxArchiveFiles = 5_000_000
+)
+
+// ArchiveFormats maps the formats of archives to their media types.
+var ArchiveFormats = map[string]string{"tar": "application/x-tar", "tar.gz": "application/gzip", "zip": "application/zip"}
+
+func (r *reader) archive(rev object, p path, q *pb.Browse_Archive) error {
+	prefix, err := splitPath(q.Prefix)
+	if err != nil {
+		return err
+	}
+	if ArchiveFormats[q.Format] == "" {
+		return invalid("format must be tar.gz, tar or zip")
+	}
+	if err := r.checkArchive(rev, p); err != nil {
+		return err
+	}
+	g, err := r.git()
+	if err != nil {
+		return err
+	}
+	format, compressed := strings.CutSuffix(q.Format, ".gz")
+	args := []string{"archive", "--format=" + format}
+	if len(prefix) > 0 {
+		args = append(args, "--prefix="+string(prefix.bytes())+"/")
+	}
+	args = append(args, rev.id.String(), "--")
+	if len(p) > 0 {
+		args = append(args, string(p.bytes()))
+	}
+	r.Body = func(w io.Writer) error {
+		if !compressed {
+			return writeArchive(r.ctx, g, args, w)
+		}
+		zipped := gzip.NewWriter(w)
+		if err := writeArchive(r.ctx, g, args, zipped); err != nil {
+			return err
+		}
+		return zipped.Close()
+	}
+	return nil
+}
+
+// checkArchive finds what would make Git fail, while the caller can still be told.
+func (r *reader) checkArchive(rev object, p path) error {
+	if rev.kind == git.Blob {
+		return invalid("%s is a blob, not a commit or a tree", rev.id)
+	}
+	v, err := r.at(rev, p)
+	switch {
+	case err != nil:
+		return err
+	case !v.exists():
+		return notFound("no such path: %.200q is not in %s", p.bytes(), rev.id)
+	case r.small:
+		return git.ErrLarge
+	}
+	root, err := r.at(rev, nil) // Git reads all of it for attributes, whatever the path.
+	if err == nil {
+		_, err = r.countEntries(root.id, 0, map[git.ID]int{})
+	}
+	return err
+}
+
+// countEntries counts the files and folders below a tree, and reads a tree once however often it is named.
+func (r *reader) countEntries(tree git.ID, depth int, known map[git.ID]int) (int, error) {
+	if count, found := known[tree]; found {
+		return count, nil
+	}
+	if depth > MaxPathBytes/2 {
+		return 0, overLimit("an archive may hold no path of more than %d bytes", MaxPathBytes)
+	}
+	data, err := git.ReadAs(r, tree, git.Tree)
+	count := 0
+	for c := r.Format().Entries(data); err == nil && c.Exists(); c.Next() {
+		below := 0
+		if c.Kind() == git.Tree {
+			below, err = r.countEntries(c.ID(), depth+1, known)
+		}
+		count += 1 + below
+		if count > MaxArchiveFiles {
+			return 0, overLimit("a commit with more than %d files and folders cannot be archived", MaxArchiveFiles)
+		}
+	}
+	known[tree] = count
+	return count, err
+}
+
+func writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, ArchiveTimeout)
+	defer cancel()
+	cmd := g.Command(ctx, args...)
+	cmd.Stdout = &bounded{w, MaxArchiveBytes}
+	cmd.WaitDelay = ArchiveTimeout // Git may end while its last bytes wait for a slow reader.
+	return stock.RunNice(cmd)
+}
+
+type bounded struct {
+	to   io.Writer
+	room int64
+}
+
+func (b *bounded) Write(p []byte) (int, error) {
+	b.room -= int64(len(p))
+	if b.room < 0 {
+		return 0, fmt.Errorf("the archive is larger than %d GiB", MaxArchiveBytes>>30)
+	}
+	return b.to.Write(p)
+}

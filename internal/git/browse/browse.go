@@ -1,0 +1,243 @@
+// Package browse answers the API's questions about one state of a repository, and computes
+// the commits that its writes then push. It changes nothing.
+//
+// Invariants:
+//   - Every object in an answer is reached by a reference that the caller may see. Each question
+//     starts from revisions that resolve has checked, and follows only what they refer to.
+//   - An answer is the one that stock Git gives. What is cached changes only the cost.
+//   - The work and the size of an answer are bounded, whatever was pushed.
+package browse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/pack"
+)
+
+const (
+	// smallReads is how many objects a small answer may read, which takes some milliseconds.
+	smallReads = 600
+	// smallBytes is the size of a small answer, and of any object that it reads.
+	smallBytes = protocol.MaxInlinePackBytes
+	// maxParsedBytes bounds an object that is read into memory. A file that is sent as it is has no limit.
+	maxParsedBytes = 64 << 20
+	// MaxPageBytes is the size at which a page of commits, patches or objects ends early.
+	MaxPageBytes = 8 << 20
+)
+
+// Refs is the references of one state.
+type Refs interface {
+	// Ref returns a reference's value, or nil.
+	Ref(name string) ([]byte, error)
+	// RefsFrom calls each, in order and until it returns false, for the names with a prefix that do not sort before from.
+	RefsFrom(prefix, from string, each func(*pb.Ref) bool) error
+}
+
+// Repo is one state of a repository, as one caller may see it.
+type Repo struct {
+	Source *pack.Source
+	Refs   Refs
+	// Head is the reference that HEAD points to.
+	Head string
+	// Hidden, unless nil, reports whether the caller may not see a reference.
+	Hidden func(ref string) bool
+	// Pushed are more objects that the caller may see, with all that they reach.
+	Pushed []git.ID
+
+	Cache *Cache
+	// Name tells the repository and its commit-graph file from all others in Cache.
+	Name string
+	// CommitGraph returns the contents of Git's commit-graph file, or nothing.
+	CommitGraph func() []byte
+	// GitDir makes a bare repository with Source's objects and no references, which may be written to.
+	GitDir func() (path string, remove io.Closer, err error)
+}
+
+// Answer is the answer to a question. It does not depend on its Repo staying open, and must be closed.
+type Answer struct {
+	*pb.Browsed
+	// Body, unless nil, writes the bytes of a file or an archive.
+	Body    func(io.Writer) error
+	cleanup []func()
+}
+
+// Close frees what Body needs.
+func (a *Answer) Close() {
+	for _, free := range a.cleanup {
+		free()
+	}
+}
+
+// Small answers a question at once and without starting a process, or returns git.ErrLarge.
+func (repo *Repo) Small(question *pb.Browse) (*pb.Browsed, error) {
+	r := repo.newReader(context.Background(), smallBytes)
+	r.small = true
+	defer r.Close()
+	if err := r.answer(question); err != nil {
+		return nil, err
+	}
+	if r.SizeVT() > smallBytes {
+		return nil, git.ErrLarge
+	}
+	return r.Browsed, nil
+}
+
+// Answer answers any question. A fault of the question is part of the answer, and an error is this replica's.
+func (repo *Repo) Answer(ctx context.Context, question *pb.Browse) (*Answer, error) {
+	r := repo.newReader(ctx, maxParsedBytes)
+	if err := r.answer(question); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r.Answer, nil
+}
+
+// reader works on one question. It is a git.Source that keeps to the question's budget.
+type reader struct {
+	*Answer
+	repo   *Repo
+	ctx    context.Context
+	source pack.Source
+	// small says that work beyond smallReads ends with git.ErrLarge.
+	small bool
+	reads int
+	// index and dir are set on first use.
+	index *index
+	dir   string
+	// listed has the places of the commits in Browsed.Commits, and listedBytes their size.
+	listed      map[git.ID]uint32
+	listedBytes int
+}
+
+func (repo *Repo) newReader(ctx context.Context, maxObjectBytes uint64) *reader {
+	r := &reader{Answer: &Answer{Browsed: &pb.Browsed{}}, repo: repo, ctx: ctx, source: *repo.Source}
+	r.source.MaxBytes = maxObjectBytes
+	return r
+}
+
+func (r *reader) Format() git.Format { return r.source.ObjectFormat }
+
+func (r *reader) Kind(id git.ID) (git.Kind, error) {
+	if err := r.spend(); err != nil {
+		return git.None, err
+	}
+	return r.source.Kind(id)
+}
+
+func (r *reader) Read(id git.ID) (git.Object, error) {
+	if err := r.spend(); err != nil {
+		return git.Object{}, err
+	}
+	object, err := r.source.Read(id)
+	if !r.small && errors.Is(err, git.ErrLarge) {
+		err = overLimit("object %s is larger than %d MiB, and can only be read raw", id, maxParsedBytes>>20)
+	}
+	return object, err
+}
+
+// spend accounts for about one object's worth of work.
+func (r *reader) spend() error {
+	r.reads++
+	if r.small && r.reads > smallReads {
+		return git.ErrLarge
+	}
+	return r.ctx.Err()
+}
+
+func (r *reader) answer(q *pb.Browse) error {
+	defer r.chargeIndex()
+	err := r.dispatch(q)
+	if f, ok := errors.AsType[*failure](err); ok {
+		r.Browsed = &pb.Browsed{Failure: f.kind, Reason: f.reason, Conflicts: f.conflicts, Resolved: r.Resolved}
+		return nil
+	}
+	return r.source.Explain(err)
+}
+
+func (r *reader) dispatch(q *pb.Browse) error {
+	switch what := q.What.(type) {
+	case *pb.Browse_Objects_:
+		return r.objects(q.Revs, what.Objects)
+	case *pb.Browse_Refs_:
+		return r.refs(what.Refs, int(q.Limit))
+	}
+	revs, err := r.resolve(q.Revs)
+	if err != nil {
+		return err
+	}
+	if len(q.Cached) > 0 && slices.EqualFunc(q.Cached, r.Resolved, slices.Equal) {
+		r.Unchanged = true
+		return nil
+	}
+	path, err := splitPath(q.Path)
+	if err != nil {
+		return err
+	}
+	if what := q.GetCommit(); what != nil {
+		return r.commit(revs, what)
+	}
+	if len(revs) == 0 {
+		return invalid("the question names no revision")
+	}
+	page := page{int(q.Skip), int(q.Limit)}
+	switch what := q.What.(type) {
+	case *pb.Browse_Raw_:
+		return r.raw(revs[0], path)
+	case *pb.Browse_Tree_:
+		return r.tree(revs[0], path, page, what.Tree)
+	case *pb.Browse_Log_:
+		return r.log(revs, path, page, what.Log)
+	case *pb.Browse_Compare_:
+		return r.compare(revs, page, what.Compare)
+	case *pb.Browse_Blame_:
+		return r.blame(revs[0], path, page)
+	case *pb.Browse_Archive_:
+		return r.archive(revs[0], path, what.Archive)
+	case *pb.Browse_Merge_:
+		return r.merge(revs, what.Merge)
+	default:
+		return errors.New("this node's version does not know the question")
+	}
+}
+
+// page is part of a listing.
+type page struct{ skip, limit int }
+
+// of returns the bounds of the page in a listing of count items.
+func (p page) of(count int) (start, end int) { return min(p.skip, count), min(p.skip+p.limit, count) }
+
+// endPage notes whether a listing of count items goes on past a page that ends at end.
+func (r *reader) endPage(end, count int) {
+	if end < count {
+		r.MoreAfter = uint32(end)
+	}
+}
+
+// failure is a fault of the question, which every replica finds alike.
+type failure struct {
+	kind      pb.Browsed_Failure
+	reason    string
+	conflicts [][]byte
+}
+
+func (f *failure) Error() string { return f.reason }
+
+func failureOf(kind pb.Browsed_Failure) func(format string, args ...any) error {
+	return func(format string, args ...any) error {
+		return &failure{kind: kind, reason: fmt.Sprintf(format, args...)}
+	}
+}
+
+var (
+	notFound  = failureOf(pb.Browsed_NOT_FOUND)
+	invalid   = failureOf(pb.Browsed_INVALID)
+	overLimit = failureOf(pb.Browsed_OVER_LIMIT)
+	conflict  = failureOf(pb.Browsed_CONFLICT)
+)

@@ -1,0 +1,129 @@
+package browse
+
+import (
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+// MaxChanges bounds the files and folders in which the two sides of a comparison or a merge differ.
+// A few small trees can name a billion files, which Git would try to hold in memory.
+const MaxChanges = 200_000
+
+func (r *reader) compare(revs []object, page page, q *pb.Browse_Compare) error {
+	sides, err := r.commits(revs...)
+	if err != nil {
+		return err
+	}
+	h, head := r.history(), sides[0]
+	if len(sides) == 1 {
+		sides = h.AppendParents(sides, head)
+	}
+	r.Comparison = &pb.Browsed_Comparison{Ahead: 1}
+	var before git.ID // A root commit is compared with nothing.
+	if len(sides) > 1 {
+		from, d := sides[1], h.Diverge(sides[1], head)
+		r.Comparison = &pb.Browsed_Comparison{Base: h.ID(from).Append(nil), Ahead: uint32(d.Ahead), Behind: uint32(d.Behind)}
+		if len(d.Bases) > 0 {
+			r.Comparison.MergeBase = h.ID(d.Bases[0]).Append(nil)
+		}
+		if len(d.Bases) > 0 && !q.Direct {
+			from = d.Bases[0]
+		}
+		before = h.Tree(from)
+	}
+	if page.limit == 0 {
+		return nil
+	}
+	return r.compareFiles(before, h.Tree(head), page, q.Patches)
+}
+
+func (r *reader) compareFiles(before, after git.ID, page page, patches bool) error {
+	if patches && r.small {
+		return git.ErrLarge
+	}
+	files, err := r.changedFiles(before, after)
+	if err != nil {
+		return err
+	}
+	has := func(status string) bool {
+		return slices.ContainsFunc(files, func(f *pb.Browsed_File) bool { return f.Status == status })
+	}
+	if len(files) > 0 && (patches || has("A") && has("D")) { // One may have been renamed to the other.
+		return r.diff(before, after, page, patches)
+	}
+	r.setFiles(files, page)
+	return nil
+}
+
+// setFiles puts a page of a comparison's files in the answer.
+func (r *reader) setFiles(all []*pb.Browsed_File, page page) {
+	start, end := page.of(len(all))
+	r.Comparison.Files, r.Comparison.TotalFiles = all[start:end], uint32(len(all))
+	r.endPage(end, len(all))
+}
+
+// changedFiles lists the files in which two trees differ, and finds no renames.
+func (r *reader) changedFiles(before, after git.ID) ([]*pb.Browsed_File, error) {
+	c := &changeLister{r: r}
+	err := c.visit(before, after, nil)
+	return c.files, err
+}
+
+type changeLister struct {
+	r     *reader
+	files []*pb.Browsed_File
+	// count and pathBytes include folders.
+	count, pathBytes int
+}
+
+func (c *changeLister) visit(before, after git.ID, prefix []byte) error {
+	old, err := git.ReadAs(c.r, before, git.Tree)
+	if err != nil {
+		return err
+	}
+	current, err := git.ReadAs(c.r, after, git.Tree)
+	if err != nil {
+		return err
+	}
+	for was, now := range c.r.Format().Changes(old, current) {
+		key := now
+		if !key.Exists() {
+			key = was
+		}
+		name := slices.Concat(prefix, key.Name())
+		c.count, c.pathBytes = c.count+1, c.pathBytes+len(name)
+		switch {
+		case c.r.small && c.pathBytes > smallBytes:
+			return git.ErrLarge
+		case c.count > MaxChanges || c.pathBytes > maxParsedBytes:
+			return overLimit("the two sides differ in more than %d files and folders", min(c.count-1, MaxChanges))
+		case len(name) > MaxPathBytes:
+			return overLimit("the two sides differ at a path of more than %d bytes", MaxPathBytes)
+		case key.Kind() == git.Tree:
+			if err := c.visit(was.ID(), now.ID(), append(name, '/')); err != nil {
+				return err
+			}
+		case versionOf(was) != versionOf(now):
+			c.files = append(c.files, changedFile(name, versionOf(was), versionOf(now)))
+		}
+	}
+	return nil
+}
+
+func changedFile(name []byte, was, now version) *pb.Browsed_File {
+	f := &pb.Browsed_File{Path: name, OldMode: was.mode, Mode: now.mode, OldId: was.id.Append(nil), Id: now.id.Append(nil)}
+	const typeDigits = 2
+	switch {
+	case !was.exists():
+		f.Status = "A"
+	case !now.exists():
+		f.Status = "D"
+	case was.mode[:typeDigits] != now.mode[:typeDigits]:
+		f.Status = "T"
+	default:
+		f.Status = "M"
+	}
+	return f
+}

@@ -1,0 +1,140 @@
+package browse
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+func TestWhatWasForcedAwayIsServedNoMore(t *testing.T) {
+	t.Parallel()
+	for _, branch := range []string{"main", "topic"} {
+		f := newFixture(t, git.SHA1)
+		f.Commit("base", "a", "a")
+		f.Git("checkout", "-qB", branch)
+		leak := f.Commit("leak", "dir/secret", "hunter2")
+		f.Commit("after", "dir/secret", "")
+		f.Git("tag", "-am", "inner", "inner")
+		f.Git("tag", "-am", "outer", "outer", "inner")
+		f.Git("symbolic-ref", "HEAD", "refs/heads/main")
+		ids := f.lines("rev-parse", leak.String(), leak.String()+":dir", leak.String()+":dir/secret", "inner")
+		f.Git("tag", "-d", "inner")
+		f.refresh()
+		for i, o := range f.ask(objectsQuestion(100, ids...)).Objects {
+			require.Equal(t, ids[i], hexOf(o.Id))
+		}
+
+		f.Git("tag", "-d", "outer")
+		f.Git("update-ref", "refs/heads/"+branch, branch+"~2")
+		f.Git("read-tree", "main")
+		f.Git("update-index", "--add", "--cacheinfo", "160000,"+ids[2]+",module") // Naming an id is not reaching it.
+		f.Git("commit", "-qm", "a submodule")
+		f.refresh()
+		for _, o := range f.ask(objectsQuestion(100, append(ids, "main:module")...)).Objects {
+			require.Empty(t, o.Id)
+		}
+		for _, q := range []*pb.Browse{
+			rawQuestion("", ids[2]), rawQuestion("secret", ids[1]), logQuestion(9, "", "main", ids[0]), compareQuestion(9, true, ids[0]),
+			archiveQuestion("zip", "", ids[0]), mergeQuestion(pb.Browse_Merge_MERGE, "main", ids[0]), commitQuestion(ids[0]),
+		} {
+			f.fails(q, pb.Browsed_NOT_FOUND, "no such revision")
+		}
+
+		f.repo.Pushed = []git.ID{leak}
+		_, body := f.try(rawQuestion("", ids[2]))
+		require.Equal(t, "hunter2", string(body))
+	}
+}
+
+func TestRevisionsAreNamedAsInGit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	first, second := f.Commit("first", "a", "1"), f.Commit("second", "a", "2")
+	f.Git("tag", "-am", "tag", "both", first.String())
+	f.Git("branch", "both")
+	f.Git("branch", first.String())
+	f.Git("update-ref", "refs/pull/1/head", first.String())
+	f.refresh()
+	for rev, want := range map[string]git.ID{"": second, "HEAD": second, "both": first, "heads/both": second, "pull/1/head": first, first.String(): first} {
+		require.Equal(t, want.Bytes(), f.ask(rawQuestion("a", rev)).Resolved[0], rev)
+	}
+	f.repo.Hidden = func(ref string) bool { return strings.HasPrefix(ref, "refs/pull/") }
+	for _, rev := range []string{"main~1", "--all", "pull/1/head", strings.Repeat("0", 40), first.String()[:12], "refs/heads/"} {
+		f.fails(rawQuestion("a", rev), pb.Browsed_NOT_FOUND, "no such revision")
+	}
+	f.fails(rawQuestion("", "main"), pb.Browsed_NOT_FOUND, "is a folder, not a file")
+	f.fails(rawQuestion("a/b", "main"), pb.Browsed_NOT_FOUND, "no such path")
+	f.fails(logQuestion(1, "", f.ID("main:a").String()), pb.Browsed_INVALID, "not a commit")
+}
+
+func TestABillionFilesInTenTreesAreRefusedBeforeGitSeesThem(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	base := f.Commit("base", "a", "a")
+	entry := "100644 blob " + f.ID("main:a").String()
+	for range 9 {
+		var listing string
+		for i := range 10 {
+			listing += fmt.Sprintf("%s\t%d\n", entry, i)
+		}
+		entry = "040000 tree " + strings.TrimSpace(string(f.Pipe([]byte(listing), "mktree")))
+	}
+	f.Git("branch", "bomb", f.Git("commit-tree", "-m", "bomb", "-p", base.String(), strings.Fields(entry)[2]))
+	f.Commit("more", "b", "b")
+	f.refresh()
+	for _, q := range []*pb.Browse{
+		compareQuestion(9, true, "bomb"), archiveQuestion("tar", "", "bomb"),
+		mergeQuestion(pb.Browse_Merge_MERGE, "main", "bomb"), mergeQuestion(pb.Browse_Merge_REBASE, "bomb", "main"),
+	} {
+		f.fails(q, pb.Browsed_OVER_LIMIT, "files and folders")
+	}
+	require.Zero(t, f.processes)
+}
+
+func TestLargeThingsAreCutShortAndSaySo(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	long := strings.Repeat(strings.Repeat("x", 99_999)+"\n", 200)
+	f.Commit("base", "a", long, "b", "b\n")
+	f.Pipe([]byte(long[:2*MaxCommitBytes]), "commit", "-q", "--amend", "-F", "-")
+	f.refresh()
+
+	files := f.ask(compareQuestion(9, true, "main")).Comparison.Files
+	require.True(t, files[0].Truncated)
+	require.EqualValues(t, 200, files[0].Additions)
+	require.True(t, len(files[0].Patch) <= MaxPatchBytes && strings.HasSuffix(string(files[0].Patch), "x\n"))
+	require.True(t, strings.HasSuffix(string(files[1].Patch), "+b\n"))
+
+	commit := f.ask(logQuestion(1, "", "main")).Objects[0]
+	require.True(t, len(commit.Data) == MaxCommitBytes && commit.Size > MaxCommitBytes)
+
+	objects := f.ask(objectsQuestion(1<<30, "main:a", "main:b")).Objects
+	require.True(t, objects[0].Data == nil && objects[0].Size == uint64(len(long)) && string(objects[1].Data) == "b\n")
+
+	_, body := f.try(rawQuestion("a", "main"))
+	require.True(t, long == string(body))
+	f.fails(about(&pb.Browse{Limit: 1, What: &pb.Browse_Blame_{}}, "a", "main"), pb.Browsed_OVER_LIMIT, "cannot be blamed")
+}
+
+func TestADamagedCommitGraphIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.Commit("first", "a", "1")
+	f.Commit("second", "a", "2")
+	f.Git("commit-graph", "write", "--reachable", "--changed-paths")
+	f.refresh()
+	sound, err := os.ReadFile(filepath.Join(f.Dir, ".git", "objects", "info", "commit-graph"))
+	require.NoError(t, err)
+	for at := range sound {
+		f.repo.Name = fmt.Sprint(at)
+		f.repo.CommitGraph = func() []byte { return append(append(sound[:at:at], ^sound[at]), sound[at+1:]...) }
+		require.Len(t, f.ask(logQuestion(9, "a", "main")).Objects, 2)
+	}
+}

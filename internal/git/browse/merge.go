@@ -1,0 +1,148 @@
+package browse
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"path/filepath"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+)
+
+// MaxConflicts bounds the paths that a conflict names.
+const MaxConflicts = 1000
+
+// merger brings one commit into another. The merging itself is stock Git's, which follows renames.
+type merger struct {
+	*made
+	q *pb.Browse_Merge
+	// ours is the branch's commit, and theirs the source's.
+	ours, theirs graph.Commit
+	prepared     bool
+}
+
+func (r *reader) merge(revs []object, q *pb.Browse_Merge) error {
+	sides, err := r.commits(revs...)
+	if err != nil {
+		return err
+	}
+	if len(sides) != 2 {
+		return invalid("a merge has two sides")
+	}
+	m := &merger{made: r.newMade(), q: q, ours: sides[0], theirs: sides[1]}
+	tip, err := m.run(revs[0].id, revs[1].id)
+	if err != nil {
+		return err
+	}
+	if q.DryRun {
+		m.ids = nil
+	}
+	return m.finish(tip)
+}
+
+// run returns the branch's new value.
+func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
+	h := m.r.history()
+	d := h.Diverge(m.ours, m.theirs)
+	switch {
+	case d.Ahead == 0:
+		return ours, nil
+	case len(d.Bases) == 0:
+		return git.ID{}, conflict("the source shares no history with the branch")
+	case m.q.Method == pb.Browse_Merge_FAST_FORWARD && d.Behind > 0:
+		return git.ID{}, conflict("not a fast-forward: the branch has %d commits that the source lacks", d.Behind)
+	case m.q.Method == pb.Browse_Merge_FAST_FORWARD:
+		return theirs, nil
+	case m.q.Method == pb.Browse_Merge_REBASE && d.Ahead > MaxRebased:
+		return git.ID{}, overLimit("a rebase may have at most %d commits", MaxRebased)
+	case m.q.Method == pb.Browse_Merge_REBASE:
+		return m.rebase(ours, theirs, d.Bases[0])
+	}
+	tree := h.Tree(m.theirs)
+	if d.Behind > 0 {
+		err := m.checkSize(d.Bases[0])
+		if err == nil {
+			tree, err = m.mergeTrees(ours, theirs, h.Tree(m.ours), h.Tree(m.theirs))
+		}
+		if err != nil {
+			return git.ID{}, err
+		}
+	}
+	switch {
+	case m.q.Method == pb.Browse_Merge_MERGE:
+		return m.add(git.Commit, commitText(tree, authored(m.q.Authorship), ours, theirs))
+	case tree == h.Tree(m.ours):
+		return ours, nil
+	default:
+		return m.add(git.Commit, commitText(tree, authored(m.q.Authorship), ours))
+	}
+}
+
+// checkSize refuses sides that differ from their base in more than MaxChanges.
+func (m *merger) checkSize(base graph.Commit) error {
+	if m.r.small {
+		return git.ErrLarge
+	}
+	h := m.r.history()
+	for _, side := range []graph.Commit{m.ours, m.theirs} {
+		if _, err := m.r.changedFiles(h.Tree(base), h.Tree(side)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeTrees merges two commits, adds the new objects, and returns the tree.
+// The repository has the trees of the sides, or they have been added.
+func (m *merger) mergeTrees(ours, theirs git.ID, sides ...git.ID) (git.ID, error) {
+	if err := m.prepare(); err != nil {
+		return git.ID{}, err
+	}
+	var output []byte
+	err := m.r.readGit(nil, func(out *bufio.Reader) (err error) {
+		output, err = io.ReadAll(out)
+		return err
+	}, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", "--allow-unrelated-histories", ours.String(), theirs.String())
+	fields := bytes.FieldsFunc(output, func(c rune) bool { return c == 0 })
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 && len(fields) > 0 {
+		return git.ID{}, conflictIn(fields[1:])
+	}
+	if err != nil {
+		return git.ID{}, err
+	}
+	tree, _ := m.r.Format().ParseID(bytes.TrimRight(output, "\x00"))
+	return tree, m.collect(object{tree, git.Tree}, sides)
+}
+
+func conflictIn(paths [][]byte) error {
+	const named = 3
+	reason := fmt.Sprintf("conflicts in %.200q", paths[:min(len(paths), named)])
+	if len(paths) == 0 {
+		reason = "the two sides renamed a folder in ways that conflict"
+	} else if len(paths) > named {
+		reason += fmt.Sprintf(" and %d more", len(paths)-named)
+	}
+	return &failure{kind: pb.Browsed_CONFLICT, reason: reason, conflicts: paths[:min(len(paths), MaxConflicts)]}
+}
+
+// prepare has Git heed the branch's root .gitattributes, which it would not read in a bare repository.
+func (m *merger) prepare() error {
+	if _, err := m.r.git(); err != nil || m.prepared {
+		return err
+	}
+	m.prepared = true
+	file, err := m.r.child(folder(m.r.history().Tree(m.ours)), []byte(".gitattributes"))
+	if err != nil || file.kind != git.Blob || file.mode == git.ModeSymlink {
+		return err
+	}
+	data, err := git.ReadAs(m.r, file.id, git.Blob)
+	if err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(m.r.dir, "info", "attributes"), data)
+}

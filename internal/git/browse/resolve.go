@@ -1,0 +1,235 @@
+package browse
+
+import (
+	"bytes"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+)
+
+const (
+	// MaxPathBytes bounds a path, and with it how deep a question goes.
+	MaxPathBytes = 4096
+	// MaxRevisions bounds the revisions of one question, other than for many objects.
+	MaxRevisions = 16
+)
+
+// object is an object that the caller may see, or none.
+type object struct {
+	id   git.ID
+	kind git.Kind
+}
+
+// resolve returns what revisions name, past any tags, and notes that in the answer.
+func (r *reader) resolve(revs [][]byte) ([]object, error) {
+	if len(revs) > MaxRevisions {
+		return nil, invalid("a request may name at most %d revisions", MaxRevisions)
+	}
+	objects, err := r.lookUp(revs)
+	if err != nil {
+		return nil, err
+	}
+	for i, o := range objects {
+		if o.kind == git.None {
+			return nil, notFound("no such revision: %.200q is no branch, tag or reference, nor the full id of an object that one reaches", orHead(revs[i]))
+		}
+		objects[i], err = r.peel(o)
+		if err != nil {
+			return nil, err
+		}
+		r.Resolved = append(r.Resolved, objects[i].id.Append(nil))
+	}
+	return objects, nil
+}
+
+func orHead(rev []byte) string {
+	if len(rev) == 0 {
+		return "HEAD"
+	}
+	return string(rev)
+}
+
+// lookUp returns what each revision names. An object that is stored but not reached is none, like any other.
+func (r *reader) lookUp(revs [][]byte) ([]object, error) {
+	objects, known := make([]object, len(revs)), map[string]object{}
+	var unproven []object
+	for i, rev := range revs {
+		o, found := known[string(rev)]
+		if !found {
+			id, isID := r.Format().ParseID(rev)
+			var err error
+			if !isID {
+				id, err = r.named(orHead(rev))
+			}
+			if err == nil {
+				o, err = r.stored(id)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if isID && o.kind != git.None {
+				unproven = append(unproven, o)
+			}
+			known[string(rev)] = o
+		}
+		objects[i] = o
+	}
+	unreached, err := r.unreached(unproven)
+	for i, o := range objects {
+		if _, found := unreached[o.id]; found {
+			objects[i] = object{}
+		}
+	}
+	return objects, err
+}
+
+// stored returns an object with its kind, or none if it is not stored.
+func (r *reader) stored(id git.ID) (object, error) {
+	if len(id.Bytes()) != r.Format().Size() {
+		return object{}, nil
+	}
+	kind, err := r.Kind(id)
+	if kind == git.None {
+		return object{}, err
+	}
+	return object{id, kind}, nil
+}
+
+// named returns the value of the reference that a name stands for, by Git's order of preference.
+func (r *reader) named(name string) (git.ID, error) {
+	if name == "HEAD" {
+		return r.ref(r.repo.Head)
+	}
+	for _, prefix := range [...]string{"", "refs/", "refs/tags/", "refs/heads/"} {
+		if id, err := r.ref(prefix + name); err != nil || !id.IsZero() {
+			return id, err
+		}
+	}
+	return git.ID{}, nil
+}
+
+// ref returns the value of a reference that the caller may see, or the zero ID.
+func (r *reader) ref(name string) (git.ID, error) {
+	if !git.ValidRefName(name) || r.hidden(name) {
+		return git.ID{}, nil
+	}
+	id, err := r.repo.Refs.Ref(name)
+	return git.IDOf(id), err
+}
+
+func (r *reader) hidden(ref string) bool { return r.repo.Hidden != nil && r.repo.Hidden(ref) }
+
+func (r *reader) peel(o object) (object, error) {
+	id, kind, err := git.Peel(r, o.id, o.kind, nil)
+	return object{id, kind}, err
+}
+
+// commits returns the numbers of revisions that must be commits.
+func (r *reader) commits(revs ...object) (numbers []graph.Commit, err error) {
+	for _, o := range revs {
+		if o.kind != git.Commit {
+			return nil, invalid("%s is a %s, not a commit", o.id, o.kind)
+		}
+		c, err := r.number(o.id)
+		if err != nil {
+			return nil, err
+		}
+		numbers = append(numbers, c)
+	}
+	return numbers, nil
+}
+
+// path is the names that lead from the root of a tree. It is empty for the root.
+type path [][]byte
+
+func splitPath(text []byte) (path, error) {
+	if len(text) > MaxPathBytes {
+		return nil, invalid("a path may have at most %d bytes", MaxPathBytes)
+	}
+	trimmed := bytes.Trim(text, "/")
+	if len(trimmed) == 0 {
+		return nil, nil
+	}
+	names := bytes.Split(trimmed, []byte("/"))
+	if slices.ContainsFunc(names, func(name []byte) bool {
+		return len(name) == 0 || string(name) == "." || string(name) == ".." || bytes.IndexByte(name, 0) >= 0
+	}) {
+		return nil, invalid("invalid path %.200q: give it from the repository's root, without . or ..", text)
+	}
+	return names, nil
+}
+
+func (p path) bytes() []byte { return bytes.Join(p, []byte("/")) }
+
+// version is what a tree has at a path. The zero value is nothing.
+type version struct {
+	object
+	mode string
+}
+
+func versionOf(e git.Entry) version { return version{object{e.ID(), e.Kind()}, e.Mode()} }
+
+func (v version) exists() bool { return v.mode != "" }
+
+// tree returns the id of a folder, or the zero ID, which reads as empty.
+func (v version) tree() git.ID {
+	if v.kind != git.Tree {
+		return git.ID{}
+	}
+	return v.id
+}
+
+func folder(tree git.ID) version { return version{object{tree, git.Tree}, git.ModeFolder} }
+
+// at returns what is at a path in a commit or a tree. With no path a blob is itself.
+func (r *reader) at(o object, p path) (version, error) {
+	switch {
+	case o.kind == git.Commit:
+		header, err := git.ReadCommit(r, o.id)
+		if err != nil {
+			return version{}, err
+		}
+		return r.descend(header.Tree, p)
+	case o.kind == git.Tree:
+		return r.descend(o.id, p)
+	case o.kind == git.Blob && len(p) == 0:
+		return version{o, git.ModeFile}, nil
+	default:
+		return version{}, nil
+	}
+}
+
+// expect is at for a path that must be of one kind.
+func (r *reader) expect(o object, p path, kind git.Kind) (git.ID, error) {
+	v, err := r.at(o, p)
+	nouns := map[git.Kind]string{git.None: "submodule", git.Tree: "folder", git.Blob: "file"}
+	switch {
+	case err != nil:
+		return git.ID{}, err
+	case !v.exists():
+		return git.ID{}, notFound("no such path: %.200q is not in %s", p.bytes(), o.id)
+	case v.kind != kind:
+		return git.ID{}, notFound("%.200q is a %s, not a %s", p.bytes(), nouns[v.kind], nouns[kind])
+	}
+	return v.id, nil
+}
+
+func (r *reader) descend(tree git.ID, p path) (v version, err error) {
+	v = folder(tree)
+	for i := 0; i < len(p) && err == nil; i++ {
+		v, err = r.child(v, p[i])
+	}
+	return v, err
+}
+
+// child returns the entry with that name in what may be a folder.
+func (r *reader) child(parent version, name []byte) (version, error) {
+	data, err := git.ReadAs(r, parent.tree(), git.Tree)
+	for c := r.Format().Entries(data); err == nil && c.Exists(); c.Next() {
+		if bytes.Equal(c.Name(), name) {
+			return versionOf(c.Entry), nil
+		}
+	}
+	return version{}, err
+}

@@ -1,0 +1,155 @@
+package graph
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Set is some of the commits of one History.
+type Set []uint64
+
+// NewSet returns an empty set.
+func (h *History) NewSet() Set { return make(Set, h.Len()/64+1) }
+
+// Has reports whether c is in the set.
+func (s Set) Has(c Commit) bool { return int(c/64) < len(s) && s[c/64]&(1<<(c%64)) != 0 }
+
+// Add adds c, and reports whether it is new.
+func (s *Set) Add(c Commit) bool {
+	if missing := int(c/64) + 1 - len(*s); missing > 0 {
+		*s = append(*s, make(Set, missing)...)
+	}
+	isNew := !s.Has(c)
+	(*s)[c/64] |= 1 << (c % 64)
+	return isNew
+}
+
+// ancestors is a commit and all that it reaches.
+type ancestors struct {
+	tip Commit
+	set Set
+}
+
+// Ancestors returns tip and all that it reaches, which the caller must not change. It remembers
+// its last answer, so for one branch the cost follows how far that has moved.
+func (h *History) Ancestors(tip Commit) Set {
+	last := h.trunk.Load()
+	if last != nil && last.tip == tip {
+		return last.set
+	}
+	set := h.NewSet()
+	if last != nil && h.Reaches(tip, last.tip) {
+		copy(set, last.set)
+	}
+	h.Spread(&set, tip, 0)
+	h.trunk.Store(&ancestors{tip, set})
+	return set
+}
+
+// Spread adds to a set tip and those of its ancestors whose generation is at least floor.
+// It takes it that what the set holds already was added in the same way.
+func (h *History) Spread(set *Set, tip Commit, floor Generation) {
+	for stack := []Commit{tip}; len(stack) > 0; {
+		c := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if h.Generation(c) >= floor && set.Add(c) {
+			stack = h.AppendParents(stack, c)
+		}
+	}
+}
+
+// Reaches reports whether ancestor is tip or one of its ancestors.
+func (h *History) Reaches(tip, ancestor Commit) bool {
+	if tip == ancestor {
+		return true
+	}
+	set := h.NewSet()
+	h.Spread(&set, tip, h.Generation(ancestor))
+	return set.Has(ancestor)
+}
+
+// Only returns the commits that tip reaches and none of others does.
+func (h *History) Only(tip Commit, others []Commit) Set {
+	queue, hidden, only := h.ByGeneration(), h.NewSet(), h.NewSet()
+	for _, c := range others {
+		hidden.Add(c)
+		queue.Push(c)
+	}
+	shown := 0 // Of the queued commits.
+	if queue.Push(tip) {
+		shown++
+	}
+	var parents []Commit
+	for shown > 0 {
+		c := queue.Pop()
+		if !hidden.Has(c) {
+			only.Add(c)
+			shown--
+		}
+		parents = h.AppendParents(parents[:0], c)
+		for _, parent := range parents {
+			if queue.Push(parent) {
+				shown++
+			}
+			if hidden.Has(c) && hidden.Add(parent) {
+				shown--
+			}
+		}
+	}
+	return only
+}
+
+// Divergence says how two commits stand to each other.
+type Divergence struct {
+	// Bases are the best common ancestors, the newest first.
+	Bases []Commit
+	// Ahead counts the commits that only the head reaches, and Behind those that only the base does.
+	Ahead, Behind int
+}
+
+// Diverge compares a head with a base.
+func (h *History) Diverge(base, head Commit) (d Divergence) {
+	queue, ofBase, ofHead, belowBase := h.ByGeneration(), h.NewSet(), h.NewSet(), h.NewSet()
+	ofBase.Add(base)
+	ofHead.Add(head)
+	queue.Push(base)
+	queue.Push(head)
+	var parents []Commit
+	// Open counts the queued commits that are not below a common ancestor.
+	for open := queue.Len(); open > 0; {
+		c := queue.Pop()
+		common := ofBase.Has(c) && ofHead.Has(c)
+		if !belowBase.Has(c) {
+			open--
+			d.count(c, ofBase.Has(c), ofHead.Has(c))
+		}
+		parents = h.AppendParents(parents[:0], c)
+		for _, parent := range parents {
+			if queue.Push(parent) {
+				open++
+			}
+			if ofBase.Has(c) {
+				ofBase.Add(parent)
+			}
+			if ofHead.Has(c) {
+				ofHead.Add(parent)
+			}
+			if common && belowBase.Add(parent) {
+				open--
+			}
+		}
+	}
+	slices.SortFunc(d.Bases, func(a, b Commit) int { return cmp.Or(cmp.Compare(h.Time(b), h.Time(a)), h.ID(a).Compare(h.ID(b))) })
+	return d
+}
+
+func (d *Divergence) count(c Commit, ofBase, ofHead bool) {
+	switch {
+	case ofBase && ofHead:
+		d.Bases = append(d.Bases, c)
+	case ofHead:
+		d.Ahead++
+	default:
+		d.Behind++
+	}
+}

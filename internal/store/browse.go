@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/browse"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/objects"
+)
+
+// Browse implements replica.View.
+func (v *View) Browse(question *pb.Browse) (*pb.Browsed, error) {
+	return v.browsable(question.SeeHidden).Small(question)
+}
+
+// BrowseLarge is Browse for any question. It may run stock Git.
+func (v *View) BrowseLarge(ctx context.Context, question *pb.Browse) (*browse.Answer, error) {
+	return v.browsable(question.SeeHidden).Answer(ctx, question)
+}
+
+// Unreached returns those of ids that no reference reaches, or none that is shown to readers.
+func (v *View) Unreached(ctx context.Context, ids []git.ID, seeHidden bool) ([]git.ID, error) {
+	return v.browsable(seeHidden).Unreached(ctx, ids)
+}
+
+func (v *View) browsable(seeHidden bool) *browse.Repo {
+	graphFile := v.commitGraphFile()
+	repo := &browse.Repo{
+		Source: v.h.source(), Refs: v, Head: v.h.meta().GetHead(),
+		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.h.storageId(), " ", graphFile),
+		CommitGraph: func() []byte { return v.readCommitGraph(graphFile) },
+		GitDir: func() (string, io.Closer, error) {
+			dir, err := v.forStockGit().gitDirWith(func(io.Writer) error { return nil })
+			if err != nil {
+				return "", nil, err
+			}
+			return dir.Path, dir, nil
+		},
+	}
+	if settings := v.h.meta().GetSettings(); !seeHidden {
+		repo.Hidden = func(ref string) bool { return protocol.HidesFromReaders(settings, ref) }
+	}
+	return repo
+}
+
+// commitGraphFile returns the path of the newest commit-graph, or nothing.
+func (v *View) commitGraphFile() (path string) {
+	for _, p := range v.h.published().Packs {
+		if p.Bitmap {
+			path = v.r.folder.Base(p) + objects.GraphExt
+		}
+	}
+	return path
+}
+
+// readCommitGraph returns nothing if it fails: the commits are then read one by one.
+func (v *View) readCommitGraph(path string) []byte {
+	if v.h.wantsBitmap() {
+		_ = v.s.request(repackTask, v.r.name)
+	}
+	if path == "" {
+		return nil
+	}
+	file := v.s.disk.File(path)
+	size, err := file.Size()
+	if err != nil {
+		return nil
+	}
+	data, _ := pack.ReadFull(file, 0, int(size))
+	return data
+}
