@@ -8,6 +8,8 @@
 //   - While work waits, a free turn goes to the repository that holds the fewest
 //     and has had the fewest of late, and within it to each subject in rotation.
 //   - The last quarter of the turns go only to repositories that hold none.
+//   - A gateway's live work is limited only during a storm or an overload, and a quiet
+//     repository's only if quiet repositories are themselves the overload.
 //   - No limit falls below its floor, so every class makes progress under any load.
 //   - A turn covers computing. Release it before waiting for a client.
 package admission
@@ -30,7 +32,9 @@ const (
 	Push Class = iota
 	// Read is a listing, an advertisement or a small fetch.
 	Read
-	// Pack is making or indexing a large pack for a client.
+	// Stage is indexing and checking a push's large pack. It has its own turns, so that no push waits for a clone.
+	Stage
+	// Pack is making a large pack for a client.
 	Pack
 	// Repair is copying for a stale replica.
 	Repair
@@ -39,7 +43,9 @@ const (
 	classes
 )
 
-func (c Class) String() string { return [classes]string{"push", "read", "pack", "repair", "upkeep"}[c] }
+func (c Class) String() string {
+	return [classes]string{"push", "read", "stage", "pack", "repair", "upkeep"}[c]
+}
 
 // Work says whom a turn is for.
 type Work struct {
@@ -59,9 +65,6 @@ type Policy struct {
 	// The number of turns moves between Least and Most, so as to keep the slowdown of live work at Tolerance.
 	Least, Most int
 	Tolerance   float64
-	// BroadTolerance takes the place of Tolerance while live work is spread over very many repositories.
-	// The quiet ones are then the load themselves, and a tight limit would only leave the cluster idle.
-	BroadTolerance float64
 	// MaxWaiting bounds the queue. When it is full, the longest line's newest work is refused.
 	MaxWaiting int
 	// MaxWait, unless zero, refuses new work at once if it would wait longer, and any work that has waited twice as long.
@@ -69,7 +72,7 @@ type Policy struct {
 }
 
 // Policies has a Policy for each pool.
-type Policies struct{ Live, Pack, Repair, Upkeep Policy }
+type Policies struct{ Live, Stage, Pack, Repair, Upkeep Policy }
 
 // NodePolicies returns the policies of a node. Its live work never gives way, and is only put in a fair order.
 func NodePolicies() Policies {
@@ -77,6 +80,7 @@ func NodePolicies() Policies {
 	const maxWaiting = 1 << 16
 	return Policies{
 		Live:   Policy{Least: 2 * cores, Most: 2 * cores, MaxWaiting: maxWaiting},
+		Stage:  Policy{Least: max(4, cores/2), Most: max(4, cores), Tolerance: 3, MaxWaiting: maxWaiting},
 		Pack:   Policy{Least: max(2, cores/4), Most: max(4, cores), Tolerance: 2, MaxWaiting: maxWaiting},
 		Repair: Policy{Least: 2, Most: max(8, 2*cores), Tolerance: 1.75, MaxWaiting: maxWaiting},
 		Upkeep: Policy{Least: 1, Most: max(1, cores/2), Tolerance: 1.5, MaxWaiting: maxWaiting},
@@ -86,6 +90,6 @@ func NodePolicies() Policies {
 // GatewayPolicies returns the policies of a gateway, where a live turn is one call to the cluster.
 func GatewayPolicies(maxWaiting int, maxWait time.Duration) Policies {
 	p := NodePolicies()
-	p.Live = Policy{Least: 4, Most: 1 << 14, Tolerance: 1.5, BroadTolerance: 16, MaxWaiting: maxWaiting, MaxWait: maxWait}
+	p.Live = Policy{Least: 2, Most: 1 << 14, Tolerance: 1.5, MaxWaiting: maxWaiting, MaxWait: maxWait}
 	return p
 }

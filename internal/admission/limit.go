@@ -19,13 +19,17 @@ type Limit struct {
 	peak   int
 	number uint64
 	asked  time.Time
-	// demand is nil unless the limit is on the very work that the load observes.
-	demand *demand
+	// overshot says that more than the limit was in use during the last reading.
+	overshot bool
 }
 
 // NewLimit returns a limit that starts at its most. Of the policy it uses Least, Most and Tolerance.
 func NewLimit(load *Load, policy Policy) *Limit {
 	return &Limit{load: load, policy: policy, slots: float64(policy.Most)}
+}
+
+func (l *Limit) startAt(now time.Time, slots float64) {
+	l.asked, l.slots = now, min(max(slots, float64(l.policy.Least)), float64(l.policy.Most))
 }
 
 // Slots returns how many things may be in progress now, given how many are.
@@ -49,19 +53,15 @@ func (l *Limit) adjust(now time.Time, slowdown float64) {
 	if l.slots > least && l.slots < most && 2*peak >= l.slots {
 		l.load.noteHeld(now)
 	}
-	tolerance := l.policy.Tolerance
-	if l.demand != nil {
-		tolerance = l.demand.tolerance()
-		if !l.demand.review(now, slowdown, l.slots <= least && peak <= least) {
-			slowdown = 0
-		}
-	}
+	overshot, overshotBefore := peak > l.slots, l.overshot
+	l.overshot = overshot
 	// The roots damp the answer to a signal that lags. A rise is the more careful: it may hurt.
-	switch factor := math.Sqrt(tolerance / max(slowdown, 1)); {
-	case slowdown == 0: // There is no live work to protect, or holding this work back would not help it.
+	switch factor := math.Sqrt(l.policy.Tolerance / max(slowdown, 1)); {
+	case slowdown == 0: // There is no live work to protect.
 		l.slots *= 2
 	case factor >= 1:
 		l.slots *= math.Sqrt(factor)
+	case overshot || overshotBefore: // The reading does not yet show the last fall.
 	case 2*peak > least: // With less in use, this work is not the cause.
 		l.slots = min(l.slots, peak/fillable) * max(factor, steepestFall)
 	}

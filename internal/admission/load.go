@@ -116,6 +116,13 @@ func (l *Load) read(now time.Time) reading {
 // Slowdown returns how many times longer live work has lately taken than when calm. It is at least 1.
 func (l *Load) Slowdown(now time.Time) float64 { return max(1, l.read(now).slowdown) }
 
+// calmTime returns how long the slower class of live work takes when calm.
+func (l *Load) calmTime() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(l.calm[Push].calm, l.calm[Read].calm)
+}
+
 // usual returns how long the slower class of live work takes at present, or 0 if none has been observed.
 func (l *Load) usual() time.Duration {
 	l.mu.Lock()

@@ -15,6 +15,9 @@ const (
 	fillable = 0.75
 	// usageHalfLife is how fast a repository's past turns are forgotten.
 	usageHalfLife = time.Second
+	// A repository is quiet if it has had fewer than quietTurns of late. Beside
+	// one that has had quietFactor times as many, it is also treated as quiet.
+	quietTurns, quietFactor = 32, 8
 	// reviewGap is how often a pool with waiters looks for room that no release has announced.
 	reviewGap = 5 * time.Millisecond
 	// A live turn stops counting after lapseFactor times the usual time, and minLapse. Its work
@@ -41,12 +44,16 @@ type pool struct {
 
 	mu       sync.Mutex
 	limit    *Limit
-	demand   demand
+	detector detector
+	// reading is the number of the last one that the detector has seen.
+	reading  uint64
 	accounts map[string]*account
 	backlog  backlog
 	waiting  int
 	// held is the turns that count, oldest first.
 	held list.List
+	// recent is the sum of the accounts' recent turns, and busiest the most.
+	recent, busiest float64
 	// halved is when past turns were last discounted.
 	halved time.Time
 	// reviewing says that a call of review is due.
@@ -54,18 +61,14 @@ type pool struct {
 }
 
 func newPool(name string, policy Policy, load *Load) *pool {
-	p := &pool{
+	return &pool{
 		policy: policy, load: load, live: name == "live", gauges: newPoolGauges(name),
 		limit: NewLimit(load, policy), accounts: map[string]*account{},
-		demand: demand{load: load, policy: policy},
+		detector: detector{load: load},
 	}
-	if p.live {
-		p.limit.demand = &p.demand
-	}
-	return p
 }
 
-// enter leaves t held, refused or, if it may wait, waiting.
+// enter leaves t held, exempt, refused or, if it may wait, waiting.
 func (p *pool) enter(t *Turn, mayWait bool) turnState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -76,12 +79,17 @@ func (p *pool) enter(t *Turn, mayWait bool) turnState {
 		a = &account{name: strings.Clone(t.work.Repo)}
 		p.accounts[a.name] = a
 	}
-	t.account, t.arrived, t.alone = a, now, a.holding+a.waiting() == 0
+	alone := a.holding+a.waiting() == 0
+	quiet := a.waiting() == 0 && a.recent < max(quietTurns, p.busiest/quietFactor)
+	t.account, t.arrived = a, now
+	t.typical = alone && (quiet || p.held.Len()+p.waiting < crowdTurns)
+	p.countArrival(a)
 	// Whoever waits does not fit. So if t does, it holds fewer than they do, and is ahead of them.
 	slots := p.dispatch(now)
-	p.demand.arrivals++
-	p.demand.waited = p.demand.waited || !p.fits(a, slots)
 	switch {
+	case quiet && (p.detector.regime == storm || p.detector.regime == overload):
+		t.state, t.granted = exempt, now
+		p.charge(a)
 	case p.fits(a, slots):
 		p.grant(t, now)
 	case !mayWait:
@@ -92,6 +100,16 @@ func (p *pool) enter(t *Turn, mayWait bool) turnState {
 		p.enqueue(t, now)
 	}
 	return t.state
+}
+
+func (p *pool) countArrival(a *account) {
+	counted := &p.detector.counted
+	counted.arrived++
+	if a.recent < quietTurns && a.waiting() == 0 {
+		counted.quiet++
+	} else if a.recent > stormShare*p.recent {
+		counted.storming++
+	}
 }
 
 func (p *pool) fits(a *account, slots int) bool {
@@ -161,10 +179,15 @@ func (p *pool) dequeue(t *Turn) {
 func (p *pool) grant(t *Turn, now time.Time) {
 	t.state, t.granted, t.place = held, now, p.held.PushBack(t)
 	t.account.holding++
-	p.demand.count(t.account.recent)
-	t.account.recent++
+	p.charge(t.account)
 	t.account.since = now
 	p.reorder(t.account)
+}
+
+func (p *pool) charge(a *account) {
+	a.recent++
+	p.recent++
+	p.busiest = max(p.busiest, a.recent)
 }
 
 func (p *pool) takeBack(t *Turn) {
@@ -185,15 +208,50 @@ func (p *pool) dispatch(now time.Time) (slots int) {
 	if p.live {
 		p.endLapsedTurns(now)
 	}
-	slots = p.limit.Slots(now, p.held.Len())
+	slots = p.slots(now)
 	for len(p.backlog) > 0 && p.fits(p.backlog[0], slots) {
 		t := p.backlog[0].next()
 		p.dequeue(t)
 		p.grant(t, now)
 		close(t.decided)
 	}
+	p.detector.waited = p.detector.waited || p.waiting > 0
 	p.gauges.set(slots, p.waiting)
 	return slots
+}
+
+func (p *pool) slots(now time.Time) int {
+	if !p.live || p.policy.Least == p.policy.Most {
+		return p.limit.Slots(now, p.held.Len())
+	}
+	if r := p.load.read(now); r.number != p.reading {
+		p.reading = r.number
+		p.detect(now, r.slowdown)
+	}
+	if p.detector.regime == unlimited {
+		return p.policy.Most
+	}
+	return p.limit.Slots(now, p.held.Len())
+}
+
+// detect shows the detector a reading. Each regime starts with a new limit.
+func (p *pool) detect(now time.Time, slowdown float64) {
+	before, inProgress := p.detector.regime, p.held.Len()+p.waiting
+	p.detector.review(now, slowdown, occupancy{
+		inProgress: inProgress, flooded: inProgress > p.policy.MaxWaiting/4,
+		atLeast: before != unlimited && int(p.limit.slots) <= p.policy.Least && p.held.Len() <= p.policy.Least,
+	})
+	if p.detector.regime == before {
+		return
+	}
+	policy := p.policy
+	if p.detector.regime == broadOverload {
+		policy.Tolerance = broadTolerance
+	}
+	// By Little's law, this many turns keep up the present rate at the tolerated delay.
+	turns := p.detector.rate.finished * p.load.calmTime().Seconds() * policy.Tolerance
+	p.limit = NewLimit(p.load, policy)
+	p.limit.startAt(now, turns)
 }
 
 func (p *pool) endLapsedTurns(now time.Time) {
@@ -203,6 +261,7 @@ func (p *pool) endLapsedTurns(now time.Time) {
 			return
 		}
 		p.takeBack(t)
+		t.state = exempt
 	}
 }
 
@@ -226,7 +285,11 @@ func (p *pool) leave(t *Turn) {
 	case waiting:
 		p.dequeue(t)
 		t.state = ended
+	case exempt:
+		t.state = ended
+		p.detector.counted.finished++
 	case held:
+		p.detector.counted.finished++
 		p.takeBack(t)
 		p.dispatch(time.Now())
 	}
@@ -237,9 +300,7 @@ func (p *pool) forgetUsage(now time.Time) {
 	if now.Sub(p.halved) < usageHalfLife {
 		return
 	}
-	p.halved = now
-	p.demand.turns /= 2
-	p.demand.lightTurns /= 2
+	p.halved, p.recent, p.busiest = now, p.recent/2, p.busiest/2
 	for name, a := range p.accounts {
 		a.recent /= 2
 		if a.recent < 0.25 {

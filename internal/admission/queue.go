@@ -25,6 +25,7 @@ func NewQueue(load *Load, p Policies) *Queue {
 	live := newPool("live", p.Live, load)
 	return &Queue{load: load, pools: [classes]*pool{
 		Push: live, Read: live,
+		Stage:  newPool(Stage.String(), p.Stage, load),
 		Pack:   newPool(Pack.String(), p.Pack, load),
 		Repair: newPool(Repair.String(), p.Repair, load),
 		Upkeep: newPool(Upkeep.String(), p.Upkeep, load),
@@ -37,12 +38,14 @@ func (q *Queue) Load() *Load { return q.load }
 type turnState int
 
 const (
-	// ended is in no list: not yet asked for, released, lapsed or refused.
+	// ended is in no list: not yet asked for, released or refused.
 	ended turnState = iota
 	// waiting is in its account's line.
 	waiting
 	// held is in its pool's list of turns that count.
 	held
+	// exempt is in no list, and does not count: it has lapsed, or is a quiet repository's while others are limited.
+	exempt
 )
 
 // Turn is the right to compute. Its methods are for one goroutine.
@@ -55,8 +58,8 @@ type Turn struct {
 	account          *account
 	place            *list.Element
 	arrived, granted time.Time
-	// alone says that the repository had no other work when this came.
-	alone   bool
+	// typical says that the turn's length shows how others fare: its repository had no other work, and was not part of a crowd.
+	typical bool
 	decided chan struct{}
 	refusal error
 }
@@ -73,7 +76,7 @@ func (q *Queue) Acquire(ctx context.Context, w Work) (*Turn, error) {
 // TryAcquire returns a turn if one is free now, and otherwise nil.
 func (q *Queue) TryAcquire(w Work) *Turn {
 	t := &Turn{pool: q.pools[w.Class], work: w}
-	if t.pool.enter(t, false) != held {
+	if t.pool.enter(t, false) == ended {
 		return nil
 	}
 	return t
@@ -114,6 +117,7 @@ func (t *Turn) acquire(ctx context.Context) error {
 
 func (t *Turn) refuse(why error) {
 	refusals[t.work.Class].Inc()
+	t.pool.detector.refused = true
 	t.state, t.refusal = ended, why
 	if t.decided != nil {
 		close(t.decided)
@@ -123,7 +127,7 @@ func (t *Turn) refuse(why error) {
 // Release ends the turn. Calling it again does nothing.
 func (t *Turn) Release() {
 	t.pool.leave(t)
-	t.alone = false
+	t.typical = false
 }
 
 // Waited returns how long the turn was waited for.
@@ -132,7 +136,7 @@ func (t *Turn) Waited() time.Duration { return t.granted.Sub(t.arrived) }
 // Observe tells the Load how long a live turn that is not yet released has lasted, if its repository had no other work.
 // So a repository that is busy by itself is held back only while that delays others.
 func (t *Turn) Observe() {
-	if t.alone {
+	if t.typical {
 		now := time.Now()
 		t.pool.load.Observe(now, t.work.Class, now.Sub(t.granted))
 	}

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -194,7 +196,7 @@ func TestAQuietRepositoryIsServedAtThreeTimesCapacity(t *testing.T) {
 				time.Sleep(4 * time.Second)
 				quiet := m.offer(100, 4*time.Second, m.serve, names("quiet", 100)...)
 				m.clients.Wait()
-				require.Empty(t, quiet.refused)
+				require.Zero(t, len(quiet.refused))
 				require.Less(t, p99(quiet.waits), 2*(modelWork+time.Millisecond))
 				require.Greater(t, len(storm.waits), 7*modelCapacity, "the cluster stays busy")
 				require.Less(t, median(storm.refused), 10*time.Millisecond, "refusals are prompt")
@@ -220,12 +222,85 @@ func TestBroadWorkMayFillAClusterThatBatches(t *testing.T) {
 	})
 }
 
+// batching is a cluster whose calls take longer the more there are at once, but less than in proportion.
+func batching() func(*Turn) {
+	var inside atomic.Int32
+	return func(turn *Turn) {
+		time.Sleep(modelWork + time.Duration(inside.Add(1))*100*time.Microsecond)
+		inside.Add(-1)
+		turn.Observe()
+	}
+}
+
+func TestAStormThatTheClusterCanServeIsNotRefused(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		serve := batching() // It serves 10,000 calls a second when full, and a third of that at the tolerance.
+		quiet := m.offer(100, 20*time.Second, serve, names("quiet", 100)...)
+		busy := m.offer(8000, 20*time.Second, serve, "busy")
+		m.clients.Wait()
+		require.Zero(t, len(quiet.refused)+len(busy.refused))
+		require.Less(t, median(busy.waits), 30*time.Millisecond)
+	})
+}
+
+func TestNoiseMakesNobodyWait(t *testing.T) {
+	for _, repos := range []int{1, 20, 2000} {
+		t.Run(fmt.Sprint(repos, " repositories"), func(t *testing.T) {
+			runModel(t, func(t *testing.T, m *model) {
+				var waited atomic.Int64
+				serve := func(turn *Turn) {
+					waited.Add(int64(turn.Waited()))
+					m.serve(turn)
+				}
+				m.offer(50, 20*time.Second, serve, names("quiet", 100)...)
+				m.offer(500, 20*time.Second, serve, names("r", repos)...)
+				noise := rand.New(rand.NewPCG(1, 2))
+				for range 50 {
+					m.route.Store(int64(time.Millisecond) << noise.IntN(7))
+					time.Sleep(400 * time.Millisecond)
+				}
+				m.clients.Wait()
+				require.Zero(t, waited.Load())
+			})
+		})
+	}
+}
+
+func TestClientsThatWaitForEachAnswerAreLimitedOnlyIfTheyShareFewRepositories(t *testing.T) {
+	for repos, limited := range map[int]bool{2: true, 5000: false} {
+		t.Run(fmt.Sprint(repos, " repositories"), func(t *testing.T) {
+			runModel(t, func(t *testing.T, m *model) {
+				var waited atomic.Bool
+				end := time.Now().Add(8 * time.Second)
+				for client := range 1000 {
+					m.clients.Go(func() {
+						for i := client; time.Now().Before(end); i += 1001 {
+							turn, err := m.queue.Acquire(t.Context(), Work{Class: Read, Repo: fmt.Sprint("r", i%repos)})
+							if assert.NoError(t, err) {
+								waited.CompareAndSwap(false, turn.Waited() > 0)
+								m.serve(turn)
+								turn.Release()
+							}
+						}
+					})
+				}
+				m.offer(100, 4*time.Second, m.serve, names("early", 100)...)
+				time.Sleep(4 * time.Second)
+				quiet := m.offer(100, 4*time.Second, m.serve, names("quiet", 100)...)
+				m.clients.Wait()
+				require.Equal(t, limited, waited.Load())
+				require.Equal(t, limited, p99(quiet.waits) < 2*(modelWork+time.Millisecond))
+			})
+		})
+	}
+}
+
 func TestABurstThatCanWaitIsNotRefused(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		m.offer(100, 3*time.Second, m.serve, names("quiet", 100)...)
 		burst := m.offer(2*modelCapacity, time.Second, m.serve, "storm")
 		m.clients.Wait()
-		require.Empty(t, burst.refused)
+		require.Zero(t, len(burst.refused))
 	})
 }
 
@@ -240,7 +315,7 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 				time.Sleep(lasting)
 				m.route.Store(usual)
 				m.clients.Wait()
-				require.Empty(t, all.refused)
+				require.Zero(t, len(all.refused))
 				require.Less(t, slices.Max(all.waits), route+2*modelWork, "nothing waited")
 			})
 		})
@@ -255,7 +330,7 @@ func TestALongerRouteAndMoreWorkAtOnceAreGotOver(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		late := m.offer(modelCapacity/4, 2*time.Second, m.serve, names("r", 2000)...)
 		m.clients.Wait()
-		require.Empty(t, early.refused)
+		require.Zero(t, len(early.refused))
 		require.Less(t, p99(late.waits), route+2*modelWork)
 	})
 }
@@ -283,7 +358,7 @@ func TestWorkThatIsStuckGivesUpItsTurn(t *testing.T) {
 		m.offer(200, 3*time.Second, func(*Turn) { time.Sleep(3 * time.Second) }, names("lost", 600)...)
 		quiet := m.offer(100, 3*time.Second, m.serve, names("quiet", 100)...)
 		m.clients.Wait()
-		require.Empty(t, quiet.refused)
+		require.Zero(t, len(quiet.refused))
 		require.Less(t, p99(quiet.waits), minLapse)
 	})
 }

@@ -2,11 +2,11 @@ package staging
 
 import (
 	"errors"
-	"runtime"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 	"quorate/internal/reads/views"
@@ -14,23 +14,14 @@ import (
 	"quorate/internal/transport/streams"
 )
 
-const (
-	// stageWait is how long a pack may wait for its turn to be checked.
-	stageWait = 30 * time.Second
-	// stageAwait is short, as a replica that is behind can still keep the pack and check it later.
-	stageAwait = time.Second
-)
+// stageAwait is short, as a replica that is behind can still keep the pack and check it later.
+const stageAwait = time.Second
 
 // Service is a node's side of staging.
 type Service struct {
 	stagingpb.UnimplementedStagingServer
-	Views  *views.Opener
-	stages *gate
-}
-
-// NewService returns a service for a node's store.
-func NewService(v *views.Opener) *Service {
-	return &Service{Views: v, stages: newGate(max(4, runtime.GOMAXPROCS(0)), stageWait)}
+	Views *views.Opener
+	Queue *admission.Queue
 }
 
 // Register implements streams.Service.
@@ -52,7 +43,8 @@ func (s *Service) Stage(stream grpc.ClientStreamingServer[stagingpb.StageRequest
 	}
 	_ = s.Views.Await(ctx, first.At, stageAwait) // See stageAwait.
 	pack := streams.ReadChunks(nil, stream.Recv)
-	err = s.stages.do(ctx, repo, func() error { return Outcome(pack, s.Views.Store.Stage(ctx, repo, first.Push, pack)) })
+	work := admission.Work{Class: admission.Stage, Repo: repo, Subject: first.Push.Pusher}
+	err = s.Queue.Do(ctx, work, func() error { return Outcome(pack, s.Views.Store.Stage(ctx, repo, first.Push, pack)) })
 	staged := &stagingpb.Staged{Disk: s.Views.Store.Watermark().GetDisk()}
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		staged.Verdict, staged.Reason = rejection.Verdict, rejection.Reason

@@ -280,7 +280,7 @@ func (n *node) serveStreams(port net.Listener) (stop func()) {
 	reader := reads.NewService(opener, n.queue, reads.CacheBytes)
 	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
-	server := streams.NewServer(reader, staging.NewService(opener), &copier.Service{Views: opener, Queue: n.queue},
+	server := streams.NewServer(reader, &staging.Service{Views: opener, Queue: n.queue}, &copier.Service{Views: opener, Queue: n.queue},
 		&inspect.Service{Views: opener, Groups: n.memberOf, ControlTables: n.control.Tables})
 	go func() { n.stop(server.Serve(port)) }()
 	return func() {
