@@ -7,6 +7,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 const (
 	// readBufferBytes holds a whole TLS record.
 	readBufferBytes = 16 << 10
+	// maxDirectBytes bounds the batch that a sender encodes and writes itself.
+	maxDirectBytes = 64 << 10
 	// lingerFor is how long Close waits for a peer to take the last messages.
 	lingerFor = 200 * time.Millisecond
 )
@@ -36,7 +39,10 @@ type conn struct {
 	toNode bool
 
 	wake chan struct{}
-	// encoding says that the writer has a batch in hand.
+	// writing is held by whoever writes a batch, and guards batch.
+	writing sync.Mutex
+	batch   []queued
+	// encoding says that somebody has a batch in hand.
 	encoding atomic.Bool
 	// midBatch says that the reader has yet to deliver some of a batch's messages.
 	// If that takes long, the peer's pings wait behind them, and it needs ours.
@@ -74,9 +80,8 @@ func (c *conn) fail(err error) {
 	}
 }
 
+// write is the connection's writer. It takes the batches that their senders did not write themselves.
 func (c *conn) write() error {
-	p := c.peer
-	var batch []queued
 	for {
 		select {
 		case <-c.wake:
@@ -84,39 +89,72 @@ func (c *conn) write() error {
 			return nil
 		}
 		runtime.Gosched() // Whatever else is ready to run may add to the batch, and save a system call.
-		closing := p.t.ctx.Err() != nil
-		p.mu.Lock()
-		if len(p.conns) == 0 || p.conns[0] != c {
-			p.mu.Unlock()
-			return nil
+		closing := c.peer.t.ctx.Err() != nil
+		c.writing.Lock()
+		err := c.socket.drain()
+		if err == nil {
+			err = c.writeDue(MaxMessageBytes, closing)
 		}
-		if p.dueAt == 0 && !closing {
-			p.mu.Unlock()
-			continue
+		if err == nil && closing {
+			// Closing outright could reset the connection, and the peer would lose what it has not read.
+			err = c.tls.CloseWrite()
 		}
-		batch = p.take(batch)
-		h := p.nextHeader(len(batch))
-		c.encoding.Store(true)
-		p.mu.Unlock()
-
-		// Read after the queue, so that it covers every write that the messages report.
-		watermark := p.t.watermark()
-		h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
-		h.serving, h.report = p.t.self.serving.Load(), p.t.report()
-		h.report.PeerRoundTrip = p.t.monitor.RoundTrip()
-		err := writeBatch(c.tls, &h, batch)
-		c.encoding.Store(false)
-		sentBatches.Inc()
-		sentMessages.Add(float64(len(batch)))
-		clear(batch)
-		if err != nil {
+		c.writing.Unlock()
+		if err != nil || closing {
 			return err
 		}
-		if closing {
-			// Closing outright could reset the connection, and the peer would lose what it has not read.
-			return c.tls.CloseWrite()
-		}
 	}
+}
+
+// writeDirectly writes the batch that is due on the caller's goroutine, which saves waking
+// a thread. It never waits: what it cannot do at once, it leaves to the writer.
+func (c *conn) writeDirectly() {
+	if !c.writing.TryLock() {
+		wake.Signal(c.wake)
+		return
+	}
+	var err error
+	backlogged := c.socket.withoutWaiting(func() { err = c.writeDue(maxDirectBytes, false) })
+	c.writing.Unlock()
+	if err != nil {
+		c.fail(err)
+	} else if backlogged {
+		wake.Signal(c.wake)
+	}
+}
+
+// writeDue writes a batch if one is due, or if it is the last. One of over maxBytes is left to the writer. It needs c.writing.
+func (c *conn) writeDue(maxBytes int, last bool) error {
+	p := c.peer
+	p.mu.Lock()
+	switch {
+	case len(p.conns) == 0 || p.conns[0] != c || p.dueAt == 0 && !last:
+		p.mu.Unlock()
+		return nil
+	case p.queueBytes > maxBytes || p.holdsLarge && maxBytes < MaxMessageBytes:
+		p.mu.Unlock()
+		wake.Signal(c.wake)
+		return nil
+	}
+	c.batch = p.take(c.batch)
+	h := p.nextHeader(len(c.batch))
+	c.encoding.Store(true)
+	p.mu.Unlock()
+
+	// Read after the queue, so that it covers every write that the messages report.
+	watermark := p.t.watermark()
+	h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
+	h.serving, h.report = p.t.self.serving.Load(), p.t.report()
+	h.report.PeerRoundTrip = p.t.monitor.RoundTrip()
+	err := writeBatch(c.tls, &h, c.batch)
+	c.encoding.Store(false)
+	sentBatches.Inc()
+	sentMessages.Add(float64(len(c.batch)))
+	if len(c.batch) == 0 {
+		sentHeartbeats.Inc()
+	}
+	clear(c.batch)
+	return err
 }
 
 func (c *conn) read() error {

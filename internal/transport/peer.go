@@ -21,6 +21,9 @@ const (
 	maxQueueBytes = 64 << 20
 	// messageOverheadBytes is about what a message holds in memory beyond its encoding.
 	messageOverheadBytes = 256
+	// A pair's traffic is light if its messages are lightGap apart, but for bursts of lightBurst. Their
+	// senders then write them. Heavier traffic goes to the writer, where it gathers into batches.
+	lightGap, lightBurst = 200 * time.Microsecond, 4
 )
 
 type queued struct {
@@ -60,7 +63,8 @@ type peer struct {
 	dueAt time.Duration
 	ping  bool
 	// usedAt is when this process last had a use for the peer.
-	usedAt time.Duration
+	usedAt  time.Duration
+	traffic traffic
 
 	// conns has two items if both sides dialled at once. Only the first is written to.
 	conns []*conn
@@ -89,12 +93,13 @@ func (p *peer) seek() {
 	p.use(p.t.now())
 }
 
-func (p *peer) send(m *pb.Message) {
+// post queues m, and reports whether the caller is to call writeDirectly.
+func (p *peer) post(m *pb.Message) (direct bool) {
 	size := m.SizeVT()
 	if size > MaxMessageBytes {
 		p.t.opts.Log.Error("dropped a message that is too large", "peer", p.name, "repo", m.Repo, "bytes", size)
 		dropped.WithLabelValues("too_large").Inc()
-		return
+		return false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -105,22 +110,48 @@ func (p *peer) send(m *pb.Message) {
 		dropped.WithLabelValues("overflow").Inc()
 		p.overflowed = true
 		p.updateUp()
-		return
+		return false
 	default:
 		p.queueBytes += size + messageOverheadBytes
 	}
 	p.queue = append(p.queue, queued{m, size})
 	if p == p.t.self {
 		wake.Signal(p.loop)
-		return
+		return false
 	}
 	now := p.t.now()
 	p.use(now)
-	p.flush(false)
+	direct = len(p.conns) > 0 && p.dueAt == 0 && p.traffic.isLight(now)
+	if direct {
+		p.dueAt = now
+	} else {
+		p.flush(false)
+	}
+	p.traffic.add(now)
 	if protocol.AwaitsAnswer(m) {
 		p.await(now)
 	}
+	return direct
 }
+
+// Flush writes what post left for its caller.
+func (p *peer) Flush() {
+	p.mu.Lock()
+	conns := p.conns
+	p.mu.Unlock()
+	if len(conns) > 0 {
+		conns[0].writeDirectly()
+	}
+}
+
+// traffic is a leaky bucket of a pair's messages, as the time at which it will be empty.
+type traffic struct{ emptyAt time.Duration }
+
+func (t *traffic) add(now time.Duration) {
+	t.emptyAt = min(max(t.emptyAt, now)+lightGap, now+2*lightBurst*lightGap)
+}
+
+func (t *traffic) isLight(now time.Duration) bool { return t.emptyAt-now < lightBurst*lightGap }
 
 // The methods below need mu.
 

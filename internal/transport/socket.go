@@ -4,29 +4,36 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// socket lies under TLS, and shows whether this process is waiting for the
-// network or the network for this process.
+// socket lies under TLS. It shows whether this process is waiting for the network or the
+// network for this process, and lets a writer that must not wait leave a backlog.
 type socket struct {
 	net.Conn
+	in, out          *transfer
 	reading, writing atomic.Bool
 	reads            atomic.Uint64
 	// onRead, if set, is called after each read. Only the reader uses it.
 	onRead func()
 
+	// hurried says that Write must not wait. What the kernel does not take then joins the backlog, which goes first.
+	hurried   atomic.Bool
+	backlogMu sync.Mutex
+	backlog   []byte
+
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
-func newSocket(c net.Conn) *socket { return &socket{Conn: c, closed: make(chan struct{})} }
+func newSocket(c net.Conn) *socket {
+	return &socket{Conn: c, in: newTransfer(c), out: newTransfer(c), closed: make(chan struct{})}
+}
 
 func (s *socket) Read(b []byte) (int, error) {
 	s.reading.Store(true)
-	n, err := s.Conn.Read(b)
+	n, err := s.in.read(b)
 	s.reading.Store(false)
 	s.reads.Add(1)
 	if s.onRead != nil {
@@ -36,10 +43,46 @@ func (s *socket) Read(b []byte) (int, error) {
 }
 
 func (s *socket) Write(b []byte) (int, error) {
+	s.backlogMu.Lock()
+	defer s.backlogMu.Unlock()
+	if s.hurried.Load() {
+		taken := 0
+		if len(s.backlog) == 0 {
+			taken = s.out.offer(b)
+		}
+		s.backlog = append(s.backlog, b[taken:]...)
+		return len(b), nil
+	}
 	s.writing.Store(true)
-	n, err := s.Conn.Write(b)
-	s.writing.Store(false)
-	return n, err
+	defer s.writing.Store(false)
+	if len(s.backlog) > 0 {
+		if _, err := s.Conn.Write(s.backlog); err != nil {
+			return 0, err
+		}
+		s.backlog = nil
+	}
+	taken := s.out.offer(b)
+	if taken == len(b) {
+		return taken, nil
+	}
+	n, err := s.Conn.Write(b[taken:])
+	return taken + n, err
+}
+
+// withoutWaiting runs write, and reports whether there is a backlog for drain.
+func (s *socket) withoutWaiting(write func()) (backlogged bool) {
+	s.hurried.Store(true)
+	write()
+	s.hurried.Store(false)
+	s.backlogMu.Lock()
+	defer s.backlogMu.Unlock()
+	return len(s.backlog) > 0
+}
+
+// drain writes the backlog.
+func (s *socket) drain() error {
+	_, err := s.Write(nil)
+	return err
 }
 
 // Close does not block, as net.Conn's does until its reader and writer have been scheduled.
@@ -63,10 +106,6 @@ func (s *socket) readable() bool {
 func (s *socket) acknowledged() bool { return s.ask(acknowledged) }
 
 func (s *socket) ask(question func(fd int) bool) (yes bool) {
-	conn, ok := s.Conn.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := conn.SyscallConn()
-	return err == nil && raw.Control(func(fd uintptr) { yes = question(int(fd)) }) == nil && yes
+	raw := s.in.raw
+	return raw != nil && raw.Control(func(fd uintptr) { yes = question(int(fd)) }) == nil && yes
 }

@@ -2,9 +2,9 @@
 // measures which nodes are up and which are slow.
 //
 // A message is written at most once, so it is never delivered twice. Each peer
-// has one queue and one goroutine that writes all of it as a batch; when a
-// connection breaks or cannot be made, the queue is dropped. Messages are
-// delivered on the goroutine that reads them, so a hop costs one hand-off.
+// has one queue, all of which is written as a batch; when a connection breaks
+// or cannot be made, the queue is dropped. A lone message is written by its
+// sender and delivered by its reader, so a hop hands nothing between goroutines.
 package transport
 
 import (
@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/consensus/eventloop"
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -87,9 +88,21 @@ func New(opts Options) *Transport {
 	return t
 }
 
-// Send queues m for a process, which may be this one. It may be lost. Send
-// neither blocks nor calls back.
-func (t *Transport) Send(to string, m *pb.Message) { t.peer(to).send(m) }
+// Post queues m for a process, which may be this one. It may be lost. Post neither blocks nor calls
+// back. Unless it returns nil, the caller must call Flush, and does best to release its locks first.
+func (t *Transport) Post(to string, m *pb.Message) eventloop.Flusher {
+	if p := t.peer(to); p.post(m) {
+		return p
+	}
+	return nil
+}
+
+// Send is Post and Flush.
+func (t *Transport) Send(to string, m *pb.Message) {
+	if queue := t.Post(to, m); queue != nil {
+		queue.Flush()
+	}
+}
 
 // UpFor returns how long node has been serving and answering without a break,
 // or zero. It dials a node that is not connected, and neither blocks nor calls back.

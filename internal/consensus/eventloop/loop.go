@@ -1,4 +1,4 @@
-// Package loop is the real protocol.Env: a lock that admits one event at a
+// Package eventloop is the real protocol.Env: a lock that admits one event at a
 // time, the system's clock, and goroutines for work that blocks.
 package eventloop
 
@@ -19,12 +19,16 @@ const maxIdleWorkers = 128
 
 // Network is the part of an Env that the transport provides.
 type Network interface {
-	Send(to string, m *pb.Message)
+	// Post is Env.Send, but the message may wait for a call of the Flusher, unless that is nil.
+	Post(to string, m *pb.Message) Flusher
 	UpFor(node string) time.Duration
 	Health(node string) protocol.Health
 	Ping(node string)
 	RoundTrip() time.Duration
 }
+
+// Flusher writes the messages that were posted for one process. It does not block.
+type Flusher interface{ Flush() }
 
 // Loop runs events on whichever goroutine brings them, which saves a hand-off for each.
 type Loop struct {
@@ -34,6 +38,8 @@ type Loop struct {
 	stopped bool
 	// ended is closed once stopped is set.
 	ended chan struct{}
+	// posted is what the event in progress has yet to flush.
+	posted []Flusher
 
 	jobs    chan job
 	idle    atomic.Int32
@@ -47,12 +53,29 @@ func New(network Network) *Loop {
 	return &Loop{Network: network, ended: make(chan struct{}), jobs: make(chan job)}
 }
 
-// Do runs fn as an event, unless the loop has stopped.
+// Do runs fn as an event, unless the loop has stopped. The event's messages are written afterwards, outside the lock.
 func (l *Loop) Do(fn func()) {
+	var few [4]Flusher
+	for _, queue := range l.run(fn, few[:0]) {
+		queue.Flush()
+	}
+}
+
+// run appends to posted what fn leaves to flush.
+func (l *Loop) run(fn func(), posted []Flusher) []Flusher {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.stopped {
 		fn()
+	}
+	posted, l.posted = append(posted, l.posted...), l.posted[:0]
+	return posted
+}
+
+// Send implements protocol.Env.
+func (l *Loop) Send(to string, m *pb.Message) {
+	if queue := l.Post(to, m); queue != nil {
+		l.posted = append(l.posted, queue)
 	}
 }
 

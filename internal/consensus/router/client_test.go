@@ -117,6 +117,21 @@ func TestAQuietRepositoryIsReadWithTwoQuestions(t *testing.T) {
 	require.Len(t, s.sent, 2)
 }
 
+func TestAllReplicasAreAskedOnlyAfterAnEntryWasMetInFlight(t *testing.T) {
+	s := newStage(1)
+	for i := range 2 { // As the requests of one fetch follow each other.
+		s.read(t, "r")
+		require.Len(t, s.sent, 2*i+2)
+		s.stand(2*i, 7)
+		s.stand(2*i+1, 7)
+	}
+	s.read(t, "r")
+	s.stand(4, 8)
+	s.stand(5, 7)
+	s.read(t, "r")
+	require.Len(t, s.sent, 6+3)
+}
+
 func TestANodeThatHasJustReturnedIsAskedLast(t *testing.T) {
 	s := newStage(1)
 	s.returned = "a"

@@ -77,9 +77,9 @@ func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
 	if busy {
 		return
 	}
-	// A busy repository's reads share probes and cached answers, and often meet an entry in flight.
+	// A probe that meets an entry in flight needs every replica, and one that just did is likely to again.
 	p := c.newProbe(repo)
-	if _, lately := c.located.get(now, repo); lately && !listsRefs(next) {
+	if last, _ := c.located.get(now, repo); last.inFlux && !listsRefs(next) {
 		p.start()
 	} else {
 		p.startLean(next)
@@ -295,7 +295,8 @@ func (p *probe) found(position uint64) {
 	sound := protocol.HasMajority(p.config, func(m *pb.Member) bool {
 		return slices.ContainsFunc(p.standings, func(s standing) bool { return s.Is(m) && !s.stale && max(s.reach, s.published) >= position })
 	})
-	p.client.located.put(p.client.env.Now(), p.repo, knownPosition{position, place.Lineage, sound})
+	inFlux := slices.ContainsFunc(p.standings, func(s standing) bool { return s.reach != position || s.published != position })
+	p.client.located.put(p.client.env.Now(), p.repo, knownPosition{position: position, lineage: place.Lineage, sound: sound, inFlux: inFlux || p.awaited > 0})
 	p.end(place)
 }
 

@@ -10,6 +10,8 @@ type knownPosition struct {
 	position, lineage uint64
 	// sound is set if a majority had reached the position, and was not stale.
 	sound bool
+	// inFlux is set if the replicas were not all at rest there.
+	inFlux bool
 }
 
 // recentPositions remembers located positions for between one and two times freshFor.
