@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -71,8 +73,10 @@ func (m *Monorepo) land(ctx context.Context, r *run, main *sharedBranch) {
 		bot := &lander{
 			workload: m, checker: checker, number: number, rng: rng, fetched: &tips[number%len(tips)],
 			written: make([]content.Written, (m.Shape.Files()-m.sharedFiles())/m.Bots+1), untilMerge: rng.IntN(mergeEvery),
+			due: -r.Warmup,
 		}
-		return bot.step
+		bot.schedule()
+		return func() bool { return bot.step(ctx) }
 	})
 	stop()
 	others.Wait()
@@ -94,17 +98,32 @@ type lander struct {
 	turn    int
 	// untilMerge counts the commits before one to the shared file is due.
 	untilMerge int
+	// due is when the next landing should begin, if the run has a rate.
+	due time.Duration
 }
 
-func (b *lander) step() bool {
+// schedule moves due on, so that the bots together are a Poisson process.
+func (b *lander) schedule() {
+	if m := b.workload; m.Rate > 0 {
+		b.due += time.Duration(b.rng.ExpFloat64() * float64(m.Bots) / m.Rate * float64(time.Second))
+	}
+}
+
+func (b *lander) step(ctx context.Context) bool {
 	r, main := b.checker.run, b.checker.branch
+	if b.workload.Rate == 0 {
+		b.due = r.now()
+	} else if !r.waitUntil(ctx, min(b.due, r.Duration)) || b.due >= r.Duration {
+		return false
+	}
 	change, slot := b.commit(b.fetched.Load(), r.label())
 	if change == nil {
 		return false
 	}
-	outcome := r.operation(r.now(), main.repo, main.fetched).push(func(smart.Listing) proposal {
+	outcome := r.operation(b.due, main.repo, main.fetched).push(func(smart.Listing) proposal {
 		return proposal{updates: []smart.Update{{Ref: landRef, New: change.Commit.ID}}, change: change, landing: true}
 	})
+	b.schedule()
 	if outcome == smart.Acknowledged {
 		b.written[slot] = change.Written()
 	}
@@ -121,7 +140,8 @@ func (b *lander) commit(base *content.Commit, label string) (change *content.Cha
 		change = base.EditLine(b.number%m.sharedFiles(), b.number/m.sharedFiles(), label)
 		b.untilMerge += mergeEvery
 	case fetched(own):
-		change, slot = base.Edit(b.rng, m.sharedFiles()+(own-1)*m.Bots+b.number, content.PackBytes(b.rng), label), own
+		packBytes := min(content.PackBytes(b.rng), cmp.Or(m.MaxPack, math.MaxInt))
+		change, slot = base.Edit(b.rng, m.sharedFiles()+(own-1)*m.Bots+b.number, packBytes, label), own
 		b.turn++
 	default:
 		return nil, 0

@@ -32,6 +32,8 @@ type Monorepo struct {
 	Land      bool          `help:"Bots push to refs/land/main, with narrow advertisements, instead of racing. There are no engineers."`
 	Machines  int           `default:"4" help:"With --land, the clones among which the bots are divided. Each keeps fetching main."`
 	Clone     bool          `help:"With --land, run git clone beside the bots, again and again."`
+	Rate      float64       `help:"With --land, the landings that are due each second. Without it, each bot pushes as soon as it has its answer."`
+	MaxPack   int           `placeholder:"BYTES" help:"With --land, about the largest pack, so that a long run fits the disk."`
 	Git       bool          `help:"Each bot runs the git command, in a clone of its own."`
 
 	repo            *repository
@@ -55,8 +57,10 @@ func (m *Monorepo) Validate() error {
 		}
 	}
 	switch {
-	case m.Bots < 0 || m.Engineers < 0 || m.Refs < 0 || m.Backoff < 0:
-		return errors.New("--bots, --engineers, --refs and --backoff cannot be negative")
+	case m.Bots < 0 || m.Engineers < 0 || m.Refs < 0 || m.Backoff < 0 || m.Rate < 0 || m.MaxPack < 0:
+		return errors.New("--bots, --engineers, --refs, --backoff, --rate and --max-pack cannot be negative")
+	case !m.Land && (m.Rate > 0 || m.MaxPack > 0 || m.Clone):
+		return errors.New("--rate, --max-pack and --clone go with --land")
 	case m.Bots == 0 && (m.Land || m.Engineers == 0):
 		return errors.New("nobody would push: raise --bots")
 	case len(m.Shape) == 0 || files < m.Bots:
