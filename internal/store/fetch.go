@@ -6,6 +6,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
+	"quorate/internal/store/objects"
 )
 
 // Fetch implements replica.View.
@@ -16,8 +17,11 @@ func (v *View) Round(request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error
 	return fetch.Round(v.h.source(), request, v, budget)
 }
 
-// WriteRest is fetch.Write on the view.
+// WriteRest is fetch.Write on the view. Stock Git is quick only for what a bitmap covers. It would
+// first have to wait for the rest to be repacked, so that does not count against the budget's commits.
 func (v *View) WriteRest(out io.Writer, rest *pb.Fetch, budget fetch.Budget) error {
+	uncovered := v.h.objects.Where(func(p objects.Pack) bool { return !p.Bitmap }).Size()
+	budget.Commits += min(int(uncovered.Objects), budget.Objects) / 3
 	return fetch.Write(out, v.h.source(), rest, v, budget)
 }
 

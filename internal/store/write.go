@@ -172,21 +172,18 @@ func (c *change) publishObjects(checks []*checked) error {
 			return err
 		}
 		// The check has looked in its own packs, which is the costly part.
-		samePacks := c.objects.SamePacks(one.packs)
+		newer := c.published().Since(one.packs).Source(c.format())
 		for id, packed := range one.Objects() {
-			offset, inside := offsetIn(one.pack, packed.Deflated)
-			stored := seen[id] || c.objects.IsRecent(id)
-			if !stored && (!inside || !samePacks) {
-				var err error
-				if stored, err = c.source().Has(id); err != nil {
-					return err
-				}
+			stored, err := newer.Has(id)
+			if err != nil {
+				return err
 			}
-			if stored {
+			if stored || seen[id] {
 				c.r.pruning.relyOn(id)
 				continue
 			}
 			seen[id] = true
+			offset, inside := offsetIn(one.pack, packed.Deflated)
 			address := c.entry.Packs[i] + offset
 			if !inside {
 				address = uint64(len(apart))

@@ -56,7 +56,7 @@ func Round(stored *pack.Source, request *pb.Fetch, refs Refs, budget Budget) (*p
 		return answer, err
 	}
 	source := limited(stored, budget)
-	s := newSelector(withoutParents(source, rest.Shallows), budget, rest)
+	s := newSelector(withoutParents(pack.Reached{Source: source}, rest.Shallows), budget, rest)
 	s.budget.Objects = math.MaxInt // Negotiation goes on however much is wanted.
 	rest.Haves, answer.Unknown, err = s.start(rest)
 	if err != nil || answer.Unknown != nil {
@@ -112,7 +112,7 @@ func Answer(stored *pack.Source, request *pb.Fetch, refs Refs, budget Budget) (*
 // Write writes the pack that an answer's Rest asks for. Budget.Bytes bounds only
 // what is held in memory. If it returns git.ErrLarge, it has written nothing.
 func Write(out io.Writer, stored *pack.Source, rest *pb.Fetch, refs Refs, budget Budget) error {
-	s := newSelector(withoutParents(stored, rest.Shallows), budget, rest)
+	s := newSelector(withoutParents(pack.Reached{Source: stored}, rest.Shallows), budget, rest)
 	_, unknown, err := s.start(rest)
 	if err == nil && unknown != nil {
 		err = &git.Missing{IDs: [][]byte{unknown}}
@@ -127,7 +127,7 @@ func Write(out io.Writer, stored *pack.Source, rest *pb.Fetch, refs Refs, budget
 		size, err := stored.Size(id)
 		return err == nil && size > uint64(budget.Bytes) // Assemble meets any error again.
 	}
-	if slices.ContainsFunc(s.IDs, tooLarge) {
+	if slices.ContainsFunc(s.blobs, tooLarge) {
 		return git.ErrLarge
 	}
 	_, err = pack.Assemble(out, stored, s.Selection)

@@ -21,6 +21,8 @@ type selector struct {
 	// commits and trees are the wanted ones.
 	commits, trees []git.ID
 	chosen         map[git.ID]bool
+	// blobs is the chosen ones. All else has been read, so only they may be too large to hold.
+	blobs []git.ID
 	// common is the commits among the haves.
 	common []git.ID
 	// held is the blobs among the haves, which a copy that resumes names.
@@ -86,6 +88,7 @@ func (s *selector) want(id git.ID) (known bool, err error) {
 	case git.Tree:
 		s.trees = append(s.trees, id)
 	case git.Blob:
+		s.blobs = append(s.blobs, id)
 		err = s.choose(id)
 	}
 	return true, err
@@ -226,7 +229,7 @@ func (s *selector) tree(id git.ID, former []git.ID) error {
 			err = s.tree(now.ID(), seekVersions(former, others, now))
 		case git.Blob:
 			if !s.noBlobs {
-				_, err = s.version(now.ID(), seekVersions(former, others, now))
+				err = s.blob(now.ID(), seekVersions(former, others, now))
 			}
 		}
 		if err != nil {
@@ -234,6 +237,14 @@ func (s *selector) tree(id git.ID, former []git.ID) error {
 		}
 	}
 	return nil
+}
+
+func (s *selector) blob(id git.ID, former []git.ID) error {
+	isNew, err := s.version(id, former)
+	if isNew {
+		s.blobs = append(s.blobs, id)
+	}
+	return err
 }
 
 func seekVersions(former []git.ID, trees []git.Cursor, now git.Entry) []git.ID {

@@ -29,7 +29,7 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (
 		return nil, err
 	}
 	landing := land.Landing{
-		Objects: lander{&c.all, c}, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
+		Objects: lander{pack.Reached{Source: &c.all}, c}, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
 		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings, Rewinds: rewinds,
 	}
 	var result land.Result
@@ -71,16 +71,8 @@ func (c *Checked) needCommit(raw []byte) (git.ID, error) {
 
 // lander implements land.Objects.
 type lander struct {
-	*pack.Source
+	pack.Reached
 	checked *Checked
-}
-
-// Read asks the cache first. A landing reads only what stored objects refer to, so it need not ask whether that is stored.
-func (l lander) Read(id git.ID) (git.Object, error) {
-	if object, found := l.Cache.Get(id); found {
-		return object, nil
-	}
-	return l.Source.Read(id)
 }
 
 func (l lander) Fresh(id git.ID) bool {

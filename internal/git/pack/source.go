@@ -238,6 +238,18 @@ func (s *Source) Read(id git.ID) (git.Object, error) {
 	return git.Object{Kind: object.Kind, Data: object.Data}, err
 }
 
+// Reached is a Source that is asked to read only objects known to be stored, such
+// as those that a stored object refers to. So it asks the cache before any index.
+type Reached struct{ *Source }
+
+// Read implements git.Source.
+func (r Reached) Read(id git.ID) (git.Object, error) {
+	if object, found := r.Cache.Get(id); found {
+		return object, nil
+	}
+	return r.Source.Read(id)
+}
+
 // Load is Read for an object that may be too large for the heap.
 func (s *Source) Load(id git.ID) (object Loaded, err error) {
 	l, err := s.locate(id)

@@ -159,9 +159,6 @@ func (r *recents) find(id git.ID) *Single {
 	}
 }
 
-// IsRecent reports whether an object is in the log.
-func (s *Set) IsRecent(id git.ID) bool { return s.recents.find(id) != nil }
-
 // UsesLog reports whether a recent object lies between two addresses.
 func (s *Set) UsesLog(from, to uint64) bool {
 	return slices.ContainsFunc(s.recents.objects, func(o Single) bool { return o.Address >= from && o.Address < to })

@@ -130,9 +130,16 @@ func (s Set) Only(packs ...Pack) Set {
 	return s
 }
 
-// SamePacks reports whether the set lists just those packs, none of which has grown.
-func (s *Set) SamePacks(packs []Pack) bool {
-	return slices.EqualFunc(s.Packs, packs, func(a, b Pack) bool { return a.StoredPack == b.StoredPack })
+// Since returns the set without those of packs that have not grown. It has all that was stored after they were listed.
+func (s Set) Since(packs []Pack) Set {
+	same := 0
+	for same < min(len(packs), len(s.Packs)) && packs[same].StoredPack == s.Packs[same].StoredPack {
+		same++
+	}
+	s.Packs, packs = s.Packs[same:], packs[same:]
+	return s.Where(func(p Pack) bool {
+		return !slices.ContainsFunc(packs, func(old Pack) bool { return old.StoredPack == p.StoredPack })
+	})
 }
 
 // Size is an amount of objects, of which some may be counted twice.
