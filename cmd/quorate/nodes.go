@@ -35,7 +35,8 @@ func (*nodesList) Run(s *session) error {
 	list := struct {
 		Nodes []report.NodeStatus `json:"nodes"`
 		Pins  []report.PinStatus  `json:"pins,omitempty"`
-	}{status.Nodes, status.Pins}
+		Hot   []report.HotStatus  `json:"hot,omitempty"`
+	}{status.Nodes, status.Pins, status.Hot}
 	return output(s.json, list, func(w io.Writer) {
 		fmt.Fprintln(w, "NODE\tSTATE\tZONE\tMACHINE\tADDRESS\tWEIGHT\tGROUPS\tHOMES\tREPOS\tSTALE\tFREE")
 		for _, n := range list.Nodes {
@@ -44,6 +45,9 @@ func (*nodesList) Run(s *session) error {
 		}
 		for _, pin := range list.Pins {
 			fmt.Fprintf(w, "%s is pinned to %s\n", pin.Repo, strings.Join(pin.Machines, ", "))
+		}
+		for _, hot := range list.Hot {
+			fmt.Fprintf(w, "%s is hot, on %s\n", hot.Repo, strings.Join(hot.Nodes, ", "))
 		}
 	})
 }

@@ -691,6 +691,7 @@ components:
         busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: "The repositories with the most requests, over all gateways that answered."}
         closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}, description: "The first few closed groups."}
         pins: {type: array, items: {$ref: "#/components/schemas/PinStatus"}}
+        hot: {type: array, items: {$ref: "#/components/schemas/HotStatus"}, description: "The repositories that control gives room to, because they keep their nodes busy."}
         settings: {$ref: "#/components/schemas/ControlSettings"}
     Repositories:
       type: object
@@ -777,6 +778,14 @@ components:
         group: {type: integer, format: uint32, minimum: 0}
         survivors: {$ref: "#/components/schemas/Names"}
         repos: {$ref: "#/components/schemas/Names"}
+    HotStatus:
+      type: object
+      additionalProperties: false
+      required: [repo, group, nodes]
+      properties:
+        repo: {type: string}
+        group: {type: integer, format: uint32, minimum: 0}
+        nodes: {$ref: "#/components/schemas/Names"}
     PinStatus:
       type: object
       additionalProperties: false

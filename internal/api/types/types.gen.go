@@ -155,6 +155,13 @@ type Groups struct {
 	Waiting    int `json:"waiting"`
 }
 
+// HotStatus defines model for HotStatus.
+type HotStatus struct {
+	Group uint32 `json:"group"`
+	Nodes Names  `json:"nodes"`
+	Repo  string `json:"repo"`
+}
+
 // ID An object's id. All zeros, or nothing, is no value.
 type ID = string
 
@@ -427,7 +434,10 @@ type Status struct {
 	Groups    Groups `json:"groups"`
 
 	// Healthy There are no problems: every process is up, and no replica is stale or moving.
-	Healthy   bool         `json:"healthy"`
+	Healthy bool `json:"healthy"`
+
+	// Hot The repositories that control gives room to, because they keep their nodes busy.
+	Hot       []HotStatus  `json:"hot,omitempty"`
 	Nodes     []NodeStatus `json:"nodes"`
 	Pins      []PinStatus  `json:"pins,omitempty"`
 	Planner   string       `json:"planner,omitempty"`

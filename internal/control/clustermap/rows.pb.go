@@ -86,6 +86,7 @@ type Row struct {
 	Pin           *Pin       `protobuf:"bytes,6,opt,name=pin,proto3" json:"pin,omitempty"`
 	Recovery      *Recovery  `protobuf:"bytes,7,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Value         []byte     `protobuf:"bytes,8,opt,name=value,proto3" json:"value,omitempty"`
+	Hot           *Hot       `protobuf:"bytes,20,opt,name=hot,proto3" json:"hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *Row) GetRecovery() *Recovery {
 func (x *Row) GetValue() []byte {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+func (x *Row) GetHot() *Hot {
+	if x != nil {
+		return x.Hot
 	}
 	return nil
 }
@@ -581,6 +589,132 @@ func (x *Pin) GetRepo() string {
 	return ""
 }
 
+// Hot says that a group keeps its nodes busy, and is to be given room.
+type Hot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Its busiest repository.
+	Repo string `protobuf:"bytes,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	// When it became hot. Older ones are served first.
+	SinceMs       int64 `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hot) Reset() {
+	*x = Hot{}
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hot) ProtoMessage() {}
+
+func (x *Hot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hot.ProtoReflect.Descriptor instead.
+func (*Hot) Descriptor() ([]byte, []int) {
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Hot) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Hot) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *Hot) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+// Heat is what one group has cost a node since its last report.
+type Heat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Its busiest repository.
+	Repo string `protobuf:"bytes,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	// The part of the node's processors that it used, from 0 to 1.
+	Share         float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heat) Reset() {
+	*x = Heat{}
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heat) ProtoMessage() {}
+
+func (x *Heat) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heat.ProtoReflect.Descriptor instead.
+func (*Heat) Descriptor() ([]byte, []int) {
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Heat) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Heat) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *Heat) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 // Recovery exists if control has ever lost data.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -594,7 +728,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +740,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[6]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +753,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recovery) GetWaiting() bool {
@@ -647,7 +781,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +793,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[7]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +806,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -698,15 +832,17 @@ type Usage struct {
 	// View.Reopenings of a view whose reopened groups the node has left, where it had to.
 	Reopenings uint64 `protobuf:"varint,5,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
 	// The groups that have repositories on the node, and how many each has.
-	Groups        []uint32 `protobuf:"varint,14,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	GroupSizes    []uint32 `protobuf:"varint,15,rep,packed,name=group_sizes,json=groupSizes,proto3" json:"group_sizes,omitempty"`
+	Groups     []uint32 `protobuf:"varint,14,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	GroupSizes []uint32 `protobuf:"varint,15,rep,packed,name=group_sizes,json=groupSizes,proto3" json:"group_sizes,omitempty"`
+	// The groups that used a notable part of its processors.
+	Heat          []*Heat `protobuf:"bytes,20,rep,name=heat,proto3" json:"heat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +854,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[8]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +867,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Usage) GetRepositories() uint64 {
@@ -783,6 +919,13 @@ func (x *Usage) GetGroupSizes() []uint32 {
 	return nil
 }
 
+func (x *Usage) GetHeat() []*Heat {
+	if x != nil {
+		return x.Heat
+	}
+	return nil
+}
+
 // Report is a node's latest word. Only the planner watches these.
 type Report struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -796,7 +939,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[9]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +951,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[9]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +964,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetWatermark() *pb.Watermark {
@@ -849,7 +992,7 @@ var File_internal_control_clustermap_rows_proto protoreflect.FileDescriptor
 
 const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/clustermap/rows.proto\x12\x0fquorate.control\x1a*internal/consensus/protocol/pb/state.proto\"\xb7\x02\n" +
+	"&internal/control/clustermap/rows.proto\x12\x0fquorate.control\x1a*internal/consensus/protocol/pb/state.proto\"\xdf\x02\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
@@ -858,7 +1001,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x06config\x18\x05 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\x12&\n" +
 	"\x03pin\x18\x06 \x01(\v2\x14.quorate.control.PinR\x03pin\x125\n" +
 	"\brecovery\x18\a \x01(\v2\x19.quorate.control.RecoveryR\brecovery\x12\x14\n" +
-	"\x05value\x18\b \x01(\fR\x05value\"\xc6\x01\n" +
+	"\x05value\x18\b \x01(\fR\x05value\x12&\n" +
+	"\x03hot\x18\x14 \x01(\v2\x14.quorate.control.HotR\x03hot\"\xc6\x01\n" +
 	"\aCluster\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
@@ -892,13 +1036,21 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bmachines\x18\x02 \x03(\tR\bmachines\x12\x12\n" +
-	"\x04repo\x18\x03 \x01(\tR\x04repo\"I\n" +
+	"\x04repo\x18\x03 \x01(\tR\x04repo\"J\n" +
+	"\x03Hot\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04repo\x18\x02 \x01(\tR\x04repo\x12\x19\n" +
+	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\"F\n" +
+	"\x04Heat\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04repo\x18\x02 \x01(\tR\x04repo\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\"I\n" +
 	"\bRecovery\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\bR\awaiting\x12#\n" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xe1\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\x8c\x02\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -911,7 +1063,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"reopenings\x12\x16\n" +
 	"\x06groups\x18\x0e \x03(\rR\x06groups\x12\x1f\n" +
 	"\vgroup_sizes\x18\x0f \x03(\rR\n" +
-	"groupSizes\"\x85\x01\n" +
+	"groupSizes\x12)\n" +
+	"\x04heat\x18\x14 \x03(\v2\x15.quorate.control.HeatR\x04heat\"\x85\x01\n" +
 	"\x06Report\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +
@@ -935,7 +1088,7 @@ func file_internal_control_clustermap_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_clustermap_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(State)(0),           // 0: quorate.control.State
 	(*Row)(nil),          // 1: quorate.control.Row
@@ -944,31 +1097,35 @@ var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(*Node)(nil),         // 4: quorate.control.Node
 	(*FormerDisk)(nil),   // 5: quorate.control.FormerDisk
 	(*Pin)(nil),          // 6: quorate.control.Pin
-	(*Recovery)(nil),     // 7: quorate.control.Recovery
-	(*Snapshot)(nil),     // 8: quorate.control.Snapshot
-	(*Usage)(nil),        // 9: quorate.control.Usage
-	(*Report)(nil),       // 10: quorate.control.Report
-	(*pb.Config)(nil),    // 11: quorate.protocol.Config
-	(*pb.Watermark)(nil), // 12: quorate.protocol.Watermark
+	(*Hot)(nil),          // 7: quorate.control.Hot
+	(*Heat)(nil),         // 8: quorate.control.Heat
+	(*Recovery)(nil),     // 9: quorate.control.Recovery
+	(*Snapshot)(nil),     // 10: quorate.control.Snapshot
+	(*Usage)(nil),        // 11: quorate.control.Usage
+	(*Report)(nil),       // 12: quorate.control.Report
+	(*pb.Config)(nil),    // 13: quorate.protocol.Config
+	(*pb.Watermark)(nil), // 14: quorate.protocol.Watermark
 }
 var file_internal_control_clustermap_rows_proto_depIdxs = []int32{
 	2,  // 0: quorate.control.Row.cluster:type_name -> quorate.control.Cluster
 	4,  // 1: quorate.control.Row.node:type_name -> quorate.control.Node
-	11, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
+	13, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
 	6,  // 3: quorate.control.Row.pin:type_name -> quorate.control.Pin
-	7,  // 4: quorate.control.Row.recovery:type_name -> quorate.control.Recovery
-	3,  // 5: quorate.control.Node.info:type_name -> quorate.control.Info
-	0,  // 6: quorate.control.Node.state:type_name -> quorate.control.State
-	5,  // 7: quorate.control.Node.former:type_name -> quorate.control.FormerDisk
-	12, // 8: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
-	1,  // 9: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
-	12, // 10: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
-	9,  // 11: quorate.control.Report.usage:type_name -> quorate.control.Usage
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 4: quorate.control.Row.recovery:type_name -> quorate.control.Recovery
+	7,  // 5: quorate.control.Row.hot:type_name -> quorate.control.Hot
+	3,  // 6: quorate.control.Node.info:type_name -> quorate.control.Info
+	0,  // 7: quorate.control.Node.state:type_name -> quorate.control.State
+	5,  // 8: quorate.control.Node.former:type_name -> quorate.control.FormerDisk
+	14, // 9: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
+	1,  // 10: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
+	8,  // 11: quorate.control.Usage.heat:type_name -> quorate.control.Heat
+	14, // 12: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
+	11, // 13: quorate.control.Report.usage:type_name -> quorate.control.Usage
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_clustermap_rows_proto_init() }
@@ -982,7 +1139,7 @@ func file_internal_control_clustermap_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_clustermap_rows_proto_rawDesc), len(file_internal_control_clustermap_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

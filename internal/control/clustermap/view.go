@@ -32,6 +32,7 @@ const (
 	groupRows   = "group/"
 	NodeRows    = "node/"
 	PinRows     = "pin/"
+	HotRows     = "hot/"
 	valueRows   = "value/"
 )
 

@@ -54,7 +54,7 @@ func (l *layout) spare(from, to *node) (g int, barred bool) {
 	start := l.random.IntN(len(from.held))
 	for i := range from.held {
 		g := from.held[(start+i)%len(from.held)]
-		if l.groups[g].Fixed || l.degraded(g) {
+		if l.groups[g].Fixed || l.groups[g].Hot > 0 || l.degraded(g) {
 			continue
 		}
 		before, _ := l.crowd(g, from.index, from.index)

@@ -25,12 +25,21 @@ type node struct {
 	index, zone, machine int
 	held                 []int
 	salt                 uint64
+	// reserved is set if the node is left to a hot group.
+	reserved bool
 }
 
 // with and without are the cost of one more group, and the gain from one fewer,
 // in a sum over nodes of load squared by weight. That sum is least when loads follow weights.
-func (n *node) with() float64    { return (float64(len(n.held)) + 0.5) / n.Weight }
-func (n *node) without() float64 { return (float64(len(n.held)) - 0.5) / n.Weight }
+func (n *node) with() float64    { return (float64(len(n.held)) + 0.5) / n.weight() }
+func (n *node) without() float64 { return (float64(len(n.held)) - 0.5) / n.weight() }
+
+func (n *node) weight() float64 {
+	if n.reserved {
+		return n.Weight * reservedWeight
+	}
+	return n.Weight
+}
 
 type queue = btree.BTreeG[*node]
 
@@ -95,6 +104,10 @@ func (l *layout) crowd(g, candidate, apart int) (crowd int, allowed bool) {
 
 // best returns the node in a state that should take a member's place, or a new place if that is none.
 func (l *layout) best(g, member int, state State) int {
+	return l.bestOf(g, member, state, func(*node) bool { return true })
+}
+
+func (l *layout) bestOf(g, member int, state State, eligible func(*node) bool) int {
 	best, least := none, 0
 	for _, zone := range l.takers[state] {
 		zone.Ascend(func(n *node) bool {
@@ -102,7 +115,7 @@ func (l *layout) best(g, member int, state State) int {
 			if best != none && (crowd > least || crowd == least && emptier(&l.nodes[best], n)) {
 				return false
 			}
-			if !allowed || n.index == member {
+			if !allowed || n.index == member || !eligible(n) {
 				return true
 			}
 			best, least = n.index, crowd

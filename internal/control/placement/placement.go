@@ -2,8 +2,8 @@
 // and the same input always gives the same plan.
 //
 // In order of importance: no machine holds a group twice; a pinned group is on
-// its machines; a group spreads over as many zones as it can; nodes hold groups
-// in proportion to their weight; as little as possible moves.
+// its machines; a group spreads over as many zones as it can; hot groups have
+// room; nodes hold groups in proportion to their weight; as little as possible moves.
 package placement
 
 import (
@@ -41,6 +41,8 @@ type Group struct {
 	Pin []string
 	// Fixed groups count towards their nodes' loads, but stay as they are.
 	Fixed bool
+	// Hot, unless zero, is the group's place among those that keep their nodes busy. The first gets room first.
+	Hot int
 }
 
 // Plan returns the members that each group should have, the home first. A group
@@ -55,7 +57,7 @@ func Plan(nodes []Node, groups []Group, replicas int) [][]int {
 				}
 			}
 		}
-		changed = l.balance()
+		changed = l.giveRoom() || l.balance()
 	}
 	for l.spreadHomes() {
 	}

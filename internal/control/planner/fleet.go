@@ -144,6 +144,9 @@ func (f *fleet) steps() (steps []step) {
 	for _, row := range f.view.Under(clustermap.PinRows) {
 		groups[row.Pin.Group].Pin = row.Pin.Machines
 	}
+	for i, hot := range hotGroups(f.view) {
+		groups[hot.Group].Hot = i + 1
+	}
 	for g, target := range placement.Plan(f.places(), groups, int(f.view.Cluster().Replicas)) {
 		if !slices.Equal(target, groups[g].Members) {
 			steps = append(steps, f.toward(f.view.Configs()[g], target))

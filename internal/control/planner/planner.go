@@ -121,6 +121,7 @@ func (p *planner) run(ctx context.Context, revision int64) error {
 	tasks.Go(func() error { return p.beat(ctx, revision) })
 	tasks.Go(func() error { return p.Link().Watch(ctx, clustermap.ReportKeys, revision, p.hear) })
 	tasks.Go(func() error { return p.plan(ctx) })
+	tasks.Go(func() error { return p.watchHeat(ctx) })
 	tasks.Go(func() error { return p.keepCheckpoint(ctx) })
 	return tasks.Wait()
 }

@@ -45,6 +45,7 @@ func (a *Admin) Status(ctx context.Context) *report.Status {
 	})
 	s.Planner, s.Settings = known.plan.Planner, settingsOf(known.view.Cluster())
 	s.Nodes, s.Groups, s.Pins = f.describe(surveys), f.count(f.steps()), pins(known.view)
+	s.Hot = describeHot(known.view)
 	for _, n := range f.nodes {
 		if n.State == clustermap.State_REMOVED {
 			s.Removed = append(s.Removed, n.Info.Name)

@@ -22,6 +22,7 @@ type (
 	Repositories = types.Repositories
 	Busy         = types.Busy
 	ClosedGroup  = types.ClosedGroup
+	HotStatus    = types.HotStatus
 	PinStatus    = types.PinStatus
 	Process      = types.Process
 	Presence     = types.Presence

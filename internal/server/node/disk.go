@@ -183,7 +183,7 @@ func (n *node) report(ctx context.Context) error {
 	groups, sizes := n.store.GroupSizes()
 	return n.control.Report(ctx, n.info(), n.store.Watermark(), &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
-		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes,
+		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
 	})
 }
 

@@ -77,6 +77,7 @@ type node struct {
 	stop    context.CancelCauseFunc
 	store   *store.Store
 	network *transport.Transport
+	heat    heatMeter
 	traced  *tracedNetwork
 	courier *feed.Deliverer
 
@@ -240,6 +241,7 @@ func (n *node) receive(from protocol.Peer, m *pb.Message) {
 	if m.To == pb.Role_WITNESS {
 		n.witnessLoop.Do(func() { n.witness.Receive(from, m) })
 	} else if set := n.roles.Load(); set != nil {
+		n.heat.count(m)
 		n.traced.received(from.Node, m)
 		set.Receive(from, m)
 	}
