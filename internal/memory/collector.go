@@ -12,6 +12,10 @@ const (
 	// The collector starts once this much garbage has gathered, or the share garbage if that is less.
 	garbageBytesPerCore       = 64 << 20
 	garbage             Share = 200
+	// A collection costs as much as the heap is large. So a busy process gets room for
+	// busyCycle of its garbage, up to maxBusyFactor times its heap, as far as the budget goes.
+	busyCycle     = 2 * time.Second
+	maxBusyFactor = 2
 	// A heap that is large anyway gets room in proportion, even beyond the budget, or collecting would never end.
 	minGCPercent = 30
 	// The runtime scales its least heap, of this size, by the percentage too.
@@ -28,27 +32,46 @@ func GuideCollector() {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	retune(Budget())
+	retune(markCycle())
 	go releaseWhenIdle()
+}
+
+// cycle is the start of the time between two collections.
+type cycle struct {
+	began          time.Time
+	allocatedBytes int64
+}
+
+func markCycle() cycle { return cycle{time.Now(), total("/gc/heap/allocs:bytes")} }
+
+// heap is what the collector's goals follow from.
+type heap struct {
+	// scannedBytes is live memory that a collection visits, and outsideBytes what the runtime holds apart from the heap.
+	scannedBytes, outsideBytes int64
+	garbageBytesPerSecond      float64
 }
 
 // retune runs after each collection. A fixed percentage would collect a small,
 // busy heap many times a second, or multiply full caches. A fixed limit would
 // collect without pause once the memory in use reached it.
-func retune(budgetBytes int64) {
-	scanned := total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
-	outsideHeap := total("/memory/classes/total:bytes") -
-		total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/released:bytes")
-	percent, limit := collectorGoals(budgetBytes, scanned, outsideHeap, runtime.GOMAXPROCS(0))
+func retune(last cycle) {
+	next := markCycle()
+	percent, limit := collectorGoals(Budget(), runtime.GOMAXPROCS(0), heap{
+		scannedBytes: total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes"),
+		outsideBytes: total("/memory/classes/total:bytes") -
+			total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/released:bytes"),
+		garbageBytesPerSecond: float64(next.allocatedBytes-last.allocatedBytes) / max(next.began.Sub(last.began), time.Millisecond).Seconds(),
+	})
 	debug.SetGCPercent(percent)
 	debug.SetMemoryLimit(limit)
-	runtime.AddCleanup(new([32]byte), retune, budgetBytes)
+	runtime.AddCleanup(new([32]byte), retune, next)
 }
 
-func collectorGoals(budgetBytes, scannedBytes, outsideHeapBytes int64, cores int) (percent int, limitBytes int64) {
-	room := min(int64(cores)*garbageBytesPerCore, budgetBytes/1000*int64(garbage))
-	percent = max(minGCPercent, int(100*room/max(scannedBytes, leastHeapBytes)))
-	return percent, max(budgetBytes, outsideHeapBytes+scannedBytes*(100+minGCPercent)/100)
+func collectorGoals(budgetBytes int64, cores int, h heap) (percent int, limitBytes int64) {
+	usualRoom := min(int64(cores)*garbageBytesPerCore, budgetBytes/1000*int64(garbage))
+	busyRoom := min(int64(h.garbageBytesPerSecond*busyCycle.Seconds()), maxBusyFactor*h.scannedBytes)
+	percent = max(minGCPercent, int(100*max(usualRoom, busyRoom)/max(h.scannedBytes, leastHeapBytes)))
+	return percent, max(budgetBytes, h.outsideBytes+h.scannedBytes*(100+minGCPercent)/100)
 }
 
 // releaseWhenIdle gives garbage back to the system. The runtime would keep it until the next collection.

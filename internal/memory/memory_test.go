@@ -23,11 +23,23 @@ func TestDefaultBudget(t *testing.T) {
 }
 
 func TestTheCollectorKeepsToTheBudgetOnlyWhileThatLeavesRoom(t *testing.T) {
-	percent, limit := collectorGoals(1000*mib, 100*mib, 20*mib, 2)
+	percent, limit := collectorGoals(1000*mib, 2, heap{scannedBytes: 100 * mib, outsideBytes: 20 * mib})
 	assert.Equal(t, 128, percent)
 	assert.EqualValues(t, 1000*mib, limit)
 
-	percent, limit = collectorGoals(1000*mib, 2000*mib, 20*mib, 2)
+	percent, limit = collectorGoals(1000*mib, 2, heap{scannedBytes: 2000 * mib, outsideBytes: 20 * mib})
 	assert.Equal(t, minGCPercent, percent)
 	assert.EqualValues(t, 2620*mib, limit)
+}
+
+func TestOnlyALargeBusyHeapGetsMoreRoom(t *testing.T) {
+	roomMib := func(liveMib int64, garbageMibPerSecond float64) int64 {
+		percent, limit := collectorGoals(2000*mib, 2, heap{scannedBytes: liveMib * mib, garbageBytesPerSecond: garbageMibPerSecond * mib})
+		assert.EqualValues(t, 2000*mib, limit)
+		return liveMib * int64(percent) / 100
+	}
+	assert.EqualValues(t, 128, roomMib(400, 10))
+	assert.EqualValues(t, 400, roomMib(400, 200))
+	assert.EqualValues(t, 800, roomMib(400, 5000))
+	assert.EqualValues(t, 128, roomMib(20, 5000), "a stream through a small heap is cheap to collect")
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -19,13 +20,13 @@ func SpanOf(name string) *pb.Span { return &pb.Span{Start: []byte(name), End: []
 // that exists, main, master or the first by name. With no branch at all it is the default.
 // First returns the first name in a span, or "".
 func FindHead(meta *pb.Meta, first func(*pb.Span) string) string {
-	anyBranch := &pb.Span{Start: []byte(Branches), End: []byte(strings.TrimSuffix(Branches, "/") + "0")}
-	for _, span := range [...]*pb.Span{SpanOf(meta.GetHead()), SpanOf(Branches + "main"), SpanOf(Branches + "master"), anyBranch} {
-		if name := first(span); name != "" {
+	for _, branch := range [...]string{meta.GetHead(), Branches + "main", Branches + "master"} {
+		if name := first(SpanOf(branch)); name != "" {
 			return name
 		}
 	}
-	return meta.GetHead()
+	anyBranch := &pb.Span{Start: []byte(Branches), End: []byte(strings.TrimSuffix(Branches, "/") + "0")}
+	return cmp.Or(first(anyBranch), meta.GetHead())
 }
 
 // ChangesAfter returns those of a reading's changes that came after a position.
