@@ -99,6 +99,57 @@ func (c *Client) Create(ctx context.Context, name string, body types.CreateReque
 	return fetch[types.Summary](ctx, c, r)
 }
 
+// GetArchive calls GET /repos/{name}/-/archive. Read what git archive makes.
+func (c *Client) GetArchive(ctx context.Context, name string, params types.GetArchiveParams, headers ...Header) (io.ReadCloser, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/archive", name), headers: headers, query: url.Values{}}
+	add(r.query, "rev", params.Rev)
+	add(r.query, "path", params.Path)
+	add(r.query, "format", params.Format)
+	add(r.query, "prefix", params.Prefix)
+	return c.stream(ctx, r)
+}
+
+// Blame calls GET /repos/{name}/-/blame. Say which commit wrote each line of a file.
+func (c *Client) Blame(ctx context.Context, name string, params types.BlameParams, headers ...Header) (types.BlamePage, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/blame", name), headers: headers, query: url.Values{}}
+	add(r.query, "rev", params.Rev)
+	add(r.query, "path", params.Path)
+	add(r.query, "after", params.After)
+	add(r.query, "limit", params.Limit)
+	return fetch[types.BlamePage](ctx, c, r)
+}
+
+// ListCommits calls GET /repos/{name}/-/commits. List commits as git log does.
+func (c *Client) ListCommits(ctx context.Context, name string, params types.ListCommitsParams, headers ...Header) (types.CommitPage, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/commits", name), headers: headers, query: url.Values{}}
+	add(r.query, "rev", params.Rev)
+	addAll(r.query, "not", params.Not)
+	add(r.query, "path", params.Path)
+	add(r.query, "first_parent", params.FirstParent)
+	add(r.query, "after", params.After)
+	add(r.query, "limit", params.Limit)
+	return fetch[types.CommitPage](ctx, c, r)
+}
+
+// CreateCommit calls POST /repos/{name}/-/commits. Commit a list of changes to a branch, as a push would.
+func (c *Client) CreateCommit(ctx context.Context, name string, body types.CommitRequest, headers ...Header) (types.Committed, error) {
+	r := call{method: "POST", path: expand("/repos/{name}/-/commits", name), headers: headers, body: body}
+	return fetch[types.Committed](ctx, c, r)
+}
+
+// CompareCommits calls GET /repos/{name}/-/compare. Compare two commits as git diff BASE...HEAD does.
+func (c *Client) CompareCommits(ctx context.Context, name string, params types.CompareCommitsParams, headers ...Header) (types.Comparison, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/compare", name), headers: headers, query: url.Values{}}
+	add(r.query, "base", params.Base)
+	add(r.query, "head", params.Head)
+	add(r.query, "patches", params.Patches)
+	add(r.query, "direct", params.Direct)
+	add(r.query, "no_files", params.NoFiles)
+	add(r.query, "after", params.After)
+	add(r.query, "limit", params.Limit)
+	return fetch[types.Comparison](ctx, c, r)
+}
+
 // Describe calls GET /repos/{name}/-/description. Show all of a repository but its references, from one current state.
 func (c *Client) Describe(ctx context.Context, name string, params types.DescribeRepoParams, headers ...Header) (types.Description, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/description", name), headers: headers, query: url.Values{}}
@@ -114,6 +165,18 @@ func (c *Client) ListEvents(ctx context.Context, name string, params types.ListE
 	add(r.query, "all", params.All)
 	add(r.query, "limit", params.Limit)
 	return fetch[types.EventPage](ctx, c, r)
+}
+
+// Merge calls POST /repos/{name}/-/merge. Merge, squash or rebase a revision into a branch, as a push would. Needs write scope unless it is a dry run.
+func (c *Client) Merge(ctx context.Context, name string, body types.MergeRequest, headers ...Header) (types.Merged, error) {
+	r := call{method: "POST", path: expand("/repos/{name}/-/merge", name), headers: headers, body: body}
+	return fetch[types.Merged](ctx, c, r)
+}
+
+// ReadObjects calls POST /repos/{name}/-/objects. Read many objects from one state.
+func (c *Client) ReadObjects(ctx context.Context, name string, body types.ObjectsRequest, headers ...Header) (types.Objects, error) {
+	r := call{method: "POST", path: expand("/repos/{name}/-/objects", name), headers: headers, body: body}
+	return fetch[types.Objects](ctx, c, r)
 }
 
 // Unprotect calls DELETE /repos/{name}/-/protections. Remove a protection rule.
@@ -147,12 +210,22 @@ func (c *Client) Purge(ctx context.Context, name string, headers ...Header) erro
 	return c.do(ctx, r)
 }
 
+// GetRaw calls GET /repos/{name}/-/raw. Read a file's bytes. With no path, rev is a blob's id.
+func (c *Client) GetRaw(ctx context.Context, name string, params types.GetRawParams, headers ...Header) (io.ReadCloser, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/raw", name), headers: headers, query: url.Values{}}
+	add(r.query, "rev", params.Rev)
+	add(r.query, "path", params.Path)
+	return c.stream(ctx, r)
+}
+
 // ListRefs calls GET /repos/{name}/-/refs. List references in order of name, hidden ones too. Pages with one position are of one snapshot.
 func (c *Client) ListRefs(ctx context.Context, name string, params types.ListRefsParams, headers ...Header) (types.RefPage, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/refs", name), headers: headers, query: url.Values{}}
 	add(r.query, "prefix", params.Prefix)
 	add(r.query, "after", params.After)
 	add(r.query, "limit", params.Limit)
+	add(r.query, "commits", params.Commits)
+	add(r.query, "sort", params.Sort)
 	return fetch[types.RefPage](ctx, c, r)
 }
 
@@ -179,6 +252,17 @@ func (c *Client) Settings(ctx context.Context, name string, headers ...Header) (
 func (c *Client) Configure(ctx context.Context, name string, body types.Settings, headers ...Header) (types.Settings, error) {
 	r := call{method: "PATCH", path: expand("/repos/{name}/-/settings", name), headers: headers, body: body}
 	return fetch[types.Settings](ctx, c, r)
+}
+
+// ListTree calls GET /repos/{name}/-/tree. List a folder in Git's order.
+func (c *Client) ListTree(ctx context.Context, name string, params types.ListTreeParams, headers ...Header) (types.TreePage, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/tree", name), headers: headers, query: url.Values{}}
+	add(r.query, "rev", params.Rev)
+	add(r.query, "path", params.Path)
+	add(r.query, "last_commits", params.LastCommits)
+	add(r.query, "after", params.After)
+	add(r.query, "limit", params.Limit)
+	return fetch[types.TreePage](ctx, c, r)
 }
 
 // Undelete calls POST /repos/{name}/-/undelete. Bring a deleted repository back, in a new generation.

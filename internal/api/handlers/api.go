@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
+	"quorate/internal/admission"
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
@@ -23,9 +25,12 @@ import (
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
 type Repos interface {
-	// Write submits a push that has no pack, after filling in its rules. If it
+	// Write submits a push with its pack, if it has one, after filling in its rules. If it
 	// updates references the pre-receive webhook is asked, whose no is Decided and DENIED.
-	Write(ctx context.Context, repo string, push *pb.Push) router.Answer
+	Write(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer
+	// Browse has a current replica answer a question, and counts the answer's memory in held. If it
+	// returns a body, the caller must close that. Check may refuse a state before any long work is done for it.
+	Browse(ctx context.Context, repo string, q *pb.Browse, held *admission.Reservation, check func(*pb.State) error) (*pb.Reading, io.ReadCloser, error)
 	// Refs returns a current state of repo and, from the same snapshot, up to
 	// limit references (hidden ones too) that start with prefix and sort after
 	// after. If the repository does not exist, the state says so.
@@ -47,6 +52,9 @@ type Options struct {
 	Inspect Nodes
 	Map     *protocol.Map
 	Control *clustermap.Client
+	// Memory is what the gateway's requests may hold, and IdleTime how long a client may take to read a piece of a long answer.
+	Memory   *admission.Budget
+	IdleTime time.Duration
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }

@@ -88,8 +88,8 @@ func (w *world) put(repo string, h *history) {
 	}
 }
 
-func (w *world) Push(string, *pb.Push, []byte) router.Answer           { return w.answer }
-func (w *world) Write(context.Context, string, *pb.Push) router.Answer { return w.answer }
+func (w *world) Push(string, *pb.Push, []byte) router.Answer                   { return w.answer }
+func (w *world) Write(context.Context, string, *pb.Push, []byte) router.Answer { return w.answer }
 
 func (w *world) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
 	return router.Place{Repo: repo, Position: uint64(len(w.repos[repo].entries)) - w.hidden, Nodes: w.nodes(repo)}, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,10 @@ type call struct {
 	token *auth.Token
 	// repo is the valid name in the path, if there is one.
 	repo string
+	// params is the query, once parsed.
+	params url.Values
+	// body is the JSON text, once decoded.
+	body []byte
 }
 
 // admin reports whether the caller may see and write what settings keep from others.
@@ -111,12 +116,14 @@ func (c *call) done(err error) error {
 }
 
 // decode reads the JSON body. An empty one is the zero value.
-func decode[T any](c *call) (body T, err error) {
+func decode[T any](c *call) (body T, err error) { return decodeUpTo[T](c, maxBodyBytes) }
+
+func decodeUpTo[T any](c *call, maxBytes int64) (body T, err error) {
 	deadlines := http.NewResponseController(c.w)
 	_ = deadlines.SetReadDeadline(time.Now().Add(bodyTimeout))
-	text, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, maxBodyBytes))
+	text, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, maxBytes))
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		return body, problem(http.StatusRequestEntityTooLarge, "the body is larger than %d bytes", maxBodyBytes)
+		return body, problem(http.StatusRequestEntityTooLarge, "the body is larger than %d bytes", maxBytes)
 	} else if err != nil {
 		return body, invalid("reading the body: %v", err)
 	}
@@ -128,6 +135,7 @@ func decode[T any](c *call) (body T, err error) {
 	if !utf8.Valid(text) { // The decoder would change such bytes without a word.
 		return body, invalid(`invalid body: it is not UTF-8; in a reference's name, write other bytes as \\xNN`)
 	}
+	c.body = text
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&body); err != nil {
@@ -142,7 +150,14 @@ func decode[T any](c *call) (body T, err error) {
 	return body, nil
 }
 
-func (c *call) query(name string) string { return c.URL.Query().Get(name) }
+func (c *call) query(name string) string { return c.values().Get(name) }
+
+func (c *call) values() url.Values {
+	if c.params == nil {
+		c.params = c.URL.Query()
+	}
+	return c.params
+}
 
 // number returns a parameter, or zero if it is absent.
 func (c *call) number(name string) (uint64, error) {
@@ -161,8 +176,10 @@ func (c *call) flag(name string) (bool, error) {
 	return on, nil
 }
 
-func (c *call) limit(most int) (int, error) {
-	n, err := strconv.Atoi(cmp.Or(c.query("limit"), strconv.Itoa(defaultPage)))
+func (c *call) limit(most int) (int, error) { return c.limitOr(defaultPage, most) }
+
+func (c *call) limitOr(usual, most int) (int, error) {
+	n, err := strconv.Atoi(cmp.Or(c.query("limit"), strconv.Itoa(usual)))
 	if err != nil || n < 1 || n > most {
 		return 0, invalid("limit must be from 1 to %d", most)
 	}

@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"cmp"
 	"encoding/hex"
 	"net/http"
 	"slices"
@@ -23,9 +24,13 @@ func (c *call) readable(state *pb.State) error {
 }
 
 func (s *Server) listRefs(c *call) error {
+	commits, commitsErr := c.flag("commits")
 	limit, err := c.limit(types.MaxPage)
-	if err != nil {
+	if err := cmp.Or(commitsErr, err); err != nil {
 		return err
+	}
+	if sort := cmp.Or(c.query("sort"), "name"); commits || sort != "name" {
+		return s.listRefsWithCommits(c, sort, limit)
 	}
 	state, refs, err := s.Repos.Refs(c.Context(), c.repo, types.UnescapeRef(c.query("prefix")), types.UnescapeRef(c.query("after")), limit+1)
 	if err != nil {
@@ -50,11 +55,7 @@ func (s *Server) updateRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	// Hidden references are the forge's. Whoever may only push gets no further here than with Git.
-	push := &pb.Push{Op: pb.Op_OP_PUSH}
-	if c.admin() {
-		push.Op = pb.Op_OP_UPDATE
-	}
+	push := &pb.Push{Op: c.pushOp()}
 	if push.Updates, err = parseUpdates(request.Updates); err != nil {
 		return err
 	}

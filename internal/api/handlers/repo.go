@@ -77,7 +77,7 @@ func (s *Server) createRepo(c *call) error {
 		return cmp.Or[error](err, errDeleted)
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
-	answer, err := s.submit(c, push)
+	answer, err := s.submit(c, push, nil)
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		}
 		generation = cmp.Or(generation, state.Meta.Generation)
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old}
-		answer, err := s.submit(c, push)
+		answer, err := s.submit(c, push, nil)
 		if err != nil {
 			return err
 		}

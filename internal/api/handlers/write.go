@@ -13,8 +13,16 @@ import (
 
 const maxKeyBytes = 255
 
+// pushOp says how the caller changes references. Hidden ones are the forge's: whoever may only push gets no further here than with Git.
+func (c *call) pushOp() pb.Op {
+	if c.admin() {
+		return pb.Op_OP_UPDATE
+	}
+	return pb.Op_OP_PUSH
+}
+
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
-func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
+func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, error) {
 	writable := c.token.Writable(c.repo)
 	for _, u := range push.Updates {
 		if err := writable.Check(u.Ref); err != nil {
@@ -31,7 +39,7 @@ func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
 			return router.Answer{}, err
 		}
 	}
-	switch answer := s.Repos.Write(c.Context(), c.repo, push); answer.Status {
+	switch answer := s.Repos.Write(c.Context(), c.repo, push, pack); answer.Status {
 	case router.Decided:
 		return answer, nil
 	case router.Refused:
@@ -43,7 +51,7 @@ func (s *Server) submit(c *call, push *pb.Push) (router.Answer, error) {
 
 // write is submit for a write whose every rejection is an error.
 func (s *Server) write(c *call, push *pb.Push) (types.Written, error) {
-	answer, err := s.submit(c, push)
+	answer, err := s.submit(c, push, nil)
 	if err != nil {
 		return types.Written{}, err
 	}

@@ -29,6 +29,13 @@ const (
 	ImportSuffix = auth.ImportSuffix
 )
 
+const (
+	// PositionHeader names the position of the state from which contents were read.
+	PositionHeader = "Quorate-Position"
+	// ObjectHeader has the id of a raw file.
+	ObjectHeader = "Quorate-Object"
+)
+
 // Specification is the OpenAPI file.
 //
 //go:embed openapi.yaml

@@ -30,12 +30,28 @@ func EscapeRef(name string) string {
 var escapedByte = regexp.MustCompile(`\\x[89a-fA-F][0-9a-fA-F]`)
 
 // UnescapeRef undoes EscapeRef.
-func UnescapeRef(text string) string {
+func UnescapeRef(text string) string { return unescape(escapedByte, text) }
+
+func unescape(escapes *regexp.Regexp, text string) string {
 	if !strings.Contains(text, `\`) {
 		return text
 	}
-	return escapedByte.ReplaceAllStringFunc(text, func(escape string) string {
+	return escapes.ReplaceAllStringFunc(text, func(escape string) string {
 		raw, _ := hex.DecodeString(escape[2:]) // The pattern matches only digits.
 		return string(raw)
 	})
 }
+
+var pathEscape = regexp.MustCompile(`\\x(?:5[cC]|[89a-fA-F][0-9a-fA-F])`)
+
+// EscapePath is EscapeRef for a file's name, which may hold a backslash. One that would be read as the start of an escape becomes \x5c.
+func EscapePath(path []byte) string {
+	text := string(path)
+	if strings.Contains(text, `\`) {
+		text = pathEscape.ReplaceAllStringFunc(text, func(escape string) string { return `\x5c` + escape[1:] })
+	}
+	return EscapeRef(text)
+}
+
+// UnescapePath undoes EscapePath.
+func UnescapePath(text string) []byte { return []byte(unescape(pathEscape, text)) }

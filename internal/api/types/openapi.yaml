@@ -154,6 +154,8 @@ paths:
         - $ref: "#/components/parameters/namePrefix"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - {name: commits, in: query, description: Add the commit that each leads to., schema: {type: boolean}}
+        - {name: sort, in: query, description: "The last two go by the committer's date, and add the commits.", schema: {type: string, enum: [name, newest, oldest], default: name, x-go-type: string}}
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/RefPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -164,13 +166,138 @@ paths:
       x-scope: write
       parameters:
         - $ref: "#/components/parameters/ifMatch"
-        - name: Idempotency-Key
-          in: header
-          description: For 24 hours, a request by the same subject with this key gets the first answer.
-          schema: {type: string, maxLength: 255}
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UpdateRequest"}}}}
       responses:
         "200": {description: Durable on a majority., content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/raw:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getRaw
+      summary: Read a file's bytes. With no path, rev is a blob's id.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/rev"
+        - $ref: "#/components/parameters/path"
+      responses:
+        "200": {description: The file., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        "304": {$ref: "#/components/responses/Unchanged"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/tree:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listTree
+      summary: List a folder in Git's order.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/rev"
+        - $ref: "#/components/parameters/path"
+        - {name: last_commits, in: query, description: "Add the commit that last changed each entry.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/TreePage"}}}}
+        "304": {$ref: "#/components/responses/Unchanged"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/commits:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listCommits
+      summary: List commits as git log does.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/rev"
+        - {name: not, in: query, description: Leave out what these revisions reach., schema: {type: array, maxItems: 15, items: {type: string}}}
+        - $ref: "#/components/parameters/path"
+        - {name: first_parent, in: query, description: "Follow only the first parent of each merge.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/CommitPage"}}}}
+        "304": {$ref: "#/components/responses/Unchanged"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createCommit
+      summary: Commit a list of changes to a branch, as a push would.
+      x-scope: write
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CommitRequest"}}}}
+      responses:
+        "200": {description: Durable on a majority., content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/compare:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: compareCommits
+      summary: Compare two commits as git diff BASE...HEAD does.
+      x-scope: read
+      parameters:
+        - {name: base, in: query, description: "A revision. The default is the first parent of head.", schema: {type: string}}
+        - {name: head, in: query, description: "A revision. The default is HEAD.", schema: {type: string}}
+        - {name: patches, in: query, description: "Add each file's patch and counts of lines.", schema: {type: boolean}}
+        - {name: direct, in: query, description: "Compare the files with base itself, and not with the merge base.", schema: {type: boolean}}
+        - {name: no_files, in: query, description: "Give only the merge base and the counts.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: The comparison with a page of its files., content: {application/json: {schema: {$ref: "#/components/schemas/Comparison"}}}}
+        "304": {$ref: "#/components/responses/Unchanged"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/blame:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: blame
+      summary: Say which commit wrote each line of a file.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/rev"
+        - $ref: "#/components/parameters/path"
+        - {name: after, in: query, description: "The next of the page before, or a number of lines to leave out.", schema: {type: string}}
+        - {name: limit, in: query, description: Lines., schema: {type: integer, minimum: 1, maximum: 100000, default: 100000}}
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/BlamePage"}}}}
+        "304": {$ref: "#/components/responses/Unchanged"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/archive:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getArchive
+      summary: Read what git archive makes.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/rev"
+        - $ref: "#/components/parameters/path"
+        - {name: format, in: query, schema: {type: string, enum: [tar.gz, tar, zip], default: tar.gz, x-go-type: string}}
+        - {name: prefix, in: query, description: "A folder to put everything in.", schema: {type: string}}
+      responses:
+        "200": {description: The archive., content: {application/gzip: {schema: {type: string, format: binary}}, application/x-tar: {schema: {type: string, format: binary}}, application/zip: {schema: {type: string, format: binary}}}}
+        "304": {$ref: "#/components/responses/Unchanged"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/objects:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: readObjects
+      summary: Read many objects from one state.
+      x-scope: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ObjectsRequest"}}}}
+      responses:
+        "200": {description: One item for each that was asked for., content: {application/json: {schema: {$ref: "#/components/schemas/Objects"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/merge:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: merge
+      summary: Merge, squash or rebase a revision into a branch, as a push would. Needs write scope unless it is a dry run.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MergeRequest"}}}}
+      responses:
+        "200": {description: "Durable on a majority, or what a dry run found.", content: {application/json: {schema: {$ref: "#/components/schemas/Merged"}}}}
         default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/events:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -369,14 +496,18 @@ components:
     after: {name: after, in: query, description: The next of the page before., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     ifMatch: {name: If-Match, in: header, description: The generation that the write is meant for., schema: {type: string}}
+    idempotencyKey: {name: Idempotency-Key, in: header, description: "For 24 hours, a request by the same subject with this key gets the first answer.", schema: {type: string, maxLength: 255}}
+    rev: {name: rev, in: query, description: "A reference, a short branch or tag name, or a full object id. The default is HEAD.", schema: {type: string}}
+    path: {name: path, in: query, description: A path from the root. It is never a pattern., schema: {type: string}}
   responses:
+    Unchanged: {description: The answer that If-None-Match names still holds.}
     Error:
       x-go-name: ErrorResponse
       description: >
         400 malformed. 401 no valid token. 403 the token, a setting, a rule or the
         pre-receive webhook forbids it. 404 not found. 409 lost a race. 410 the
         cursor is no longer valid. 412 another generation. 413 too large. 422 the
-        repository lacks an object. 503 refused: a write to a repository did not
+        repository lacks an object, or the work is over a limit. 503 refused: a write to a repository did not
         apply, and never will. 504 unknown: it applies whole or not at all.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
@@ -397,6 +528,7 @@ components:
       properties:
         error: {type: string, x-go-name: Message}
         refs: {type: array, description: "With 409, the present values of those that differed.", items: {$ref: "#/components/schemas/Ref"}}
+        conflicts: {type: array, description: "With 409 from a merge, the paths that conflict.", items: {type: string}}
         resume: {type: integer, format: int64, x-go-type: uint64, x-go-type-skip-optional-pointer: false, description: "With 410, the earliest cursor that still works."}
     CreateRequest:
       type: object
@@ -538,6 +670,7 @@ components:
         ref: {type: string}
         id: {$ref: "#/components/schemas/ID"}
         peeled: {$ref: "#/components/schemas/ID"}
+        commit: {allOf: [{$ref: "#/components/schemas/Commit"}], x-go-type: "*Commit"}
     RefPage:
       type: object
       additionalProperties: false
@@ -561,6 +694,201 @@ components:
       required: [updates]
       properties:
         updates: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Update"}}
+    Person:
+      type: object
+      additionalProperties: false
+      required: [name, email]
+      properties:
+        name: {type: string}
+        email: {type: string}
+        date: {type: string, description: "In RFC 3339, with the person's offset. In a request the default is now."}
+    Commit:
+      type: object
+      additionalProperties: false
+      required: [id, tree, parents, author, committer, message]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        tree: {$ref: "#/components/schemas/ID"}
+        parents: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        author: {$ref: "#/components/schemas/Person"}
+        committer: {$ref: "#/components/schemas/Person"}
+        message: {type: string}
+        truncated: {type: boolean, description: "The commit is longer than a listing shows."}
+    CommitPage:
+      type: object
+      additionalProperties: false
+      required: [position, commits]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        commits: {type: array, items: {$ref: "#/components/schemas/Commit"}}
+        next: {type: string}
+    TreeEntry:
+      type: object
+      additionalProperties: false
+      required: [name, mode, type, id]
+      properties:
+        name: {type: string}
+        mode: {type: string, description: "As git ls-tree shows it."}
+        type: {type: string, enum: [blob, tree, commit], x-go-type: string}
+        id: {$ref: "#/components/schemas/ID"}
+        last_commit: {allOf: [{$ref: "#/components/schemas/Commit"}], x-go-type: "*Commit"}
+    TreePage:
+      type: object
+      additionalProperties: false
+      required: [position, rev, id, entries]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        rev: {$ref: "#/components/schemas/Resolved"}
+        id: {$ref: "#/components/schemas/ID"}
+        entries: {type: array, items: {$ref: "#/components/schemas/TreeEntry"}}
+        next: {type: string}
+    Resolved: {type: string, description: "The id that a revision came to, past any tags."}
+    ChangedFile:
+      type: object
+      additionalProperties: false
+      required: [path, status]
+      properties:
+        path: {type: string}
+        status: {type: string, enum: [added, deleted, modified, renamed, type_changed], x-go-type: string}
+        old_path: {type: string, description: "Set if it was renamed."}
+        mode: {type: string}
+        old_mode: {type: string}
+        id: {$ref: "#/components/schemas/ID"}
+        old_id: {$ref: "#/components/schemas/ID"}
+        patch: {allOf: [{$ref: "#/components/schemas/Patch"}], x-go-type: "*Patch"}
+    Patch:
+      type: object
+      additionalProperties: false
+      required: [text, additions, deletions]
+      properties:
+        text: {type: string, description: "As git diff prints it."}
+        additions: {type: integer}
+        deletions: {type: integer}
+        binary: {type: boolean}
+        truncated: {type: boolean, description: "The text is cut short. The counts are whole."}
+    Comparison:
+      type: object
+      additionalProperties: false
+      required: [position, head, base, merge_base, ahead, behind, total_files, files]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        head: {$ref: "#/components/schemas/Resolved"}
+        base: {$ref: "#/components/schemas/Resolved"}
+        merge_base: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: string, description: Empty if the two share no history.}
+        ahead: {type: integer, description: "The commits that only head reaches."}
+        behind: {type: integer, description: "The commits that only base reaches."}
+        total_files: {type: integer}
+        files: {type: array, items: {$ref: "#/components/schemas/ChangedFile"}}
+        next: {type: string}
+    BlameRange:
+      type: object
+      description: Consecutive lines that one commit wrote, counted from 1.
+      additionalProperties: false
+      required: [line, count, commit, original_path, original_line]
+      properties:
+        line: {type: integer}
+        count: {type: integer}
+        commit: {$ref: "#/components/schemas/ID"}
+        original_path: {type: string}
+        original_line: {type: integer}
+    BlamePage:
+      type: object
+      additionalProperties: false
+      required: [position, rev, ranges, commits]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        rev: {$ref: "#/components/schemas/Resolved"}
+        ranges: {type: array, items: {$ref: "#/components/schemas/BlameRange"}}
+        commits: {type: array, description: Each commit of the ranges once., items: {$ref: "#/components/schemas/Commit"}}
+        next: {type: string}
+    ObjectName:
+      type: object
+      description: With no path, the object that rev itself names.
+      additionalProperties: false
+      properties:
+        rev: {type: string}
+        path: {type: string}
+    ObjectsRequest:
+      type: object
+      additionalProperties: false
+      required: [objects]
+      properties:
+        objects: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/ObjectName"}}
+        max_bytes: {type: integer, minimum: 0, maximum: 8388608, default: 1048576, description: A larger object comes without its content., x-go-type-skip-optional-pointer: false}
+    Object:
+      type: object
+      additionalProperties: false
+      required: [type, size]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        type: {type: string, enum: [blob, tree, commit, tag, missing], x-go-type: string}
+        size: {$ref: "#/components/schemas/Count"}
+        content_base64: {type: string, format: byte, x-go-name: Content, description: "Absent if the object is empty, over max_bytes, or would take the answer past 8 MiB."}
+    Objects:
+      type: object
+      additionalProperties: false
+      required: [position, objects]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        objects: {type: array, items: {$ref: "#/components/schemas/Object"}}
+    Change:
+      type: object
+      description: A file that exists keeps the content and the mode that are not given.
+      additionalProperties: false
+      required: [path]
+      properties:
+        path: {type: string}
+        content: {type: string, x-go-type-skip-optional-pointer: false}
+        content_base64: {type: string, format: byte, x-go-type-skip-optional-pointer: false}
+        mode: {type: string, enum: ["100644", "100755", "120000", "160000"], x-go-type: string}
+        from: {type: string, description: "A file or folder to move to path."}
+        delete: {type: boolean, description: "Remove the file or folder."}
+    CommitRequest:
+      type: object
+      additionalProperties: false
+      required: [branch, old, message, changes]
+      properties:
+        branch: {type: string, description: "A branch, or a reference's full name."}
+        old: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: "*string", description: "The branch's expected value, and the commit's parent. All zeros, or nothing, makes a new branch."}
+        start: {type: string, description: "The revision from which a new branch starts. The default is HEAD, if that exists."}
+        orphan: {type: boolean, description: "A new branch starts with no files and no history."}
+        message: {type: string}
+        author: {allOf: [{$ref: "#/components/schemas/Person"}], x-go-type: "*Person"}
+        committer: {allOf: [{$ref: "#/components/schemas/Person"}], x-go-type: "*Person"}
+        changes: {type: array, maxItems: 10000, description: They apply in order., items: {$ref: "#/components/schemas/Change"}}
+    Committed:
+      type: object
+      additionalProperties: false
+      required: [position, commit]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        commit: {$ref: "#/components/schemas/ID"}
+    MergeRequest:
+      type: object
+      additionalProperties: false
+      required: [branch, source]
+      properties:
+        branch: {type: string, description: "A branch, or a reference's full name."}
+        old: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: "*string", description: "The branch's expected value. Only a dry run may leave it out."}
+        source: {type: string, description: "The revision to bring in. Give its id to merge exactly what was reviewed."}
+        method: {type: string, enum: [merge, squash, rebase, fast_forward], x-go-type: string, default: merge}
+        message: {type: string}
+        author: {allOf: [{$ref: "#/components/schemas/Person"}], x-go-type: "*Person"}
+        committer: {allOf: [{$ref: "#/components/schemas/Person"}], x-go-type: "*Person"}
+        dry_run: {type: boolean}
+    Merged:
+      type: object
+      additionalProperties: false
+      required: [position, old, mergeable, conflicts]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        old: {$ref: "#/components/schemas/ID"}
+        source: {type: string, description: "In a dry run, the id that source came to."}
+        commit: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: string, description: "The branch's value now. A dry run has none."}
+        mergeable: {type: boolean, description: "Only a dry run answers 200 with false."}
+        up_to_date: {type: boolean, description: "The source brings nothing, so nothing is written."}
+        reason: {type: string, description: "Why it is not mergeable."}
+        conflicts: {type: array, items: {type: string}}
     Written:
       type: object
       additionalProperties: false

@@ -8,6 +8,28 @@ import (
 	"quorate/internal/auth"
 )
 
+// BlamePage defines model for BlamePage.
+type BlamePage struct {
+	// Commits Each commit of the ranges once.
+	Commits  []Commit     `json:"commits"`
+	Next     string       `json:"next,omitempty"`
+	Position Count        `json:"position"`
+	Ranges   []BlameRange `json:"ranges"`
+
+	// Rev The id that a revision came to, past any tags.
+	Rev Resolved `json:"rev"`
+}
+
+// BlameRange Consecutive lines that one commit wrote, counted from 1.
+type BlameRange struct {
+	// Commit An object's id. All zeros, or nothing, is no value.
+	Commit       ID     `json:"commit"`
+	Count        int    `json:"count"`
+	Line         int    `json:"line"`
+	OriginalLine int    `json:"original_line"`
+	OriginalPath string `json:"original_path"`
+}
+
 // Busy defines model for Busy.
 type Busy struct {
 	Repo string `json:"repo"`
@@ -19,11 +41,117 @@ type Busy struct {
 // Certificates defines model for Certificates.
 type Certificates = auth.Certificates
 
+// Change A file that exists keeps the content and the mode that are not given.
+type Change struct {
+	Content       *string `json:"content,omitempty"`
+	ContentBase64 *[]byte `json:"content_base64,omitempty"`
+
+	// Delete Remove the file or folder.
+	Delete bool `json:"delete,omitempty"`
+
+	// From A file or folder to move to path.
+	From string `json:"from,omitempty"`
+	Mode string `json:"mode,omitempty"`
+	Path string `json:"path"`
+}
+
+// ChangedFile defines model for ChangedFile.
+type ChangedFile struct {
+	// ID An object's id. All zeros, or nothing, is no value.
+	ID   ID     `json:"id,omitempty"`
+	Mode string `json:"mode,omitempty"`
+
+	// OldID An object's id. All zeros, or nothing, is no value.
+	OldID   ID     `json:"old_id,omitempty"`
+	OldMode string `json:"old_mode,omitempty"`
+
+	// OldPath Set if it was renamed.
+	OldPath string `json:"old_path,omitempty"`
+	Patch   *Patch `json:"patch,omitempty"`
+	Path    string `json:"path"`
+	Status  string `json:"status"`
+}
+
 // ClosedGroup defines model for ClosedGroup.
 type ClosedGroup struct {
 	Group     uint32 `json:"group"`
 	Repos     Names  `json:"repos"`
 	Survivors Names  `json:"survivors"`
+}
+
+// Commit defines model for Commit.
+type Commit struct {
+	Author    Person `json:"author"`
+	Committer Person `json:"committer"`
+
+	// ID An object's id. All zeros, or nothing, is no value.
+	ID      ID     `json:"id"`
+	Message string `json:"message"`
+	Parents []ID   `json:"parents"`
+
+	// Tree An object's id. All zeros, or nothing, is no value.
+	Tree ID `json:"tree"`
+
+	// Truncated The commit is longer than a listing shows.
+	Truncated bool `json:"truncated,omitempty"`
+}
+
+// CommitPage defines model for CommitPage.
+type CommitPage struct {
+	Commits  []Commit `json:"commits"`
+	Next     string   `json:"next,omitempty"`
+	Position Count    `json:"position"`
+}
+
+// CommitRequest defines model for CommitRequest.
+type CommitRequest struct {
+	Author *Person `json:"author,omitempty"`
+
+	// Branch A branch, or a reference's full name.
+	Branch string `json:"branch"`
+
+	// Changes They apply in order.
+	Changes   []Change `json:"changes"`
+	Committer *Person  `json:"committer,omitempty"`
+	Message   string   `json:"message"`
+
+	// Old The branch's expected value, and the commit's parent. All zeros, or nothing, makes a new branch.
+	Old *string `json:"old"`
+
+	// Orphan A new branch starts with no files and no history.
+	Orphan bool `json:"orphan,omitempty"`
+
+	// Start The revision from which a new branch starts. The default is HEAD, if that exists.
+	Start string `json:"start,omitempty"`
+}
+
+// Committed defines model for Committed.
+type Committed struct {
+	// Commit An object's id. All zeros, or nothing, is no value.
+	Commit   ID    `json:"commit"`
+	Position Count `json:"position"`
+}
+
+// Comparison defines model for Comparison.
+type Comparison struct {
+	// Ahead The commits that only head reaches.
+	Ahead int `json:"ahead"`
+
+	// Base The id that a revision came to, past any tags.
+	Base Resolved `json:"base"`
+
+	// Behind The commits that only base reaches.
+	Behind int           `json:"behind"`
+	Files  []ChangedFile `json:"files"`
+
+	// Head The id that a revision came to, past any tags.
+	Head Resolved `json:"head"`
+
+	// MergeBase Empty if the two share no history.
+	MergeBase  string `json:"merge_base"`
+	Next       string `json:"next,omitempty"`
+	Position   Count  `json:"position"`
+	TotalFiles int    `json:"total_files"`
 }
 
 // ControlSettings defines model for ControlSettings.
@@ -77,7 +205,9 @@ type DrainList struct {
 
 // ErrorBody defines model for Error.
 type ErrorBody struct {
-	Message string `json:"error"`
+	// Conflicts With 409 from a merge, the paths that conflict.
+	Conflicts []string `json:"conflicts,omitempty"`
+	Message   string   `json:"error"`
 
 	// Refs With 409, the present values of those that differed.
 	Refs []Ref `json:"refs,omitempty"`
@@ -176,6 +306,47 @@ type KeyList struct {
 	Keys []auth.KeyInfo `json:"keys"`
 }
 
+// MergeRequest defines model for MergeRequest.
+type MergeRequest struct {
+	Author *Person `json:"author,omitempty"`
+
+	// Branch A branch, or a reference's full name.
+	Branch    string  `json:"branch"`
+	Committer *Person `json:"committer,omitempty"`
+	DryRun    bool    `json:"dry_run,omitempty"`
+	Message   string  `json:"message,omitempty"`
+	Method    string  `json:"method,omitempty"`
+
+	// Old The branch's expected value. Only a dry run may leave it out.
+	Old *string `json:"old,omitempty"`
+
+	// Source The revision to bring in. Give its id to merge exactly what was reviewed.
+	Source string `json:"source"`
+}
+
+// Merged defines model for Merged.
+type Merged struct {
+	// Commit The branch's value now. A dry run has none.
+	Commit    string   `json:"commit,omitempty"`
+	Conflicts []string `json:"conflicts"`
+
+	// Mergeable Only a dry run answers 200 with false.
+	Mergeable bool `json:"mergeable"`
+
+	// Old An object's id. All zeros, or nothing, is no value.
+	Old      ID    `json:"old"`
+	Position Count `json:"position"`
+
+	// Reason Why it is not mergeable.
+	Reason string `json:"reason,omitempty"`
+
+	// Source In a dry run, the id that source came to.
+	Source string `json:"source,omitempty"`
+
+	// UpToDate The source brings nothing, so nothing is written.
+	UpToDate bool `json:"up_to_date,omitempty"`
+}
+
 // Names defines model for Names.
 type Names = []string
 
@@ -236,6 +407,57 @@ type NodesRequest struct {
 	Nodes Names `json:"nodes"`
 }
 
+// Object defines model for Object.
+type Object struct {
+	// Content Absent if the object is empty, over max_bytes, or would take the answer past 8 MiB.
+	Content []byte `json:"content_base64,omitempty"`
+
+	// ID An object's id. All zeros, or nothing, is no value.
+	ID   ID     `json:"id,omitempty"`
+	Size Count  `json:"size"`
+	Type string `json:"type"`
+}
+
+// ObjectName With no path, the object that rev itself names.
+type ObjectName struct {
+	Path string `json:"path,omitempty"`
+	Rev  string `json:"rev,omitempty"`
+}
+
+// Objects defines model for Objects.
+type Objects struct {
+	Objects  []Object `json:"objects"`
+	Position Count    `json:"position"`
+}
+
+// ObjectsRequest defines model for ObjectsRequest.
+type ObjectsRequest struct {
+	// MaxBytes A larger object comes without its content.
+	MaxBytes *int         `json:"max_bytes,omitempty"`
+	Objects  []ObjectName `json:"objects"`
+}
+
+// Patch defines model for Patch.
+type Patch struct {
+	Additions int  `json:"additions"`
+	Binary    bool `json:"binary,omitempty"`
+	Deletions int  `json:"deletions"`
+
+	// Text As git diff prints it.
+	Text string `json:"text"`
+
+	// Truncated The text is cut short. The counts are whole.
+	Truncated bool `json:"truncated,omitempty"`
+}
+
+// Person defines model for Person.
+type Person struct {
+	// Date In RFC 3339, with the person's offset. In a request the default is now.
+	Date  string `json:"date,omitempty"`
+	Email string `json:"email"`
+	Name  string `json:"name"`
+}
+
 // PinRequest defines model for PinRequest.
 type PinRequest struct {
 	Machines Names  `json:"machines"`
@@ -290,6 +512,8 @@ type Protection struct {
 
 // Ref defines model for Ref.
 type Ref struct {
+	Commit *Commit `json:"commit,omitempty"`
+
 	// ID An object's id. All zeros, or nothing, is no value.
 	ID ID `json:"id"`
 
@@ -371,6 +595,9 @@ type Repositories struct {
 	// Unwritable Those that refuse only pushes.
 	Unwritable int `json:"unwritable"`
 }
+
+// Resolved The id that a revision came to, past any tags.
+type Resolved = string
 
 // RevokeRequest defines model for RevokeRequest.
 type RevokeRequest struct {
@@ -481,6 +708,31 @@ type TokenRequest struct {
 	TTL string `json:"ttl,omitempty"`
 }
 
+// TreeEntry defines model for TreeEntry.
+type TreeEntry struct {
+	// ID An object's id. All zeros, or nothing, is no value.
+	ID         ID      `json:"id"`
+	LastCommit *Commit `json:"last_commit,omitempty"`
+
+	// Mode As git ls-tree shows it.
+	Mode string `json:"mode"`
+	Name string `json:"name"`
+	Type string `json:"type"`
+}
+
+// TreePage defines model for TreePage.
+type TreePage struct {
+	Entries []TreeEntry `json:"entries"`
+
+	// ID An object's id. All zeros, or nothing, is no value.
+	ID       ID     `json:"id"`
+	Next     string `json:"next,omitempty"`
+	Position Count  `json:"position"`
+
+	// Rev The id that a revision came to, past any tags.
+	Rev Resolved `json:"rev"`
+}
+
 // Update defines model for Update.
 type Update struct {
 	// New Leaving it out is an error, and never a delete.
@@ -525,6 +777,9 @@ type Written struct {
 // After defines model for after.
 type After = string
 
+// IdempotencyKey defines model for idempotencyKey.
+type IdempotencyKey = string
+
 // IfMatch defines model for ifMatch.
 type IfMatch = string
 
@@ -536,6 +791,12 @@ type Name = string
 
 // NamePrefix defines model for namePrefix.
 type NamePrefix = string
+
+// Path defines model for path.
+type Path = string
+
+// Rev defines model for rev.
+type Rev = string
 
 // ErrorResponse defines model for Error.
 type ErrorResponse = ErrorBody
@@ -564,6 +825,84 @@ type DeleteRepoParams struct {
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 }
 
+// GetArchiveParams defines parameters for GetArchive.
+type GetArchiveParams struct {
+	// Rev A reference, a short branch or tag name, or a full object id. The default is HEAD.
+	Rev Rev `form:"rev,omitempty" json:"rev,omitempty"`
+
+	// Path A path from the root. It is never a pattern.
+	Path   Path   `form:"path,omitempty" json:"path,omitempty"`
+	Format string `form:"format,omitempty" json:"format,omitempty"`
+
+	// Prefix A folder to put everything in.
+	Prefix string `form:"prefix,omitempty" json:"prefix,omitempty"`
+}
+
+// BlameParams defines parameters for Blame.
+type BlameParams struct {
+	// Rev A reference, a short branch or tag name, or a full object id. The default is HEAD.
+	Rev Rev `form:"rev,omitempty" json:"rev,omitempty"`
+
+	// Path A path from the root. It is never a pattern.
+	Path Path `form:"path,omitempty" json:"path,omitempty"`
+
+	// After The next of the page before, or a number of lines to leave out.
+	After string `form:"after,omitempty" json:"after,omitempty"`
+
+	// Limit Lines.
+	Limit int `form:"limit,omitempty" json:"limit,omitempty"`
+}
+
+// ListCommitsParams defines parameters for ListCommits.
+type ListCommitsParams struct {
+	// Rev A reference, a short branch or tag name, or a full object id. The default is HEAD.
+	Rev Rev `form:"rev,omitempty" json:"rev,omitempty"`
+
+	// Not Leave out what these revisions reach.
+	Not []string `form:"not,omitempty" json:"not,omitempty"`
+
+	// Path A path from the root. It is never a pattern.
+	Path Path `form:"path,omitempty" json:"path,omitempty"`
+
+	// FirstParent Follow only the first parent of each merge.
+	FirstParent bool `form:"first_parent,omitempty" json:"first_parent,omitempty"`
+
+	// After The next of the page before.
+	After After `form:"after,omitempty" json:"after,omitempty"`
+	Limit Limit `form:"limit,omitempty" json:"limit,omitempty"`
+}
+
+// CreateCommitParams defines parameters for CreateCommit.
+type CreateCommitParams struct {
+	// IfMatch The generation that the write is meant for.
+	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// IdempotencyKey For 24 hours, a request by the same subject with this key gets the first answer.
+	IdempotencyKey IdempotencyKey `json:"Idempotency-Key,omitempty"`
+}
+
+// CompareCommitsParams defines parameters for CompareCommits.
+type CompareCommitsParams struct {
+	// Base A revision. The default is the first parent of head.
+	Base string `form:"base,omitempty" json:"base,omitempty"`
+
+	// Head A revision. The default is HEAD.
+	Head string `form:"head,omitempty" json:"head,omitempty"`
+
+	// Patches Add each file's patch and counts of lines.
+	Patches bool `form:"patches,omitempty" json:"patches,omitempty"`
+
+	// Direct Compare the files with base itself, and not with the merge base.
+	Direct bool `form:"direct,omitempty" json:"direct,omitempty"`
+
+	// NoFiles Give only the merge base and the counts.
+	NoFiles bool `form:"no_files,omitempty" json:"no_files,omitempty"`
+
+	// After The next of the page before.
+	After After `form:"after,omitempty" json:"after,omitempty"`
+	Limit Limit `form:"limit,omitempty" json:"limit,omitempty"`
+}
+
 // DescribeRepoParams defines parameters for DescribeRepo.
 type DescribeRepoParams struct {
 	// Secrets Include the webhooks' secrets, for a backup. Needs admin scope over all repositories.
@@ -581,6 +920,15 @@ type ListEventsParams struct {
 	// All Include writes that change no reference.
 	All   bool  `form:"all,omitempty" json:"all,omitempty"`
 	Limit Limit `form:"limit,omitempty" json:"limit,omitempty"`
+}
+
+// MergeParams defines parameters for Merge.
+type MergeParams struct {
+	// IfMatch The generation that the write is meant for.
+	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// IdempotencyKey For 24 hours, a request by the same subject with this key gets the first answer.
+	IdempotencyKey IdempotencyKey `json:"Idempotency-Key,omitempty"`
 }
 
 // UnprotectParams defines parameters for Unprotect.
@@ -615,6 +963,15 @@ type PurgeRepoParams struct {
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 }
 
+// GetRawParams defines parameters for GetRaw.
+type GetRawParams struct {
+	// Rev A reference, a short branch or tag name, or a full object id. The default is HEAD.
+	Rev Rev `form:"rev,omitempty" json:"rev,omitempty"`
+
+	// Path A path from the root. It is never a pattern.
+	Path Path `form:"path,omitempty" json:"path,omitempty"`
+}
+
 // ListRefsParams defines parameters for ListRefs.
 type ListRefsParams struct {
 	// Prefix List only names that start with this.
@@ -623,6 +980,12 @@ type ListRefsParams struct {
 	// After The next of the page before.
 	After After `form:"after,omitempty" json:"after,omitempty"`
 	Limit Limit `form:"limit,omitempty" json:"limit,omitempty"`
+
+	// Commits Add the commit that each leads to.
+	Commits bool `form:"commits,omitempty" json:"commits,omitempty"`
+
+	// Sort The last two go by the committer's date, and add the commits.
+	Sort string `form:"sort,omitempty" json:"sort,omitempty"`
 }
 
 // UpdateRefsParams defines parameters for UpdateRefs.
@@ -631,7 +994,7 @@ type UpdateRefsParams struct {
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 
 	// IdempotencyKey For 24 hours, a request by the same subject with this key gets the first answer.
-	IdempotencyKey string `json:"Idempotency-Key,omitempty"`
+	IdempotencyKey IdempotencyKey `json:"Idempotency-Key,omitempty"`
 }
 
 // ShowRemainsParams defines parameters for ShowRemains.
@@ -644,6 +1007,22 @@ type ShowRemainsParams struct {
 type ChangeSettingsParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+}
+
+// ListTreeParams defines parameters for ListTree.
+type ListTreeParams struct {
+	// Rev A reference, a short branch or tag name, or a full object id. The default is HEAD.
+	Rev Rev `form:"rev,omitempty" json:"rev,omitempty"`
+
+	// Path A path from the root. It is never a pattern.
+	Path Path `form:"path,omitempty" json:"path,omitempty"`
+
+	// LastCommits Add the commit that last changed each entry.
+	LastCommits bool `form:"last_commits,omitempty" json:"last_commits,omitempty"`
+
+	// After The next of the page before.
+	After After `form:"after,omitempty" json:"after,omitempty"`
+	Limit Limit `form:"limit,omitempty" json:"limit,omitempty"`
 }
 
 // UndeleteRepoParams defines parameters for UndeleteRepo.

@@ -50,6 +50,9 @@ func Repeat(state *pb.State, push *pb.Push, first *pb.Voted, position uint64) *p
 
 // sameRequest disregards whether the caller was an admin, which tells about the token and not the request.
 func sameRequest(first, push *pb.Push) bool {
+	if !Version1(push) && len(first.ComputedFrom)+len(push.ComputedFrom) > 0 {
+		return slices.Equal(first.ComputedFrom, push.ComputedFrom)
+	}
 	swaps := func(p *pb.Push) bool { return p.Op == pb.Op_OP_PUSH || p.Op == pb.Op_OP_UPDATE }
 	sameOp := first.Op == push.Op || !Version1(push) && swaps(first) && swaps(push)
 	return sameOp && slices.EqualFunc(first.Updates, push.Updates, (*pb.Update).EqualVT)

@@ -35,6 +35,8 @@ type write struct {
 	prefixes []string
 	writable auth.Writable
 	options  []string
+	// computed says that the API made the pack, which is therefore no import.
+	computed bool
 	// approved is the pre-receive webhook that has said yes.
 	approved *pb.Webhook
 	// message is that webhook's word to the pusher.
@@ -46,10 +48,21 @@ type write struct {
 }
 
 // Write implements handlers.Repos.
-func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push) router.Answer {
+func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
 	ctx, r := svc.Requests.BeginPart(ctx, request.Write, repo)
 	defer r.Finish()
-	return svc.write(ctx, &write{repo: repo, push: push})
+	w := &write{repo: repo, push: push, computed: true}
+	defer w.pack.discard()
+	if int64(len(pack)) > svc.limits.MaxPackBytes {
+		return failed(svc.packTooLarge())
+	}
+	if len(pack) > 0 {
+		w.pack.about, w.pack.inline = protocol.InlinePack(pack), pack
+	}
+	if len(pack) > protocol.MaxInlinePackBytes {
+		w.pack.demote()
+	}
+	return svc.write(ctx, w)
 }
 
 // write is the one way to change a repository.
@@ -158,9 +171,9 @@ func (svc *Service) submission(w *write) *pb.Push {
 	p := w.push
 	rules := svc.rules(w.pack.about)
 	// Only an admin's import or restore brings a pack with this operation, and history cannot be put right afterwards.
-	rules.Lenient = p.Op == pb.Op_OP_UPDATE && w.pack.about != nil && rules.Version >= 2
+	rules.Lenient = p.Op == pb.Op_OP_UPDATE && w.pack.about != nil && !w.computed && rules.Version >= 2
 	return &pb.Push{
-		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key,
+		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
 		Pack: w.pack.about, Rules: rules,
 	}
 }

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// An archive is broken off after ArchiveTimeout, or at MaxArchiveBytes as Git writes it.
-	ArchiveTimeout  = time.Hour
+	// ArchiveTimeout is the time after which an archive is broken off.
+	ArchiveTimeout = time.Hour
+	// MaxArchiveBytes is the size, as Git writes it, at which an archive is broken off.
 	MaxArchiveBytes = 32 << 30
 	// MaxArchiveFiles bounds the files and folders in an archive, which Git holds in an index.
 	MaxArchiveFiles = 5_000_000

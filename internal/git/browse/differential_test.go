@@ -246,7 +246,11 @@ func TestReferencesAreInGitsOrder(t *testing.T) {
 				}
 				sort := "--sort=" + strings.Replace(key, "committer", star+"committer", 1)
 				want := f.lines("for-each-ref", sort, "--format=%(refname) %("+star+"objectname)")
-				require.Equal(t, slices.DeleteFunc(want, func(line string) bool { return !strings.HasPrefix(line, prefix) }), got, sort)
+				nested := f.lines("for-each-ref", "--format=%(if:equals=tag)%(*objecttype)%(then)%(refname) %(end)")
+				other := func(line string) bool { // Git 2.39 follows one tag only.
+					return !strings.HasPrefix(line, prefix) || slices.ContainsFunc(nested, func(tag string) bool { return strings.HasPrefix(line, tag) })
+				}
+				require.Equal(t, slices.DeleteFunc(want, other), slices.DeleteFunc(got, other), sort)
 			}
 		}
 		require.Zero(t, f.processes)

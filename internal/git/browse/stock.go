@@ -56,7 +56,7 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	if end == nil {
 		cancel()
 		output.Close()
-		<-ended
+		_ = <-ended // It was stopped.
 		return reading
 	}
 	running := <-ended

@@ -35,6 +35,7 @@ const keepPacksFor = 30 * time.Second
 type reader interface {
 	refs.Lister
 	fetch.Streams
+	gateway.BrowseStreams
 }
 
 // options is what a gateway needs of the cluster.
@@ -61,6 +62,7 @@ func (o *options) reachable(group uint32) bool {
 // parts is a gateway that listens nowhere yet.
 type parts struct {
 	options
+	gateway.Browser
 	memory, spool *admission.Budget
 	cluster       gateway.Cluster
 	requests      *request.Log
@@ -97,6 +99,7 @@ func assemble(o options) *parts {
 		Spool: g.spool, Rules: o.Rules, Requests: g.requests, Log: o.Log,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, limits.SpoolBytes)
+	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs}
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }
@@ -108,8 +111,8 @@ func assemble(o options) *parts {
 }
 
 // Write is for the API.
-func (g *parts) Write(ctx context.Context, repo string, push *pb.Push) router.Answer {
-	return g.pushes.Write(ctx, repo, push)
+func (g *parts) Write(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
+	return g.pushes.Write(ctx, repo, push, pack)
 }
 
 // Refs is for the API.

@@ -140,7 +140,7 @@ func TestHiddenAndUnaskedReferencesAreNeitherShownNorWritten(t *testing.T) {
 	require.NotContains(t, r.advertisement(), "refs/pull")
 	require.Contains(t, r.push(smallPack, create("refs/pull/2/head")), "deny updating a hidden ref")
 	byAPI := &pb.Push{Op: pb.Op_OP_UPDATE, Updates: []*pb.Update{create("refs/pull/2/head")}}
-	require.Equal(t, pb.Verdict_ACCEPTED, r.gateway.Write(t.Context(), "r", byAPI).Outcome.Verdict)
+	require.Equal(t, pb.Verdict_ACCEPTED, r.gateway.Write(t.Context(), "r", byAPI, nil).Outcome.Verdict)
 
 	r.header.Set(githttp.PrefixesHeader, "refs/heads/bot/, refs/pull/")
 	require.Equal(t, []string{"refs/heads/bot/1", trunk}, regexp.MustCompile(`refs/[a-z0-9/]+`).FindAllString(r.advertisement(), -1))

@@ -87,7 +87,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		return err
 	}
 	defer closeSSH()
-	rest := handlers.New(handlers.Options{Access: access, Cluster: g.cluster, Repos: g, Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
+	rest := handlers.New(handlers.Options{Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, IdleTime: cfg.Limits.IdleTime.Duration, Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
 	routes.open(&endpoints{
 		parts: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.

@@ -446,6 +446,11 @@ func (m *Push) CloneVT() *Push {
 		copy(tmpBytes, rhs)
 		r.Trace = tmpBytes
 	}
+	if rhs := m.ComputedFrom; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ComputedFrom = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1231,6 +1236,9 @@ func (this *Push) EqualVT(that *Push) bool {
 		return false
 	}
 	if string(this.Trace) != string(that.Trace) {
+		return false
+	}
+	if string(this.ComputedFrom) != string(that.ComputedFrom) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2572,6 +2580,15 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ComputedFrom) > 0 {
+		i -= len(m.ComputedFrom)
+		copy(dAtA[i:], m.ComputedFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ComputedFrom)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.Trace) > 0 {
 		i -= len(m.Trace)
 		copy(dAtA[i:], m.Trace)
@@ -3647,6 +3664,10 @@ func (m *Push) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryQuorum))
 	}
 	l = len(m.Trace)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ComputedFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6964,6 +6985,40 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 			m.Trace = append(m.Trace[:0], dAtA[iNdEx:postIndex]...)
 			if m.Trace == nil {
 				m.Trace = []byte{}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputedFrom", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ComputedFrom = append(m.ComputedFrom[:0], dAtA[iNdEx:postIndex]...)
+			if m.ComputedFrom == nil {
+				m.ComputedFrom = []byte{}
 			}
 			iNdEx = postIndex
 		default:

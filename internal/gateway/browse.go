@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"io"
+
+	"quorate/internal/admission"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/request"
+	"quorate/internal/reads"
+	"quorate/internal/reads/spool"
+)
+
+// answerCopies is how many times an answer is in memory: as a message, and as JSON.
+const answerCopies = 2
+
+// BrowseStreams answers the questions that are too large for a message. A *reads.Client is one.
+type BrowseStreams interface {
+	Browse(ctx context.Context, q reads.Question, answers *spool.Spool, take func(bytes int64) error) (*pb.Reading, io.ReadCloser, error)
+}
+
+// Browser puts the API's questions to replicas. It is safe for concurrent use.
+type Browser struct {
+	Repos   *Repos
+	Streams BrowseStreams
+	Answers *spool.Spool
+}
+
+// Browse implements handlers.Repos. A small question rides on the quorum read, and so takes one round trip.
+func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *admission.Reservation, check func(*pb.State) error) (*pb.Reading, io.ReadCloser, error) {
+	read := &pb.Read{}
+	if q.SizeVT() <= protocol.MaxInlinePackBytes {
+		read.What = &pb.Read_Browse{Browse: q}
+	}
+	place, err := b.Repos.Locate(ctx, repo, read)
+	reading := &pb.Reading{}
+	if err == nil && place.Position > 0 {
+		reading, err = b.Repos.Cluster.Read(ctx, place, read)
+	}
+	if err == nil {
+		err = check(reading.State)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	take := func(bytes int64) error { return held.Take(answerCopies * bytes) }
+	if reading.Browsed != nil {
+		return reading, nil, take(int64(reading.Browsed.SizeVT()))
+	}
+	encoded, err := q.MarshalVT()
+	if err != nil {
+		return nil, nil, err
+	}
+	record := request.From(ctx)
+	defer record.Start(request.Read).Stop()
+	question := reads.Question{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: record.Subject, Body: encoded}
+	return b.Streams.Browse(ctx, question, b.Answers, take)
+}
