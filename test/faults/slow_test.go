@@ -61,6 +61,10 @@ var subtleFaults = map[string]slowFault{
 	"a throttled node":               slowLinks(everyone, slowness{bytesPerSecond: 64 << 10}),
 	"a lossy node":                   slowLinks(everyone, slowness{loss: 0.05}),
 	"paused for 80 ms in 100":        stutter,
+	"200 ms on a node, with 30 ms between all zones": func(c *trial, n *network, node string) func() {
+		n.slowDown(everyone, everyone, slowness{delay: 15 * time.Millisecond})
+		return slowLinks(everyone, slowness{delay: 115 * time.Millisecond})(c, n, node)
+	},
 }
 
 func TestASlowNodeIsNamedAndLosesItsGroupsUntilItRecovers(t *testing.T) {

@@ -16,6 +16,27 @@ type lags struct {
 	delay [maxMachines][maxMachines]time.Duration
 	// lastTook is how long the last message from one machine to another took. With the next in return, it is a round trip.
 	lastTook [maxMachines][maxMachines]time.Duration
+	pipes    [maxMachines]pipe
+}
+
+// pipe is a machine's own link, through which all that it sends and receives goes in turn.
+type pipe struct {
+	// bytesPerSecond is unlimited if zero.
+	bytesPerSecond int
+	freeAt         time.Duration
+}
+
+// packetBytes stands for the headers around a message.
+const packetBytes = 150
+
+// pass returns how long a message waits in the pipe.
+func (p *pipe) pass(now time.Duration, m *pb.Message) time.Duration {
+	if p.bytesPerSecond == 0 {
+		return 0
+	}
+	const maxQueue = time.Second // Beyond it the sender's TCP would hold back.
+	p.freeAt = min(max(p.freeAt, now)+time.Duration(m.SizeVT()+packetBytes)*time.Second/time.Duration(p.bytesPerSecond), now+maxQueue)
+	return p.freeAt - now
 }
 
 // measuring is a process's measurements of the nodes.

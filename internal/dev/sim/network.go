@@ -134,6 +134,7 @@ func (p *process) route(to *machine, m *pb.Message) (delay time.Duration, lost b
 		return p.hiccup(), false
 	}
 	delay = 50*time.Microsecond + p.upTo(400*time.Microsecond) + p.hiccup() + p.lags.delay[p.index][to.index]
+	delay += p.lags.pipes[p.index].pass(p.now, m) + p.lags.pipes[to.index].pass(p.now, m)
 	for _, s := range p.storms {
 		if s.matches(p.machine, to, m) {
 			delay, lost = delay+p.upTo(s.delay), lost || p.chance(s.loss)

@@ -43,6 +43,23 @@ var slowdowns = []slowdown{
 			s.after(100*time.Millisecond, func() { s.slowLinks(s.a, s.machines, -400*time.Millisecond) })
 		})
 	}, true},
+	{"a node whose link is throttled", func(s *scene) func() {
+		s.lags.pipes[s.a.index].bytesPerSecond = 8 << 10
+		return func() { s.lags.pipes[s.a.index] = pipe{} }
+	}, true},
+	{"a zone that is cut off", func(s *scene) func() {
+		cut := func(by int) {
+			for _, m := range s.machines {
+				if m != s.a {
+					s.cuts[s.a.index][m.index] += by
+					s.cuts[m.index][s.a.index] += by
+				}
+			}
+			s.changed()
+		}
+		cut(1)
+		return func() { cut(-1) }
+	}, true},
 	{"a frozen disk", func(s *scene) func() {
 		return s.every(time.Second, func() { s.a.disk.stalledUntil = s.now + 2*time.Second })
 	}, true},
@@ -63,7 +80,7 @@ func TestSlowIsNoWorseThanDead(t *testing.T) {
 				require.Equal(t, slow.deposes, s.coordinator() != s.a.name)
 
 				end()
-				s.wait(3 * time.Second)
+				require.LessOrEqual(t, s.p99(3*time.Second), 2*calm, "as the fault ends")
 				require.Equal(t, slow.deposes, s.coordinator() != s.a.name, "the recovery has not lasted yet")
 				s.wait(25 * time.Second)
 				require.Equal(t, s.a.name, s.coordinator())
