@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 
+	"quorate/internal/auth"
 	"quorate/internal/provision"
 )
 
@@ -55,13 +56,25 @@ func (c *initCommand) Run() error {
 		}
 		fmt.Fprintln(w, "HOST\tPORTS\tRUN THERE")
 		for _, p := range added {
-			fmt.Fprintf(w, "%s\t%v\tquorate %s --config /etc/quorate/%s/config.toml\n", p.Host, p.Ports(), p.Role, p.Name)
+			fmt.Fprintf(w, "%s\t%s\tquorate %s --config /etc/quorate/%s/config.toml\n", p.Host, labelPorts(p), p.Role, p.Name)
 		}
-		fmt.Fprintf(w, "\nFirst copy what is in %s to /etc/quorate on each HOST.\n", filepath.Join(c.Dir, "config", "HOST"))
+		fmt.Fprintln(w, "\nOpen http and ssh to clients, cluster to every machine of the cluster, and peers to the other controls.")
+		fmt.Fprintf(w, "First copy what is in %s to /etc/quorate on each HOST.\n", filepath.Join(c.Dir, "config", "HOST"))
 		fmt.Fprintln(w, "With the package's units, start each as quorate-ROLE@NAME: see docs/operations.md.")
 		fmt.Fprintf(w, "Keep %s private: it has the authority's key and an admin token.\n", c.Dir)
 		fmt.Fprintf(w, "Then: quorate status --dir %s --wait 1m\n", shellWord(c.Dir))
 	})
+}
+
+// labelPorts says what each of a process's ports is for.
+func labelPorts(p provision.Process) string {
+	switch p.Role {
+	case auth.Gateway:
+		return fmt.Sprintf("http=%d ssh=%d metrics=%d", p.Port, p.SecondPort, p.MetricsPort)
+	case auth.Control:
+		return fmt.Sprintf("cluster=%d peers=%d metrics=%d", p.Port, p.SecondPort, p.MetricsPort)
+	}
+	return fmt.Sprintf("cluster=%d metrics=%d", p.Port, p.MetricsPort)
 }
 
 type renewCommand struct {

@@ -23,9 +23,21 @@ type tokenCommand struct {
 }
 
 type grantFlags struct {
-	Repo  []string `required:"" sep:"none" placeholder:"GLOB" help:"The repositories. * matches any run of characters, / too. It may be repeated."`
-	Scope once     `required:"" enum:"read,write,admin" placeholder:"read|write|admin" help:"What may be done, to all of them."`
+	Repo  []string `sep:"none" placeholder:"GLOB" help:"The repositories, required unless the scope is status. * matches any run of characters, / too. It may be repeated."`
+	Scope once     `required:"" enum:"read,write,admin,status" placeholder:"read|write|admin|status" help:"What may be done, to all of them."`
 	Ref   []string `sep:"none" placeholder:"PREFIX" help:"With the write scope, the start of the only references that may be written and are advertised to a push. It may be repeated."`
+}
+
+// AfterApply is called by kong.
+func (f *grantFlags) AfterApply() error {
+	if len(f.Repo) > 0 {
+		return nil
+	}
+	if auth.Scope(f.Scope) != auth.Status {
+		return errors.New("missing flags: --repo=GLOB")
+	}
+	f.Repo = []string{auth.Everything}
+	return nil
 }
 
 func (f *grantFlags) grant(subject string) auth.Grant {

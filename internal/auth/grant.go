@@ -13,7 +13,7 @@ import (
 	"quorate/internal/visible"
 )
 
-// Scope is how much may be done. Each includes those before it.
+// Scope is how much may be done. Read, Write and Admin each include those before them.
 type Scope string
 
 // The scopes.
@@ -21,18 +21,18 @@ const (
 	Read  Scope = "read"
 	Write Scope = "write"
 	Admin Scope = "admin"
+	// Status reads the cluster's status, and nothing of any repository. Only Admin includes it.
+	Status Scope = "status"
 )
 
-func (s Scope) rank() int {
-	switch s {
+func (s Scope) includes(other Scope) bool {
+	switch other {
 	case Read:
-		return 1
-	case Write:
-		return 2
-	case Admin:
-		return 3
+		return s == Read || s == Write || s == Admin
+	case Write, Admin, Status:
+		return s == other || s == Admin
 	}
-	return 0
+	return false
 }
 
 // Everything is the glob of all repositories. Admin of it is admin of the cluster.
@@ -67,7 +67,7 @@ func (g *Grant) Permissions() []Permission {
 }
 
 func (p Permission) allows(repo string, scope Scope) bool {
-	return p.Scope.rank() >= scope.rank() && protocol.Glob(p.Repo, repo)
+	return p.Scope.includes(scope) && protocol.Glob(p.Repo, repo)
 }
 
 // Allows reports whether g has scope over repo. If repo is itself a glob, it
@@ -109,8 +109,11 @@ const ImportSuffix = " (import)"
 
 func (g *Grant) check() error {
 	for _, p := range g.Permissions() {
-		if p.Scope.rank() == 0 {
-			return fmt.Errorf("%w: scope must be read, write or admin", ErrInvalid)
+		if !Admin.includes(p.Scope) {
+			return fmt.Errorf("%w: scope must be read, write, admin or status", ErrInvalid)
+		}
+		if p.Scope == Status && p.Repo != Everything {
+			return fmt.Errorf("%w: the status scope is of the whole cluster, so repo must be *", ErrInvalid)
 		}
 		if protocol.ValidRepoName(strings.ReplaceAll(p.Repo, "*", "x")) != nil {
 			return fmt.Errorf("%w: repo must be a repository's name, with * for any run of characters, and %+q is not", ErrInvalid, p.Repo)

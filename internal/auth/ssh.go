@@ -31,7 +31,7 @@ func (a *Access) VerifySSH(key ssh.PublicKey) (*Grant, error) {
 	}
 	row, ok := a.tables.SSHKeys.Get(ssh.FingerprintSHA256(key))
 	if !ok || row.Authority != certified {
-		return nil, fmt.Errorf("%w: the key is not registered", ErrUnauthenticated)
+		return nil, foreign{fmt.Errorf("%w: the key is not registered", ErrUnauthenticated)}
 	}
 	if !certified {
 		return &row.Grant, nil
@@ -73,7 +73,7 @@ func (a *Access) AddSSHKey(ctx context.Context, by *Token, row SSHKey) (SSHKey, 
 	if err := row.check(); err != nil {
 		return row, err
 	}
-	row.PublicKey, row.Fingerprint = strings.TrimSpace(string(ssh.MarshalAuthorizedKey(key))), ssh.FingerprintSHA256(key)
+	row.PublicKey, row.Fingerprint = authorizedKey(key), ssh.FingerprintSHA256(key)
 	row.Issuers = by.chain()
 	stored := row
 	err = a.tables.SSHKeys.Update(ctx, row.Fingerprint, func(old SSHKey, found bool) (SSHKey, error) {

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -66,6 +65,9 @@ type claims struct {
 
 // Access checks and issues a cluster's tokens and SSH keys. It is safe for concurrent use.
 type Access struct {
+	// Forge, unless nil, decides on credentials that are not the cluster's. Set it before the first request.
+	Forge *Forge
+
 	tables   Tables
 	first    ed25519.PrivateKey
 	firstID  string
@@ -87,22 +89,13 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 	return &Access{tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now}, nil
 }
 
-// Authenticate verifies a request's bearer token or basic-auth password.
-func (a *Access) Authenticate(r *http.Request) (*Token, error) {
-	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		return a.Verify(secret)
-	}
-	_, password, _ := r.BasicAuth()
-	return a.Verify(password)
-}
-
 // Verify checks a token's signature once, and its expiry and revocation every time.
 func (a *Access) Verify(secret string) (*Token, error) {
 	t, ok := a.verified.Get(secret)
 	if !ok {
 		var err error
 		if t, err = a.parse(secret); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+			return nil, foreign{fmt.Errorf("%w: %w", ErrUnauthenticated, err)}
 		}
 		a.verified.Add(strings.Clone(secret), t)
 	}

@@ -98,8 +98,23 @@ func (f *Gateway) check(c *checker) {
 	c.require(f.Stop.Notice.Duration >= 0, "stop.notice", "must not be negative")
 	c.require(f.Stop.Drain.Duration >= 0, "stop.drain", "must not be negative")
 	c.url("lfs_url", f.LFSURL)
+	f.Forge.check(c)
 	f.Limits.check(c)
 	f.Health.check(c)
+}
+
+func (f *Forge) check(c *checker) {
+	c.require(f.Timeout.Duration > 0, "forge.timeout", "must be positive")
+	c.require(f.Cache.Duration >= 0 && f.Cache.Duration <= 10*time.Minute, "forge.cache", "must be from 0s to 10m")
+	if f.URL == "" {
+		c.require(f.SecretFile == "", "forge.url", "must be set, since forge.secret_file is")
+		return
+	}
+	c.url("forge.url", f.URL)
+	if u, err := url.Parse(f.URL); err == nil && u.Scheme == "http" {
+		c.require(Loopback(u.Hostname()), "forge.url", "users' passwords would cross the network in the clear: use https://")
+	}
+	c.readable("forge.secret_file", &f.SecretFile)
 }
 
 func (h *Health) check(c *checker) {

@@ -139,6 +139,17 @@ type Gateway struct {
 	Spool    string   `toml:"spool"`
 	Health   Health   `toml:"health"`
 	Webhooks Webhooks `toml:"webhooks"`
+	Forge    Forge    `toml:"forge"`
+}
+
+// Forge has a gateway ask a forge about credentials that are not the cluster's. It is off unless URL is set.
+type Forge struct {
+	URL string `toml:"url"`
+	// SecretFile holds the secret with which the questions are signed.
+	SecretFile string   `toml:"secret_file"`
+	Timeout    Duration `toml:"timeout"`
+	// Cache is how long an answer stands.
+	Cache Duration `toml:"cache"`
 }
 
 // Stop says how a gateway ends once it is told to.
@@ -240,6 +251,7 @@ func DefaultGateway() *Gateway {
 			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
 			SpoolBytes: 64 << 30, QueueTime: Duration{5 * time.Second}, RaceWait: Duration{5 * time.Second},
 		},
+		Forge:    Forge{Timeout: Duration{5 * time.Second}, Cache: Duration{10 * time.Second}},
 		Stop:     Stop{Notice: Duration{10 * time.Second}, Drain: Duration{10 * time.Minute}},
 		Webhooks: defaultWebhooks(), Health: defaultHealth(),
 	}

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/feed/webhook"
 )
 
 const (
@@ -92,9 +93,13 @@ func (d *deliverer) turn(b *backlog, local *pb.State) pause {
 		failureLog.Do(func() { d.log.Warn("post-receive webhook is not delivered", "repo", b.repo, "error", err) })
 	}
 	if b.retries == nil {
-		b.retries = &backoff.ExponentialBackOff{InitialInterval: firstRetry, Multiplier: 2, RandomizationFactor: 0.25, MaxInterval: maxRetry}
+		b.retries = newRetries()
 	}
 	return pause{Duration: min(b.retries.NextBackOff(), maxRetry)}
+}
+
+func newRetries() *backoff.ExponentialBackOff {
+	return &backoff.ExponentialBackOff{InitialInterval: firstRetry, Multiplier: 2, RandomizationFactor: 0.25, MaxInterval: maxRetry}
 }
 
 // advance sends the next events, and raises the cursor if that is due. It asks
@@ -126,7 +131,7 @@ func (d *deliverer) advance(b *backlog) (wait time.Duration, err error) {
 func (d *deliverer) send(b *backlog, state *pb.State, place router.Place) error {
 	delivery, through, err := d.gather(state, place, b.sent.Index())
 	if err == nil && (len(delivery.Events) > 0 || delivery.LostThrough > 0) {
-		err = d.post(hookOf(state), delivery)
+		err = post(d.ctx, d.hooks, hookOf(state), delivery)
 	}
 	if err != nil {
 		return err
@@ -149,7 +154,7 @@ func (d *deliverer) gather(state *pb.State, place router.Place, after uint64) (_
 		return delivery, through, err
 	}
 	for updates := 0; len(entries) > 0 && updates < maxUpdates; entries = entries[1:] {
-		for _, event := range types.EventsOf(entries[0], place.Lineage, state.Meta.Format, false) {
+		for _, event := range types.EventsOf(entries[0], place.Lineage, false) {
 			delivery.Events, updates = append(delivery.Events, event), updates+len(event.Updates)
 		}
 		through = entries[0].Position
@@ -157,12 +162,12 @@ func (d *deliverer) gather(state *pb.State, place router.Place, after uint64) (_
 	return delivery, through, err
 }
 
-func (d *deliverer) post(hook *pb.Webhook, delivery Delivery) error {
+func post(ctx context.Context, client *webhook.Client, hook *pb.Webhook, delivery Delivery) error {
 	body, err := json.Marshal(delivery)
 	if err != nil {
 		return err
 	}
-	reply, err := d.hooks.Post(d.ctx, hook, "post-receive", body)
+	reply, err := client.Post(ctx, hook, "post-receive", body)
 	if reply.OK() {
 		calls.WithLabelValues("taken").Inc()
 		return nil

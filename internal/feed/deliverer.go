@@ -1,6 +1,7 @@
-// Package feed tells post-receive webhooks of pushes.
+// Package feed tells the outside what has changed. A Reader serves the feed of the whole cluster,
+// and a Deliverer calls the post-receive webhooks of single repositories.
 //
-// The queue is the repository's history, and the cursor is Meta.Delivered, so
+// A webhook's queue is the repository's history, and the cursor is Meta.Delivered, so
 // both are replicated and a node holds only a note for each repository that
 // is behind. Every replica keeps that note. The first that is up acts on it.
 package feed

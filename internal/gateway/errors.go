@@ -54,13 +54,13 @@ func OutcomeOf(err error) request.Outcome {
 		return request.Abandoned
 	case is(auth.ErrUnauthenticated):
 		return request.Unauthenticated
-	case is(ErrWebhookFailed):
+	case is(ErrWebhookFailed, auth.ErrForgeFailed):
 		return request.WebhookFailed
 	case is(admission.ErrBusy):
 		return request.Busy
 	case is(router.ErrNoQuorum):
 		return request.NoQuorum
-	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, reads.ErrGeneration), ClientsFault(err):
+	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, auth.ErrNotFound, reads.ErrGeneration), ClientsFault(err):
 		return request.Rejected
 	}
 	return request.Failed

@@ -110,14 +110,18 @@ func Authorize(grant *auth.Grant, service, repo string) error {
 	if err := protocol.ValidRepoName(repo); err != nil {
 		return fmt.Errorf("%w: %w", ErrNoRepository, err)
 	}
-	scope := auth.Read
-	if service == ReceivePack {
-		scope = auth.Write
-	}
-	if !grant.Allows(repo, scope) {
+	if scope := ScopeOf(service); !grant.Allows(repo, scope) {
 		return fmt.Errorf("%w: these credentials may not %s %s", auth.ErrForbidden, scope, repo)
 	}
 	return nil
+}
+
+// ScopeOf returns what a service needs.
+func ScopeOf(service string) auth.Scope {
+	if service == ReceivePack {
+		return auth.Write
+	}
+	return auth.Read
 }
 
 // CheckServed says why a repository in that state is not served to the session, or returns nil.

@@ -52,7 +52,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	var end uint64
 	if err = build(c); err == nil {
 		c.planPacking()
-		end, err = s.submit(how, name, b)
+		end, err = c.submitChange(how)
 	}
 	if err == nil {
 		c.show(end)

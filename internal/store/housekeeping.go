@@ -131,6 +131,7 @@ func (s *Store) startHousekeeping() {
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
 	s.every(time.Second, "measure", s.measureSpace)
+	s.every(trimChangesEvery, "changes", func() error { return s.trimChanges(time.Now().Add(-s.options.History)) })
 	s.every(idleLifetime, "forget", s.forgetIdle)
 	s.every(5*time.Second, "expire", func() error {
 		s.deleteRetired(objects.Retired.Held)

@@ -59,6 +59,7 @@ type Store struct {
 	repos    *cache.Cache[string, *repo]
 	staging  staging
 	keeper   keeper
+	changes  changeLog
 	objects  *objects.Shared
 	graph    *graph.Cache
 	browsing *browse.Cache
@@ -146,7 +147,7 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	for _, step := range []func() error{s.loadNode, s.loadRows, s.loadPurges, s.loadTasks, s.loadStaged} {
+	for _, step := range []func() error{s.loadNode, s.loadRows, s.loadChangeLog, s.loadPurges, s.loadTasks, s.loadStaged} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -35,6 +35,23 @@ func (c *Client) SnapshotControl(ctx context.Context, headers ...Header) (types.
 	return fetch[types.Snapshot](ctx, c, r)
 }
 
+// ReadFeed calls GET /events. Read the events of every repository, at least once and in order for each.
+func (c *Client) ReadFeed(ctx context.Context, params types.ReadFeedParams, headers ...Header) (types.FeedPage, error) {
+	r := call{method: "GET", path: expand("/events"), headers: headers, query: url.Values{}}
+	add(r.query, "cursor", params.Cursor)
+	add(r.query, "wait", params.Wait)
+	add(r.query, "limit", params.Limit)
+	return fetch[types.FeedPage](ctx, c, r)
+}
+
+// ReadFeedByPost calls POST /events. The same, for a cursor that is too long for a proxy's URLs. It grows by about 18 characters a node.
+func (c *Client) ReadFeedByPost(ctx context.Context, params types.ReadFeedByPostParams, body types.FeedRequest, headers ...Header) (types.FeedPage, error) {
+	r := call{method: "POST", path: expand("/events"), headers: headers, query: url.Values{}, body: body}
+	add(r.query, "wait", params.Wait)
+	add(r.query, "limit", params.Limit)
+	return fetch[types.FeedPage](ctx, c, r)
+}
+
 // ListDrains calls GET /nodes/drain. Show the progress of each draining node.
 func (c *Client) ListDrains(ctx context.Context, headers ...Header) (types.DrainList, error) {
 	r := call{method: "GET", path: expand("/nodes/drain"), headers: headers}
@@ -351,4 +368,16 @@ func (c *Client) OwnToken(ctx context.Context, headers ...Header) (types.Token, 
 func (c *Client) VerifyRepos(ctx context.Context, body types.VerifyRequest, headers ...Header) (types.Failures, error) {
 	r := call{method: "POST", path: expand("/verify"), headers: headers, body: body}
 	return fetch[types.Failures](ctx, c, r)
+}
+
+// GetWebhooks calls GET /webhooks. Show the webhooks that apply to every repository, without their secrets.
+func (c *Client) GetWebhooks(ctx context.Context, headers ...Header) (types.Webhooks, error) {
+	r := call{method: "GET", path: expand("/webhooks"), headers: headers}
+	return fetch[types.Webhooks](ctx, c, r)
+}
+
+// ChangeWebhooks calls PATCH /webhooks. Change those of the cluster's webhooks that the body has.
+func (c *Client) ChangeWebhooks(ctx context.Context, body types.Webhooks, headers ...Header) (types.Webhooks, error) {
+	r := call{method: "PATCH", path: expand("/webhooks"), headers: headers, body: body}
+	return fetch[types.Webhooks](ctx, c, r)
 }

@@ -2,6 +2,7 @@
 package handlers
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/feed"
 	"quorate/internal/gateway/request"
 	"quorate/internal/inspect"
 	"quorate/internal/store"
@@ -55,6 +57,8 @@ type Options struct {
 	// Memory is what the gateway's requests may hold, and IdleTime how long a client may take to read a piece of a long answer.
 	Memory   *admission.Budget
 	IdleTime time.Duration
+	Feed     *feed.Reader
+	Hooks    *feed.ClusterHooks
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }
@@ -100,25 +104,29 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serve(c *call) (err error) {
-	if c.token, err = s.Access.Authenticate(c.Request); err != nil {
+	// Names hold slashes, which ServeMux could not match, and it would redirect bad ones to good ones.
+	path, name := strings.TrimPrefix(c.URL.Path, types.Prefix), ""
+	rest, ofRepo := strings.CutPrefix(path, "repos/")
+	if ofRepo {
+		name, _, _ = strings.Cut(rest, "/-/")
+		path = repoPath + rest[len(name):]
+		c.token, c.repo, err = s.Access.Admit(c.Request, name, cmp.Or(s.routes[path][c.Method].scope, auth.Read))
+	} else {
+		c.token, err = s.Access.Authenticate(c.Request)
+	}
+	if err != nil {
 		return err
 	}
 	request.From(c.Context()).Subject = c.token.Subject
-	// Names hold slashes, which ServeMux could not match, and it would redirect bad ones to good ones.
-	path, target := strings.TrimPrefix(c.URL.Path, types.Prefix), auth.Everything
-	if rest, ok := strings.CutPrefix(path, "repos/"); ok {
-		c.repo, _, _ = strings.Cut(rest, "/-/")
-		if err := protocol.ValidRepoName(c.repo); err != nil {
-			return problem(http.StatusBadRequest, "%v", err)
-		}
-		request.From(c.Context()).Repo = c.repo
-		path, target = repoPath+rest[len(c.repo):], c.repo
+	if err := protocol.ValidRepoName(c.repo); ofRepo && err != nil {
+		return invalid("%v", err)
 	}
+	request.From(c.Context()).Repo = c.repo
 	chosen, err := s.route(c, path)
 	if err != nil {
 		return err
 	}
-	if err := c.need(target, chosen.scope); err != nil {
+	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
 		return err
 	}
 	return chosen.handle(c)

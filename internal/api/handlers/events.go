@@ -57,7 +57,10 @@ func (s *Server) listEvents(c *call) error {
 			if !room() {
 				break
 			}
-			for _, event := range types.EventsOf(entry, place.Lineage, state.Meta.Format, all) {
+			for _, event := range types.EventsOf(entry, place.Lineage, all) {
+				if !c.admin() {
+					event.Options = nil // Pushers put secrets for CI there.
+				}
 				page.Events, updates = append(page.Events, event), updates+len(event.Updates)
 			}
 			next = entry.Position

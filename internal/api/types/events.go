@@ -1,32 +1,45 @@
 package types
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/git"
 )
 
+// Gap is the op of an event which says that the repository's events up to its position are no longer kept.
+const Gap = "gap"
+
 // EventsOf returns the events of an entry: those that changed references or, with all, every one.
-func EventsOf(entry *pb.Entry, lineage uint64, format pb.ObjectFormat, all bool) (events []Event) {
-	size := git.Format(format).Size()
+func EventsOf(entry *pb.Entry, lineage uint64, all bool) (events []Event) {
+	for _, e := range FeedEventsOf("", entry, lineage) {
+		if all || len(e.Updates) > 0 {
+			events = append(events, e.Event)
+		}
+	}
+	return events
+}
+
+// FeedEventsOf returns every event of an entry.
+func FeedEventsOf(repo string, entry *pb.Entry, lineage uint64) (events []FeedEvent) {
 	for _, v := range entry.Pushes {
+		if v.Outcome.Verdict != pb.Verdict_ACCEPTED || v.Push.Op == pb.Op_OP_DELIVERED {
+			continue
+		}
 		event := Event{
 			Position: uint64(protocol.PositionIn(lineage, entry.Position)), Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
-			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{},
+			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{}, Options: v.Push.Options,
 		}
 		if v.Push.Op == pb.Op_OP_CONFIGURE {
 			event.Head = EscapeRef(v.Push.Meta.GetHead())
 		}
 		for _, u := range protocol.Changes(v) {
+			size := max(len(u.Old), len(u.New))
 			event.Updates = append(event.Updates, Update{Ref: EscapeRef(u.Ref), Old: HexID(u.Old, size), New: new(HexID(u.New, size))})
 		}
-		audited := all && v.Outcome.Verdict == pb.Verdict_ACCEPTED && v.Push.Op != pb.Op_OP_DELIVERED
-		if len(event.Updates) > 0 || audited {
-			events = append(events, event)
-		}
+		events = append(events, FeedEvent{Event: event, Repository: repo, Generation: cmp.Or(v.Outcome.Meta.GetGeneration(), v.Push.Generation)})
 	}
 	return events
 }

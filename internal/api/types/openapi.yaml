@@ -7,7 +7,8 @@ info:
   description: >
     Every request needs a token, as a bearer token or as the basic-auth password.
     x-scope is the scope that it needs: over the repository in the path or, if
-    there is none, over all repositories. In a reference's name, in requests and
+    there is none, over all repositories. If the gateway has a forge, that decides on
+    other credentials, or none, for a path under /repos/{name}. In a reference's name, in requests and
     answers alike, a byte that is not part of valid UTF-8 is written as \xNN.
 servers:
   - url: /api/v1
@@ -323,6 +324,39 @@ paths:
       responses:
         "200": {description: What was found., content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /events:
+    parameters:
+      - {name: wait, in: query, description: "How long to wait if there is no event: seconds, or a duration such as 30s. Over 60 s counts as 60 s.", schema: {type: string}}
+      - {name: limit, in: query, description: "A page never splits a position, so it may pass the limit.", schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+    get:
+      operationId: readFeed
+      summary: Read the events of every repository, at least once and in order for each.
+      x-scope: admin
+      parameters:
+        - {name: cursor, in: query, description: "The cursor of the page before. Nothing is the start of what is kept, and now is the present.", schema: {type: string}}
+      responses: &feed
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: readFeedByPost
+      summary: The same, for a cursor that is too long for a proxy's URLs. It grows by about 18 characters a node.
+      x-scope: admin
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/FeedRequest"}}}}
+      responses: *feed
+  /webhooks:
+    get:
+      operationId: getWebhooks
+      summary: Show the webhooks that apply to every repository, without their secrets.
+      x-scope: admin
+      responses: &webhooks
+        "200": {description: Both webhooks., content: {application/json: {schema: {$ref: "#/components/schemas/Webhooks"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeWebhooks
+      summary: Change those of the cluster's webhooks that the body has.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Webhooks"}}}}
+      responses: *webhooks
   /verify:
     post:
       operationId: verifyRepos
@@ -407,7 +441,7 @@ paths:
     get:
       operationId: getStatus
       summary: Ask every process how it is now.
-      x-scope: admin
+      x-scope: status
       responses:
         "200": {description: Whether or not it is healthy., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -415,7 +449,7 @@ paths:
     get:
       operationId: listDrains
       summary: Show the progress of each draining node.
-      x-scope: admin
+      x-scope: status
       responses:
         "200": {description: The drains., content: {application/json: {schema: {$ref: "#/components/schemas/DrainList"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -515,7 +549,7 @@ components:
     Time: {type: string, format: date-time, x-omitzero: true, x-omitempty: false}
     ID: {type: string, pattern: "^([0-9a-fA-F]{40}|[0-9a-fA-F]{64})?$", description: "An object's id. All zeros, or nothing, is no value."}
     Format: {type: string, enum: [sha1, sha256], x-go-type: string}
-    Scope: {type: string, enum: [read, write, admin], x-go-type: auth.Scope}
+    Scope: {type: string, enum: [read, write, admin, status], x-go-type: auth.Scope}
     Issuers:
       type: array
       description: The subjects by whose tokens a token or key was made, from the first admin's down. Set by the server.
@@ -897,16 +931,43 @@ components:
         position: {$ref: "#/components/schemas/Count"}
     Event:
       type: object
-      additionalProperties: false
       required: [position, op, pusher, time, updates]
       properties:
         position: {$ref: "#/components/schemas/Count"}
-        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire], x-go-type: string}
+        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap], x-go-type: string}
         pusher: {type: string}
         issued_by: {$ref: "#/components/schemas/Issuers"}
         time: {$ref: "#/components/schemas/Time"}
+        options: {type: array, items: {type: string}, description: "The push options. A repository's own feed shows them only to an admin."}
         head: {type: string, description: "The new default branch, if the write set one."}
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}}
+    FeedEvent:
+      allOf:
+        - $ref: "#/components/schemas/Event"
+        - type: object
+          required: [repository, generation]
+          properties:
+            repository: {type: string}
+            generation: {$ref: "#/components/schemas/Count"}
+    FeedRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        cursor: {type: string}
+    FeedPage:
+      type: object
+      additionalProperties: false
+      required: [events, cursor, more]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
+        cursor: {type: string, description: Where the next page starts. Save it once the events are dealt with.}
+        more: {type: boolean, description: The next page is ready. This one may be empty even so.}
+    Webhooks:
+      type: object
+      additionalProperties: false
+      properties:
+        pre_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
+        post_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
     EventPage:
       type: object
       additionalProperties: false

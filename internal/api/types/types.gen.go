@@ -222,8 +222,11 @@ type Event struct {
 	Head string `json:"head,omitempty"`
 
 	// IssuedBy The subjects by whose tokens a token or key was made, from the first admin's down. Set by the server.
-	IssuedBy Issuers  `json:"issued_by,omitempty"`
-	Op       string   `json:"op"`
+	IssuedBy Issuers `json:"issued_by,omitempty"`
+	Op       string  `json:"op"`
+
+	// Options The push options. A repository's own feed shows them only to an admin.
+	Options  []string `json:"options,omitempty"`
 	Position Count    `json:"position"`
 	Pusher   string   `json:"pusher"`
 	Time     Time     `json:"time,omitzero"`
@@ -250,6 +253,30 @@ type Failure struct {
 // Failures defines model for Failures.
 type Failures struct {
 	Failed []Failure `json:"failed"`
+}
+
+// FeedEvent defines model for FeedEvent.
+type FeedEvent struct {
+	// Embedded struct due to allOf(#/components/schemas/Event)
+	Event `yaml:",inline"`
+	// Embedded fields due to inline allOf schema
+	Generation Count  `json:"generation"`
+	Repository string `json:"repository"`
+}
+
+// FeedPage defines model for FeedPage.
+type FeedPage struct {
+	// Cursor Where the next page starts. Save it once the events are dealt with.
+	Cursor string      `json:"cursor"`
+	Events []FeedEvent `json:"events"`
+
+	// More The next page is ready. This one may be empty even so.
+	More bool `json:"more"`
+}
+
+// FeedRequest defines model for FeedRequest.
+type FeedRequest struct {
+	Cursor string `json:"cursor,omitempty"`
 }
 
 // Finding defines model for Finding.
@@ -769,6 +796,12 @@ type Webhook struct {
 	URL string `json:"url"`
 }
 
+// Webhooks defines model for Webhooks.
+type Webhooks struct {
+	PostReceive *Webhook `json:"post_receive,omitempty"`
+	PreReceive  *Webhook `json:"pre_receive,omitempty"`
+}
+
 // Written defines model for Written.
 type Written struct {
 	Position Count `json:"position"`
@@ -804,6 +837,27 @@ type ErrorResponse = ErrorBody
 // ForgetProcessParams defines parameters for ForgetProcess.
 type ForgetProcessParams struct {
 	Name string `form:"name" json:"name"`
+}
+
+// ReadFeedParams defines parameters for ReadFeed.
+type ReadFeedParams struct {
+	// Cursor The cursor of the page before. Nothing is the start of what is kept, and now is the present.
+	Cursor string `form:"cursor,omitempty" json:"cursor,omitempty"`
+
+	// Wait How long to wait if there is no event: seconds, or a duration such as 30s. Over 60 s counts as 60 s.
+	Wait string `form:"wait,omitempty" json:"wait,omitempty"`
+
+	// Limit A page never splits a position, so it may pass the limit.
+	Limit int `form:"limit,omitempty" json:"limit,omitempty"`
+}
+
+// ReadFeedByPostParams defines parameters for ReadFeedByPost.
+type ReadFeedByPostParams struct {
+	// Wait How long to wait if there is no event: seconds, or a duration such as 30s. Over 60 s counts as 60 s.
+	Wait string `form:"wait,omitempty" json:"wait,omitempty"`
+
+	// Limit A page never splits a position, so it may pass the limit.
+	Limit int `form:"limit,omitempty" json:"limit,omitempty"`
 }
 
 // ListReposParams defines parameters for ListRepos.

@@ -54,6 +54,16 @@ func (v *View) Nodes() []*Node {
 	return slices.DeleteFunc(v.AllNodes(), func(n *Node) bool { return n.State == State_REMOVED })
 }
 
+// Disks returns the present disk of each node that has one and has not been removed.
+func (v *View) Disks() (disks []protocol.Peer) {
+	for _, row := range v.Under(NodeRows) {
+		if n := row.Node; n.State != State_REMOVED && n.Disk != 0 && !n.Lost {
+			disks = append(disks, protocol.Peer{Node: n.Info.Name, Disk: n.Disk})
+		}
+	}
+	return disks
+}
+
 // AllNodes is Nodes with the removed ones too.
 func (v *View) AllNodes() (nodes []*Node) {
 	for _, row := range v.Under(NodeRows) {

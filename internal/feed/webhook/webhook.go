@@ -91,7 +91,7 @@ func Sign(secret string, body []byte) string {
 
 // Post sends a JSON body, once. Its errors leave out the URL, which may hold a secret.
 func (c *Client) Post(ctx context.Context, hook *pb.Webhook, event string, body []byte) (Reply, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.Url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.GetUrl(), bytes.NewReader(body))
 	if err != nil {
 		return Reply{}, errors.New("the webhook's URL is not valid")
 	}

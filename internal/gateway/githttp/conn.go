@@ -194,7 +194,7 @@ func statusOf(err error) int {
 		return own.status
 	}
 	switch {
-	case errors.Is(err, gateway.ErrNoRepository), errors.Is(err, reads.ErrGeneration):
+	case errors.Is(err, gateway.ErrNoRepository), errors.Is(err, auth.ErrNotFound), errors.Is(err, reads.ErrGeneration):
 		return http.StatusNotFound
 	case errors.Is(err, auth.ErrForbidden), errors.Is(err, gateway.ErrBlocked):
 		return http.StatusForbidden

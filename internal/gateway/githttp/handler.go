@@ -60,16 +60,24 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			h.pushesOf(r).add(pusher{repo, record.Subject}, took)
 		}
 	}()
-	token, denied := h.Access.Authenticate(r)
+	path, _, lfs := strings.Cut(r.URL.Path, lfsPath)
+	var token *auth.Token
+	var denied error
+	switch {
+	case route != nil:
+		token, repo, denied = h.Access.Admit(r, repo, gateway.ScopeOf(route.service))
+	case lfs:
+		token, repo, denied = h.Access.Admit(r, gateway.RepoOf(path), auth.Read)
+	default:
+		token, denied = h.Access.Authenticate(r)
+	}
 	if denied != nil {
-		record.End(request.Unauthenticated, denied.Error())
-		w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
-		http.Error(w, denied.Error(), http.StatusUnauthorized)
+		deny(w, record, denied)
 		return
 	}
-	record.Subject = token.Subject
-	if route == nil && strings.Contains(r.URL.Path, lfsPath) {
-		h.serveLFS(ctx, w, r, &token.Grant)
+	record.Subject, record.Repo = token.Subject, repo
+	if route == nil && lfs {
+		h.serveLFS(ctx, w, r, &token.Grant, repo)
 		return
 	}
 	if err == nil {
@@ -83,6 +91,17 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	gateway.End(record, err)
 	c.finish(record, err)
+}
+
+func deny(w http.ResponseWriter, record *request.Request, err error) {
+	gateway.End(record, err)
+	status := statusOf(err)
+	if errors.Is(err, auth.ErrUnauthenticated) {
+		status = http.StatusUnauthorized
+		w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
+	}
+	w.Header()["Cache-Control"] = noCache
+	http.Error(w, err.Error(), status)
 }
 
 // Begin starts the record of an HTTP request, as a part of the client's trace if it has one, and tells the client its id.

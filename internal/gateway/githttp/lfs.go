@@ -16,11 +16,11 @@ import (
 const lfsPath = ".git/info/lfs/"
 
 // serveLFS redirects a call of Git LFS to the repository's server. It stores nothing, and whoever may read may ask.
-func (h *Handler) serveLFS(ctx context.Context, w http.ResponseWriter, r *http.Request, grant *auth.Grant) {
-	path, call, _ := strings.Cut(r.URL.Path, lfsPath)
-	s := &gateway.Session{Ctx: ctx, Repo: gateway.RepoOf(path)}
+func (h *Handler) serveLFS(ctx context.Context, w http.ResponseWriter, r *http.Request, grant *auth.Grant, repo string) {
+	_, call, _ := strings.Cut(r.URL.Path, lfsPath)
+	s := &gateway.Session{Ctx: ctx, Repo: repo}
 	record := request.From(ctx)
-	record.Repo, record.Call = s.Repo, r.Method+" "+r.URL.Path
+	record.Call = r.Method + " " + r.URL.Path
 	w.Header()["Cache-Control"] = noCache
 	server, err := "", gateway.Authorize(grant, gateway.UploadPack, s.Repo)
 	if err == nil {

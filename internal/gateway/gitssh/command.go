@@ -1,6 +1,7 @@
 package gitssh
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"quorate/internal/auth"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
@@ -21,6 +23,8 @@ type command struct {
 	client  *ssh.ServerConn
 	session *gateway.Session
 	service string
+	// name is the repository as the client wrote it. The session has the stored name.
+	name string
 	// advertised is how long the advertisement took.
 	advertised time.Duration
 }
@@ -43,14 +47,14 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 
 func (c *command) run(ctx context.Context, line string) error {
 	if words := strings.Fields(line); len(words) >= 3 && words[0] == "git-lfs-authenticate" {
-		c.service, c.session.Repo = gateway.UploadPack, repoOf(words[1])
+		c.service, c.name = gateway.UploadPack, repoOf(words[1])
 		return c.step(ctx, request.Other, c.nameLFSServer)
 	}
 	service, err := parseCommand(c.session, line)
 	if err != nil {
 		return c.step(ctx, request.Other, func() error { return err })
 	}
-	c.service = service
+	c.service, c.name, c.session.Repo = service, c.session.Repo, ""
 	opens, continues := request.AdvertiseFetch, request.Fetch
 	if service == gateway.ReceivePack {
 		opens, continues = request.AdvertisePush, request.Push
@@ -89,9 +93,9 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 		record.Add(request.Advertise, c.advertised)
 	}
 	s := c.session
-	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.For(s.Repo), s.Repo
-	defer s.Memory.Release()
 	err := c.authorize()
+	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.For(s.Repo), cmp.Or(s.Repo, c.name)
+	defer s.Memory.Release()
 	if err == nil {
 		record.Subject = s.Subject
 		err = serve()
@@ -112,16 +116,24 @@ func (c *command) authorize() error {
 	if err != nil {
 		return err
 	}
-	grant, err := c.server.Access.VerifySSH(key)
+	action := auth.LogIn
+	if c.service != "" {
+		action = gateway.ScopeOf(c.service)
+	}
+	grant, repo, err := c.server.Access.AdmitSSH(key, c.name, action)
 	if err != nil {
 		return err
 	}
-	c.session.Subject, c.session.Issuers = grant.Subject, grant.Issuers
+	s := c.session
+	s.Subject, s.Issuers = grant.Subject, grant.Issuers
 	if c.service == "" {
 		return nil
 	}
-	c.session.Writable = grant.Writable(c.session.Repo)
-	return gateway.Authorize(grant, c.service, c.session.Repo)
+	if s.Repo != "" && s.Repo != repo {
+		return fmt.Errorf("%w: its name has just passed to another repository, so try again", gateway.ErrNoRepository)
+	}
+	s.Repo, s.Writable = repo, grant.Writable(repo)
+	return gateway.Authorize(grant, c.service, repo)
 }
 
 // parseCommand reads what Git would have a shell run. No valid name needs more than plain quotes.

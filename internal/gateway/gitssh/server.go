@@ -63,7 +63,10 @@ func Serve(listener net.Listener, o Options) *Server {
 		s.config.AddHostKey(key)
 	}
 	s.config.PublicKeyCallback = func(_ ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
-		_, err := s.Access.VerifySSH(key)
+		_, _, err := s.Access.AdmitSSH(key, "", auth.LogIn)
+		if errors.Is(err, auth.ErrForgeFailed) {
+			err = &ssh.BannerError{Err: err, Message: err.Error() + "\n"}
+		}
 		return &ssh.Permissions{Extensions: map[string]string{keyExtension: string(key.Marshal())}}, err
 	}
 	go s.accept()

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"quorate/internal/api/types"
@@ -34,19 +35,33 @@ type proposal struct {
 	New string `json:"new"`
 }
 
-func preReceive(view *refs.View) *pb.Webhook {
+// preReceive returns the webhooks that must agree to a push: the cluster's, and then the repository's.
+func (svc *Service) preReceive(view *refs.View) (hooks []*pb.Webhook) {
+	if svc.PreReceive != nil {
+		if hook := svc.PreReceive(); hook != nil {
+			hooks = append(hooks, hook)
+		}
+	}
 	if hook := view.State.GetMeta().GetSettings().GetPreReceive(); hook.GetUrl() != "" {
-		return hook
+		hooks = append(hooks, hook)
+	}
+	return hooks
+}
+
+// approve asks each pre-receive webhook that has not already agreed to w.
+func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) error {
+	for _, hook := range svc.preReceive(view) {
+		if slices.ContainsFunc(w.approved, hook.EqualVT) {
+			continue
+		}
+		if err := svc.ask(ctx, hook, w, view); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// approve asks the repository's pre-receive webhook, unless that has already agreed to w.
-func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) error {
-	hook := preReceive(view)
-	if hook == nil || hook.EqualVT(w.approved) {
-		return nil
-	}
+func (svc *Service) ask(ctx context.Context, hook *pb.Webhook, w *write, view *refs.View) error {
 	body, err := json.Marshal(w.question(view))
 	if err != nil {
 		return err
@@ -54,12 +69,15 @@ func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) erro
 	phase := request.From(ctx).Start(request.Webhook)
 	reply, err := svc.webhooks.Post(ctx, hook, "pre-receive", body)
 	phase.Stop()
+	if w.message != "" && !strings.HasSuffix(w.message, "\n") {
+		w.message += "\n"
+	}
 	switch {
 	case err == nil && reply.OK():
-		w.approved, w.message = hook, reply.Text
+		w.approved, w.message = append(w.approved, hook), w.message+reply.Text
 		return nil
 	case err == nil && reply.Status/100 == 4:
-		w.message = reply.Text
+		w.message += reply.Text
 		reason := "pre-receive hook declined"
 		if line, _, _ := strings.Cut(strings.TrimSpace(wire.Printable(reply.Text)), "\n"); line != "" {
 			reason = fmt.Sprintf("%s: %.200s", reason, line)

@@ -25,6 +25,8 @@ type Stager interface {
 
 // Options is what a Service is built on.
 type Options struct {
+	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
+	PreReceive func() *pb.Webhook
 	Config     *config.Gateway
 	Repos      *gateway.Repos
 	Advertiser *advertise.Service

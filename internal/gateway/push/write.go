@@ -37,9 +37,9 @@ type write struct {
 	options  []string
 	// computed says that the API made the pack, which is therefore no import.
 	computed bool
-	// approved is the pre-receive webhook that has said yes.
-	approved *pb.Webhook
-	// message is that webhook's word to the pusher.
+	// approved has the pre-receive webhooks that have said yes.
+	approved []*pb.Webhook
+	// message is the webhooks' word to the pusher.
 	message string
 	// canLand says that the repository allowed landing when w was last checked.
 	canLand bool
@@ -93,7 +93,7 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 // as the replicas check that its generation and settings still hold. Only a
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
 func (svc *Service) update(ctx context.Context, w *write) router.Answer {
-	if view := svc.Repos.Refs.Peek(w.repo); view != nil && preReceive(view) == nil && !w.pack.about.GetStaged() && w.check(view) == nil {
+	if view := svc.Repos.Refs.Peek(w.repo); view != nil && svc.preReceive(view) == nil && !w.pack.about.GetStaged() && w.check(view) == nil {
 		if answer, final := svc.submit(ctx, w, view.State.Meta); final {
 			return answer
 		}
@@ -106,7 +106,7 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 		if rejection := w.check(view); rejection != nil {
 			return svc.reject(ctx, w, rejection, view.State)
 		}
-		if w.push.Key != "" && preReceive(view) != nil {
+		if w.push.Key != "" && svc.preReceive(view) != nil {
 			// An earlier push with this key has the last word. Meant for no generation, w can only learn its answer.
 			if answer, final := svc.submit(ctx, w, &pb.Meta{Generation: math.MaxUint64}); final {
 				return answer
@@ -174,7 +174,7 @@ func (svc *Service) submission(w *write) *pb.Push {
 	rules.Lenient = p.Op == pb.Op_OP_UPDATE && w.pack.about != nil && !w.computed && rules.Version >= 2
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
-		Pack: w.pack.about, Rules: rules,
+		Options: w.options, Pack: w.pack.about, Rules: rules,
 	}
 }
 

@@ -72,10 +72,10 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	token, err := p.Access.Authenticate(r)
 	switch {
-	case err != nil || !token.Allows(auth.Everything, auth.Admin):
+	case err != nil || !token.Allows(auth.Everything, auth.Status):
 		// Not 403 for a lesser token, which a browser would remember and never ask for another.
 		header.Set("WWW-Authenticate", `Basic realm="Quorate"`)
-		http.Error(w, "the status page needs a token with admin scope over *, as the password for any user name", http.StatusUnauthorized)
+		http.Error(w, "the status page needs a token with status scope, or admin scope over *, as the password for any user name", http.StatusUnauthorized)
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		header.Set("Allow", "GET, HEAD")
 		http.Error(w, "method not allowed", http.StatusMethodNotAllowed)

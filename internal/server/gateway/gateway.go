@@ -49,6 +49,8 @@ type options struct {
 	Up     func(node string) bool
 	Access *auth.Access
 	Rules  func() uint32
+	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
+	PreReceive func() *pb.Webhook
 	// Log gets a line for each request, so it should not block.
 	Log *slog.Logger
 	// Tracer is nil if tracing is off.
@@ -96,7 +98,7 @@ func assemble(o options) *parts {
 	}
 	g.pushes = push.New(push.Options{
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map,
-		Spool: g.spool, Rules: o.Rules, Requests: g.requests, Log: o.Log,
+		Spool: g.spool, Rules: o.Rules, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, limits.SpoolBytes)
 	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs}

@@ -95,7 +95,7 @@ func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operatio
 		return
 	}
 	defer leave()
-	if r.Method == http.MethodGet && r.URL.Query().Has("wait") { // A long poll is not worth waiting for.
+	if r.URL.Path == types.Prefix+"events" { // A long poll is not worth waiting for.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()

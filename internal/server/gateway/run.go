@@ -16,9 +16,13 @@ import (
 	"quorate/internal/api/handlers"
 	"quorate/internal/auth"
 	"quorate/internal/config"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
+	"quorate/internal/feed"
+	"quorate/internal/feed/webhook"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
@@ -66,6 +70,11 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if err != nil {
 		return err
 	}
+	access.Forge, err = auth.NewForge(cfg.Forge)
+	if err != nil {
+		return err
+	}
+	hooks := feed.NewClusterHooks(ctl)
 	if ctl.Ready(ctx) != nil {
 		return stopCause(ctx)
 	}
@@ -76,9 +85,13 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	inspector := inspect.NewClient(nodes)
 	go ctl.FollowNodes(ctx, inspector.Tables)
 
+	up := func(node string) bool { return cluster.UpFor(node) > 0 }
+	hooks.Feed = &feed.Reader{Nodes: feed.Remote(nodes), Cluster: cluster, Map: ctl.Map(), Up: up, Disks: func() []protocol.Peer { return ctl.View().Disks() }}
+	go hooks.Run(ctx, cfg.Name, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
+
 	g := assemble(options{
 		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,
-		Up: func(node string) bool { return cluster.UpFor(node) > 0 },
+		Up: up, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 	})
 	ctl.TellBusiest(g.busiest)
 	g.cluster.Queue.Load().ExportMetric()
@@ -87,7 +100,10 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		return err
 	}
 	defer closeSSH()
-	rest := handlers.New(handlers.Options{Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, IdleTime: cfg.Limits.IdleTime.Duration, Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey})
+	rest := handlers.New(handlers.Options{
+		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, IdleTime: cfg.Limits.IdleTime.Duration,
+		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks,
+	})
 	routes.open(&endpoints{
 		parts: g,
 		// A browser that has shown the page sends its admin token with any site's forms too.
@@ -105,11 +121,12 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 func Check(cfg *config.Gateway) error {
 	_, badToken := auth.NewAccess(cfg.TokenKey, auth.Tables{})
 	_, badHTTPS := auth.HTTPS(cfg.HTTPS)
+	_, badForge := auth.NewForge(cfg.Forge)
 	var badSSH error
 	if cfg.SSH.Listen != "" {
 		_, badSSH = auth.HostKeys(cfg.SSH.HostKey)
 	}
-	return errors.Join(badToken, badHTTPS, badSSH)
+	return errors.Join(badToken, badHTTPS, badForge, badSSH)
 }
 
 // stopCause returns the failure that ended ctx, or nil if the gateway was told to stop.

@@ -33,7 +33,7 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*pb.Co
 	chores.Go(func() { n.mapChanged.drain(ctx, set.MapChanged) })
 	chores.Go(func() { moved.drain(ctx, func(configs []*pb.Config) { n.reportMoved(ctx, configs) }) })
 	chores.Go(func() { n.keepReporting(ctx) })
-	chores.Go(func() { n.courier.Run(ctx, cluster) })
+	chores.Go(func() { n.deliverer.Run(ctx, cluster) })
 	chores.Go(func() {
 		for wake.After(ctx, expireGap) == nil {
 			n.expireTombstones(ctx, cluster)

@@ -74,12 +74,12 @@ type process struct {
 // node is one run on one disk. A disk found damaged or dead ends the run, and another begins.
 type node struct {
 	*process
-	stop    context.CancelCauseFunc
-	store   *store.Store
-	network *transport.Transport
-	heat    heatMeter
-	traced  *tracedNetwork
-	courier *feed.Deliverer
+	stop      context.CancelCauseFunc
+	store     *store.Store
+	network   *transport.Transport
+	heat      heatMeter
+	traced    *tracedNetwork
+	deliverer *feed.Deliverer
 
 	witnessLoop, coordinatorLoop, replicaLoop, clientLoop *eventloop.Loop
 
@@ -169,13 +169,13 @@ func (p *process) run(ctx context.Context) (err error) {
 }
 
 func (n *node) openStore() (err error) {
-	n.courier = feed.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
+	n.deliverer = feed.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: n.cfg.ReserveBytes,
 		Roomy:   func() { n.stop(errRoomy) },
 		Damaged: n.diskDamaged, Unsound: n.Damaged, Queue: n.queue, MemberDown: n.memberDown, Turn: n.turn,
-		Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.courier.Note,
+		Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
 	})
 	return err
 }
@@ -283,7 +283,7 @@ func (n *node) serveStreams(port net.Listener) (stop func()) {
 	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Queue: n.queue}, &copier.Service{Views: opener, Queue: n.queue},
-		&inspect.Service{Views: opener, Groups: n.memberOf, ControlTables: n.control.Tables})
+		&inspect.Service{Views: opener, Groups: n.memberOf, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
 	go func() { n.stop(server.Serve(port)) }()
 	return func() {
 		server.Close()

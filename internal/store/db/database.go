@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -209,6 +210,22 @@ func (d *DB) Value(key []byte, use func(value []byte) error) (found bool, err er
 // Scan calls each for every key with a prefix, without it.
 func (d *DB) Scan(prefix []byte, each func(rest, value []byte) error) error {
 	return d.Between(prefix, PrefixEnd(prefix), func(key, value []byte) error { return each(key[len(prefix):], value) })
+}
+
+// LastKey returns the last key from lower to before upper, or nil.
+func (d *DB) LastKey(lower, upper []byte) (key []byte, err error) {
+	if !d.inUse.TryRLock() {
+		return nil, wal.ErrClosed
+	}
+	defer d.inUse.RUnlock()
+	it, err := d.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, err
+	}
+	if it.Last() {
+		key = slices.Clone(it.Key())
+	}
+	return key, d.check(it.Close())
 }
 
 // Between calls each for the keys from lower to before upper, from one snapshot.

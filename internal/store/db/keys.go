@@ -8,17 +8,20 @@ import (
 
 // The first byte of a key in the database. Numbers are big-endian.
 const (
-	PointKey    = 'a' // → how much of the log is applied
-	BootKey     = 'b' // → protocol.Watermark
-	ContentKeys = 'c' // group, length of name, name, then one of the parts below
-	PurgeKeys   = 'd' // name → StoredPurge
-	LiveKeys    = 'l' // zone → bytes of recent objects in it, a sum
-	NameKeys    = 'n' // name → nothing
-	PromiseKeys = 'p' // group → protocol.Epoch
-	TaskKeys    = 'q' // task, name → nothing
-	RowKeys     = 'r' // group, name → StoredRow
-	ScrubKey    = 's' // → StoredScrub
-	UpgradeKey  = 'u' // → nothing, while the folder is between two formats
+	PointKey          = 'a' // → how much of the log is applied
+	BootKey           = 'b' // → protocol.Watermark
+	ContentKeys       = 'c' // group, length of name, name, then one of the parts below
+	PurgeKeys         = 'd' // name → StoredPurge
+	ChangeKeys        = 'f' // sequence number → feed.Change
+	RepoChangeKeys    = 'g' // length of name, name, sequence number → the position before that change
+	TrimmedChangesKey = 'h' // → feed.Place
+	LiveKeys          = 'l' // zone → bytes of recent objects in it, a sum
+	NameKeys          = 'n' // name → nothing
+	PromiseKeys       = 'p' // group → protocol.Epoch
+	TaskKeys          = 'q' // task, name → nothing
+	RowKeys           = 'r' // group, name → StoredRow
+	ScrubKey          = 's' // → StoredScrub
+	UpgradeKey        = 'u' // → nothing, while the folder is between two formats
 )
 
 // The parts of a repository's contents. The first four make its head, and lie together.
@@ -50,6 +53,17 @@ func TaskKey(task byte, name string) []byte { return append([]byte{TaskKeys, tas
 
 // LiveKey returns the key of the count of a zone's bytes in use.
 func LiveKey(zone uint64) []byte { return binary.BigEndian.AppendUint64([]byte{LiveKeys}, zone) }
+
+// ChangeKey returns the key of a change in the change log.
+func ChangeKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{ChangeKeys}, sequence)
+}
+
+// RepoChangeKey returns the key by which a change is found among those of its repository.
+func RepoChangeKey(name string, sequence uint64) []byte {
+	key := binary.AppendUvarint(append(make([]byte, 0, len(name)+12), RepoChangeKeys), uint64(len(name)))
+	return binary.BigEndian.AppendUint64(append(key, name...), sequence)
+}
 
 // RowKey returns the key of a repository's row.
 func RowKey(group uint32, name string) []byte { return append(GroupKey(RowKeys, group), name...) }

@@ -1400,7 +1400,9 @@ type Push struct {
 	ExpiryQuorum uint32   `protobuf:"varint,22,opt,name=expiry_quorum,json=expiryQuorum,proto3" json:"expiry_quorum,omitempty"`
 	// With a key, the hash of the API's request from which the push was computed. A retry makes
 	// another commit, so this and not the updates shows that it is the same request.
-	ComputedFrom  []byte `protobuf:"bytes,70,opt,name=computed_from,json=computedFrom,proto3" json:"computed_from,omitempty"`
+	ComputedFrom []byte `protobuf:"bytes,70,opt,name=computed_from,json=computedFrom,proto3" json:"computed_from,omitempty"`
+	// What the client gave to git push --push-option.
+	Options       []string `protobuf:"bytes,60,rep,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1550,6 +1552,13 @@ func (x *Push) GetExpiryQuorum() uint32 {
 func (x *Push) GetComputedFrom() []byte {
 	if x != nil {
 		return x.ComputedFrom
+	}
+	return nil
+}
+
+func (x *Push) GetOptions() []string {
+	if x != nil {
+		return x.Options
 	}
 	return nil
 }
@@ -2116,7 +2125,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xeb\x04\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\x85\x05\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -2138,7 +2147,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"receivedMs\x125\n" +
 	"\brejected\x18\x15 \x01(\v2\x19.quorate.protocol.OutcomeR\brejected\x12#\n" +
 	"\rexpiry_quorum\x18\x16 \x01(\rR\fexpiryQuorum\x12#\n" +
-	"\rcomputed_from\x18F \x01(\fR\fcomputedFrom\"\xe8\x03\n" +
+	"\rcomputed_from\x18F \x01(\fR\fcomputedFrom\x12\x18\n" +
+	"\aoptions\x18< \x03(\tR\aoptions\"\xe8\x03\n" +
 	"\aOutcome\x123\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
