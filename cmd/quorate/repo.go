@@ -11,6 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/dustin/go-humanize"
+
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
 	"quorate/internal/backup"
@@ -79,9 +81,12 @@ func (c *repoShow) Run(s *session) error {
 		return err
 	}
 	return output(s.json, repo, func(w io.Writer) {
-		fmt.Fprintf(w, "name\t%s\ngeneration\t%d\nhead\t%s\nposition\t%d\nobject format\t%s\ncoordinator\t%s\n\n",
+		fmt.Fprintf(w, "name\t%s\ngeneration\t%d\nhead\t%s\nposition\t%d\nobject format\t%s\ncoordinator\t%s\n",
 			repo.Name, repo.Generation, repo.Head, repo.Position, repo.ObjectFormat, repo.Coordinator)
-		fmt.Fprintln(w, "NODE\tSTATE\tPOSITION\tDIGEST")
+		if repo.SizeBytes != nil {
+			fmt.Fprintf(w, "size\t%s\n", humanize.IBytes(*repo.SizeBytes))
+		}
+		fmt.Fprintln(w, "\nNODE\tSTATE\tPOSITION\tDIGEST")
 		for _, r := range repo.Replicas {
 			fmt.Fprintf(w, "%s\t%s\t%d\t%.16s\n", r.Node, r.State, r.Position, r.Digest)
 		}
@@ -181,6 +186,8 @@ type repoSettings struct {
 	Blocked             *bool     `negatable:"" help:"Refuse pushes and reads."`
 	StaleReads          *bool     `negatable:"" help:"Without a quorum, serve readers who ask for it from one replica."`
 	Hidden              []refName `sep:"none" placeholder:"PREFIX,..." help:"Prefixes that pushers neither see nor write. Empty for none."`
+	HiddenFromFetch     []refName `sep:"none" placeholder:"PREFIX,..." help:"Prefixes that are hidden from readers too. Empty for none."`
+	Quota               *string   `placeholder:"SIZE" help:"Refuse a push that would take the repository past this size, such as 2GiB. 0 for none."`
 	LFSURL              *string   `name:"lfs-url" placeholder:"URL" help:"The Git LFS server to which clients are sent. Empty for the cluster's."`
 	PreReceive          *string   `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
 	PostReceive         *string   `placeholder:"URL" help:"The webhook that is told after each push, signed likewise. Empty for none."`
@@ -191,18 +198,31 @@ func (c *repoSettings) Run(s *session) error {
 		DefaultBranch: (*string)(c.DefaultBranch), ReadOnly: c.ReadOnly, Blocked: c.Blocked, StaleReads: c.StaleReads,
 		Landing: c.Landing, LandingStrict: c.LandingStrict, LandingMergeCommits: c.LandingMergeCommits,
 		PreReceive: webhook(c.PreReceive), PostReceive: webhook(c.PostReceive), LFSURL: c.LFSURL,
+		Hidden: prefixes(c.Hidden), HiddenFromFetch: prefixes(c.HiddenFromFetch),
 	}
-	if c.Hidden != nil {
-		hidden := []string{}
-		for _, list := range c.Hidden {
-			hidden = append(hidden, strings.FieldsFunc(string(list), func(c rune) bool { return c == ',' })...)
+	if c.Quota != nil {
+		bytes, err := humanize.ParseBytes(*c.Quota)
+		if err != nil {
+			return fmt.Errorf("--quota must be a size, such as 500MiB or 2GiB, and %q is not", *c.Quota)
 		}
-		patch.Hidden = &hidden
+		patch.QuotaBytes = &bytes
 	}
 	if patch == (types.Settings{}) {
 		return s.printSettings(s.Settings(s.ctx, c.Name))
 	}
 	return s.printSettings(s.Configure(s.ctx, c.Name, patch))
+}
+
+// prefixes returns the prefixes in lists that commas divide, or nil if the flag was not given.
+func prefixes(lists []refName) *[]string {
+	if lists == nil {
+		return nil
+	}
+	all := []string{}
+	for _, list := range lists {
+		all = append(all, strings.FieldsFunc(string(list), func(c rune) bool { return c == ',' })...)
+	}
+	return &all
 }
 
 func webhook(url *string) *types.Webhook {
@@ -223,6 +243,10 @@ func (s *session) printSettings(settings types.Settings, err error) error {
 		fmt.Fprintf(w, "default branch\t%s\nlanding\t%t\nlanding strict\t%t\nlanding merge commits\t%t\nread-only\t%t\nblocked\t%t\nhidden\t%s\npre-receive\t%s\npost-receive\t%s\n",
 			*settings.DefaultBranch, *settings.Landing, *settings.LandingStrict, *settings.LandingMergeCommits, *settings.ReadOnly, *settings.Blocked,
 			strings.Join(*settings.Hidden, ","), settings.PreReceive.URL, settings.PostReceive.URL)
+		fmt.Fprintf(w, "hidden from fetch\t%s\n", strings.Join(*settings.HiddenFromFetch, ","))
+		if quota := *settings.QuotaBytes; quota > 0 {
+			fmt.Fprintf(w, "quota\t%s\n", humanize.IBytes(quota))
+		}
 		fmt.Fprintf(w, "stale reads\t%t\n", *settings.StaleReads)
 		fmt.Fprintf(w, "lfs-url\t%s\n", *settings.LFSURL)
 		for _, p := range *settings.Protections {

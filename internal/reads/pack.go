@@ -43,7 +43,7 @@ func (s *Service) Round(request *readspb.FetchRequest, stream grpc.ServerStreami
 			return err
 		}
 		return s.Queue.Do(stream.Context(), packing(request), func() (err error) {
-			fetched, err = view.Round(request.Fetch, anyNegotiation)
+			fetched, err = view.Round(stream.Context(), request.Fetch, anyNegotiation)
 			if len(fetched.GetUnknown()) > 0 {
 				return s.Views.HoldsTips(request.At.Repo, view, request.Fetch.Wants)
 			}

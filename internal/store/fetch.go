@@ -1,20 +1,65 @@
 package store
 
 import (
+	"context"
 	"io"
+	"maps"
+	"slices"
 
+	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/browse"
 	"quorate/internal/git/fetch"
 	"quorate/internal/store/objects"
 )
 
 // Fetch implements replica.View.
-func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) { return v.Round(request, fetch.Small) }
+func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
+	return v.round(request, fetch.Small, (*browse.Repo).SmallUnreached)
+}
 
 // Round is fetch.Round on the view.
-func (v *View) Round(request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	return fetch.Round(v.h.source(), request, v, budget)
+func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
+	return v.round(request, budget, func(repo *browse.Repo, ids []git.ID) ([]git.ID, error) { return repo.Unreached(ctx, ids) })
+}
+
+// round answers a reader who may not see everything as if what it cannot reach were not stored.
+func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached func(*browse.Repo, []git.ID) ([]git.ID, error)) (*pb.Fetched, error) {
+	if request.SeeHidden || len(v.h.meta().GetSettings().GetHiddenFromFetch()) == 0 {
+		return fetch.Round(v.h.source(), request, v, budget)
+	}
+	repo := v.browsable(request.SeeHidden)
+	// Deepening sends the parents of shallow commits, so those count as much as wants.
+	ids, err := unreached(repo, slices.Collect(maps.Keys(git.SetOf(slices.Concat(request.Wants, request.Shallows)))))
+	if err != nil {
+		return nil, err
+	}
+	isUnreached := func(id []byte) bool {
+		_, found := slices.BinarySearchFunc(ids, git.IDOf(id), git.ID.Compare)
+		return found
+	}
+	if i := slices.IndexFunc(request.Wants, isUnreached); i >= 0 {
+		return &pb.Fetched{Unknown: request.Wants[i]}, nil
+	}
+	request = request.CloneVT()
+	request.Shallows = slices.DeleteFunc(request.Shallows, isUnreached)
+	// Tags are indexed without their names. Git asks for those that it was told of and did not get.
+	request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(v.h.meta().GetSettings()))
+	return fetch.Round(v.h.source(), request, visibleRefs{v, repo.Hidden}, budget)
+}
+
+// visibleRefs is a view without the references for which hidden, unless it is nil, holds.
+type visibleRefs struct {
+	*View
+	hidden func(ref string) bool
+}
+
+func (r visibleRefs) Ref(name string) ([]byte, error) {
+	if r.hidden != nil && r.hidden(name) {
+		return nil, nil
+	}
+	return r.View.Ref(name)
 }
 
 // WriteRest is fetch.Write on the view. Stock Git is quick only for what a bitmap covers. It would

@@ -64,6 +64,9 @@ func (v *View) Close() {
 // Row implements replica.View. Its State is never nil.
 func (v *View) Row() *pb.Row { return v.h.row }
 
+// SizeBytes implements replica.View.
+func (v *View) SizeBytes() uint64 { return v.h.published().Size().Bytes }
+
 // Ref implements replica.View.
 func (v *View) Ref(name string) ([]byte, error) {
 	ref, err := v.h.tables.Refs.Get(name)

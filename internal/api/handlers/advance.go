@@ -101,7 +101,7 @@ func (c *call) bodyHash() []byte {
 
 // valueOf returns a current state, and a reference's value in it or nil.
 func (s *Server) valueOf(c *call, ref string) (state *pb.State, id []byte, err error) {
-	state, refs, err := s.Repos.Refs(c.Context(), c.repo, ref, "", 1)
+	state, refs, err := s.Repos.Refs(c.Context(), c.repo, ref, "", 1, c.admin())
 	if err == nil {
 		err = c.readable(state)
 	}

@@ -34,9 +34,9 @@ type Repos interface {
 	// returns a body, the caller must close that. Check may refuse a state before any long work is done for it.
 	Browse(ctx context.Context, repo string, q *pb.Browse, held *admission.Reservation, check func(*pb.State) error) (*pb.Reading, io.ReadCloser, error)
 	// Refs returns a current state of repo and, from the same snapshot, up to
-	// limit references (hidden ones too) that start with prefix and sort after
+	// limit references that start with prefix and sort after
 	// after. If the repository does not exist, the state says so.
-	Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error)
+	Refs(ctx context.Context, repo, prefix, after string, limit int, seeHidden bool) (*pb.State, []*pb.Ref, error)
 }
 
 // Nodes asks single nodes. It is a *inspect.Client.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
 
@@ -61,13 +63,24 @@ func (s *Server) listEvents(c *call) error {
 				if !c.admin() {
 					event.Options = nil // Pushers put secrets for CI there.
 				}
-				page.Events, updates = append(page.Events, event), updates+len(event.Updates)
+				if c.admin() || leaveOutHidden(&event, state.Meta.Settings) {
+					page.Events, updates = append(page.Events, event), updates+len(event.Updates)
+				}
 			}
 			next = entry.Position
 		}
 	}
 	page.Next = uint64(place.At(next))
 	return reply(c, http.StatusOK, page)
+}
+
+// leaveOutHidden removes the updates that a reader may not see, and reports whether the event is still worth telling.
+func leaveOutHidden(event *types.Event, settings *pb.Settings) bool {
+	had := len(event.Updates)
+	event.Updates = slices.DeleteFunc(event.Updates, func(u types.Update) bool {
+		return protocol.HidesFromReaders(settings, types.UnescapeRef(u.Ref))
+	})
+	return had == 0 || len(event.Updates) > 0
 }
 
 // trimmed tells a reader where history begins, which is past gone.

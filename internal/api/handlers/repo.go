@@ -147,6 +147,9 @@ func (s *Server) showRepo(c *call) error {
 		return err
 	}
 	repo := types.Repo{Quorum: doubt == nil, Coordinator: inspection.Coordinator}
+	if size, err := router.SizeBytes(ctx, s.Cluster, c.repo); err == nil {
+		repo.SizeBytes = &size
+	}
 	least := state.GetPosition()
 	for _, r := range inspection.Replicas {
 		if doubt != nil && r.State.GetPosition() > state.GetPosition() {

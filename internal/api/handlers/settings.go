@@ -28,17 +28,22 @@ func describeSettings(meta *pb.Meta) types.Settings {
 	for _, p := range s.Protections {
 		protections = append(protections, types.Protection{Pattern: types.EscapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
 	}
-	hidden := []string{}
-	for _, prefix := range s.Hidden {
-		hidden = append(hidden, types.EscapeRef(prefix))
-	}
 	return types.Settings{
 		DefaultBranch: new(strings.TrimPrefix(types.EscapeRef(meta.Head), branches)),
 		Landing:       &s.Landing, LandingStrict: &s.LandingStrict, LandingMergeCommits: &s.LandingMergeCommits,
 		ReadOnly: &s.ReadOnly, Blocked: &s.Blocked, StaleReads: &s.StaleReads,
-		Hidden: &hidden, Protections: &protections, LFSURL: &s.LfsUrl,
+		Hidden: describePrefixes(s.Hidden), HiddenFromFetch: describePrefixes(s.HiddenFromFetch), QuotaBytes: &s.QuotaBytes,
+		Protections: &protections, LFSURL: &s.LfsUrl,
 		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
 	}
+}
+
+func describePrefixes(prefixes []string) *[]string {
+	escaped := []string{}
+	for _, prefix := range prefixes {
+		escaped = append(escaped, types.EscapeRef(prefix))
+	}
+	return &escaped
 }
 
 func (s *Server) getSettings(c *call) error {
@@ -155,18 +160,10 @@ func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 	if s.LfsUrl != "" && !config.ServiceURL(s.LfsUrl) {
 		return invalid("lfs_url %s", config.ServiceURLRule)
 	}
-	if patch.Hidden != nil {
-		s.Hidden = nil
-		for i, text := range *patch.Hidden {
-			prefix, err := c.refName("hidden", text)
-			if err != nil {
-				return err
-			}
-			if !git.ValidRefName(prefix + "x") {
-				return invalid("hidden[%d] is not the start of a reference's name, such as refs/pull/", i)
-			}
-			s.Hidden = append(s.Hidden, prefix)
-		}
+	s.QuotaBytes = *cmp.Or(patch.QuotaBytes, &s.QuotaBytes)
+	err = cmp.Or(c.replacePrefixes("hidden", &s.Hidden, patch.Hidden), c.replacePrefixes("hidden_from_fetch", &s.HiddenFromFetch, patch.HiddenFromFetch))
+	if err != nil {
+		return err
 	}
 	if patch.Protections != nil {
 		s.Protections = nil
@@ -180,6 +177,25 @@ func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 		}
 	}
 	return cmp.Or(replaceWebhook(&s.PreReceive, patch.PreReceive), replaceWebhook(&s.PostReceive, patch.PostReceive))
+}
+
+// replacePrefixes applies a requested list of prefixes, if there is one.
+func (c *call) replacePrefixes(field string, prefixes, requested *[]string) error {
+	if requested == nil {
+		return nil
+	}
+	*prefixes = nil
+	for i, text := range *requested {
+		prefix, err := c.refName(field, text)
+		if err != nil {
+			return err
+		}
+		if !git.ValidRefName(prefix + "x") {
+			return invalid("%s[%d] is not the start of a reference's name, such as refs/pull/", field, i)
+		}
+		*prefixes = append(*prefixes, prefix)
+	}
+	return nil
 }
 
 // addProtection adds the rule, in place of any with its pattern.

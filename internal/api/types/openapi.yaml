@@ -600,6 +600,7 @@ components:
           properties:
             quorum: {type: boolean, description: "If false, the rest may be out of date."}
             coordinator: {type: string}
+            size_bytes: {type: integer, format: uint64, minimum: 0, description: What the objects take on one replica. Absent without a quorum., x-go-type-skip-optional-pointer: false}
             replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
     Replica:
       type: object
@@ -676,6 +677,8 @@ components:
         read_only: {type: boolean, x-go-type-skip-optional-pointer: false}
         blocked: {type: boolean, x-go-type-skip-optional-pointer: false}
         hidden: {type: array, description: Prefixes that Git pushers neither see nor write., items: {type: string}, x-go-type-skip-optional-pointer: false}
+        hidden_from_fetch: {type: array, description: Prefixes that only an admin sees or writes through the API., items: {type: string}, x-go-type-skip-optional-pointer: false}
+        quota_bytes: {type: integer, format: uint64, minimum: 0, description: A push that would take size_bytes past this is refused. Zero for no quota., x-go-type-skip-optional-pointer: false}
         protections: {type: array, items: {$ref: "#/components/schemas/Protection"}, x-go-type-skip-optional-pointer: false}
         lfs_url: {type: string, description: The Git LFS server to which clients are sent. Empty for the cluster's., x-go-type-skip-optional-pointer: false}
         pre_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}

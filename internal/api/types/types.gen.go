@@ -602,6 +602,9 @@ type Repo struct {
 	// Quorum If false, the rest may be out of date.
 	Quorum   bool      `json:"quorum"`
 	Replicas []Replica `json:"replicas"`
+
+	// SizeBytes What the objects take on one replica. Absent without a quorum.
+	SizeBytes *uint64 `json:"size_bytes,omitempty"`
 }
 
 // RepoPage defines model for RepoPage.
@@ -650,8 +653,11 @@ type Settings struct {
 	DefaultBranch *string `json:"default_branch,omitempty"`
 
 	// Hidden Prefixes that Git pushers neither see nor write.
-	Hidden  *[]string `json:"hidden,omitempty"`
-	Landing *bool     `json:"landing,omitempty"`
+	Hidden *[]string `json:"hidden,omitempty"`
+
+	// HiddenFromFetch Prefixes that only an admin sees or writes through the API.
+	HiddenFromFetch *[]string `json:"hidden_from_fetch,omitempty"`
+	Landing         *bool     `json:"landing,omitempty"`
 
 	// LandingMergeCommits Signed commits and merges land under a merge commit.
 	LandingMergeCommits *bool `json:"landing_merge_commits,omitempty"`
@@ -664,7 +670,10 @@ type Settings struct {
 	PostReceive *Webhook      `json:"post_receive,omitempty"`
 	PreReceive  *Webhook      `json:"pre_receive,omitempty"`
 	Protections *[]Protection `json:"protections,omitempty"`
-	ReadOnly    *bool         `json:"read_only,omitempty"`
+
+	// QuotaBytes A push that would take size_bytes past this is refused. Zero for no quota.
+	QuotaBytes *uint64 `json:"quota_bytes,omitempty"`
+	ReadOnly   *bool   `json:"read_only,omitempty"`
 
 	// StaleReads Without a quorum, a Git reader who asks for it is served from one replica.
 	StaleReads *bool `json:"stale_reads,omitempty"`

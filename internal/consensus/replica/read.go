@@ -114,6 +114,8 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 		if protocol.Exists(r.State) {
 			r.Fetched, err = v.Fetch(what.Fetch)
 		}
+	case *pb.Read_Size:
+		r.SizeBytes = v.SizeBytes()
 	case *pb.Read_Browse:
 		if protocol.Exists(r.State) {
 			r.Browsed, err = v.Browse(what.Browse)

@@ -83,6 +83,8 @@ type View interface {
 	Fetch(*pb.Fetch) (*pb.Fetched, error)
 	// Browse answers a small question about the published contents, or returns git.ErrLarge.
 	Browse(*pb.Browse) (*pb.Browsed, error)
+	// SizeBytes returns what the published objects take on the disk.
+	SizeBytes() uint64
 	// Ancestors returns stored commits at growing distances behind the default branch's tip. It reads no
 	// object. For some seconds after a large or forced push they may be those of the tip before, or none.
 	Ancestors(branch string) ([][]byte, error)

@@ -128,6 +128,9 @@ func (s *stored) pack(position uint64, wanted *pb.Pack) ([]byte, error) {
 	return nil, replica.ErrNoPack
 }
 
+// SizeBytes is zero, as simulated objects take no room.
+func (view) SizeBytes() uint64 { return 0 }
+
 // Browse has no answer, as simulated commits hold no files.
 func (view) Browse(*pb.Browse) (*pb.Browsed, error) { return nil, git.ErrLarge }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/race"
@@ -70,8 +71,10 @@ func (svc *Service) advertisePush(s *gateway.Session) error {
 	defer svc.turns.Advertised(racer(s))
 	listing := begin(s, gateway.ReceivePack)
 	listing.Offer(wire.PushCapabilities + commonCapabilities(view))
-	listing.AddRefs(view, Narrowed(view, asked).Without(view.State.Meta.Settings.GetHidden()), nil)
-	listing.Add(view.Haves())
+	listing.AddRefs(view, Narrowed(view, asked).Without(protocol.HiddenFromPushers(view.State.Meta.Settings)), nil)
+	if shown(view, s.Transfer).Has(view.Head().Name) {
+		listing.Add(view.Haves())
+	}
 	return end(s, listing, view)
 }
 
@@ -85,14 +88,26 @@ func (svc *Service) advertiseFetch(s *gateway.Session) error {
 	if !s.Stateful {
 		capabilities += " no-done"
 	}
-	listing.Offer(capabilities + " symref=HEAD:" + head.Name)
-	if head.ID != "" {
+	visible := shown(view, s.Transfer)
+	if visible.Has(head.Name) {
+		capabilities += " symref=HEAD:" + head.Name
+	}
+	listing.Offer(capabilities)
+	if head.ID != "" && visible.Has(head.Name) {
 		listing.Add(string(wire.Append(nil, head.ID, " HEAD\n")))
 	}
-	listing.AddRefs(view, refs.Everything, func(dst []byte, tag refs.Ref) []byte {
+	listing.AddRefs(view, visible, func(dst []byte, tag refs.Ref) []byte {
 		return wire.Append(wire.Append(dst, tag.ID, " ", tag.Name, "\n"), tag.Peeled, " ", tag.Name, "^{}\n")
 	})
 	return end(s, listing, view)
+}
+
+// shown returns the references that a reader may be told of.
+func shown(view *refs.View, seeHidden bool) refs.Selection {
+	if seeHidden {
+		return refs.Everything
+	}
+	return refs.Everything.Without(view.State.GetMeta().GetSettings().GetHiddenFromFetch())
 }
 
 // openForFetch reads the references only after any wait, so that a racer builds on the newest.
@@ -142,7 +157,8 @@ func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
 		return err
 	}
 	var listing refs.Listing
-	if head := view.Head(); selection.Has("HEAD") && (head.ID != "" || (q.Unborn && q.Symrefs)) {
+	visible := shown(view, s.Transfer)
+	if head := view.Head(); selection.Has("HEAD") && visible.Has(head.Name) && (head.ID != "" || (q.Unborn && q.Symrefs)) {
 		listing.Add(string(q.AppendHead(make([]byte, 0, 128), head.ID, head.Name)))
 	}
 	var peel func([]byte, refs.Ref) []byte
@@ -151,23 +167,26 @@ func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
 			return wire.Append(dst, tag.ID, " ", tag.Name, " peeled:", tag.Peeled, "\n")
 		}
 	}
-	listing.AddRefs(view, selection, peel)
+	listing.AddRefs(view, selection.Within(visible), peel)
 	listing.Add(wire.FlushPacket)
 	return s.List(&listing)
 }
 
 // Refs implements handlers.Repos.
-func (svc *Service) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
+func (svc *Service) Refs(ctx context.Context, repo, prefix, after string, limit int, seeHidden bool) (*pb.State, []*pb.Ref, error) {
 	_, view, err := svc.repos.Refs.Current(ctx, repo, refs.Select([]string{prefix}))
 	if err != nil {
 		return nil, nil, err
 	}
 	var page []*pb.Ref
+	visible := shown(view, seeHidden)
 	for ref := range view.From(max(prefix, after+"\x00")) {
 		if len(page) == limit || !strings.HasPrefix(ref.Name, prefix) {
 			break
 		}
-		page = append(page, ref.Raw())
+		if visible.Has(ref.Name) {
+			page = append(page, ref.Raw())
+		}
 	}
 	return view.State, page, nil
 }

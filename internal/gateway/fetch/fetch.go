@@ -113,6 +113,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 // round has a current replica answer one round, and checks that the repository may answer q.
 // It also returns where to get the answer's Rest.
 func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, reads.Fetch, error) {
+	fetch.SeeHidden = s.Transfer
 	read := &pb.Read{}
 	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows) <= maxMessageIDs {
 		// A copy, as the request may be sent after this returns and its owner changes it between rounds.

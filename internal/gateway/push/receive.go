@@ -35,7 +35,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	}
 	svc.Advertiser.Pushing(s)
 	w := &write{
-		repo: s.Repo, prefixes: s.Prefixes, writable: s.Writable, options: p.Options,
+		repo: s.Repo, prefixes: s.Prefixes, writable: s.Writable, options: p.Options, transfer: s.Transfer,
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
 	if s.Transfer {

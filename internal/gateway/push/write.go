@@ -35,8 +35,8 @@ type write struct {
 	prefixes []string
 	writable auth.Writable
 	options  []string
-	// computed says that the API made the pack, which is therefore no import.
-	computed bool
+	// transfer says that an admin is importing or restoring.
+	transfer bool
 	// approved has the pre-receive webhooks that have said yes.
 	approved []*pb.Webhook
 	// message is the webhooks' word to the pusher.
@@ -51,7 +51,7 @@ type write struct {
 func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
 	ctx, r := svc.Requests.BeginPart(ctx, request.Write, repo)
 	defer r.Finish()
-	w := &write{repo: repo, push: push, computed: true}
+	w := &write{repo: repo, push: push}
 	defer w.pack.discard()
 	if int64(len(pack)) > svc.limits.MaxPackBytes {
 		return failed(svc.packTooLarge())
@@ -93,7 +93,8 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 // as the replicas check that its generation and settings still hold. Only a
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
 func (svc *Service) update(ctx context.Context, w *write) router.Answer {
-	if view := svc.Repos.Refs.Peek(w.repo); view != nil && svc.preReceive(view) == nil && !w.pack.about.GetStaged() && w.check(view) == nil {
+	if view := svc.Repos.Refs.Peek(w.repo); view != nil && svc.preReceive(view) == nil && !w.pack.about.GetStaged() && w.check(view) == nil &&
+		svc.checkQuota(ctx, w, view) == nil {
 		if answer, final := svc.submit(ctx, w, view.State.Meta); final {
 			return answer
 		}
@@ -112,7 +113,10 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 				return answer
 			}
 		}
-		err = svc.approve(ctx, w, view)
+		err = svc.checkQuota(ctx, w, view)
+		if err == nil {
+			err = svc.approve(ctx, w, view)
+		}
 		if declined, ok := errors.AsType[*git.Rejection](err); ok {
 			return svc.reject(ctx, w, reject(declined.Verdict, "", declined.Reason), view.State)
 		} else if err != nil {
@@ -170,8 +174,8 @@ func (svc *Service) submit(ctx context.Context, w *write, meta *pb.Meta) (answer
 func (svc *Service) submission(w *write) *pb.Push {
 	p := w.push
 	rules := svc.rules(w.pack.about)
-	// Only an admin's import or restore brings a pack with this operation, and history cannot be put right afterwards.
-	rules.Lenient = p.Op == pb.Op_OP_UPDATE && w.pack.about != nil && !w.computed && rules.Version >= 2
+	// History that is imported or restored cannot be put right afterwards.
+	rules.Lenient = w.transfer && w.pack.about != nil && rules.Version >= 2
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
 		Options: w.options, Pack: w.pack.about, Rules: rules,

@@ -118,8 +118,8 @@ func (g *parts) Write(ctx context.Context, repo string, push *pb.Push, pack []by
 }
 
 // Refs is for the API.
-func (g *parts) Refs(ctx context.Context, repo, prefix, after string, limit int) (*pb.State, []*pb.Ref, error) {
-	return g.advertiser.Refs(ctx, repo, prefix, after, limit)
+func (g *parts) Refs(ctx context.Context, repo, prefix, after string, limit int, seeHidden bool) (*pb.State, []*pb.Ref, error) {
+	return g.advertiser.Refs(ctx, repo, prefix, after, limit, seeHidden)
 }
 
 // busiest lists more than status shows, so that the sums over gateways miss little.

@@ -1500,6 +1500,7 @@ type Read struct {
 	//	*Read_Fetch
 	//	*Read_Inspect
 	//	*Read_Browse
+	//	*Read_Size
 	What          isRead_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1603,6 +1604,15 @@ func (x *Read) GetBrowse() *Browse {
 	return nil
 }
 
+func (x *Read) GetSize() *Done {
+	if x != nil {
+		if x, ok := x.What.(*Read_Size); ok {
+			return x.Size
+		}
+	}
+	return nil
+}
+
 type isRead_What interface {
 	isRead_What()
 }
@@ -1632,6 +1642,10 @@ type Read_Browse struct {
 	Browse *Browse `protobuf:"bytes,20,opt,name=browse,proto3,oneof"`
 }
 
+type Read_Size struct {
+	Size *Done `protobuf:"bytes,50,opt,name=size,proto3,oneof"`
+}
+
 func (*Read_Refs) isRead_What() {}
 
 func (*Read_Entries) isRead_What() {}
@@ -1643,6 +1657,8 @@ func (*Read_Fetch) isRead_What() {}
 func (*Read_Inspect) isRead_What() {}
 
 func (*Read_Browse) isRead_What() {}
+
+func (*Read_Size) isRead_What() {}
 
 // ReadRefs with neither field asks for all references.
 type ReadRefs struct {
@@ -1933,8 +1949,10 @@ type Fetch struct {
 	// A filter of Git's, such as blob:none.
 	Filter string `protobuf:"bytes,10,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The commits whose parents the reader lacks.
-	Shallows      [][]byte `protobuf:"bytes,11,rep,name=shallows,proto3" json:"shallows,omitempty"`
-	Deepen        *Deepen  `protobuf:"bytes,12,opt,name=deepen,proto3" json:"deepen,omitempty"`
+	Shallows [][]byte `protobuf:"bytes,11,rep,name=shallows,proto3" json:"shallows,omitempty"`
+	Deepen   *Deepen  `protobuf:"bytes,12,opt,name=deepen,proto3" json:"deepen,omitempty"`
+	// The reader may see the references that are hidden from readers.
+	SeeHidden     bool `protobuf:"varint,50,opt,name=see_hidden,json=seeHidden,proto3" json:"see_hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2037,6 +2055,13 @@ func (x *Fetch) GetDeepen() *Deepen {
 		return x.Deepen
 	}
 	return nil
+}
+
+func (x *Fetch) GetSeeHidden() bool {
+	if x != nil {
+		return x.SeeHidden
+	}
+	return false
 }
 
 // Deepen says where a shallow reader's history is to end: at a depth, or else by date and by references.
@@ -2226,8 +2251,10 @@ type Reading struct {
 	Found   *Result      `protobuf:"bytes,7,opt,name=found,proto3" json:"found,omitempty"`
 	Fetched *Fetched     `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	// With references, unless nothing changed: commits at growing distances behind the tip of HEAD's branch.
-	Ancestors     [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Browsed       *Browsed `protobuf:"bytes,20,opt,name=browsed,proto3" json:"browsed,omitempty"`
+	Ancestors [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Browsed   *Browsed `protobuf:"bytes,20,opt,name=browsed,proto3" json:"browsed,omitempty"`
+	// What the objects take on this replica. Others pack them differently, so nobody votes on it.
+	SizeBytes     uint64 `protobuf:"varint,50,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,6 +2378,13 @@ func (x *Reading) GetBrowsed() *Browsed {
 		return x.Browsed
 	}
 	return nil
+}
+
+func (x *Reading) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
 }
 
 // Lead asks a node to name the group's coordinator, or to become it.
@@ -3595,7 +3629,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"5\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xde\x02\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\x8c\x03\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\x04R\x03min\x120\n" +
 	"\x04refs\x18\x02 \x01(\v2\x1a.quorate.protocol.ReadRefsH\x00R\x04refs\x129\n" +
@@ -3603,7 +3637,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x04find\x18\x04 \x01(\v2\x1a.quorate.protocol.FindPushH\x00R\x04find\x12/\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.quorate.protocol.FetchH\x00R\x05fetch\x122\n" +
 	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspect\x122\n" +
-	"\x06browse\x18\x14 \x01(\v2\x18.quorate.protocol.BrowseH\x00R\x06browseB\x06\n" +
+	"\x06browse\x18\x14 \x01(\v2\x18.quorate.protocol.BrowseH\x00R\x06browse\x12,\n" +
+	"\x04size\x182 \x01(\v2\x16.quorate.protocol.DoneH\x00R\x04sizeB\x06\n" +
 	"\x04whatJ\x04\b\a\x10\b\"L\n" +
 	"\bReadRefs\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12,\n" +
@@ -3620,7 +3655,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"\xac\x02\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xcb\x02\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05wants\x18\x02 \x03(\fR\x05wants\x12\x14\n" +
 	"\x05haves\x18\x03 \x03(\fR\x05haves\x12\x12\n" +
@@ -3633,7 +3668,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x06filter\x18\n" +
 	" \x01(\tR\x06filter\x12\x1a\n" +
 	"\bshallows\x18\v \x03(\fR\bshallows\x120\n" +
-	"\x06deepen\x18\f \x01(\v2\x18.quorate.protocol.DeepenR\x06deepenJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"l\n" +
+	"\x06deepen\x18\f \x01(\v2\x18.quorate.protocol.DeepenR\x06deepen\x12\x1d\n" +
+	"\n" +
+	"see_hidden\x182 \x01(\bR\tseeHiddenJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"l\n" +
 	"\x06Deepen\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
 	"\brelative\x18\x02 \x01(\bR\brelative\x12\x14\n" +
@@ -3646,7 +3683,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
 	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
 	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
-	"\arefusal\x18\a \x01(\tR\arefusal\"\x91\x04\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"\xb0\x04\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1a\n" +
@@ -3661,7 +3698,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05found\x18\a \x01(\v2\x18.quorate.protocol.ResultR\x05found\x123\n" +
 	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\x12\x1c\n" +
 	"\tancestors\x18\t \x03(\fR\tancestors\x123\n" +
-	"\abrowsed\x18\x14 \x01(\v2\x19.quorate.protocol.BrowsedR\abrowsed\"T\n" +
+	"\abrowsed\x18\x14 \x01(\v2\x19.quorate.protocol.BrowsedR\abrowsed\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x182 \x01(\x04R\tsizeBytes\"T\n" +
 	"\x04Lead\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\bR\bhandover\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"H\n" +
@@ -3884,34 +3923,35 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	20, // 51: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 52: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
 	53, // 53: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	16, // 54: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	54, // 55: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	21, // 56: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	20, // 57: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	55, // 58: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	54, // 59: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 60: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 61: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	52, // 62: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 63: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	22, // 64: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	56, // 65: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	48, // 66: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	47, // 67: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	48, // 68: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	57, // 69: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	34, // 70: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 71: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 72: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 73: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	46, // 74: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	58, // 75: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	2,  // 76: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	4,  // 54: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	16, // 55: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	54, // 56: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	21, // 57: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	20, // 58: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	55, // 59: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	54, // 60: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 61: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 62: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	52, // 63: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 64: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	22, // 65: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	56, // 66: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	48, // 67: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	47, // 68: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	48, // 69: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	57, // 70: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	34, // 71: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 72: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 73: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 74: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	46, // 75: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	58, // 76: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	2,  // 77: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -3966,6 +4006,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Read_Fetch)(nil),
 		(*Read_Inspect)(nil),
 		(*Read_Browse)(nil),
+		(*Read_Size)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

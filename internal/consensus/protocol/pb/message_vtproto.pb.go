@@ -687,6 +687,15 @@ func (m *Read_Browse) CloneVT() isRead_What {
 	return r
 }
 
+func (m *Read_Size) CloneVT() isRead_What {
+	if m == nil {
+		return (*Read_Size)(nil)
+	}
+	r := new(Read_Size)
+	r.Size = m.Size.CloneVT()
+	return r
+}
+
 func (m *ReadRefs) CloneVT() *ReadRefs {
 	if m == nil {
 		return (*ReadRefs)(nil)
@@ -812,6 +821,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.WaitForDone = m.WaitForDone
 	r.Filter = m.Filter
 	r.Deepen = m.Deepen.CloneVT()
+	r.SeeHidden = m.SeeHidden
 	if rhs := m.Wants; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -942,6 +952,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.Found = m.Found.CloneVT()
 	r.Fetched = m.Fetched.CloneVT()
 	r.Browsed = m.Browsed.CloneVT()
+	r.SizeBytes = m.SizeBytes
 	if rhs := m.Refs; rhs != nil {
 		tmpContainer := make([]*Ref, len(rhs))
 		for k, v := range rhs {
@@ -2849,6 +2860,31 @@ func (this *Read_Browse) EqualVT(thatIface isRead_What) bool {
 	return true
 }
 
+func (this *Read_Size) EqualVT(thatIface isRead_What) bool {
+	that, ok := thatIface.(*Read_Size)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Size, that.Size; p != q {
+		if p == nil {
+			p = &Done{}
+		}
+		if q == nil {
+			q = &Done{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ReadRefs) EqualVT(that *ReadRefs) bool {
 	if this == that {
 		return true
@@ -3028,6 +3064,9 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 		}
 	}
 	if !this.Deepen.EqualVT(that.Deepen) {
+		return false
+	}
+	if this.SeeHidden != that.SeeHidden {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3234,6 +3273,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 		return false
 	}
 	if !this.Browsed.EqualVT(that.Browsed) {
+		return false
+	}
+	if this.SizeBytes != that.SizeBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5362,6 +5404,27 @@ func (m *Read_Browse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Read_Size) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_Size) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Size != nil {
+		size, err := m.Size.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ReadRefs) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5631,6 +5694,18 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeeHidden {
+		i--
+		if m.SeeHidden {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Deepen != nil {
 		size, err := m.Deepen.MarshalToSizedBufferVT(dAtA[:i])
@@ -5911,6 +5986,13 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Browsed != nil {
 		size, err := m.Browsed.MarshalToSizedBufferVT(dAtA[:i])
@@ -7911,6 +7993,18 @@ func (m *Read_Browse) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Read_Size) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Size != nil {
+		l = m.Size.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ReadRefs) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8049,6 +8143,9 @@ func (m *Fetch) SizeVT() (n int) {
 		l = m.Deepen.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SeeHidden {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8185,6 +8282,9 @@ func (m *Reading) SizeVT() (n int) {
 	if m.Browsed != nil {
 		l = m.Browsed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SizeBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11888,6 +11988,47 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				m.What = &Read_Browse{Browse: v}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Size", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.What.(*Read_Size); ok {
+				if err := oneof.Size.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Done{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.What = &Read_Size{Size: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12759,6 +12900,26 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeeHidden", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeeHidden = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13626,6 +13787,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+			}
+			m.SizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -642,8 +642,12 @@ type Settings struct {
 	LandingStrict bool `protobuf:"varint,20,opt,name=landing_strict,json=landingStrict,proto3" json:"landing_strict,omitempty"`
 	// Signed commits and merges land under a merge commit, which keeps their ids.
 	LandingMergeCommits bool `protobuf:"varint,21,opt,name=landing_merge_commits,json=landingMergeCommits,proto3" json:"landing_merge_commits,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Prefixes that are hidden from readers as well as from pushers.
+	HiddenFromFetch []string `protobuf:"bytes,50,rep,name=hidden_from_fetch,json=hiddenFromFetch,proto3" json:"hidden_from_fetch,omitempty"`
+	// If not zero, gateways refuse a pack that would take the repository past this size.
+	QuotaBytes    uint64 `protobuf:"varint,51,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -751,6 +755,20 @@ func (x *Settings) GetLandingMergeCommits() bool {
 		return x.LandingMergeCommits
 	}
 	return false
+}
+
+func (x *Settings) GetHiddenFromFetch() []string {
+	if x != nil {
+		return x.HiddenFromFetch
+	}
+	return nil
+}
+
+func (x *Settings) GetQuotaBytes() uint64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
 }
 
 // Meta is all that a repository is besides its references and objects.
@@ -2058,7 +2076,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\apushers\x18\x04 \x03(\tR\apushers\"3\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xc2\x03\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x8f\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\alanding\x18\x01 \x01(\bR\alanding\x12\x16\n" +
 	"\x06hidden\x18\x02 \x03(\tR\x06hidden\x12>\n" +
@@ -2072,7 +2090,10 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"staleReads\x12\x17\n" +
 	"\alfs_url\x18( \x01(\tR\x06lfsUrl\x12%\n" +
 	"\x0elanding_strict\x18\x14 \x01(\bR\rlandingStrict\x122\n" +
-	"\x15landing_merge_commits\x18\x15 \x01(\bR\x13landingMergeCommits\"\xc2\x02\n" +
+	"\x15landing_merge_commits\x18\x15 \x01(\bR\x13landingMergeCommits\x12*\n" +
+	"\x11hidden_from_fetch\x182 \x03(\tR\x0fhiddenFromFetch\x12\x1f\n" +
+	"\vquota_bytes\x183 \x01(\x04R\n" +
+	"quotaBytes\"\xc2\x02\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

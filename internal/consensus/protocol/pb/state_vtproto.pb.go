@@ -166,6 +166,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.LfsUrl = m.LfsUrl
 	r.LandingStrict = m.LandingStrict
 	r.LandingMergeCommits = m.LandingMergeCommits
+	r.QuotaBytes = m.QuotaBytes
 	if rhs := m.Hidden; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -177,6 +178,11 @@ func (m *Settings) CloneVT() *Settings {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Protections = tmpContainer
+	}
+	if rhs := m.HiddenFromFetch; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HiddenFromFetch = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -897,6 +903,18 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.LfsUrl != that.LfsUrl {
+		return false
+	}
+	if len(this.HiddenFromFetch) != len(that.HiddenFromFetch) {
+		return false
+	}
+	for i, vx := range this.HiddenFromFetch {
+		vy := that.HiddenFromFetch[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.QuotaBytes != that.QuotaBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1911,6 +1929,24 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuotaBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.HiddenFromFetch) > 0 {
+		for iNdEx := len(m.HiddenFromFetch) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HiddenFromFetch[iNdEx])
+			copy(dAtA[i:], m.HiddenFromFetch[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HiddenFromFetch[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.LfsUrl) > 0 {
 		i -= len(m.LfsUrl)
@@ -3400,6 +3436,15 @@ func (m *Settings) SizeVT() (n int) {
 	l = len(m.LfsUrl)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.HiddenFromFetch) > 0 {
+		for _, s := range m.HiddenFromFetch {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.QuotaBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5006,6 +5051,57 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LfsUrl = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenFromFetch", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HiddenFromFetch = append(m.HiddenFromFetch, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			m.QuotaBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
