@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/dev/bench"
 	"quorate/internal/dev/bench/baseline"
+	"quorate/internal/dev/bench/browsing"
 	"quorate/internal/dev/bench/history"
 	"quorate/internal/dev/bench/report"
 	"quorate/internal/provision"
@@ -26,6 +29,7 @@ type benchCommand struct {
 	Race     raceCommand     `cmd:"" help:"Rounds of pushes from one old value."`
 	Monorepo monorepoCommand `cmd:"" help:"Bots that all commit to main in a large repository."`
 	Contend  contendCommand  `cmd:"" help:"Many clients in one repository, a branch each."`
+	Browse   browseCommand   `cmd:"" help:"Reads of the API, against git on a local clone."`
 	Check    checkCommand    `cmd:"" help:"Check a saved history again."`
 	Merge    mergeCommand    `cmd:"" help:"Add up the JSON reports of generators that ran together."`
 	Delay    delayCommand    `cmd:"" help:"Forward connections late, to put a network between processes of one machine."`
@@ -116,6 +120,25 @@ func (f *loadFlags) servers(cluster *provision.Cluster) (servers []bench.Server)
 		servers = append(servers, bench.Server{PID: pid, Node: i < len(f.NodePIDs)})
 	}
 	return servers
+}
+
+type browseCommand struct {
+	Options browsing.Options `embed:""`
+	clusterFlags
+}
+
+func (c *browseCommand) Run(ctx context.Context) error {
+	cluster, roots, err := c.trusted()
+	if err != nil {
+		return err
+	}
+	debug.SetGCPercent(generatorGCPercent)
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: c.Options.Clients}
+	result, err := c.Options.Run(ctx, browsing.Target{URLs: cluster.URLs, Token: cluster.Token, HTTP: &http.Client{Transport: transport}})
+	if err != nil {
+		return err
+	}
+	return output(c.JSON, result, result.WriteText)
 }
 
 type delayCommand struct {

@@ -66,9 +66,10 @@ func readsAgreeWithGit(t *testing.T, c *harness.Cluster) {
 			path := string(types.UnescapePath(escaped))
 			require.Equal(t, work.Git("rev-list", "-1", "main", "--", path), e.LastCommit.ID)
 			files = append(files, fmt.Sprintf("%s %s %s\t%s\x00", e.Mode, e.Type, e.ID, path))
-			if e.Type == "tree" {
+			switch e.Type {
+			case "tree":
 				files = append(files, walk(escaped+"/")...)
-			} else if e.Type == "blob" {
+			case "blob":
 				require.Equal(t, string(work.Pipe(nil, "cat-file", "blob", e.ID)), get("raw?path="+url.QueryEscape(escaped)).Body)
 			}
 		}
@@ -194,7 +195,7 @@ func onlyWhatIsVisibleIsServed(t *testing.T, c *harness.Cluster) {
 
 const hideKeep = `{"hidden": ["refs/keep/"]}`
 
-func badReadsGetClearErrors(t *testing.T, c *harness.Cluster) {
+func badReadsGetClearErrors(_ *testing.T, c *harness.Cluster) {
 	work, api := c.NewRepo("errors"), c.REST(c.Token, 0)
 	api.Call("GET repos/errors/-/tree", "").Is(http.StatusNotFound, "no such revision")
 	api.Call("GET repos/never/-/tree", "").Is(http.StatusNotFound, "no such repository")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"quorate/internal/git"
@@ -45,21 +46,22 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	output, printed := io.Pipe()
 	cmd := g.Command(ctx, args...)
 	cmd.Stdin, cmd.Stdout = input, printed
-	ended := make(chan error, 1)
-	go func() {
-		ended <- stock.RunNice(cmd)
+	var running error
+	var ended sync.WaitGroup
+	ended.Go(func() {
+		running = stock.RunNice(cmd)
 		printed.Close()
-	}()
+	})
 	buffered := bufio.NewReaderSize(output, 32<<10)
 	reading := read(buffered)
 	_, end := buffered.Peek(1)
 	if end == nil {
 		cancel()
 		output.Close()
-		_ = <-ended // It was stopped.
+		ended.Wait()
 		return reading
 	}
-	running := <-ended
+	ended.Wait()
 	switch {
 	case running == nil:
 		return reading
