@@ -90,6 +90,6 @@ func NodePolicies() Policies {
 // GatewayPolicies returns the policies of a gateway, where a live turn is one call to the cluster.
 func GatewayPolicies(maxWaiting int, maxWait time.Duration) Policies {
 	p := NodePolicies()
-	p.Live = Policy{Least: 2, Most: 1 << 14, Tolerance: 1.5, MaxWaiting: maxWaiting, MaxWait: maxWait}
+	p.Live = Policy{Least: 1, Most: 1 << 14, Tolerance: 1.35, MaxWaiting: maxWaiting, MaxWait: maxWait}
 	return p
 }

@@ -15,6 +15,8 @@ type Limit struct {
 	load   *Load
 	policy Policy
 	slots  float64
+	// floor, if it is above the policy's least, takes its place.
+	floor float64
 	// peak is the most that has been in use since the reading with that number.
 	peak   int
 	number uint64
@@ -60,10 +62,12 @@ func (l *Limit) adjust(now time.Time, slowdown float64) {
 	case slowdown == 0: // There is no live work to protect.
 		l.slots *= 2
 	case factor >= 1:
-		l.slots *= math.Sqrt(factor)
+		if 2*peak >= l.slots { // A limit that is not in use has not been shown to be safe.
+			l.slots *= math.Sqrt(factor)
+		}
 	case overshot || overshotBefore: // The reading does not yet show the last fall.
 	case 2*peak > least: // With less in use, this work is not the cause.
 		l.slots = min(l.slots, peak/fillable) * max(factor, steepestFall)
 	}
-	l.slots = min(max(l.slots, least), most)
+	l.slots = min(max(l.slots, least, l.floor), most)
 }

@@ -5,29 +5,45 @@ import (
 	"time"
 )
 
-// Live work is slow at slowFactor times calm. It is then held back only if crowdTurns are in progress, and there is a storm or an overload.
 const (
+	// Live work is never limited unless it takes slowFactor times as long as when calm, and crowdTurns are in progress.
 	slowFactor = 3
 	crowdTurns = 64
+
 	// There is a storm if repositories that each make stormShare of the calls make half of them, and work has been slow for stormTime.
 	stormShare = 1.0 / 16
 	stormTime  = 250 * time.Millisecond
 	// There is an overload if the work in progress has grown by growthFactor in each growthStep of growthTime.
 	growthFactor           = 1.05
 	growthStep, growthTime = 250 * time.Millisecond, time.Second
+	// A backlog stops growing when the clients run out of connections, so swampedFactor times calm is an overload too.
+	swampedFactor = 64
 	// An overload is broad if quiet repositories make broadShare of the calls. Nobody can then be
 	// spared, so the limit only keeps the wait from growing, at a tolerance that leaves batches large.
 	broadShare     = 0.25
 	broadTolerance = 32
-	// Limiting ends once, for endTime, nothing has waited, or work has been slow at the least limit.
-	endTime = time.Second
-	// capacityMargin allows for the error in a rate.
-	capacityMargin = 1.1
-	// Rates are means over about rateTime. The capacity and failed limits are remembered for about memoryTime.
-	rateTime, memoryTime = 250 * time.Millisecond, 2 * time.Minute
+
+	// A limit stays wide enough for work to wait only about fairWait, as long as that takes under fairShare of the capacity.
+	fairWait  = time.Second
+	fairShare = 0.25
+
+	// Limiting ends once there has been no crowd for idleTime. Clients that go to each
+	// gateway in turn pile up at one and then at another, so a short lull means nothing.
+	idleTime = 5 * time.Second
+	// It also ends once work has been slow for futileTime at the least limit.
+	futileTime = time.Second
+	// Work is being turned away if shortfall times as much has arrived as finished, for shortfallTime.
+	shortfall     = 1.25
+	shortfallTime = 3 * time.Second
+
+	// Rates are means over about rateTime, and may be wrong by the factor rateError.
+	rateTime  = 250 * time.Millisecond
+	rateError = 1.1
+	// The capacity, and limits that were lifted, are remembered for about memoryTime.
+	memoryTime = 2 * time.Minute
 )
 
-// retryAfter is, by the number of limits lately found to do harm, how long the next attempt waits.
+// retryAfter is, by the number of limits lately lifted, the least time before the next such experiment.
 var retryAfter = [...]time.Duration{0, 15 * time.Second, time.Minute}
 
 type regime int
@@ -35,15 +51,16 @@ type regime int
 const (
 	// unlimited serves all work at once, as a server with no admission would.
 	unlimited regime = iota
-	// storm and overload limit the repositories that are not quiet.
+	// storm delays the repositories that are not quiet.
 	storm
+	// overload also refuses their work at once if it would wait too long.
 	overload
 	// broadOverload limits all repositories.
 	broadOverload
 )
 
 // detector decides when live work is limited at all. A limit has a price: batches
-// shrink, and capacity falls by up to half. So it is not the answer to every delay.
+// shrink, and capacity falls by half or more. So it is not the answer to every delay.
 //
 // Invariant: a limit under which work piles up, although the cluster has lately served as much, is lifted again.
 type detector struct {
@@ -51,34 +68,34 @@ type detector struct {
 	regime regime
 	// changed is when the regime began, and reviewed the time of the last reading.
 	changed, reviewed time.Time
+	// lifted counts the recent limits that were lifted because work piled up.
+	lifted int
 
 	// counted is since reviewed, and rate is a second.
 	counted, rate flow
 	// capacity is the highest recent rate of finished calls.
 	capacity float64
-	// harmful counts the limits that were lifted as they did harm.
-	harmful int
 
-	// stepAt and stepSize are the last look at how much work was in progress.
+	// stepAt and stepSize are the last look at how much work was in progress, and refused says whether any has been refused since.
 	stepAt   time.Time
 	stepSize int
-	// waited and refused say whether any work has been, since reviewed and since stepAt.
-	waited, refused bool
+	refused  bool
 
-	slow, growing, idle, futile streak
+	slow, swamped, growing, short, idle, futile streak
 }
 
-// flow counts calls. Those of quiet and of storming repositories are also among the arrived.
-type flow struct{ arrived, quiet, storming, finished float64 }
+// flow counts calls. Those of quiet and of storming repositories are also among the
+// arrived. Dequeued ones have had their turn after a wait.
+type flow struct{ arrived, quiet, storming, dequeued, finished float64 }
 
 // streak is how long a condition has held.
 type streak struct{ since time.Time }
 
-func (s *streak) update(now time.Time, holds bool) {
+func (s *streak) update(since time.Time, holds bool) {
 	if !holds {
 		s.since = time.Time{}
 	} else if s.since.IsZero() {
-		s.since = now
+		s.since = since
 	}
 }
 
@@ -88,19 +105,24 @@ func (s *streak) lasted(now time.Time, least time.Duration) bool {
 
 // occupancy is a pool's state at a reading.
 type occupancy struct {
-	// inProgress is the work that holds a turn or waits for one, and flooded says that it nears the pool's bounds.
-	inProgress int
-	flooded    bool
-	atLeast    bool
+	held, waiting int
+	// flooded says that the queue is filling up, and atLeast that the limit can fall no further.
+	flooded, atLeast bool
 }
+
+func (o occupancy) crowded() bool { return o.held+o.waiting >= crowdTurns }
 
 // review takes in a reading, and may change the regime.
 func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
-	d.slow.update(d.reviewed, slowdown > slowFactor) // The reading describes the time since then.
-	finishing := d.measure(now, o)
-	d.idle.update(now, !d.waited && slowdown <= slowFactor)
+	// A reading describes the time since the one before.
+	d.slow.update(d.reviewed, slowdown > slowFactor)
+	d.swamped.update(d.reviewed, slowdown > swampedFactor)
+	finishing := d.updateRates(now)
+	d.updateGrowth(now, o.held+o.waiting)
+	d.short.update(now, d.rate.arrived > shortfall*d.rate.finished)
+	d.idle.update(now, !o.crowded())
 	d.futile.update(now, slowdown > slowFactor && o.atLeast)
-	d.waited = false
+
 	next := d.nextWhileLimited
 	if d.regime == unlimited {
 		next = d.nextWhileUnlimited
@@ -108,13 +130,13 @@ func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
 	if regime := next(now, o); regime != d.regime {
 		d.regime, d.changed = regime, now
 		d.capacity = max(d.capacity, finishing) // The mean lags behind a sudden storm.
-		d.stepAt, d.stepSize = now, o.inProgress
-		d.growing, d.idle, d.futile = streak{}, streak{}, streak{}
+		d.stepAt, d.stepSize = now, o.held+o.waiting
+		d.swamped, d.growing, d.short, d.idle, d.futile = streak{}, streak{}, streak{}, streak{}, streak{}
 	}
 }
 
-// measure updates the rates, and returns the rate of finished calls during this reading alone.
-func (d *detector) measure(now time.Time, o occupancy) (finishing float64) {
+// updateRates returns the rate of finished calls during this reading alone.
+func (d *detector) updateRates(now time.Time) (finishing float64) {
 	elapsed := max(now.Sub(d.reviewed), time.Millisecond).Seconds()
 	follow := func(mean *float64, count float64) {
 		*mean += (count/elapsed - *mean) * (1 - math.Exp(-elapsed/rateTime.Seconds()))
@@ -122,6 +144,7 @@ func (d *detector) measure(now time.Time, o occupancy) (finishing float64) {
 	follow(&d.rate.arrived, d.counted.arrived)
 	follow(&d.rate.quiet, d.counted.quiet)
 	follow(&d.rate.storming, d.counted.storming)
+	follow(&d.rate.dequeued, d.counted.dequeued)
 	follow(&d.rate.finished, d.counted.finished)
 	finishing = d.counted.finished / elapsed
 	d.counted, d.reviewed = flow{}, now
@@ -129,29 +152,32 @@ func (d *detector) measure(now time.Time, o occupancy) (finishing float64) {
 		d.capacity *= math.Exp(-elapsed / memoryTime.Seconds())
 	}
 	d.capacity = max(d.capacity, d.rate.finished)
-	if now.Sub(d.stepAt) >= growthStep {
-		growth := float64(o.inProgress) / float64(max(d.stepSize, 1))
-		// A flood cannot grow once it has used up the clients' connections.
-		stuck := d.regime == unlimited && o.flooded && growth > 1/growthFactor
-		d.growing.update(d.stepAt, d.refused || growth > growthFactor || stuck)
-		d.stepAt, d.stepSize, d.refused = now, o.inProgress, false
-	}
 	return finishing
+}
+
+func (d *detector) updateGrowth(now time.Time, inProgress int) {
+	if now.Sub(d.stepAt) >= growthStep {
+		d.growing.update(d.stepAt, d.refused || float64(inProgress) > growthFactor*float64(d.stepSize))
+		d.stepAt, d.stepSize, d.refused = now, inProgress, false
+	}
 }
 
 func (d *detector) nextWhileUnlimited(now time.Time, o occupancy) regime {
 	if now.Sub(d.changed) > memoryTime {
-		d.harmful = 0
+		d.lifted = 0
 	}
-	if !d.slow.lasted(now, stormTime) || o.inProgress < crowdTurns {
+	if !d.slow.lasted(now, stormTime) || !o.crowded() {
 		return unlimited
 	}
-	overloaded := d.growing.lasted(now, growthTime)
 	storming := d.rate.storming >= d.rate.arrived/2
+	broad := !storming && d.rate.quiet >= broadShare*d.rate.arrived
+	growing := d.growing.lasted(now, growthTime)
 	switch {
-	case overloaded && !storming && d.rate.quiet >= broadShare*d.rate.arrived:
+	case broad && growing:
 		return broadOverload
-	case overloaded:
+	case broad:
+		return unlimited
+	case growing, d.swamped.lasted(now, growthTime), !d.servable() && d.growing.lasted(now, growthTime/2):
 		return overload
 	case storming && d.mayRetry(now):
 		return storm
@@ -159,20 +185,40 @@ func (d *detector) nextWhileUnlimited(now time.Time, o occupancy) regime {
 	return unlimited
 }
 
-func (d *detector) nextWhileLimited(now time.Time, _ occupancy) regime {
+func (d *detector) nextWhileLimited(now time.Time, o occupancy) regime {
 	switch {
-	case d.futile.lasted(now, endTime): // The delay has another cause, such as a longer route.
+	case d.futile.lasted(now, futileTime): // The delay has another cause, such as a longer route.
 		d.load.acceptAsCalm()
 		return unlimited
-	case d.idle.lasted(now, endTime):
+	case d.idle.lasted(now, idleTime):
 		return unlimited
-	case d.growing.lasted(now, growthTime) && d.rate.arrived <= capacityMargin*d.capacity && (d.regime == storm || d.mayRetry(now)):
-		d.harmful++
+	case d.servable() && d.pilesUp(now, o):
+		d.lifted++
 		return unlimited
+	case !d.servable() && d.regime == storm && d.growing.lasted(now, growthTime/2):
+		return overload
 	}
 	return d.regime
 }
 
+// servable reports whether the cluster has lately served as much as is arriving.
+func (d *detector) servable() bool { return d.rate.arrived <= rateError*d.capacity }
+
+// pilesUp reports whether the limit keeps back so much that serving everything is worth a try.
+// In an overload that has already failed once, so it takes more evidence.
+func (d *detector) pilesUp(now time.Time, o occupancy) bool {
+	growing := d.growing.lasted(now, growthTime)
+	if d.regime == storm {
+		return growing && (o.flooded || float64(o.waiting) > 2*fairWait.Seconds()*d.rate.dequeued)
+	}
+	return d.short.lasted(now, shortfallTime) && d.mayRetry(now) || growing && now.Sub(d.changed) >= retryAfter[len(retryAfter)-1]
+}
+
 func (d *detector) mayRetry(now time.Time) bool {
-	return now.Sub(d.changed) >= retryAfter[min(d.harmful, len(retryAfter)-1)]
+	return now.Sub(d.changed) >= retryAfter[min(d.lifted, len(retryAfter)-1)]
+}
+
+// starvation returns how many times faster waiting work ought to get its turns.
+func (d *detector) starvation(waiting int) float64 {
+	return min(float64(waiting)/fairWait.Seconds(), fairShare*d.capacity) / max(d.rate.dequeued, 1)
 }

@@ -18,6 +18,8 @@ const (
 	// A repository is quiet if it has had fewer than quietTurns of late. Beside
 	// one that has had quietFactor times as many, it is also treated as quiet.
 	quietTurns, quietFactor = 32, 8
+	// maxFloorRise is the most by which one reading widens a limit so as to shorten the wait.
+	maxFloorRise = 1.25
 	// reviewGap is how often a pool with waiters looks for room that no release has announced.
 	reviewGap = 5 * time.Millisecond
 	// A live turn stops counting after lapseFactor times the usual time, and minLapse. Its work
@@ -121,7 +123,7 @@ func (p *pool) fits(a *account, slots int) bool {
 
 // hopeless reports whether, at the pace that its repository is being served, t would wait too long.
 func (p *pool) hopeless(t *Turn, now time.Time) bool {
-	if p.policy.MaxWait == 0 || t.work.begun() {
+	if p.policy.MaxWait == 0 || t.work.begun() || p.detector.regime == storm {
 		return false
 	}
 	ahead, oldest := t.account.fresh.ahead(t.work.Subject)
@@ -205,23 +207,25 @@ func (p *pool) reorder(a *account) {
 
 // dispatch gives out every turn that is free, and returns the present limit.
 func (p *pool) dispatch(now time.Time) (slots int) {
-	if p.live {
+	if p.live && (p.fixed() || p.detector.regime != unlimited) {
 		p.endLapsedTurns(now)
 	}
 	slots = p.slots(now)
 	for len(p.backlog) > 0 && p.fits(p.backlog[0], slots) {
 		t := p.backlog[0].next()
 		p.dequeue(t)
+		p.detector.counted.dequeued++
 		p.grant(t, now)
 		close(t.decided)
 	}
-	p.detector.waited = p.detector.waited || p.waiting > 0
 	p.gauges.set(slots, p.waiting)
 	return slots
 }
 
+func (p *pool) fixed() bool { return p.policy.Least == p.policy.Most }
+
 func (p *pool) slots(now time.Time) int {
-	if !p.live || p.policy.Least == p.policy.Most {
+	if !p.live || p.fixed() {
 		return p.limit.Slots(now, p.held.Len())
 	}
 	if r := p.load.read(now); r.number != p.reading {
@@ -234,16 +238,21 @@ func (p *pool) slots(now time.Time) int {
 	return p.limit.Slots(now, p.held.Len())
 }
 
-// detect shows the detector a reading. Each regime starts with a new limit.
+// detect shows the detector a reading.
 func (p *pool) detect(now time.Time, slowdown float64) {
-	before, inProgress := p.detector.regime, p.held.Len()+p.waiting
+	before := p.detector.regime
 	p.detector.review(now, slowdown, occupancy{
-		inProgress: inProgress, flooded: inProgress > p.policy.MaxWaiting/4,
-		atLeast: before != unlimited && int(p.limit.slots) <= p.policy.Least && p.held.Len() <= p.policy.Least,
+		held: p.held.Len(), waiting: p.waiting, flooded: p.waiting > p.policy.MaxWaiting/4,
+		atLeast: before != unlimited && max(int(p.limit.slots), p.held.Len()) <= p.policy.Least,
 	})
-	if p.detector.regime == before {
-		return
+	if p.detector.regime != before {
+		p.startLimit(now)
+	} else if p.held.Len() <= int(p.limit.slots) { // Otherwise the wait is for work that began before the limit fell.
+		p.limit.floor = p.limit.slots * min(p.detector.starvation(p.waiting), maxFloorRise)
 	}
+}
+
+func (p *pool) startLimit(now time.Time) {
 	policy := p.policy
 	if p.detector.regime == broadOverload {
 		policy.Tolerance = broadTolerance

@@ -243,6 +243,26 @@ func TestAStormThatTheClusterCanServeIsNotRefused(t *testing.T) {
 	})
 }
 
+func TestAStormIsNeverRefusedForADelayThatALimitCannotCure(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		end := time.Now().Add(15 * time.Second)
+		for range 1500 {
+			m.clients.Go(func() {
+				for time.Now().Before(end) {
+					if turn, err := m.queue.Acquire(t.Context(), Work{Class: Read, Repo: "storm"}); assert.NoError(t, err) {
+						assert.Less(t, turn.Waited(), 3*fairWait)
+						m.serve(turn)
+						turn.Release()
+					}
+				}
+			})
+		}
+		m.route.Store(int64(7 * time.Millisecond))
+		m.offer(100, 15*time.Second, m.serve, names("quiet", 100)...)
+		m.clients.Wait()
+	})
+}
+
 func TestNoiseMakesNobodyWait(t *testing.T) {
 	for _, repos := range []int{1, 20, 2000} {
 		t.Run(fmt.Sprint(repos, " repositories"), func(t *testing.T) {
