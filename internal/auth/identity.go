@@ -98,8 +98,12 @@ func HTTPS(files config.HTTPS) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get(), nil },
+		MinVersion: tls.VersionTLS12,
+		// Git makes one request at a time on a new connection, and HTTP/2 costs about a quarter more for that.
+		NextProtos: []string{"http/1.1", "h2"},
+		// Otherwise a new connection's answers go out in many small writes, though Git can use none of them early.
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get(), nil },
 	}, nil
 }
 
