@@ -186,16 +186,22 @@ func (f Format) entriesWithin(prefix []byte) (length int) {
 
 // Common returns the lengths of the start and of the end that a and b share. They do not overlap.
 func Common(a, b []byte) (head, tail int) {
-	n := min(len(a), len(b))
-	for _, step := range [...]int{1024, 32, 1} {
-		for head+step <= n && bytes.Equal(a[head:head+step], b[head:head+step]) {
-			head += step
-		}
-	}
+	n, head := min(len(a), len(b)), CommonPrefix(a, b)
 	for _, step := range [...]int{1024, 32, 1} {
 		for head+tail+step <= n && bytes.Equal(a[len(a)-tail-step:len(a)-tail], b[len(b)-tail-step:len(b)-tail]) {
 			tail += step
 		}
 	}
 	return head, tail
+}
+
+// CommonPrefix returns the length of the start that a and b share.
+func CommonPrefix(a, b []byte) (size int) {
+	n := min(len(a), len(b))
+	for _, step := range [...]int{1024, 32, 1} {
+		for size+step <= n && bytes.Equal(a[size:size+step], b[size:size+step]) {
+			size += step
+		}
+	}
+	return size
 }

@@ -27,6 +27,8 @@ type selector struct {
 	common []git.ID
 	// held is the blobs among the haves, which a copy that resumes names.
 	held map[git.ID]bool
+	// lastTree is that of the commit that was last chosen whole.
+	lastTree git.ID
 	// noBlobs leaves out the blobs that are not wanted by name.
 	noBlobs bool
 	// steps counts the commits walked, and treeBytes the trees read.
@@ -191,12 +193,26 @@ func (s *selector) commit(node *graph.Node) error {
 		}
 		former = append(former, parent.Tree)
 	}
-	if former == nil { // A shallow reader's new tip has no parent here, but is much like its old one.
-		for _, id := range s.common[:min(len(s.common), maxLikeTrees)] {
-			former = append(former, s.walk.Node(id).Tree)
-		}
+	if former == nil {
+		former = s.likeTrees()
 	}
-	return s.tree(node.Tree, former)
+	if err := s.tree(node.Tree, former); err != nil {
+		return err
+	}
+	s.lastTree = node.Tree
+	return nil
+}
+
+// likeTrees stands in for the parents that a shallow commit lacks. Such a commit is
+// much like the reader's own tips, and like the other commits of the pack.
+func (s *selector) likeTrees() (trees []git.ID) {
+	if !s.lastTree.IsZero() {
+		trees = append(trees, s.lastTree)
+	}
+	for _, id := range s.common[:min(len(s.common), maxLikeTrees)] {
+		trees = append(trees, s.walk.Node(id).Tree)
+	}
+	return trees
 }
 
 // tree chooses what a tree reaches and those at its path in the parents do not.

@@ -15,7 +15,9 @@ const (
 	diffTreeAboveBytes = 2 << 10
 	diffBlobAboveBytes = 256 << 10
 	// A delta is made only if at most one part in this many is new.
-	maxNewShare = 4
+	maxNewShare = 2
+	// maxFormerSteps bounds the search for a former version, as deltas of two packs can form a cycle.
+	maxFormerSteps = 1000
 )
 
 // Selection is the objects for a pack.
@@ -33,7 +35,7 @@ type Selection struct {
 // Assemble writes a pack, reusing stored bytes where it can.
 func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, error) {
 	a := assembler{
-		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)),
+		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)), bases: map[git.ID]git.ID{},
 		out: NewWriter(out, source.ObjectFormat, len(selection.IDs)),
 	}
 	if a.Offsets {
@@ -76,6 +78,8 @@ type assembler struct {
 	source *Source
 	out    *Writer
 	depths map[git.ID]int
+	// bases has the stored bases that formerOf has looked up.
+	bases map[git.ID]git.ID
 }
 
 func (a *assembler) write(id git.ID) error {
@@ -124,10 +128,36 @@ func (a *assembler) depthOver(base git.ID) (int, error) {
 	return a.depths[base] + 1, nil
 }
 
+// formerOf returns the latest former version of an object that is not stored as a delta over it.
+// Git stores old versions over new ones, and turning such a chain around would encode all of it again.
+func (a *assembler) formerOf(id git.ID) (git.ID, error) {
+	former := a.Former[id]
+	for at, steps := former, 0; a.depths[at] < 0 && steps < maxFormerSteps; steps++ {
+		if a.depths[at] == writing {
+			former = a.Former[former]
+			at = former
+			continue
+		}
+		base, known := a.bases[at]
+		if !known {
+			packed, err := a.source.Packed(at)
+			if err != nil {
+				return git.ID{}, err
+			}
+			base, a.bases[at] = packed.Base, packed.Base
+		}
+		at = base
+	}
+	return former, nil
+}
+
 // encode writes an object as a new delta to its former version, or else whole.
 func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) {
-	former := a.Former[id]
-	if depth, err = a.depthOver(former); err != nil {
+	former, err := a.formerOf(id)
+	if err == nil {
+		depth, err = a.depthOver(former)
+	}
+	if err != nil {
 		return 0, err
 	}
 	var base []byte

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-
-	"quorate/internal/git"
 )
 
 const (
@@ -138,19 +136,4 @@ func (d *DeltaBuilder) Len() int { return d.size }
 func (d *DeltaBuilder) Delta(baseSize int) []byte {
 	header := binary.AppendUvarint(make([]byte, 0, 10+len(d.ops)), uint64(baseSize))
 	return append(binary.AppendUvarint(header, uint64(d.size)), d.ops...)
-}
-
-// Diff returns a delta that makes target, which is not empty, from base, or nil
-// if that takes over maxNew new bytes. It finds only the start and the end that
-// they share, which is all for one edit.
-func Diff(base, target []byte, maxNew int) []byte {
-	head, tail := git.Common(base, target)
-	if len(target)-head-tail > maxNew {
-		return nil
-	}
-	var d DeltaBuilder
-	d.Copy(0, head)
-	d.Insert(target[head : len(target)-tail])
-	d.Copy(len(base)-tail, tail)
-	return d.Delta(len(base))
 }

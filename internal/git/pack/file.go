@@ -20,7 +20,7 @@ const (
 	// maxOrderedObjects bounds the packs for which the order of entries is worth
 	// its sort and its memory. An entry of a larger one must be inflated to be copied.
 	maxOrderedObjects = 1 << numberBits
-	numberBits        = 16
+	numberBits        = 21
 	// The order is made once inflating has cost about as much: one entry for this many objects.
 	objectsPerCopy = 64
 )

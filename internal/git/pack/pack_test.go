@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
@@ -192,6 +194,23 @@ func FuzzDelta(f *testing.F) {
 			require.NoError(t, pack.Patch(out, base, pack.Diff(base, other, len(other))))
 			require.Equal(t, other, out)
 		}
+	})
+}
+
+func TestDiffFindsWhatLiesBetweenManyEdits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		base := make([]byte, 20_000)
+		_, _ = rand.NewChaCha8([32]byte{rapid.Byte().Draw(t, "seed")}).Read(base)
+		target, edits := slices.Clone(base), rapid.IntRange(1, 20).Draw(t, "edits")
+		for range edits {
+			at := rapid.IntRange(0, len(target)-50).Draw(t, "at")
+			target = slices.Replace(target, at, at+rapid.IntRange(0, 50).Draw(t, "cut"), rapid.SliceOfN(rapid.Byte(), 0, 20).Draw(t, "new")...)
+		}
+		delta, out := pack.Diff(base, target, 100*edits), make([]byte, len(target))
+		require.NotNil(t, delta)
+		require.NoError(t, pack.Patch(out, base, delta))
+		require.Equal(t, target, out)
+		require.Nil(t, pack.Diff(base, append(target, make([]byte, 1000)...), 900))
 	})
 }
 
