@@ -16,6 +16,8 @@ const (
 	diffBlobAboveBytes = 256 << 10
 	// A delta is made only if at most one part in this many is new.
 	maxNewShare = 2
+	// A pack of tightFromObjects is likely to be shared by many readers, or to be kept, so its size matters more than its making.
+	tightFromObjects = 1000
 	// maxFormerSteps bounds the search for a former version, as deltas of two packs can form a cycle.
 	maxFormerSteps = 1000
 )
@@ -37,6 +39,9 @@ func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, erro
 	a := assembler{
 		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)), bases: map[git.ID]git.ID{},
 		out: NewWriter(out, source.ObjectFormat, len(selection.IDs)),
+	}
+	if len(a.IDs) >= tightFromObjects {
+		a.out.deflaters = tightDeflaters
 	}
 	if a.Offsets {
 		a.out.offsets = make(map[git.ID]uint64, len(a.IDs))

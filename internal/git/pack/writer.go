@@ -5,16 +5,18 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"sync"
 
 	"quorate/internal/git"
 )
 
 // Writer writes a pack. Its first error stays, and Close returns it.
 type Writer struct {
-	out    tally
-	format git.Format
-	count  int
-	places []Place
+	deflaters *sync.Pool
+	out       tally
+	format    git.Format
+	count     int
+	places    []Place
 	// offsets, unless nil, has where each object begins, for the deltas that follow it.
 	offsets  map[git.ID]uint64
 	checksum []byte
@@ -46,7 +48,7 @@ func (t *tally) Write(p []byte) (int, error) {
 
 // NewWriter starts a pack of count objects. Give it a buffered writer.
 func NewWriter(out io.Writer, format git.Format, count int) *Writer {
-	w := &Writer{out: tally{out: out, sum: format.Checksum()}, format: format, count: count, places: make([]Place, 0, count)}
+	w := &Writer{deflaters: fastDeflaters, out: tally{out: out, sum: format.Checksum()}, format: format, count: count, places: make([]Place, 0, count)}
 	_, _ = w.out.Write(AppendHeader(w.header[:0], count))
 	return w
 }
@@ -54,7 +56,7 @@ func NewWriter(out io.Writer, format git.Format, count int) *Writer {
 // Extend goes on with a pack, given without its checksum and with the places
 // of its objects, for count more. The caller must give the pack its new header.
 func Extend(out io.Writer, format git.Format, data []byte, places []Place, count int) *Writer {
-	w := &Writer{out: tally{out: io.Discard, sum: format.Checksum()}, format: format, count: len(places) + count, places: places}
+	w := &Writer{deflaters: fastDeflaters, out: tally{out: io.Discard, sum: format.Checksum()}, format: format, count: len(places) + count, places: places}
 	_, _ = w.out.Write(AppendHeader(w.header[:0], w.count))
 	_, _ = w.out.Write(data[HeaderBytes:])
 	w.out.out = out
@@ -92,7 +94,7 @@ func (w *Writer) add(id git.ID, p git.Packed, data []byte) {
 	if p.Deflated != nil {
 		_, _ = w.out.Write(p.Deflated)
 	} else {
-		_ = DeflateTo(&w.out, data)
+		_ = deflateWith(w.deflaters, &w.out, data)
 	}
 	w.places = append(w.places, Place{ID: id, Offset: offset, CRC: w.out.crc})
 }

@@ -162,13 +162,20 @@ func copying(out io.Writer, size uint64) func(*inflater) error {
 	}
 }
 
-var deflaters = sync.Pool{New: func() any {
-	z, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // Fails only for an unknown level.
-	return z
-}}
+// The second kind is slower, and saves about a tenth of the bytes of source code.
+var fastDeflaters, tightDeflaters = deflatersAt(zlib.BestSpeed), deflatersAt(5)
+
+func deflatersAt(level int) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		z, _ := zlib.NewWriterLevel(nil, level) // Fails only for an unknown level.
+		return z
+	}}
+}
 
 // DeflateTo writes data as a zlib stream.
-func DeflateTo(out io.Writer, data []byte) error {
+func DeflateTo(out io.Writer, data []byte) error { return deflateWith(fastDeflaters, out, data) }
+
+func deflateWith(deflaters *sync.Pool, out io.Writer, data []byte) error {
 	if len(data) < storeBelowBytes {
 		n := uint16(len(data))
 		block := append(make([]byte, 0, len(data)+11), 0x78, 0x01, 1, byte(n), byte(n>>8), ^byte(n), ^byte(n>>8))
