@@ -22,6 +22,7 @@ import (
 type repoCommand struct {
 	clusterFlags
 	Create    repoCreate    `cmd:"" help:"Create a repository, unless it exists."`
+	Fork      repoFork      `cmd:"" help:"Make a fork that shares a repository's objects."`
 	Show      repoShow      `cmd:"" help:"Describe a repository and its replicas."`
 	List      repoList      `cmd:"" help:"List repositories."`
 	Delete    repoDelete    `cmd:"" help:"Delete a repository. It can be brought back for 14 days."`
@@ -65,7 +66,12 @@ type repoCreate struct {
 }
 
 func (c *repoCreate) Run(s *session) error {
-	repo, err := s.Create(s.ctx, c.Name, types.CreateRequest{DefaultBranch: string(c.DefaultBranch), ObjectFormat: c.ObjectFormat, Landing: c.Landing})
+	return s.create(c.Name, types.CreateRequest{DefaultBranch: string(c.DefaultBranch), ObjectFormat: c.ObjectFormat, Landing: c.Landing})
+}
+
+// create makes a repository, and prints its URL.
+func (s *session) create(name string, request types.CreateRequest) error {
+	repo, err := s.Create(s.ctx, name, request)
 	if err != nil {
 		return err
 	}

@@ -82,6 +82,9 @@ func (s *Store) pin(name string) (*repo, error) {
 	return r, nil
 }
 
+// expectPublication keeps the repository in memory for a push that is being checked.
+func (r *repo) expectPublication() { r.inFlightUntil.Store(time.Now().Add(flightTime).UnixNano()) }
+
 // unpin also has the cache count what the repository's use has added to its memory.
 func (r *repo) unpin() {
 	const sizeStep = 16 // Smaller changes than one part in this many are not worth the cache's lock.

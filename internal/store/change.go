@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
@@ -130,6 +131,9 @@ func (c *change) addPack(p objects.Pack) {
 	c.objectChange.AddPack(p)
 	if p.Objects >= bitmapObjects && c.wantsBitmap() {
 		c.plan(repackTask)
+	}
+	if protocol.IsFork(c.meta()) {
+		c.plan(relinkTask)
 	}
 }
 

@@ -21,17 +21,26 @@ func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
 
 // Round is fetch.Round on the view.
 func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	return v.round(request, budget, func(repo *browse.Repo, ids []git.ID) ([]git.ID, error) { return repo.Unreached(ctx, ids) })
+	return v.round(request, budget, reachTestIn(ctx))
 }
 
-// round answers a reader who may not see everything as if what it cannot reach were not stored.
-func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached func(*browse.Repo, []git.ID) ([]git.ID, error)) (*pb.Fetched, error) {
-	if request.SeeHidden || len(v.h.meta().GetSettings().GetHiddenFromFetch()) == 0 {
+// round answers a fork's reader, and one who may not see everything, as if what they cannot reach were not stored.
+func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached reachTest) (*pb.Fetched, error) {
+	hides := !request.SeeHidden && len(v.h.meta().GetSettings().GetHiddenFromFetch()) > 0
+	if !hides && !protocol.IsFork(v.h.meta()) {
 		return fetch.Round(v.h.source(), request, v, budget)
 	}
-	repo := v.browsable(request.SeeHidden)
+	repo := v.browsable(!hides)
+	// Deltas against a have would show what it holds.
+	haves, err := v.reachedCommits(repo, request.Haves, unreached)
+	if err != nil {
+		return nil, err
+	}
 	// Deepening sends the parents of shallow commits, so those count as much as wants.
 	ids, err := unreached(repo, slices.Collect(maps.Keys(git.SetOf(slices.Concat(request.Wants, request.Shallows)))))
+	if err == nil && !hides { // A replaced value does not say whether its reference was hidden.
+		ids, err = v.beyondReplaced(repo, ids, unreached)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -43,10 +52,42 @@ func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached func(*bro
 		return &pb.Fetched{Unknown: request.Wants[i]}, nil
 	}
 	request = request.CloneVT()
-	request.Shallows = slices.DeleteFunc(request.Shallows, isUnreached)
+	request.Haves, request.Shallows = haves, slices.DeleteFunc(request.Shallows, isUnreached)
 	// Tags are indexed without their names. Git asks for those that it was told of and did not get.
 	request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(v.h.meta().GetSettings()))
 	return fetch.Round(v.h.source(), request, visibleRefs{v, repo.Hidden}, budget)
+}
+
+// reachTest returns, in order, those of ids that no visible reference reaches.
+type reachTest func(repo *browse.Repo, ids []git.ID) ([]git.ID, error)
+
+func reachTestIn(ctx context.Context) reachTest {
+	return func(repo *browse.Repo, ids []git.ID) ([]git.ID, error) { return repo.Unreached(ctx, ids) }
+}
+
+// reachedCommits returns those of raw that are commits which a visible reference reaches.
+func (v *View) reachedCommits(repo *browse.Repo, raw [][]byte, unreached reachTest) ([][]byte, error) {
+	var commits []git.ID
+	for _, one := range raw {
+		if len(one) != v.h.format().Size() {
+			continue
+		}
+		kind, err := repo.Source.Kind(git.IDOf(one))
+		if err != nil {
+			return nil, err
+		}
+		if kind == git.Commit {
+			commits = append(commits, git.IDOf(one))
+		}
+	}
+	if len(commits) == 0 {
+		return nil, nil
+	}
+	others, err := unreached(repo, commits)
+	return rawIDs(slices.DeleteFunc(commits, func(id git.ID) bool {
+		_, found := slices.BinarySearchFunc(others, id, git.ID.Compare)
+		return found
+	})), err
 }
 
 // visibleRefs is a view without the references for which hidden, unless it is nil, holds.

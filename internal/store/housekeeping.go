@@ -29,11 +29,13 @@ const (
 	ancestryTask
 	// pruneTask is a repack that is due for garbage, however the repository is packed.
 	pruneTask
+	// relinkTask is a fork's repack that is due if it would share more with a relative.
+	relinkTask
 	tasks
 )
 
 func (t task) String() string {
-	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage"}[t]
+	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage", "relink"}[t]
 }
 
 const (
@@ -128,6 +130,7 @@ func (s *Store) startHousekeeping() {
 	s.serve(mergeTask, min(lightWorkers, heavyWorkers), func(name string) error { return s.inTurn(name, s.merge) })
 	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*head).wantsBitmap) })
 	s.serve(pruneTask, 1, func(name string) error { return s.repackIfDue(name, func(*head) bool { return true }) })
+	s.serve(relinkTask, 1, s.relinkIfDue)
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
 	s.every(time.Second, "measure", s.measureSpace)

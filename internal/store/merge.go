@@ -30,7 +30,9 @@ func (h *head) wantsMerge() bool {
 // mergeable returns the smallest packs of Git's, so many that each of the others
 // is at least twice as large as they are together, or none. It leaves out the claimed.
 func (h *head) mergeable(claimed []objects.Pack) []objects.Pack {
-	packs := h.published().Where(func(p objects.Pack) bool { return !p.Thin() && !p.Bitmap && !objects.Among(claimed)(p) }).Packs
+	packs := h.published().Where(func(p objects.Pack) bool {
+		return !p.Thin() && !p.Bitmap && !p.Linked() && !p.Remainder && !objects.Among(claimed)(p)
+	}).Packs
 	if len(packs) <= maxLoosePacks {
 		return nil
 	}

@@ -56,7 +56,7 @@ func destroyedAStorageId(state *pb.State) bool {
 // holds no object's bytes, so it is the files and the log that matter.
 func (s *Store) purge() error {
 	s.keeper.mu.Lock()
-	names := slices.Collect(maps.Keys(s.keeper.purges))
+	names := slices.Sorted(maps.Keys(s.keeper.purges)) // A parent comes before its forks.
 	s.keeper.mu.Unlock()
 	due, before := map[string]*db.StoredPurge{}, map[string]uint64{}
 	for _, name := range names {
@@ -64,6 +64,11 @@ func (s *Store) purge() error {
 			_ = s.run("prune", name, func() error { return s.repack(name, purge) }) // It stays due.
 		}
 		if purge := s.purgeOf(name); !purge.Prune {
+			if !purge.Moved && !purge.Inherited {
+				if err := s.purgeLinks(name); err != nil {
+					return err
+				}
+			}
 			due[name], before[name] = purge, purge.Before
 		}
 	}

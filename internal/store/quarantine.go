@@ -97,6 +97,7 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 		return err
 	}
 	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
+	v.h.suspectOrigins(s)
 	return s.update(repo, durably, func(c *change) error {
 		c.dropObjects(0)
 		c.markDiverged()

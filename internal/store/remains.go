@@ -1,10 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -50,16 +48,19 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 			r.Quarantined = append(r.Quarantined, dir)
 		}
 	}
-	r.Purging = r.Purging || s.purgeOf(repo) != nil
+	r.Purging = r.Purging || s.isPurgingFamily(repo)
 
-	if meta := row.State.Meta; meta.GetStorageId() != 0 && len(objects) > 0 {
-		lacking, err := s.Lacks(repo, meta.StorageId, meta.Format, objects)
-		if err != nil {
-			return r, err
-		}
-		r.Objects = slices.DeleteFunc(slices.Clone(objects), func(id []byte) bool {
-			return slices.ContainsFunc(lacking, func(other []byte) bool { return bytes.Equal(id, other) })
-		})
+	if len(objects) == 0 {
+		return r, nil
 	}
-	return r, nil
+	v, err := s.Read(repo)
+	if err != nil {
+		return r, err
+	}
+	defer v.Close()
+	r.Objects, err = sift(v.h.source(), objects, true)
+	if err == nil && v.h.hasLinks() {
+		r.Objects, err = v.ownOf(r.Objects)
+	}
+	return r, err
 }

@@ -35,7 +35,7 @@ const (
 func (h *head) wantsBitmap() bool {
 	var covered, loose uint64
 	for _, p := range h.objects.Packs {
-		if p.Bitmap {
+		if p.Bitmap || p.Linked() || p.Remainder {
 			covered += p.Objects
 		} else if !p.Thin() {
 			loose += p.Objects
@@ -100,7 +100,9 @@ func (s *Store) repackIfDue(name string, due func(*head) bool) error {
 // borrowingFor returns how much longer objects from a peer are safe from a prune, or zero.
 func (h *head) borrowingFor() (wait time.Duration) {
 	for _, p := range h.objects.Packs {
-		wait = max(wait, time.Until(time.UnixMilli(p.BorrowedMs).Add(borrowedLifetime)))
+		if !p.Linked() || p.StorageId != h.storageId() {
+			wait = max(wait, time.Until(time.UnixMilli(p.BorrowedMs).Add(borrowedLifetime)))
+		}
 	}
 	return wait
 }
@@ -123,24 +125,38 @@ func (s *Store) repack(name string, purge *db.StoredPurge) error {
 		return err
 	}
 	defer v.Close()
-	return s.completePrune(v, purge, folded)
+	if err := s.completePrune(v, purge, folded); err != nil {
+		return err
+	}
+	return s.relinkForks(r)
 }
 
 // completePrune replaces the packs of the view that beginPrune gave.
-func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) error {
-	r, name := v.r, v.r.name
+func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) (err error) {
+	var from *donor
 	var result []objects.Pack
-	if len(v.h.published().Packs) > 0 {
-		p, err := v.h.objects.NewPack(v.h.storageId(), v.h.format(), v.writeReachable)
-		if err != nil {
-			return err
-		}
-		if p.Objects > 0 {
-			result = append(result, p)
-		} else {
-			s.objects.Remove(r.folder.Base(p))
-		}
+	if protocol.IsFork(v.h.meta()) {
+		from, err = s.donorFor(v.r.name, v.h.meta(), usefulTo(v))
 	}
+	if from != nil {
+		defer from.Close()
+	}
+	if err == nil && len(v.h.published().Packs) > 0 {
+		result, err = v.repacked(from)
+	}
+	if err != nil {
+		return err
+	}
+	err = from.unlessSearched(func() error { return s.replacePacks(v, result, purge, folded) })
+	if err != nil {
+		v.discard(result)
+	}
+	return err
+}
+
+// replacePacks lists result in place of the view's packs, unless that would lose what later pushes rely on.
+func (s *Store) replacePacks(v *View, result []objects.Pack, purge *db.StoredPurge, folded uint64) error {
+	r, name := v.r, v.r.name
 	return s.update(name, lazily, func(c *change) error {
 		c.objectChange.ReplacePacks(objects.Among(v.h.objects.Packs), result...) // Those of other storage ids were never installed.
 		c.era = s.eras.Add(1)
@@ -155,7 +171,7 @@ func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) err
 			return errOvertaken
 		}
 		if purge != nil {
-			c.setPurge(&db.StoredPurge{Before: folded, TimeMs: purge.TimeMs})
+			c.setPurge(&db.StoredPurge{Before: folded, TimeMs: purge.TimeMs, Inherited: purge.Inherited})
 		}
 		return c.follows(v.h)
 	})
@@ -178,7 +194,9 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 		}
 	}
 	r.writing.Unlock()
-	if h.row.Diverged || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowingFor() > 0 {
+	// A recorded fork's packs are on a storage id that is not published yet.
+	forking := slices.ContainsFunc(h.row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return protocol.MakesFork(v.Push) })
+	if h.row.Diverged || forking || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowingFor() > 0 {
 		return nil, 0, errOvertaken
 	}
 	packs, err := s.fold(r, &h)
@@ -269,9 +287,13 @@ func (v *View) packReachable(dir *GitDir, base string, flags []string) (string, 
 	return dir.runOn(v.s.ctx, v.writeNamed, slices.Concat(args, flags, []string{base})...)
 }
 
-// writeNamed lists the stored objects that references held in the kept entries
-// since the last purge. Each new value is a later old one, or a reference's still.
 func (v *View) writeNamed(w *bufio.Writer) error {
+	return v.eachReplaced(func(id git.ID) { writeID(w, id) })
+}
+
+// eachReplaced calls each for the stored objects that references held in the kept entries
+// since the last purge. Each new value is a later old one, or a reference's still.
+func (v *View) eachReplaced(each func(git.ID)) error {
 	purged, err := v.lastPurge()
 	if err != nil {
 		return err
@@ -283,7 +305,7 @@ func (v *View) writeNamed(w *bufio.Writer) error {
 			for _, u := range protocol.AppliedUpdates(voted) {
 				held, err := source.Has(git.IDOf(u.Old))
 				if held {
-					writeID(w, git.IDOf(u.Old))
+					each(git.IDOf(u.Old))
 				}
 				failure = cmp.Or(failure, err)
 			}

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
 )
@@ -68,6 +69,11 @@ func (s *Store) scrub(name string) error {
 	if err := v.Verify(s.ctx); err != nil {
 		return err
 	}
+	if protocol.IsFork(v.h.meta()) {
+		if err := s.request(relinkTask, name); err != nil {
+			return err
+		}
+	}
 	garbage, err := s.hasGarbage(name)
 	if garbage {
 		return s.request(pruneTask, name)
@@ -89,6 +95,9 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 	}
 	if v.h.wantsBitmap() { // That repack prunes too.
 		return false, s.request(repackTask, name)
+	}
+	if v.h.hasLinks() {
+		return v.hasOwnGarbage()
 	}
 	dir, err := v.checkedGitDir()
 	if err != nil {

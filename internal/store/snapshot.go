@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
@@ -93,6 +94,9 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		}
 		c.adopt(state.Meta)
 		c.forgetAncestors()
+		if protocol.IsFork(state.Meta) {
+			c.plan(relinkTask)
+		}
 		if err := c.tableChange.Replace(snapshot.Refs); err != nil {
 			return err
 		}

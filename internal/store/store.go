@@ -58,6 +58,7 @@ type Store struct {
 	space    space
 	repos    *cache.Cache[string, *repo]
 	staging  staging
+	families [familyLocks]family
 	keeper   keeper
 	changes  changeLog
 	objects  *objects.Shared

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git/intake"
@@ -93,6 +91,7 @@ type checked struct {
 	// What it was made against.
 	storageId, era uint64
 	packs          []objects.Pack
+	updates        []*pb.Update
 	// stacked says that it was made on top of an earlier one.
 	stacked bool
 	// pack is the inline pack, if any.
@@ -117,8 +116,8 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 			return nil, err
 		}
 	}
-	v.r.inFlightUntil.Store(time.Now().Add(flightTime).UnixNano())
-	result, repo := &checked{storageId: v.h.storageId(), era: v.h.era, packs: v.h.objects.Packs}, v.s.intake(v.r.name, v.h.source())
+	v.r.expectPublication()
+	result, repo := &checked{storageId: v.h.storageId(), era: v.h.era, packs: v.h.objects.Packs, updates: push.Updates}, v.s.intake(v.r.name, v.h.source())
 	var err error
 	var before *intake.Checked
 	if earlier != nil {

@@ -110,7 +110,7 @@ func (c *Client) Show(ctx context.Context, name string, headers ...Header) (type
 	return fetch[types.Repo](ctx, c, r)
 }
 
-// Create calls PUT /repos/{name}. Create a repository. A deleted name gets 409 until it is purged.
+// Create calls PUT /repos/{name}. Create a repository or a fork. A deleted name gets 409 until it is purged.
 func (c *Client) Create(ctx context.Context, name string, body types.CreateRequest, headers ...Header) (types.Summary, error) {
 	r := call{method: "PUT", path: expand("/repos/{name}", name), headers: headers, body: body}
 	return fetch[types.Summary](ctx, c, r)

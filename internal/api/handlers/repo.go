@@ -38,6 +38,7 @@ func (s *Server) summarize(name string, state *pb.State) types.Summary {
 	summary := types.Summary{
 		Name: name, Generation: meta.GetGeneration(), Head: types.EscapeRef(meta.GetHead()),
 		Position: s.position(name, state.GetPosition()), ObjectFormat: git.Format(meta.GetFormat()).String(),
+		ForkOf: meta.GetForkOf(),
 	}
 	if meta.GetDeletedMs() != 0 {
 		summary.Deleted, summary.Purged = time.UnixMilli(meta.DeletedMs).UTC(), meta.StorageId == 0
@@ -77,6 +78,11 @@ func (s *Server) createRepo(c *call) error {
 		return cmp.Or[error](err, errDeleted)
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
+	if request.ForkOf != "" || request.ForkRefs != "" {
+		if err := s.startFromParent(c, request, push); err != nil {
+			return err
+		}
+	}
 	answer, err := s.submit(c, push, nil)
 	if err != nil {
 		return err
@@ -88,6 +94,11 @@ func (s *Server) createRepo(c *call) error {
 		if err == nil && !protocol.Exists(state) {
 			return errDeleted
 		}
+		if err == nil && request.ForkOf != "" && request.ForkOf != state.Meta.ForkOf {
+			return problem(http.StatusConflict, "the repository exists, and is not a fork of %s", request.ForkOf)
+		}
+	} else if answer.Outcome.Verdict == pb.Verdict_MISSING_OBJECT {
+		return errParentNotReady
 	} else {
 		err = rejection(push, answer.Outcome)
 	}

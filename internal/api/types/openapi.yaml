@@ -41,7 +41,7 @@ paths:
     put:
       operationId: createRepo
       x-go-name: Create
-      summary: Create a repository. A deleted name gets 409 until it is purged.
+      summary: Create a repository or a fork. A deleted name gets 409 until it is purged.
       x-scope: admin
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}}}
       responses:
@@ -572,6 +572,8 @@ components:
         object_format: {$ref: "#/components/schemas/Format"}
         landing: {type: boolean}
         blocked: {type: boolean}
+        fork_of: {type: string, description: "Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's."}
+        fork_refs: {type: string, enum: [all, default, none], x-go-type: string, description: "What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing."}
     Summary:
       type: object
       required: [name, generation, head, position, object_format]
@@ -581,6 +583,7 @@ components:
         head: {type: string, description: The default branch's full name.}
         position: {$ref: "#/components/schemas/Count"}
         object_format: {$ref: "#/components/schemas/Format"}
+        fork_of: {type: string, description: "The repository that this one was forked from, which may no longer exist."}
         deleted: {$ref: "#/components/schemas/Time"}
         purged: {type: boolean, description: "It is deleted, its contents are destroyed, and its name is free."}
     Description:

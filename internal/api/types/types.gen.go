@@ -168,8 +168,14 @@ type Count = uint64
 type CreateRequest struct {
 	Blocked       bool   `json:"blocked,omitempty"`
 	DefaultBranch string `json:"default_branch,omitempty"`
-	Landing       bool   `json:"landing,omitempty"`
-	ObjectFormat  Format `json:"object_format,omitempty"`
+
+	// ForkOf Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's.
+	ForkOf string `json:"fork_of,omitempty"`
+
+	// ForkRefs What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing.
+	ForkRefs     string `json:"fork_refs,omitempty"`
+	Landing      bool   `json:"landing,omitempty"`
+	ObjectFormat Format `json:"object_format,omitempty"`
 }
 
 // Description defines model for Description.
@@ -717,8 +723,11 @@ type Status struct {
 
 // Summary defines model for Summary.
 type Summary struct {
-	Deleted    Time  `json:"deleted,omitzero"`
-	Generation Count `json:"generation"`
+	Deleted Time `json:"deleted,omitzero"`
+
+	// ForkOf The repository that this one was forked from, which may no longer exist.
+	ForkOf     string `json:"fork_of,omitempty"`
+	Generation Count  `json:"generation"`
 
 	// Head The default branch's full name.
 	Head         string `json:"head"`

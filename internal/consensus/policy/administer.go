@@ -22,10 +22,13 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		return reject(pb.Verdict_EXISTS, "", "the repository exists")
 	case op == pb.Op_OP_CREATE && meta.GetStorageId() != 0 && !Version1(push):
 		return reject(pb.Verdict_EXISTS, "", "the repository is deleted, but not purged")
+	case len(push.Updates) > 0 && !startsFork(push):
+		return reject(pb.Verdict_INVALID, "", "only a fork starts with references, each of which is new and named once")
 	case op == pb.Op_OP_CREATE:
 		meta = &pb.Meta{
 			Generation: nextGeneration, StorageId: nextGeneration,
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
+			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(),
 		}
 	case meta.GetStorageId() == 0:
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
@@ -54,6 +57,11 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		return reject(pb.Verdict_INVALID, "", "unknown operation %d", op)
 	}
 	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}
+}
+
+func startsFork(push *pb.Push) bool {
+	notNew := func(u *pb.Update) bool { return len(u.Old) > 0 || len(u.New) == 0 }
+	return protocol.MakesFork(push) && malformed(push) == nil && !slices.ContainsFunc(push.Updates, notNew)
 }
 
 // expiredBy returns the nodes that have asked for a tombstone's end, this push's included.

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -75,8 +74,7 @@ func NodesOf(c *pb.Config) []string {
 // GroupOf returns the group of a repository in a cluster of that many groups.
 // A fork, named parent~anything, lives beside its parent.
 func GroupOf(repo string, groups uint32) uint32 {
-	parent, _, _ := strings.Cut(repo, "~")
-	return uint32(xxhash.Sum64String(parent) % uint64(groups))
+	return uint32(xxhash.Sum64String(FamilyOf(repo)) % uint64(groups))
 }
 
 // Map is a process's cache of every group's configuration. It is safe for concurrent use.

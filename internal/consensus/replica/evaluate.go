@@ -18,6 +18,8 @@ type verdict struct {
 	checked Checked
 	// missing lists what was lacking, if that is the verdict.
 	missing [][]byte
+	// fork is set if the push would create a fork with that meta.
+	fork *pb.Meta
 }
 
 // lackingPack says that a push's pack is not on this node.
@@ -35,10 +37,12 @@ type evaluator struct {
 	// landed holds the branches that earlier landings moved, and earlier their objects.
 	landed  map[string][]byte
 	earlier Checked
+	// won says that a majority has accepted the pushes.
+	won bool
 }
 
-func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte) ([]verdict, error) {
-	e := evaluator{view: view, state: view.Row().State, meta: view.Row().State.GetMeta()}
+func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won bool) ([]verdict, error) {
+	e := evaluator{view: view, won: won, state: view.Row().State, meta: view.Row().State.GetMeta()}
 	verdicts := make([]verdict, len(pushes))
 	if len(pushes) > 1 {
 		view.Expect(pushes, packs)
@@ -83,7 +87,11 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		return o, nil
 	}
 	if !protocol.ChangesRefs(push) {
-		return policy.Administer(e.state, push), nil
+		outcome := policy.Administer(e.state, push)
+		if outcome.Verdict == pb.Verdict_ACCEPTED && protocol.MakesFork(push) {
+			return e.fork(push, outcome.Meta, v)
+		}
+		return outcome, nil
 	}
 	if push.Op != pb.Op_OP_LAND {
 		if o, err := policy.Compare(e.view.Ref, push); o != nil || err != nil {
@@ -108,6 +116,9 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		return nil, err
 	}
 	outcome, err := policy.CheckTargets(e.meta.Settings, push, v.checked)
+	if err == nil {
+		err = e.confine(v.checked)
+	}
 	if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
 		outcome.Rewound, err = e.rewound(push, v.checked)
 	}
@@ -164,6 +175,9 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 	}
 	if isCommit, _, err := v.checked.Target(u.New); err != nil || !isCommit {
 		return &pb.Outcome{Verdict: pb.Verdict_INVALID, Ref: u.Ref, Reason: "only a commit can land"}, err
+	}
+	if err := e.confine(v.checked); err != nil {
+		return nil, err
 	}
 	rewinds, err := e.view.Rewinds(u.Ref)
 	if err != nil {

@@ -107,6 +107,7 @@ func (p *repo) replayShare(o *offer, share []int, packs [][]byte, checked []Chec
 	sound := false
 	if !o.unvoted() { // Otherwise this run is the replica's vote, which owes nothing to another's.
 		t.objectSources, sound = p.others(), p.doubt.soundFor == e.Position
+		t.won = true
 	}
 	return func() error {
 		verdicts, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, part, have) })

@@ -77,6 +77,11 @@ type View interface {
 	// the pack, or in earlier: the accepted push before this one in the run or
 	// entry, and so on back. Nil if there is none.
 	Check(push *pb.Push, pack []byte, earlier Checked) (Checked, error)
+	// CheckFork is Check for the push that creates a fork. It sees what Peers.Inherit has stored for meta's storage id.
+	CheckFork(push *pb.Push, meta *pb.Meta) (Checked, error)
+	// Foreign returns the objects that a checked push names without bringing them, and that the
+	// repository's history does not reach. A fork stores such objects of its relatives.
+	Foreign(Checked) ([][]byte, error)
 	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
 	Expect(pushes []*pb.Push, packs [][]byte)
 	// Fetch answers a round of a fetch from published objects, or returns git.ErrLarge if even its negotiation is too long.
@@ -115,6 +120,9 @@ type Peers interface {
 	CopyPack(node, repo string, push *pb.Push) error
 	// CopyObjects stores those objects that node has published, with all that they refer to.
 	CopyObjects(node, repo string, storageId uint64, ids [][]byte) error
+	// Inherit stores what ids reach for a fork that is about to be created with meta. It takes
+	// the objects from a relative in this store, and copies the rest from nodes that have published the fork.
+	Inherit(nodes []string, repo string, meta *pb.Meta, ids [][]byte) error
 	// Snapshot returns node's state, if that is sound and not behind mine, with
 	// the entries past my position. Every object that it reaches is then here,
 	// durably. If mine is diverged, objects already here are checked, not trusted.

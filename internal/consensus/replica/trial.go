@@ -19,6 +19,8 @@ type trial struct {
 	pushes []*pb.Push
 	// others may have a staged pack, and objectSources an object at a pack's edge.
 	others, objectSources []string
+	// won says that a majority has accepted the pushes.
+	won bool
 }
 
 func (p *repo) trial(pushes []*pb.Push) *trial {
@@ -44,7 +46,7 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 			}
 		case err == nil:
 			i := slices.IndexFunc(verdicts, func(v verdict) bool { return v.missing != nil })
-			if i >= 0 && t.copyObjects(storageId, verdicts[i].missing) {
+			if i >= 0 && t.supply(storageId, verdicts[i]) {
 				continue
 			}
 		}
@@ -65,14 +67,17 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 	if err != nil {
 		return nil, 0, err
 	}
-	verdicts, err = evaluate(view, t.repo, t.pushes, packs)
+	verdicts, err = evaluate(view, t.repo, t.pushes, packs, t.won)
 	return verdicts, view.Row().State.GetMeta().GetStorageId(), err
 }
 
-// copyObjects asks every object source, as one that has none of them does not say so.
-func (t *trial) copyObjects(storageId uint64, ids [][]byte) (answered bool) {
+// supply gets the objects that v found missing. It asks every object source, as one that has none of them does not say so.
+func (t *trial) supply(storageId uint64, v verdict) (answered bool) {
+	if v.fork != nil {
+		return t.inherit(v)
+	}
 	for _, node := range t.objectSources {
-		answered = t.peers.CopyObjects(node, t.repo, storageId, ids) == nil || answered
+		answered = t.peers.CopyObjects(node, t.repo, storageId, v.missing) == nil || answered
 	}
 	return answered
 }

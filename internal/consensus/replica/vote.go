@@ -57,7 +57,7 @@ func (p *repo) vote(req request, asked *pb.Run) {
 	p.watch()
 	p.await(waiter{position: asked.Position, done: func(reached bool) {
 		if reached {
-			p.start(n)
+			p.afterParent(asked.Pushes[0], func() { p.start(n) })
 		} else {
 			p.dropRun(n)
 			p.replica.abstain(n.asker)

@@ -96,6 +96,9 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 		return protocol.Exists(v.State) && slices.ContainsFunc(push.Updates, unexpected) &&
 			!slices.ContainsFunc(outcome.Seen, func(seen *pb.Ref) bool { return !holds(seen.Name, seen.Id) })
 	case pb.Verdict_MISSING_OBJECT: // Only what is reachable is sure to be kept.
+		if protocol.MakesFork(push) {
+			return o.mayLackObjects()
+		}
 		return !v.refs.reach().plus(objects.unpack(o.pack)).covers(o.updated(refs{}, push.Updates).reach())
 	case pb.Verdict_CONFLICT:
 		return v.refs[refMain] == nil || objects.conflict(v.refs[refMain], objects.find(push.Updates[0].New))
@@ -107,7 +110,7 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 		tip, pushed := v.refs[refMain], objects.find(push.Updates[0].New)
 		return tip != nil && !objects.conflict(tip, pushed) && outcome.Landed.EqualVT(update(refMain, tip, objects.replay(tip, pushed)))
 	}
-	return !slices.ContainsFunc(push.Updates, unexpected) && !o.updated(v.refs, push.Updates).clash()
+	return protocol.MakesFork(push) || !slices.ContainsFunc(push.Updates, unexpected) && !o.updated(v.refs, push.Updates).clash()
 }
 
 // checkWithin demands a position that was the latest at some moment of the op.

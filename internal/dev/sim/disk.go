@@ -73,6 +73,9 @@ func (s *stored) setStorageId(storageId uint64, objects objectSet) {
 
 // prune destroys the objects that neither a reference nor the recorded entry needs, and reports whether there were any.
 func (s *stored) prune(o *objects) bool {
+	if slices.ContainsFunc(s.row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return protocol.MakesFork(v.Push) }) {
+		return false
+	}
 	garbage := s.objects().minus(s.refs.reach())
 	for edge := range o.each(s.relied) {
 		garbage = garbage.minus(edge.history)
@@ -252,19 +255,23 @@ func (d *disk) takeIn(s *stored, e *pb.Entry, checks []replica.Checked) (brought
 	if e.Position != s.position()+1 || !bytes.Equal(e.Parent, s.row.State.GetId()) {
 		d.failf("contract: %s writes entry %d on top of position %d, or of another parent", d.name, e.Position, s.position())
 	}
+	held := s.objects()
 	for i, v := range e.Pushes {
 		if c, ok := checks[i].(*checked); ok {
+			if c.storageID != 0 {
+				held = s.storageIds[c.storageID]
+			}
 			relied, brought = relied.plus(c.relied.minus(brought)), brought.plus(c.brought)
 			if v.Push.Pack != nil {
 				packs = append(packs, keptPack{v.Push.Pack, e.Position, c.pack})
 			}
 		}
 	}
-	if !s.objects().covers(relied) {
+	if !held.covers(relied) {
 		return brought, relied, nil, replica.ErrRecheck
 	}
 	for ref := range protocol.RefsSetBy(e) {
-		if !s.damaged && !s.objects().plus(brought).covers(d.objects.find(ref.Id).reach()) {
+		if !s.damaged && !held.plus(brought).covers(d.objects.find(ref.Id).reach()) {
 			d.failf("promise 1: %s writes entry %d without the objects of %s", d.name, e.Position, ref.Id)
 		}
 	}

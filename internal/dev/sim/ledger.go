@@ -19,6 +19,8 @@ type repo struct {
 	name  string
 	index int
 	group uint32
+	// parent is set if the repository is created as a fork.
+	parent *repo
 	// versions has one item for each position, from zero.
 	versions []*version
 	// tallies lists who durably recorded what, for the next position.
@@ -46,7 +48,7 @@ func newRepo(w *world, index int, groups uint32) *repo {
 	return &repo{w: w, name: name, index: index, group: protocol.GroupOf(name, groups), versions: []*version{{State: &pb.State{}}}}
 }
 
-func (w *world) repoNamed(name string) *repo { return w.repos[name[1]-'0'] }
+func (w *world) repoNamed(name string) *repo { return w.repos[name[len(name)-1]-'0'] }
 
 func (r *repo) head() *version { return r.versions[len(r.versions)-1] }
 
@@ -98,6 +100,7 @@ func (r *repo) apply(e *pb.Entry) {
 	for _, voted := range e.Pushes {
 		o := r.w.ops[voted.Push.Pusher]
 		o.enter(e.Position)
+		o.checkConfined(voted)
 		if !o.justified(v, voted.Outcome) {
 			r.w.failf("promise 2: entry %d of %s holds %s as %s, which is wrong on %v", e.Position, r.name, o.name, outcomeText{voted.Outcome}, v.refs)
 		}

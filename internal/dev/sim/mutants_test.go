@@ -57,7 +57,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 13 never clears a suspicion", "consensus/replica/diverged.go", "p.clear(checked, done)", "_ = checked; done()"},
 	{"rule 13 clears a suspicion without a check", "consensus/replica/diverged.go", "return p.replica.Store.Verify(p.name)", "return nil"},
 	{"rule 13 applies no entry by its outcome", "consensus/replica/replay.go", "case !sound ||", "case true || !sound ||"},
-	{"rule 13 gives up a history on one peer's word", "consensus/replica/fork.go", "protocol.IsQuorum(p.replica.Map.Config(p.group.id), peers)", "len(peers) > 0"},
+	{"rule 13 gives up a history on one peer's word", "consensus/replica/contradiction.go", "protocol.IsQuorum(p.replica.Map.Config(p.group.id), peers)", "len(peers) > 0"},
 	{"rule 13 takes a snapshot of another history", "consensus/replica/repair.go", "if contradicts(snapshot, mine.State) {", "if false {"},
 	{"rule 14 makes no routine comparison", "repair/finder.go", "%uint64(gap)), f.routine)", "%uint64(gap)), func() {})"},
 	{"rule 15 does not wait for durably", "consensus/replica/promise.go", "p.replica.write(p.replica.Store.Sync,", "p.replica.write(func() error { return nil },"},
@@ -83,9 +83,13 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 18 takes two of five for a majority", "consensus/coordinator/oneround.go", "len(r.term.config.Members) == 3 && !protocol.IsJoint(r.term.config)", "len(r.term.nodes) >= 3"},
 	{"rule 18 blames a replica on one vote", "consensus/replica/replay.go", "case unvoted && (", "case false && ("},
 	{"rule 18 takes one round again", "consensus/router/push.go", "p.last == nil && p.seenSound", "p.seenSound"},
+	{"rule 19 lets a push name a relative's objects", "consensus/replica/forks.go", "len(foreign) > 0", "len(foreign) < 0"},
+	{"rule 19 confines a push that has won", "consensus/replica/forks.go", " || e.won", ""},
+	{"rule 19 does not wait for the parent", "consensus/replica/forks.go", "if !protocol.MakesFork(push) {", "if true {"},
 
 	// These bring back what the simulator found.
 	{"a reopened group ignores the scrub", "consensus/replica/replica.go", `req.from.Node == "" || `, ""},
+	{"a fork's creation makes losers", "consensus/coordinator/ballot.go", " || ran.Op == pb.Op_OP_CREATE", ""},
 	{"a vote after the data is gone", "consensus/replica/vote.go", "at < position {", "false {"},
 	{"a replay runs rejections", "consensus/replica/replay.go", "won.Outcome.Verdict == pb.Verdict_ACCEPTED {", "true {"},
 	{"a failed leave is not tried again", "consensus/replica/promise.go", "g.leaving && err != nil", "false"},

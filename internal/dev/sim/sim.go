@@ -58,6 +58,9 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 	w.play(func() {
 		replicas := pick(w, 3, 3, 3, 5)
 		w.build(replicas, w.rng.IntN(3), 1+w.rng.IntN(maxGroups), 1+w.rng.IntN(maxRepos))
+		if len(w.repos) > 1 && w.chance(0.5) {
+			w.repos[1].becomeForkOf(w.repos[0])
+		}
 		w.twoRounds = w.chance(0.2)
 		w.chooseFaults()
 		w.offerLoad(25 + w.rng.IntN(60))

@@ -166,6 +166,8 @@ type checked struct {
 	brought objectSet
 	// below holds what the push may refer to, and relied what it does.
 	below, relied objectSet
+	// storageID is set in the check of a new fork, whose objects are not on the published one.
+	storageID uint64
 }
 
 func (view) Expect([]*pb.Push, [][]byte) {}

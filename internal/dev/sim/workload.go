@@ -56,7 +56,7 @@ func (w *world) offerLoad(ops int) {
 		// Some repositories are first used late, perhaps in the middle of a move.
 		r := w.repos[min(w.rng.IntN(len(w.repos)), w.rng.IntN(len(w.repos)))]
 		if head := r.head(); !protocol.Exists(head.State) && w.chance(0.9) {
-			r.submit(pick(w, creation(), creation(), &pb.Push{Op: pb.Op_OP_UNDELETE}))
+			r.submit(pick(w, r.creation(), r.creation(), &pb.Push{Op: pb.Op_OP_UNDELETE}))
 		} else {
 			pick(w, kinds...)(r)
 		}
@@ -123,6 +123,7 @@ func (r *repo) cross() {
 
 // force brings back values whose objects some replicas may have pruned, and pushes from both the old and the new.
 func (r *repo) force() {
+	r.steal()
 	ref := pick(r.w, refX, refX, refY)
 	now, then := r.seen().refs[ref], pick(r.w, r.versions[len(r.versions)/2:]...).refs[pick(r.w, ref, refX)]
 	c := r.child(pick(r.w, then, nil))
@@ -195,7 +196,7 @@ func (r *repo) repeat() {
 func (r *repo) administer() {
 	r.submit(&pb.Push{Op: pick(r.w, pb.Op_OP_DELETE, pb.Op_OP_DELETE, pb.Op_OP_PURGE, pb.Op_OP_PRUNE)})
 	r.race()
-	r.submit(pick(r.w, creation(), &pb.Push{Op: pb.Op_OP_UNDELETE}))
+	r.submit(pick(r.w, r.creation(), &pb.Push{Op: pb.Op_OP_UNDELETE}))
 }
 
 // submit has some gateway send a push with a pack of those commits, in a moment.

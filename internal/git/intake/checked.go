@@ -38,6 +38,8 @@ type Checked struct {
 	objects []object
 	index   map[git.ID]int
 	edge    []git.ID
+	// resent is the objects of the edge that the inline pack has too.
+	resent []git.ID
 	// peeled has the tags that other tags lead through, so that naming each of a chain is not quadratic.
 	peeled map[git.ID]git.ID
 
@@ -79,7 +81,7 @@ func (c *Checked) own(id git.ID) (git.Packed, bool) {
 	return git.Packed{}, false
 }
 
-func (c *Checked) forget() { c.objects, c.index, c.edge = nil, nil, nil }
+func (c *Checked) forget() { c.objects, c.index, c.edge, c.resent = nil, nil, nil, nil }
 
 // rely puts an object that the push needs on its edge, unless it or an earlier push brings it.
 func (c *Checked) rely(id git.ID) {
@@ -110,6 +112,7 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 	})
 	if stored {
 		c.rely(object.id)
+		c.resent = append(c.resent, object.id)
 	} else if err == nil {
 		object.storedDepth = c.keep(object.id, packed, object.Buffer)
 	}

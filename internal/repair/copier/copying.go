@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -22,6 +23,8 @@ type copying struct {
 	repo      string
 	storageID uint64
 	format    pb.ObjectFormat
+	// linked is commits that a fork has from a relative.
+	linked [][]byte
 }
 
 func (c *copying) copySnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
@@ -94,7 +97,7 @@ func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if request.Haves, err = c.holds(append(known, wants...)); err != nil {
+	if request.Haves, err = c.holds(slices.Concat(known, c.linked, wants)); err != nil {
 		return err
 	}
 	plan, err := c.stub.Plan(ctx, request)
@@ -121,16 +124,16 @@ func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 }
 
 // cut groups milestones into slices. What is left over comes with the wants.
-func cut(milestones []*copierpb.Milestone, sliceBytes uint64) (slices [][][]byte) {
+func cut(milestones []*copierpb.Milestone, sliceBytes uint64) (all [][][]byte) {
 	var slice [][]byte
 	var size uint64
 	for _, m := range milestones {
 		slice = append(slice, m.Id)
 		if size += m.Bytes; size >= sliceBytes {
-			slices, slice, size = append(slices, slice), nil, 0
+			all, slice, size = append(all, slice), nil, 0
 		}
 	}
-	return slices
+	return all
 }
 
 func (c *copying) fetch(ctx context.Context, request *copierpb.ObjectsRequest) error {

@@ -4,7 +4,9 @@ package copier
 import (
 	"context"
 	"errors"
+	"time"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
@@ -25,11 +27,12 @@ type peers struct {
 	store       *store.Store
 	sliceBytes  uint64
 	windowBytes int
+	families    *families
 }
 
 // Peers returns the means to copy into a node's store. Closing c ends its copies.
 func Peers(c *streams.Client, into *store.Store) replica.Peers {
-	return &peers{c, c.Context(), into, sliceBytes, windowBytes}
+	return &peers{c, c.Context(), into, sliceBytes, windowBytes, &families{awaited: map[string]time.Time{}, copying: map[string]bool{}}}
 }
 
 // CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
@@ -62,7 +65,7 @@ func (p *peers) CopyObjects(node, repo string, storageID uint64, ids [][]byte) e
 		format = pb.ObjectFormat_SHA256
 	}
 	return streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
-		c := copying{p, stub, repo, storageID, format}
+		c := copying{peers: p, stub: stub, repo: repo, storageID: storageID, format: format}
 		return c.copyObjects(ctx, ids)
 	})
 }
@@ -88,8 +91,15 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 			}
 		}
 		meta := snapshot.State.GetMeta()
-		c := copying{p, stub, repo, meta.GetStorageId(), meta.GetFormat()}
-		return c.copySnapshot(ctx, snapshot)
+		c := copying{peers: p, stub: stub, repo: repo, storageID: meta.GetStorageId(), format: meta.GetFormat()}
+		fresh := mine.GetDiverged() || mine.GetState().GetMeta().GetStorageId() != c.storageID
+		if !protocol.IsFork(meta) || !fresh || len(snapshot.Refs) == 0 {
+			return c.copySnapshot(ctx, snapshot)
+		}
+		return p.afterLinking(repo, meta, func(known [][]byte) error {
+			c.linked = known
+			return c.copySnapshot(ctx, snapshot)
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -145,7 +145,12 @@ type StoredPack struct {
 	// It was joined from others with no search for deltas.
 	Merged bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
 	// Only a thin pack has these, oldest first. Then bytes is where its file ends.
-	Indexes       []*StoredIndex `protobuf:"bytes,9,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes []*StoredIndex `protobuf:"bytes,9,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// In a fork's hard link to another repository's pack, the repository that made the pack, and its name there.
+	Origin     string `protobuf:"bytes,80,opt,name=origin,proto3" json:"origin,omitempty"`
+	OriginName string `protobuf:"bytes,81,opt,name=origin_name,json=originName,proto3" json:"origin_name,omitempty"`
+	// It is what a fork's repack found in none of the linked packs.
+	Remainder     bool `protobuf:"varint,82,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +246,27 @@ func (x *StoredPack) GetIndexes() []*StoredIndex {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *StoredPack) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *StoredPack) GetOriginName() string {
+	if x != nil {
+		return x.OriginName
+	}
+	return ""
+}
+
+func (x *StoredPack) GetRemainder() bool {
+	if x != nil {
+		return x.Remainder
+	}
+	return false
 }
 
 // StoredIndex is the place of an index in a thin pack.
@@ -420,7 +446,9 @@ type StoredPurge struct {
 	// The repository has only left this node, so what was set aside of it stays.
 	Moved bool `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
 	// Packs that were staged by then are to be deleted.
-	TimeMs        int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// It is due only because the repository links to packs of one that was pruned or purged.
+	Inherited     bool `protobuf:"varint,80,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +511,13 @@ func (x *StoredPurge) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *StoredPurge) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
 // StoredScrub is how far the scrub has come.
 type StoredScrub struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -538,7 +573,7 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
 	"\vStoredEntry\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xb1\x02\n" +
+	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\x88\x03\n" +
 	"\n" +
 	"StoredPack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -551,7 +586,11 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\vborrowed_ms\x18\a \x01(\x03R\n" +
 	"borrowedMs\x12\x16\n" +
 	"\x06merged\x18\b \x01(\bR\x06merged\x127\n" +
-	"\aindexes\x18\t \x03(\v2\x1d.quorate.store.db.StoredIndexR\aindexes\"`\n" +
+	"\aindexes\x18\t \x03(\v2\x1d.quorate.store.db.StoredIndexR\aindexes\x12\x16\n" +
+	"\x06origin\x18P \x01(\tR\x06origin\x12\x1f\n" +
+	"\vorigin_name\x18Q \x01(\tR\n" +
+	"originName\x12\x1c\n" +
+	"\tremainder\x18R \x01(\bR\tremainder\"`\n" +
 	"\vStoredIndex\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12\x1f\n" +
@@ -562,12 +601,13 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\fR\x03ids\x12\x18\n" +
 	"\aheights\x18\x03 \x03(\x04R\aheights\"A\n" +
 	"\vStoredPacks\x122\n" +
-	"\x05packs\x18\x01 \x03(\v2\x1c.quorate.store.db.StoredPackR\x05packs\"j\n" +
+	"\x05packs\x18\x01 \x03(\v2\x1c.quorate.store.db.StoredPackR\x05packs\"\x88\x01\n" +
 	"\vStoredPurge\x12\x14\n" +
 	"\x05prune\x18\x01 \x01(\bR\x05prune\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\bR\x05moved\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"#\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1c\n" +
+	"\tinherited\x18P \x01(\bR\tinherited\"#\n" +
 	"\vStoredScrub\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05afterB\x1bZ\x19quorate/internal/store/dbb\x06proto3"
 

@@ -41,6 +41,9 @@ type Pack struct {
 // Thin reports whether the pack is in the store's own form, which stock Git cannot read.
 func (p Pack) Thin() bool { return len(p.Indexes) > 0 }
 
+// Linked reports whether the pack is another repository's, which a fork shares.
+func (p Pack) Linked() bool { return p.Origin != "" }
+
 // Size measures the pack.
 func (p Pack) Size() Size { return Size{p.Objects, p.Bytes} }
 

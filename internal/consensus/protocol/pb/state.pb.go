@@ -79,7 +79,7 @@ const (
 	Op_OP_UPDATE Op = 1
 	// Replay updates[0].new on the present value of updates[0].ref.
 	Op_OP_LAND Op = 2
-	// Create from meta's format, head and settings.
+	// Create from meta's format, head and settings. A fork starts with the references in updates.
 	Op_OP_CREATE Op = 3
 	Op_OP_DELETE Op = 4
 	// Bring a deleted repository back, in a new generation.
@@ -790,7 +790,10 @@ type Meta struct {
 	// Events up to this position have reached the post-receive webhook.
 	Delivered uint64 `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// In a tombstone, the nodes by whose clocks its time is up.
-	ExpiredBy     []string `protobuf:"bytes,20,rep,name=expired_by,json=expiredBy,proto3" json:"expired_by,omitempty"`
+	ExpiredBy []string `protobuf:"bytes,20,rep,name=expired_by,json=expiredBy,proto3" json:"expired_by,omitempty"`
+	// In a fork, its parent, and how far that had come when the fork was made.
+	ForkOf        string `protobuf:"bytes,80,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"`
+	ForkPosition  uint64 `protobuf:"varint,81,opt,name=fork_position,json=forkPosition,proto3" json:"fork_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +889,20 @@ func (x *Meta) GetExpiredBy() []string {
 		return x.ExpiredBy
 	}
 	return nil
+}
+
+func (x *Meta) GetForkOf() string {
+	if x != nil {
+		return x.ForkOf
+	}
+	return ""
+}
+
+func (x *Meta) GetForkPosition() uint64 {
+	if x != nil {
+		return x.ForkPosition
+	}
+	return 0
 }
 
 // State is a repository at one position. It proves itself: see State.Sealed.
@@ -2093,7 +2110,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x15landing_merge_commits\x18\x15 \x01(\bR\x13landingMergeCommits\x12*\n" +
 	"\x11hidden_from_fetch\x182 \x03(\tR\x0fhiddenFromFetch\x12\x1f\n" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
-	"quotaBytes\"\xc2\x02\n" +
+	"quotaBytes\"\x80\x03\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2108,7 +2125,9 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tpurged_ms\x18\a \x01(\x03R\bpurgedMs\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x1d\n" +
 	"\n" +
-	"expired_by\x18\x14 \x03(\tR\texpiredBy\"\xc6\x01\n" +
+	"expired_by\x18\x14 \x03(\tR\texpiredBy\x12\x17\n" +
+	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
+	"\rfork_position\x18Q \x01(\x04R\fforkPosition\"\xc6\x01\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +

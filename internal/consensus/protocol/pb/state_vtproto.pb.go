@@ -208,6 +208,8 @@ func (m *Meta) CloneVT() *Meta {
 	r.Settings = m.Settings.CloneVT()
 	r.PurgedMs = m.PurgedMs
 	r.Delivered = m.Delivered
+	r.ForkOf = m.ForkOf
+	r.ForkPosition = m.ForkPosition
 	if rhs := m.ExpiredBy; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -965,6 +967,12 @@ func (this *Meta) EqualVT(that *Meta) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ForkOf != that.ForkOf {
+		return false
+	}
+	if this.ForkPosition != that.ForkPosition {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2094,6 +2102,22 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForkPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkPosition))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.ForkOf) > 0 {
+		i -= len(m.ForkOf)
+		copy(dAtA[i:], m.ForkOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForkOf)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.ExpiredBy) > 0 {
 		for iNdEx := len(m.ExpiredBy) - 1; iNdEx >= 0; iNdEx-- {
@@ -3487,6 +3511,13 @@ func (m *Meta) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ForkOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForkPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForkPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5367,6 +5398,57 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpiredBy = append(m.ExpiredBy, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForkOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkPosition", wireType)
+			}
+			m.ForkPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"quorate/internal/api/types"
+)
+
+type repoFork struct {
+	Parent string `arg:"" help:"The repository to fork."`
+	repoName
+	Refs          string  `default:"all" enum:"all,default,none" help:"What the fork starts with: all branches and tags, the default branch, or none."`
+	DefaultBranch refName `help:"The branch that HEAD points to, if not the parent's."`
+	Landing       bool    `help:"Let the server land pushes on a branch that has moved."`
+}
+
+func (*repoFork) Help() string {
+	return "The fork's name is the parent's, a ~ and a name of your choice. For example: quorate repo fork team/app team/app~alice"
+}
+
+func (c *repoFork) Run(s *session) error {
+	return s.create(c.Name, types.CreateRequest{ForkOf: c.Parent, ForkRefs: c.Refs, DefaultBranch: string(c.DefaultBranch), Landing: c.Landing})
+}

@@ -1,0 +1,98 @@
+package handlers
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"strings"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+const tags = "refs/tags/"
+
+var errParentNotReady = problem(http.StatusServiceUnavailable,
+	"no fork was made, as its parent was being repaired, pruned or purged: try again")
+
+// asReaderOf returns the call as it would be to another repository, which the caller must be able to read.
+func (c *call) asReaderOf(field, repo string) (*call, error) {
+	if err := protocol.ValidRepoName(repo); err != nil {
+		return nil, invalid("%s: %v", field, err)
+	}
+	if !c.token.Allows(repo, auth.Read) {
+		return nil, problem(http.StatusForbidden, "this needs a token that may also read %s", repo)
+	}
+	other := *c
+	other.repo = repo
+	return &other, nil
+}
+
+// startFromParent makes push, which creates a repository, create the fork that request asks for.
+func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.Push) error {
+	which, family := cmp.Or(request.ForkRefs, "all"), protocol.FamilyOf(request.ForkOf)
+	switch {
+	case request.ForkOf == "":
+		return invalid("fork_refs needs fork_of")
+	case which != "all" && which != "default" && which != "none":
+		return invalid(`fork_refs must be "all", "default" or "none"`)
+	case c.repo == request.ForkOf || !strings.HasPrefix(c.repo, family+"~"):
+		return invalid("a fork of %s needs a name of its own that starts with %s~, which keeps it on the same nodes", request.ForkOf, family)
+	}
+	parent, err := c.asReaderOf("fork_of", request.ForkOf)
+	if err != nil {
+		return err
+	}
+	meta := push.Meta
+	meta.ForkOf = parent.repo
+	if which == "none" && c.transfer() { // A restored fork may have outlived its parent.
+		return nil
+	}
+	state, refs, err := s.forkedRefs(parent, which)
+	if err != nil {
+		return err
+	}
+	if request.ObjectFormat != "" && meta.Format != state.Meta.Format {
+		return invalid("a fork has its parent's object_format, which is %s", git.Format(state.Meta.Format))
+	}
+	meta.Format, meta.ForkPosition = state.Meta.Format, state.Position
+	if request.DefaultBranch == "" {
+		meta.Head = state.Meta.Head
+	}
+	for _, ref := range refs {
+		push.Updates = append(push.Updates, &pb.Update{Ref: ref.Name, New: ref.Id})
+	}
+	return nil
+}
+
+// forkedRefs returns a current state of the parent, and the references of it that a fork starts with.
+func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, forked []*pb.Ref, _ error) {
+	prefix, limit := "refs/", math.MaxInt
+	switch which {
+	case "default":
+		prefix = branches
+	case "none":
+		prefix, limit = branches, 1
+	}
+	state, refs, err := s.Repos.Refs(parent.Context(), parent.repo, prefix, "", limit, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	switch settings := state.GetMeta().GetSettings(); {
+	case !protocol.Exists(state):
+		return nil, nil, problem(http.StatusNotFound, "there is no repository %s to fork", parent.repo)
+	case settings.GetBlocked(): // Even to an admin, as the fork would not be.
+		return nil, nil, problem(http.StatusForbidden, "%s is blocked", parent.repo)
+	}
+	for _, ref := range refs {
+		wanted := which == "all" && (strings.HasPrefix(ref.Name, branches) || strings.HasPrefix(ref.Name, tags)) ||
+			which == "default" && ref.Name == state.Meta.Head
+		if wanted && !protocol.Hides(state.Meta.Settings, ref.Name) {
+			forked = append(forked, ref)
+		}
+	}
+	return state, forked, nil
+}

@@ -1,0 +1,22 @@
+package protocol
+
+import (
+	"strings"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// FamilyOf returns the part of a name before any ~. Repositories of one family
+// are in one group, so they are on the same nodes and may be forks of each other.
+func FamilyOf(repo string) string {
+	family, _, _ := strings.Cut(repo, "~")
+	return family
+}
+
+// IsFork reports whether a repository may store objects that are not its own.
+func IsFork(meta *pb.Meta) bool { return meta.GetForkOf() != "" }
+
+// MakesFork reports whether a push creates a fork with references.
+func MakesFork(push *pb.Push) bool {
+	return push.Op == pb.Op_OP_CREATE && IsFork(push.Meta) && len(push.Updates) > 0
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/git"
+	"quorate/internal/store/objects"
+)
+
+// A fork's repack links to its donor's present packs, and packs only what those lack.
+// So a family keeps sharing one copy, however often each of them is repacked or repaired.
+
+const (
+	// minRelinkedBytes is the least that a repack should stand to save to be worth its own run.
+	minRelinkedBytes = 1 << 20
+	// A donor is related if it has one of so many tips, or of so many commits behind the default branch.
+	sampledTips, sampledCommits = 64, 2000
+)
+
+// usefulTo returns a test for donors that have some of the view's history, and no destroyed objects.
+func usefulTo(v *View) func(*View) (bool, error) {
+	return func(donor *View) (bool, error) {
+		if v.s.purgeOf(donor.r.name).GetPrune() {
+			return false, nil
+		}
+		tips, err := v.h.tips()
+		if err != nil {
+			return false, err
+		}
+		theirs := donor.h.source()
+		has := func(id []byte) bool {
+			held, _ := theirs.Has(git.IDOf(id)) // A donor that cannot be read is of no use.
+			return held
+		}
+		if slices.ContainsFunc(tips[:min(len(tips), sampledTips)], has) || slices.ContainsFunc(v.h.ancestors.GetIds(), has) {
+			return true, nil
+		}
+		tip, err := v.Ref(v.h.meta().GetHead())
+		id, ours := git.IDOf(tip), v.h.source()
+		for walked := 0; err == nil && !id.IsZero() && walked < sampledCommits; walked++ {
+			if has(id.Bytes()) {
+				return true, nil
+			}
+			var commit git.CommitHeader
+			commit, err = git.ReadCommit(ours, id)
+			id = commit.FirstParent()
+		}
+		return false, err
+	}
+}
+
+// wantsRelink reports whether a repack might well let a fork share bytes that it now keeps alone.
+func (v *View) wantsRelink() (bool, error) {
+	if !protocol.IsFork(v.h.meta()) {
+		return false, nil
+	}
+	var shared, alone uint64
+	for _, p := range v.h.published().Packs {
+		current, err := v.s.isListedByOrigin(p)
+		switch {
+		case err != nil:
+			return false, err
+		case current:
+			shared += p.Bytes
+		case !p.Remainder:
+			alone += p.Bytes
+		}
+	}
+	if alone < max(minRelinkedBytes, shared/4) {
+		return false, nil
+	}
+	name, err := v.s.findDonor(v.r.name, v.h.meta(), usefulTo(v))
+	return name != "", err
+}
+
+func (s *Store) isListedByOrigin(p objects.Pack) (bool, error) {
+	if !p.Linked() {
+		return false, nil
+	}
+	origin, err := s.Read(p.Origin)
+	if err != nil {
+		return false, err
+	}
+	defer origin.Close()
+	return slices.ContainsFunc(origin.h.objects.Packs, func(q objects.Pack) bool { return q.Name == p.OriginName }), nil
+}
+
+func (s *Store) relinkIfDue(name string) error {
+	v, err := s.Read(name)
+	if err != nil {
+		return err
+	}
+	due, err := v.wantsRelink()
+	v.Close()
+	if !due {
+		return err
+	}
+	return s.repackIfDue(name, func(*head) bool { return true })
+}
+
+// relinkForks has a repository's relatives look for its new pack. If it has links itself that pack is small, and the scrub will do.
+func (s *Store) relinkForks(r *repo) error {
+	if r.head.Load().hasLinks() {
+		return nil
+	}
+	return s.eachFork(protocol.FamilyOf(r.name), func(v *View) error {
+		if v.r == r || !protocol.IsFork(v.h.meta()) {
+			return nil
+		}
+		return s.request(relinkTask, v.r.name)
+	})
+}
+
+// repacked returns the packs that replace the view's, durable but not yet listed. The donor may be nil.
+func (v *View) repacked(from *donor) (packs []objects.Pack, err error) {
+	defer func() {
+		if err != nil {
+			v.discard(packs)
+		}
+	}()
+	write := v.writeReachable
+	if from != nil {
+		packs, err = from.linkInto(&v.h.objects, v.h.storageId(), nil)
+		if err != nil {
+			return packs, err
+		}
+		write = func(base string) error { return v.writeRemainder(base, packs) }
+	}
+	p, err := v.h.objects.NewPack(v.h.storageId(), v.h.format(), write)
+	if err != nil {
+		return packs, err
+	}
+	if p.Objects == 0 {
+		v.discard([]objects.Pack{p})
+		return packs, nil
+	}
+	p.Remainder = from != nil
+	return append(packs, p), nil
+}
+
+// discard deletes packs that were never listed.
+func (v *View) discard(packs []objects.Pack) {
+	for _, p := range packs {
+		v.s.objects.Remove(v.r.folder.Base(p))
+	}
+}
+
+// writeRemainder is writeReachable without what the linked packs have.
+func (v *View) writeRemainder(base string, linked []objects.Pack) error {
+	own := v.h.unlinked()
+	if err := v.s.space.above(v.s.space.reserve.Load()/2 + int64(own.Size().Bytes)); err != nil {
+		return err
+	}
+	both := *v.h
+	both.objects = v.h.objects.Only(slices.Concat(v.h.objects.Packs, linked)...)
+	dir, err := v.of(&both).checkedGitDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	flags := []string{"--use-bitmap-index"}
+	for _, p := range linked {
+		flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
+	}
+	name, err := v.packReachable(dir, filepath.Join(dir.Path, "new"), flags)
+	if err != nil {
+		return errors.Join(err, v.verifyReachable(v.s.ctx)) // Which tells whether damage is the cause.
+	}
+	return objects.Link(filepath.Join(dir.Path, "new-"+name), base, v.s.disk.FS.Link)
+}
+
+// hasOwnGarbage is hasGarbage for a fork with links, of which only its own packs count.
+func (v *View) hasOwnGarbage() (bool, error) {
+	own := v.h.unlinked()
+	ids, err := own.IDs()
+	if err != nil {
+		return false, err
+	}
+	unreached, err := v.beyondHistory(ids)
+	return len(unreached) > 0, err
+}
