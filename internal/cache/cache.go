@@ -1,7 +1,7 @@
-// Package cache is the one cache of the program: it keeps the values last
-// used, within a budget of bytes.
+// Package cache keeps the values last used, within a budget of bytes. Cache is
+// for values of any type, and Ring for byte strings by the hundred thousand.
 //
-// Invariants:
+// Invariants of a Cache:
 //   - The values that are not pinned fit in the budget once a call returns,
 //     unless many pinned ones stand in their way, in which case later calls catch up.
 //   - Each value that enters leaves through Options.Dropped exactly once.

@@ -301,8 +301,7 @@ func (w *worker) alloc(object *base, size uint64) (spilled bool, err error) {
 func (w *worker) release(object *base) {
 	if !object.Mapped && !object.shared {
 		w.heldBytes -= cap(object.Data)
-		// An inline pack's objects live on in the cache.
-		if w.keep == nil && len(w.spares) < maxSpares && cap(object.Data) <= maxSpareBytes {
+		if len(w.spares) < maxSpares && cap(object.Data) <= maxSpareBytes {
 			w.spares = append(w.spares, object.Data)
 		}
 	}

@@ -19,6 +19,11 @@ import (
 // maxKeptBytes is how much of a pack stays inflated between the scan and the resolving.
 const maxKeptBytes = 4 << 20
 
+// arenaBytes holds all of most packs, inflated. Memory that is used again stays in the processor's cache.
+const arenaBytes = 512 << 10
+
+var arenas = sync.Pool{New: func() any { return new([arenaBytes]byte) }}
+
 // item is one entry of a pack. Item zero is never used, so zero means none.
 type item struct {
 	offset int
@@ -43,8 +48,9 @@ type job struct {
 	// mapping has data, unless that is on the heap.
 	mapping *pack.Mapping
 	items   array[item]
-	// kept holds the first entries inflated.
-	kept [][]byte
+	// kept holds the first entries inflated, in arena if they fit. Nothing may refer to them after free.
+	kept  [][]byte
+	arena *[arenaBytes]byte
 	// keep, unless nil, is given each object, after its base. Only one worker then runs.
 	keep func(i int32, object, from *base) error
 	// own holds the objects that must come from the pack, though the repository has them.
@@ -61,6 +67,10 @@ func (j *job) free() {
 	j.slots.buffer.Free()
 	j.buckets.buffer.Free()
 	j.nestings.buffer.Free()
+	if j.arena != nil {
+		arenas.Put(j.arena)
+		j.arena, j.kept = nil, nil
+	}
 }
 
 // entry returns the header and the zlib stream of an item that scan has accepted.
@@ -115,7 +125,8 @@ func (j *job) scanEntries(count int) error {
 	}
 	j.items.all, j.slots.all = j.items.all[:1], j.slots.all[:1]
 	j.kept = make([][]byte, 1, min(count+1, 64))
-	s := scanner{job: j, offset: pack.HeaderBytes}
+	j.arena = arenas.Get().(*[arenaBytes]byte)
+	s := scanner{job: j, offset: pack.HeaderBytes, room: j.arena[:]}
 	for range count {
 		if err := cmp.Or(j.ctx.Err(), s.next()); err != nil {
 			return err
@@ -131,6 +142,8 @@ type scanner struct {
 	*job
 	offset    int
 	keptBytes uint64
+	// room is what is left of the arena.
+	room []byte
 	// expandedBytes counts what the entries so far inflate to, and what their deltas make.
 	expandedBytes uint64
 	head          deltaHead
@@ -187,7 +200,11 @@ func (s *scanner) expand(size uint64) error {
 func (s *scanner) inflate(e pack.Entry) (head []byte, length int, err error) {
 	const overheadBytes = 32
 	if s.keptBytes += e.Size + overheadBytes; s.keptBytes <= maxKeptBytes {
-		head = make([]byte, e.Size)
+		if e.Size <= uint64(len(s.room)) {
+			head, s.room = s.room[:e.Size:e.Size], s.room[e.Size:]
+		} else {
+			head = make([]byte, e.Size)
+		}
 		s.kept = append(s.kept, head)
 		length, err = pack.Inflate(head, s.data[e.Start:])
 		return head, length, err

@@ -1,14 +1,14 @@
 package pack
 
 import (
+	"encoding/binary"
+
 	"quorate/internal/cache"
 	"quorate/internal/git"
 )
 
 const (
 	cacheShards = 8
-	// cachedOverheadBytes is roughly what an entry costs besides its content and the cache's own records.
-	cachedOverheadBytes = 128
 	// Blobs are most of what pushes bring and are seldom read again. They have
 	// one part in blobShare to themselves, so that they cannot drive out trees.
 	blobShare = 2
@@ -21,15 +21,21 @@ const (
 // shows that a repository has an object: a Source finds that out first. A nil
 // Cache keeps nothing.
 type Cache struct {
-	blobs, others *cache.Cache[cacheKey, cached]
-	// maxBytes keeps one object from driving out most of a shard.
-	maxBytes int
+	blobs, others *cache.Ring
 }
 
 // cacheKey is an object's id, or its offset in the file with that serial.
 type cacheKey struct {
 	id             git.ID
 	serial, offset uint64
+}
+
+// append appends a key's bytes, of which no id has as few as an offset.
+func (k cacheKey) append(b []byte) []byte {
+	if !k.id.IsZero() {
+		return k.id.Append(b)
+	}
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, k.serial), k.offset)
 }
 
 type cached struct {
@@ -40,14 +46,8 @@ type cached struct {
 
 // NewCache returns a cache of that many bytes.
 func NewCache(bytes int64) *Cache {
-	part := func(bytes int64) *cache.Cache[cacheKey, cached] {
-		return cache.New(cache.Options[cacheKey, cached]{
-			Bytes: bytes, Shards: cacheShards,
-			Size: func(_ cacheKey, c cached) int64 { return int64(cap(c.Data)) + cachedOverheadBytes },
-		})
-	}
 	blobs := bytes / blobShare
-	return &Cache{blobs: part(blobs), others: part(bytes - blobs), maxBytes: int(min(MaxHeapBytes, blobs/cacheShards/2))}
+	return &Cache{blobs: cache.NewRing(blobs, cacheShards), others: cache.NewRing(bytes-blobs, cacheShards)}
 }
 
 // Age forgets the objects that were not used since the last call.
@@ -56,7 +56,7 @@ func (c *Cache) Age() {
 	c.others.Age()
 }
 
-// Add keeps an object whose id has been verified. Depth is as in git.Packed.
+// Add keeps a copy of an object whose id has been verified. Depth is as in git.Packed.
 func (c *Cache) Add(id git.ID, object git.Object, depth uint32) {
 	c.add(cacheKey{id: id}, cached{object, depth})
 }
@@ -68,22 +68,25 @@ func (c *Cache) Get(id git.ID) (git.Object, bool) {
 }
 
 func (c *Cache) add(key cacheKey, object cached) {
+	name, label := key.append(make([]byte, 0, 32)), uint64(object.depth)<<8|uint64(object.Kind)
 	switch size := len(object.Data); {
-	case c == nil || size > c.maxBytes:
+	case c == nil || size > MaxHeapBytes:
 	case object.Kind != git.Blob:
-		c.others.Add(key, object)
+		c.others.Add(name, label, object.Data)
 	case size <= maxWholeBlobBytes || object.depth > 0:
-		c.blobs.Add(key, object)
+		c.blobs.Add(name, label, object.Data)
 	}
 }
 
 // get looks for an object of that kind, which is None if not known.
 func (c *Cache) get(key cacheKey, kind git.Kind) (object cached, found bool) {
+	name, label := key.append(make([]byte, 0, 32)), uint64(0)
 	if c != nil && kind != git.Blob {
-		object, found = c.others.Get(key)
+		label, object.Data, found = c.others.Get(name)
 	}
 	if c != nil && !found && (kind == git.Blob || kind == git.None) {
-		object, found = c.blobs.Get(key)
+		label, object.Data, found = c.blobs.Get(name)
 	}
+	object.Kind, object.depth = git.Kind(label&0xff), uint32(label>>8)
 	return object, found
 }
