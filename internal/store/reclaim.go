@@ -63,7 +63,7 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 	for round := range slices.Chunk(zones, 16) {
 		var emptied []wal.Zone
 		for _, zone := range round {
-			if empty, err := s.emptyZone(zone); err != nil {
+			if empty, err := s.emptyZone(zone, before); err != nil {
 				return err
 			} else if empty {
 				emptied = append(emptied, zone)
@@ -79,7 +79,8 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 	return nil
 }
 
-func (s *Store) emptyZone(zone wal.Zone) (empty bool, err error) {
+// emptyZone evicts a zone's owners. It rests in between, unless room is short or a purge waits.
+func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err error) {
 	if err := errors.Join(s.pace(), s.space.admitSmall()); err != nil {
 		return false, err
 	}
@@ -88,9 +89,14 @@ func (s *Store) emptyZone(zone wal.Zone) (empty bool, err error) {
 		return false, err
 	}
 	empty = true
+	pacer := maintenance.NewPacer(zone.Closed.Add(time.Since(before)))
 	for name := range owners {
+		began := time.Now()
 		if s.run("evict", name, func() error { return s.evict(name, zone) }) != nil {
 			empty = false
+		}
+		if rest := pacer.Rest(began, time.Now()); rest > 0 && len(s.keeper.purgeDue) == 0 && !s.space.tight() {
+			_ = s.sleep(rest) // The next line tells.
 		}
 		if s.ctx.Err() != nil {
 			return false, s.ctx.Err()

@@ -54,3 +54,18 @@ func TestTheLogIsKeptFromBeforeAnOutageUntilAWhileAfterIt(t *testing.T) {
 	require.Equal(t, 2*time.Hour-LogLifetime, cutoffAfter(time.Hour+LogLifetime, 2*time.Hour, false))
 	require.Equal(t, 9*time.Hour-maxOutage-LogLifetime, cutoffAfter(2*time.Hour, 9*time.Hour, true))
 }
+
+func TestPacerRestsLessTheLaterTheWorkIs(t *testing.T) {
+	due := time.Now()
+	restOfASecond := func(late time.Duration) (rest time.Duration) {
+		pacer, now := NewPacer(due), due.Add(late)
+		for range 1000 {
+			rest += pacer.Rest(now.Add(-time.Millisecond), now)
+		}
+		return rest
+	}
+	require.Equal(t, 9*time.Second, restOfASecond(0))
+	require.Equal(t, 4500*time.Millisecond, restOfASecond(maxLateness/2))
+	require.Zero(t, restOfASecond(maxLateness))
+	require.Equal(t, maxRest, NewPacer(due).Rest(due.Add(-2*time.Second), due), "the disk stalled")
+}

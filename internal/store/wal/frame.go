@@ -56,6 +56,15 @@ func (f frame) headerSum() uint32 {
 	return crc32.Update(uint32(f.address), castagnoli, f.raw[4:f.bodyAt()])
 }
 
+// size is what the header says, which may be more than raw has.
+func (f frame) size() int { return f.bodyAt() + int(binary.LittleEndian.Uint32(f.raw[8:])) }
+
+// soundHeader needs only the header and the name in raw.
+func (f frame) soundHeader() bool {
+	return f.kind() >= blob && f.kind() <= void && f.synced() <= f.address && f.bodyAt() <= len(f.raw) &&
+		f.headerSum() == binary.LittleEndian.Uint32(f.raw)
+}
+
 // erase turns the frame into a void of the same size.
 func (f frame) erase() {
 	clear(f.body())
@@ -89,9 +98,8 @@ func (s *span) frames() iter.Seq[frame] {
 	return func(yield func(frame) bool) {
 		for at := 0; at+headerBytes <= len(s.data); {
 			f := frame{s.start + uint64(at), s.data[at:]}
-			size := f.bodyAt() + int(binary.LittleEndian.Uint32(f.raw[8:]))
-			plausible := f.kind() >= blob && f.kind() <= void && f.synced() <= f.address && size <= len(f.raw)
-			if !plausible || f.headerSum() != binary.LittleEndian.Uint32(f.raw) {
+			size := f.size()
+			if size > len(f.raw) || !f.soundHeader() {
 				at++
 				continue
 			}

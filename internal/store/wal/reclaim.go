@@ -15,6 +15,8 @@ type Zone struct {
 	Number uint64
 	// From and To bound the addresses that it may hold.
 	From, To uint64
+	// Closed is when the next zone began, or else when the log was opened.
+	Closed   time.Time
 	segments []*segment
 }
 
@@ -26,7 +28,7 @@ func (l *Log) Zones(before time.Time) (zones []Zone) {
 	for i, next := range l.segments {
 		start := l.segments[first].start
 		if next.start/l.ZoneBytes != start/l.ZoneBytes && next.began.Before(before) {
-			zones = append(zones, Zone{start / l.ZoneBytes, start, next.start, slices.Clone(l.segments[first:i])})
+			zones = append(zones, Zone{start / l.ZoneBytes, start, next.start, next.began, slices.Clone(l.segments[first:i])})
 			first = i
 		}
 	}
@@ -37,14 +39,13 @@ func (l *Log) Zones(before time.Time) (zones []Zone) {
 func (l *Log) Owners(zone Zone) (map[string]bool, error) {
 	owners := map[string]bool{}
 	for _, s := range zone.segments {
-		all, err := s.load(l.Disk.FS, s.start, nil)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for f := range all.frames() {
+		err := s.eachHeader(l.Disk.FS, func(f frame) {
 			if f.kind() == blob && !owners[string(f.owner())] {
 				owners[string(f.owner())] = true
 			}
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
 	return owners, nil

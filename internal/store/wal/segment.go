@@ -1,11 +1,13 @@
 package wal
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,6 +87,35 @@ func (s *segment) load(system vfs.FS, from uint64, buffer []byte) (span, error) 
 		_, err = file.ReadAt(data, offset)
 	}
 	return span{from, data}, err
+}
+
+// eachHeader is span.frames for a caller that needs no bodies. It holds little of the file in memory.
+func (s *segment) eachHeader(system vfs.FS, each func(frame)) error {
+	file, err := system.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	const longestHeader = headerBytes + math.MaxUint16
+	in := bufio.NewReaderSize(file, 4*longestHeader)
+	for address := s.start; ; {
+		raw, err := in.Peek(longestHeader)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if len(raw) < headerBytes {
+			return nil
+		}
+		step := 1
+		if f := (frame{address, raw}); f.soundHeader() {
+			each(f)
+			step = f.size()
+		}
+		if _, err := in.Discard(step); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		address += uint64(step)
+	}
 }
 
 // replay applies what the database has not flushed. The last segment may end
