@@ -11,20 +11,24 @@ import (
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/memory"
 	"quorate/internal/wake"
 )
 
 const (
 	// MaxMessageBytes is the size of the largest message. A larger one is dropped.
 	MaxMessageBytes = 256 << 20
-	// maxQueueBytes bounds a peer's queue, apart from one message of over half that.
-	maxQueueBytes = 64 << 20
+	// leastQueueBytes holds a few of the largest ordinary messages, however small the memory budget is.
+	leastQueueBytes = 24 << 20
 	// messageOverheadBytes is about what a message holds in memory beyond its encoding.
 	messageOverheadBytes = 256
 	// A pair's traffic is light if its messages are lightGap apart, but for bursts of lightBurst. Their
 	// senders then write them. Heavier traffic goes to the writer, where it gathers into batches.
 	lightGap, lightBurst = 200 * time.Microsecond, 4
 )
+
+// maxQueueBytes bounds a peer's queue, apart from one message of over half that.
+func maxQueueBytes() int { return max(int(memory.SendQueues.Bytes()), leastQueueBytes) }
 
 type queued struct {
 	message *pb.Message
@@ -104,9 +108,9 @@ func (p *peer) post(m *pb.Message) (direct bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case size > maxQueueBytes/2 && !p.holdsLarge:
+	case size > maxQueueBytes()/2 && !p.holdsLarge:
 		p.holdsLarge = true
-	case p.queueBytes+size > maxQueueBytes:
+	case p.queueBytes+size > maxQueueBytes():
 		dropped.WithLabelValues("overflow").Inc()
 		p.overflowed = true
 		p.updateUp()

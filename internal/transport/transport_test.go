@@ -22,7 +22,7 @@ func TestMessagesOfEverySizeArriveInOrderAndOwnTheirBytes(t *testing.T) {
 	n := newNetwork(t)
 	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
 	a.awaitUp("b")
-	sizes := []int{0, 1, readBufferBytes - 20, readBufferBytes, 100, chunkBytes, chunkBytes, 3, maxQueueBytes + 1, 2000}
+	sizes := []int{0, 1, readBufferBytes - 20, readBufferBytes, 100, chunkBytes, chunkBytes, 3, maxQueueBytes() + 1, 2000}
 	for i, size := range sizes {
 		a.Send("b", carrying(uint64(i), bytes.Repeat([]byte{byte(i)}, size)))
 	}
@@ -255,7 +255,7 @@ func TestOverflowDropsAndShowsAsABreak(t *testing.T) {
 		}
 	})
 	a.awaitUp("b")
-	const sent = 3 * maxQueueBytes >> 20
+	sent := 3 * maxQueueBytes() >> 20
 	pack := make([]byte, 1<<20)
 	stuck.Lock()
 	for range sent {

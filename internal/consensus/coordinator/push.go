@@ -6,14 +6,15 @@ import (
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/memory"
 )
 
 // Bounds on unanswered pushes. A repository gets only a part of the node's, so
 // that a storm on one leaves room for its neighbours.
 const (
 	maxRepoPushes = 4096
-	maxRepoBytes  = 48 << 20
-	maxHeldBytes  = 192 << 20
+	// One repository may take one part in repoShare of the memory for waiting pushes.
+	repoShare = 4
 	// pushOverheadBytes stands for the bookkeeping of one push.
 	pushOverheadBytes = 2 << 10
 )
@@ -59,7 +60,8 @@ func (c *Coordinator) submit(req request) {
 		return
 	}
 	r, size := t.repo(req.Repo), s.SizeVT()+pushOverheadBytes
-	if len(r.pending) >= maxRepoPushes || r.pendingBytes >= maxRepoBytes || c.heldBytes >= maxHeldBytes {
+	maxHeldBytes := int(memory.Coordinating.Bytes())
+	if len(r.pending) >= maxRepoPushes || r.pendingBytes >= maxHeldBytes/repoShare || c.heldBytes >= maxHeldBytes {
 		overloads.Inc()
 		c.refuse(req, pb.Why_BUSY, "too many pushes are waiting")
 		return

@@ -31,7 +31,7 @@ import (
 
 // maxHeldBytes bounds the packs, entries and requests that wait in memory, as
 // they do when the disk stalls. Beyond it the replica abstains, and catches up later.
-const maxHeldBytes = 192 << 20
+func maxHeldBytes() int { return int(memory.Voting.Bytes()) }
 
 // requestOverheadBytes stands for the bookkeeping of one request.
 const requestOverheadBytes = 1 << 10
@@ -194,7 +194,7 @@ func (r *Replica) Idle() bool {
 
 // postpone adds req to a list for later, if there is room.
 func (r *Replica) postpone(later []request, req request) []request {
-	if r.heldBytes >= maxHeldBytes {
+	if r.heldBytes >= maxHeldBytes() {
 		r.abstain(req)
 		return later
 	}

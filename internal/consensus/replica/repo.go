@@ -155,7 +155,7 @@ func (p *repo) await(w waiter) {
 	switch {
 	case p.row != nil && !p.row.Diverged && p.published() >= w.position:
 		w.done(true)
-	case p.row.GetDiverged() || p.replica.heldBytes >= maxHeldBytes:
+	case p.row.GetDiverged() || p.replica.heldBytes >= maxHeldBytes():
 		w.done(false)
 	default:
 		w.since = p.env.Now()

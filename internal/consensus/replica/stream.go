@@ -82,7 +82,7 @@ func (p *repo) accept(parcel *pb.Parcel) *offer {
 		}
 		return o
 	}
-	if e.Position <= p.published() || o != nil && o.committed || p.replica.heldBytes >= maxHeldBytes && e.Position > p.published()+1 {
+	if e.Position <= p.published() || o != nil && o.committed || p.replica.heldBytes >= maxHeldBytes() && e.Position > p.published()+1 {
 		return nil
 	}
 	p.discard(o)

@@ -12,8 +12,8 @@ import (
 const (
 	// keepRunFor is how long a run waits for its entry. After that the entry runs it again.
 	keepRunFor = 10 * time.Second
-	// maxWaitingRunBytes keeps a replica that lags a storm from taking the memory of its neighbours.
-	maxWaitingRunBytes = maxHeldBytes / 3
+	// A replica that lags a storm may take one part in laggingShare of the memory, and leaves the rest to its neighbours.
+	laggingShare = 3
 )
 
 var errTouched = errors.New("a later entry touched the same references")
@@ -39,7 +39,7 @@ func (p *repo) vote(req request, asked *pb.Run) {
 		same.asker = req
 		return
 	}
-	if p.replica.heldBytes >= maxHeldBytes || p.runBytes >= maxWaitingRunBytes && asked.Position > p.published()+1 {
+	if p.replica.heldBytes >= maxHeldBytes() || p.runBytes >= maxHeldBytes()/laggingShare && asked.Position > p.published()+1 {
 		p.replica.abstain(req)
 		return
 	}
