@@ -124,8 +124,12 @@ func Write(out io.Writer, stored *pack.Source, rest *pb.Fetch, refs Refs, budget
 		return err
 	}
 	tooLarge := func(id git.ID) bool {
-		size, err := stored.Size(id)
-		return err == nil && size > uint64(budget.Bytes) // Assemble meets any error again.
+		if size, err := stored.Size(id); err != nil || size <= uint64(budget.Bytes) {
+			return false // Assemble meets any error again.
+		}
+		// A blob that is stored whole is held only as its stream.
+		packed, err := limited(stored, budget).Packed(id)
+		return errors.Is(err, git.ErrLarge) || !packed.Base.IsZero() || len(packed.Deflated) > budget.Bytes
 	}
 	if slices.ContainsFunc(s.blobs, tooLarge) {
 		return git.ErrLarge

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -189,4 +190,21 @@ func TestBasesInThePackAreNamedByOffsetForAReaderThatAsks(t *testing.T) {
 		}
 		require.Equal(t, [2]bool{offsets, !offsets}, [2]bool{byOffset > 0, byID > 0})
 	}
+}
+
+func TestABlobThatIsLargeOnlyOnceInflatedNeedsNoStockGit(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	noise := make([]byte, 40<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	text := repo.Commit("text", "file", strings.Repeat("line\n", 20<<10))
+	dense := repo.Commit("dense", "other", string(noise))
+	store, budget := repo.Store(dense.String()), fetch.Budget{Objects: 100, Bytes: 32 << 10}
+
+	var out bytes.Buffer
+	require.ErrorIs(t, fetch.Write(&out, &store.Source, &pb.Fetch{Wants: raw(dense)}, nil, budget), git.ErrLarge)
+	require.Zero(t, out.Len())
+	require.NoError(t, fetch.Write(&out, &store.Source, &pb.Fetch{Wants: raw(text)}, nil, budget))
+	reader := gittest.New(t, git.SHA1)
+	reader.Pipe(out.Bytes(), "index-pack", "--stdin", "--strict")
+	require.Equal(t, "102400", reader.Git("cat-file", "-s", text.String()+":file"))
 }
