@@ -48,6 +48,48 @@ func (o *Single) read(log io.ReaderAt) ([]byte, error) {
 	return stream, nil
 }
 
+// eachStream calls each with the objects' streams in turn, which are valid only during the call.
+// The objects of one push lie together in the log, so it reads them at once.
+func eachStream(log io.ReaderAt, objects []Single, each func(o *Single, stream []byte) error) error {
+	var buffer []byte
+	for len(objects) > 0 {
+		count, from, to := neighbours(objects)
+		buffer = slices.Grow(buffer[:0], int(to-from))[:to-from]
+		_, failed := log.ReadAt(buffer, int64(from))
+		for i := range count {
+			o := &objects[i]
+			stream := buffer[o.Address-from:][:o.length]
+			var err error
+			if failed != nil || pack.Sum(stream) != o.sum { // They may lie in two segments.
+				stream, err = o.read(log)
+			}
+			if err == nil {
+				err = each(o, stream)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		objects = objects[count:]
+	}
+	return nil
+}
+
+// neighbours returns how many of the first objects are worth one read, and the addresses that it covers.
+func neighbours(objects []Single) (count int, from, to uint64) {
+	const maxReadBytes = 64 << 10
+	from, to = objects[0].Address, objects[0].Address+uint64(objects[0].length)
+	for count = 1; count < len(objects) && objects[count].list == objects[0].list; count++ {
+		o := &objects[count]
+		low, high := min(from, o.Address), max(to, o.Address+uint64(o.length))
+		if high-low > maxReadBytes {
+			break
+		}
+		from, to = low, high
+	}
+	return count, from, to
+}
+
 // liveBytes is what the object costs to move, which is more than its length.
 func (o *Single) liveBytes() int64 { return int64(o.length) + 128 }
 
@@ -69,6 +111,8 @@ func appendRecents(b []byte, objects []Single) []byte {
 }
 
 func parseRecents(b []byte) (objects []Single, ok bool) {
+	const leastBytes = 36
+	objects = make([]Single, 0, len(b)/leastBytes)
 	for len(b) > 0 {
 		o := Single{kind: git.Kind(b[0])}
 		b = b[1:]

@@ -257,16 +257,15 @@ func (s *Set) appendTo(p Pack) (Pack, error) {
 	x := &thinIndex{StoredIndex: &db.StoredIndex{Offset: p.Bytes}, file: d.File(path), format: format}
 	end, err := d.Extend(path, int64(p.Bytes), func(out io.Writer) error {
 		added := make([]byte, 0, len(recent)*recordBytes(format))
-		for _, o := range recent {
-			stream, err := o.read(s.folder.shared.Log)
-			if err != nil {
-				return err
-			}
-			if _, err := out.Write(stream); err != nil {
-				return err
-			}
+		err := eachStream(s.folder.shared.Log, recent, func(logged *Single, stream []byte) error {
+			o := *logged
 			o.Address, x.Offset = x.Offset, x.Offset+uint64(len(stream))
 			added = appendRecord(added, &o)
+			_, err := out.Write(stream)
+			return err
+		})
+		if err != nil {
+			return err
 		}
 		records = slices.AppendSeq(records, slices.Chunk(added, recordBytes(format)))
 		summary, err := writeIndex(out, records)
