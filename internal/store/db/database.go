@@ -129,7 +129,9 @@ func Open(o Options) (*DB, error) {
 		// Memtables count against the cache.
 		CacheSize:    memory.Database.Bytes() + memory.Memtables.Bytes(),
 		MemTableSize: uint64(memory.Memtables.Bytes() / (memtables - 1)), MemTableStopWritesThreshold: memtables,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 256 << 20,
+		// Each flush has keys of most repositories, so a compaction out of level 0 rewrites all of the next
+		// level. That level is kept small, and four flushes, which this threshold stands for, go in at once.
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 200, LBaseMaxBytes: 64 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.Damaged(info.Details) },
