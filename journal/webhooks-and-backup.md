@@ -44,3 +44,21 @@ A restore marks its unfinished repositories by their default branch. A file of p
 
 `test/forge` looks for an incompressible secret in every file of every node and gateway. It found it in two places: the cache of
 clones, whose files have no name, and a disk that was set aside after it had missed the purge. A purge now reaches both.
+
+## Sizes of the operating commands at `6df6f7f`
+
+One run each on an overloaded 32-core machine, so they are upper bounds, and are not in the manual.
+
+| Input | Import | Again, unchanged | Backup | Again, unchanged | Restore |
+|---|---|---|---|---|---|
+| 2,000 repositories of 32 KiB | 6.3 s | 1.5 s | 4.2 s | 0.6 s | 5.0 s |
+| Git's own branches and tags, 303 MiB | 27 s; 80 s in 64 MiB slices | 0.1 s | 12 s | | 16 s |
+| 120,000 references | 2.1 s | 0.9 s | 0.6 s | | |
+
+| Command | 10 repositories | 50,000 |
+|---|---|---|
+| `status`, `nodes list`, `nodes pin`, `control set`, `control snapshot` | 0.2 s | 0.1 to 0.3 s |
+| `repo …` or `verify` for one repository; `token …` | 0.1 s | 0.1 to 0.2 s |
+| `repo list` | 0.1 s | 2.3 s |
+| `verify` | 0.2 s | 12 s |
+| A first `backup` | | About 570 repositories a second, over its first 14 s |

@@ -191,14 +191,14 @@ func (r restorer) checkFormat(there types.Summary) error {
 	return nil
 }
 
-// closeToClients lets the restore alone write, and any reference, with no webhook hearing of it.
+// closeToClients lets the restore alone write, and any reference, with none of the repository's webhooks hearing of it.
 // It changes nothing unless the bundles are sound.
 func (r restorer) closeToClients(ctx context.Context) error {
 	if err := r.from.check(r.saved, Checked); err != nil {
 		return err
 	}
 	_, err := r.to.Client.Configure(ctx, r.to.name, types.Settings{
-		DefaultBranch: new(policy.RestoringHead), ReadOnly: new(false), Blocked: new(true),
+		DefaultBranch: new(policy.RestoringHead), ReadOnly: new(false), Blocked: new(true), QuotaBytes: new(uint64(0)),
 		Protections: &[]types.Protection{}, PreReceive: &types.Webhook{}, PostReceive: &types.Webhook{},
 	})
 	return err
