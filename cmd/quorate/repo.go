@@ -302,16 +302,17 @@ func (c *repoRefs) Run(s *session) error {
 
 type repoUpdate struct {
 	repoName
-	Ref refName `arg:"" help:"The reference's full name."`
-	Old string  `required:"" placeholder:"ID" help:"The value that it must hold. All zeros if it must not exist."`
-	New string  `required:"" placeholder:"ID" help:"Its new value. All zeros to delete it."`
+	Ref  refName `arg:"" help:"The reference's full name."`
+	Old  string  `required:"" placeholder:"ID" help:"The value that it must hold. All zeros if it must not exist."`
+	New  string  `required:"" placeholder:"ID" help:"Its new value. All zeros to delete it."`
+	From string  `placeholder:"REPO" help:"Bring the new value from this repository, such as a fork."`
 }
 
 func (c *repoUpdate) Run(s *session) error {
 	if c.New == "" {
 		return errors.New("--new is empty: to delete the reference, give all zeros")
 	}
-	written, err := s.UpdateRefs(s.ctx, c.Name, "", types.Update{Ref: string(c.Ref), Old: c.Old, New: &c.New})
+	written, err := s.SwapRefs(s.ctx, c.Name, types.UpdateRequest{From: c.From, Updates: []types.Update{{Ref: string(c.Ref), Old: c.Old, New: &c.New}}})
 	if e, ok := errors.AsType[*types.Error](err); ok && len(e.Refs) > 0 {
 		return fmt.Errorf("%w: it holds %s", err, e.Refs[0].ID)
 	} else if err != nil {

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"reflect"
 	"slices"
 	"strings"
 	"syscall"
 
+	"quorate/internal/api/client"
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
@@ -150,8 +152,7 @@ func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, go
 	case r.to.DryRun:
 		return r.plan(fmt.Sprintf("would create it, with %d references", len(goal)))
 	}
-	created, err := r.to.Client.Create(ctx, r.to.name,
-		types.CreateRequest{DefaultBranch: policy.RestoringHead, ObjectFormat: r.saved.ObjectFormat, Blocked: true})
+	created, err := r.createEmpty(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -159,6 +160,20 @@ func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, go
 		return false, fmt.Errorf("it was created meanwhile: %w", errTransient)
 	}
 	return true, r.fill(ctx, nil, goal)
+}
+
+// createEmpty makes a fork a fork again where it can, so that the nodes come to share its objects with its relatives.
+func (r restorer) createEmpty(ctx context.Context) (types.Summary, error) {
+	request := types.CreateRequest{DefaultBranch: policy.RestoringHead, ObjectFormat: r.saved.ObjectFormat, Blocked: true}
+	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {
+		fork := request
+		fork.ForkOf, fork.ForkRefs = r.saved.ForkOf, "none"
+		created, err := r.to.Client.Create(ctx, r.to.name, fork)
+		if client.Status(err) != http.StatusForbidden { // The token may not read the parent.
+			return created, err
+		}
+	}
+	return r.to.Client.Create(ctx, r.to.name, request)
 }
 
 func (r restorer) needsForce(why string) error {

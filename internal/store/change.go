@@ -132,7 +132,7 @@ func (c *change) addPack(p objects.Pack) {
 	if p.Objects >= bitmapObjects && c.wantsBitmap() {
 		c.plan(repackTask)
 	}
-	if protocol.IsFork(c.meta()) {
+	if protocol.IsFork(c.meta()) || p.Bytes >= max(minRelinkedBytes, c.objects.Size().Bytes/2) {
 		c.plan(relinkTask)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/git/stock"
 	"quorate/internal/store/objects"
 )
 
@@ -51,11 +52,24 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := renamePacks(out, v.h.format()); err != nil {
 		return Exported{}, err
 	}
+	if v.h.hasLinks() {
+		if err := s.dropUnreached(out); err != nil {
+			return Exported{}, err
+		}
+	}
 	all, err := v.h.tables.Refs.All()
 	if err != nil {
 		return Exported{}, err
 	}
 	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, s.disk.SyncTree(out)
+}
+
+// dropUnreached keeps what only a fork's relatives have out of its export.
+func (s *Store) dropUnreached(dir string) error {
+	if err := os.RemoveAll(filepath.Join(dir, "objects", "info", "commit-graph")); err != nil {
+		return err
+	}
+	return stock.Run(stock.Git{Dir: dir}.Command(s.ctx, "repack", "-a", "-d", "--quiet"))
 }
 
 // renamePacks names each pack by its checksum, as Git does. Git's upkeep never removes one with a shorter name.

@@ -54,9 +54,6 @@ func usefulTo(v *View) func(*View) (bool, error) {
 
 // wantsRelink reports whether a repack might well let a fork share bytes that it now keeps alone.
 func (v *View) wantsRelink() (bool, error) {
-	if !protocol.IsFork(v.h.meta()) {
-		return false, nil
-	}
 	var shared, alone uint64
 	for _, p := range v.h.published().Packs {
 		current, err := v.s.isListedByOrigin(p)
@@ -88,10 +85,15 @@ func (s *Store) isListedByOrigin(p objects.Pack) (bool, error) {
 	return slices.ContainsFunc(origin.h.objects.Packs, func(q objects.Pack) bool { return q.Name == p.OriginName }), nil
 }
 
+// relinkIfDue repacks a fork that would gain by it. For another repository, it has that asked of its forks.
 func (s *Store) relinkIfDue(name string) error {
 	v, err := s.Read(name)
 	if err != nil {
 		return err
+	}
+	if !protocol.IsFork(v.h.meta()) {
+		defer v.Close()
+		return s.relinkForks(v.r)
 	}
 	due, err := v.wantsRelink()
 	v.Close()

@@ -197,6 +197,14 @@ func TestAForkGivesAwayNothingThatOnlyItsParentHas(t *testing.T) {
 	// Whoever has such a commit may still push it.
 	work.Git("push", fork, later.commit+":refs/heads/later")
 	require.Equal(t, later.commit, cloneOf(t, fork).ID("origin/later").String())
+
+	c.Converge("app~a")
+	c.Stop("node1")
+	out := filepath.Join(t.TempDir(), "out.git")
+	harness.Run(t, nil, "export", "--data", c.Process("node1").Data, "app~a", out).OK(t)
+	exported := work.Git("--git-dir", out, "cat-file", "--batch-all-objects", "--batch-check")
+	require.Contains(t, exported, later.blob)
+	require.NotContains(t, exported, hidden.blob)
 }
 
 // rawPush pushes any pack, and returns the report.
@@ -273,4 +281,73 @@ func TestRepairAndMovesCopyAFamilysObjectsOnce(t *testing.T) {
 			require.Equal(t, work.ID("HEAD"), cloneOf(t, c.Remote(0, "app~d")).ID("HEAD"))
 		})
 	}
+}
+
+func TestACommitIsBroughtFromAForkByWhoeverMayReadItAndWriteTheParent(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := bulky(c, "app")
+	c.Quorate("repo", "fork", "app", "app~a")
+	fork := c.Remote(0, "app~a")
+
+	// The contributor builds on a later commit of the parent's, which then moves on.
+	work.Commit("upstream", "second-bulk", noise(bulkBytes))
+	work.Git("push", "origin", "main:side")
+	small := work.Commit("small", "dir/file", strings.Repeat("a line\n", 101)).String()
+	work.Git("push", fork, "main:feature")
+	work.Commit("moved on", "b", "1")
+	work.Git("push", "origin", work.Git("commit-tree", "-m", "next", "-p", small+"~", "HEAD^{tree}")+":refs/heads/side")
+	large := work.Commit("large", "large", noise(1<<20)).String()
+	work.Git("push", fork, "main:large")
+	private := work.Commit("private", "c", "1").String()
+	work.Git("push", fork, "main:private/x")
+	c.Quorate("repo", "settings", "app~a", "--hidden-from-fetch=refs/heads/private/")
+
+	bring := func(token, ref, id string, headers ...string) harness.Answer {
+		body := fmt.Sprintf(`{"from": "app~a", "updates": [{"ref": %q, "new": %q}]}`, ref, id)
+		return c.REST(token, 0).Call("POST repos/app/-/refs", body, headers...)
+	}
+	both := tokenFor(c, "write", "app", "app~a")
+	bring(tokenFor(c, "write", "app"), "refs/pull/1/head", small).Is(http.StatusForbidden, "read app~a")
+	bring(tokenFor(c, "read", "app", "app~a"), "refs/pull/1/head", small).Is(http.StatusForbidden)
+	bring(both, "refs/pull/1/head", private).Is(http.StatusNotFound, "app~a")
+	bring(both, "refs/pull/1/head", strings.Repeat("1", 40)).Is(http.StatusNotFound)
+	bring(both, "refs/pull/1/head", work.ID("HEAD:a").String()).Is(http.StatusBadRequest, "not a commit")
+
+	c.Converge("app~a")
+	before := packedCopies(t, c, "node1")
+	bring(both, "refs/pull/1/head", small, "Idempotency-Key", "k").Is(http.StatusOK)
+	c.Converge("app")
+	require.LessOrEqual(t, packedCopies(t, c, "node1"), before, "the parent got again what it had")
+	bring(both, "refs/pull/1/head", small).Is(http.StatusConflict)
+	c.Quorate("repo", "update", "app", "refs/pull/2/head", "--from=app~a", "--old", strings.Repeat("0", 40), "--new", large)
+
+	c.Quorate("repo", "purge", "app~a", "--yes")
+	bring(both, "refs/pull/1/head", small, "Idempotency-Key", "k").Is(http.StatusOK)
+	clone := cloneOf(t, c.Remote(1, "app"), "--config=remote.origin.fetch=refs/pull/*:refs/pull/*")
+	require.Equal(t, small+"\n"+large, clone.Git("rev-parse", "refs/pull/1/head", "refs/pull/2/head"))
+	c.Quorate("verify")
+}
+
+func TestARestoredForkIsAForkAgainEvenWithoutItsParent(t *testing.T) {
+	t.Parallel()
+	c, backups := harness.Start(t), t.TempDir()
+	work := bulky(c, "app")
+	for _, name := range []string{"app~a", "app~b"} {
+		c.Quorate("repo", "fork", "app", name)
+		work.Commit("more", "a", name)
+		work.Git("push", c.Remote(0, name), "main")
+	}
+	c.Quorate("backup", backups)
+
+	other := harness.Start(t)
+	other.Quorate("restore", backups, "app~b")
+	other.Quorate("restore", backups, "app", "app~a")
+	for _, name := range []string{"app~a", "app~b"} {
+		require.Equal(t, "app", other.Show(name).ForkOf)
+		require.Equal(t, listing(work, c.Remote(0, name)), listing(work, other.Remote(0, name)))
+		other.Quorate("repo", "erase", name, strings.Repeat("1", 40), "--yes") // Its repack then need not wait for its turn.
+	}
+	require.Equal(t, 1, packedCopies(t, other, "node1"))
+	other.Quorate("verify")
 }

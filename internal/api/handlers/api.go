@@ -20,6 +20,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/feed"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/inspect"
 	"quorate/internal/store"
@@ -33,6 +34,8 @@ type Repos interface {
 	// Browse has a current replica answer a question, and counts the answer's memory in held. If it
 	// returns a body, the caller must close that. Check may refuse a state before any long work is done for it.
 	Browse(ctx context.Context, repo string, q *pb.Browse, held *admission.Reservation, check func(*pb.State) error) (*pb.Reading, io.ReadCloser, error)
+	// Transfer returns a pack of commits of one repository for another, and counts its memory in held.
+	Transfer(ctx context.Context, wanted gateway.Transfer, held *admission.Reservation) ([]byte, error)
 	// Refs returns a current state of repo and, from the same snapshot, up to
 	// limit references that start with prefix and sort after
 	// after. If the repository does not exist, the state says so.

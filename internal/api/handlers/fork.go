@@ -39,7 +39,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 		return invalid("fork_refs needs fork_of")
 	case which != "all" && which != "default" && which != "none":
 		return invalid(`fork_refs must be "all", "default" or "none"`)
-	case c.repo == request.ForkOf || !strings.HasPrefix(c.repo, family+"~"):
+	case !protocol.MayBeForkOf(c.repo, request.ForkOf):
 		return invalid("a fork of %s needs a name of its own that starts with %s~, which keeps it on the same nodes", request.ForkOf, family)
 	}
 	parent, err := c.asReaderOf("fork_of", request.ForkOf)

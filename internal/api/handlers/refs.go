@@ -62,7 +62,12 @@ func (s *Server) updateRefs(c *call) error {
 	if push.Key, err = c.idempotencyKey(); err != nil {
 		return err
 	}
-	written, err := s.write(c, push)
+	var written types.Written
+	if request.From == "" {
+		written, err = s.write(c, push)
+	} else {
+		written, err = s.writeFrom(c, request.From, push)
+	}
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,11 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 
 // write is submit for a write whose every rejection is an error.
 func (s *Server) write(c *call, push *pb.Push) (types.Written, error) {
-	answer, err := s.submit(c, push, nil)
+	return s.writePack(c, push, nil)
+}
+
+func (s *Server) writePack(c *call, push *pb.Push, pack []byte) (types.Written, error) {
+	answer, err := s.submit(c, push, pack)
 	if err != nil {
 		return types.Written{}, err
 	}

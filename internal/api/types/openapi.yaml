@@ -734,6 +734,7 @@ components:
       required: [updates]
       properties:
         updates: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Update"}}
+        from: {type: string, description: "Another repository, such as a fork, from which the new values are brought with all that they reach. They must be commits or tags of commits that the caller may read there."}
     Person:
       type: object
       additionalProperties: false

@@ -788,6 +788,8 @@ type Update struct {
 
 // UpdateRequest defines model for UpdateRequest.
 type UpdateRequest struct {
+	// From Another repository, such as a fork, from which the new values are brought with all that they reach. They must be commits or tags of commits that the caller may read there.
+	From    string   `json:"from,omitempty"`
 	Updates []Update `json:"updates"`
 }
 

@@ -13,6 +13,11 @@ func FamilyOf(repo string) string {
 	return family
 }
 
+// MayBeForkOf reports whether a name suits a fork of parent.
+func MayBeForkOf(repo, parent string) bool {
+	return repo != parent && strings.HasPrefix(repo, FamilyOf(parent)+"~")
+}
+
 // IsFork reports whether a repository may store objects that are not its own.
 func IsFork(meta *pb.Meta) bool { return meta.GetForkOf() != "" }
 

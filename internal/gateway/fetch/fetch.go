@@ -2,7 +2,6 @@
 package fetch
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -39,17 +38,11 @@ var (
 	fetchesInMessages, fetchesOnStreams = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
 )
 
-// Streams answers what is too large for a message. A *reads.Client is one.
-type Streams interface {
-	Round(context.Context, reads.Fetch) (*pb.Fetched, error)
-	Pack(context.Context, reads.Fetch, *spool.Spool) (*spool.Reader, error)
-}
-
 // Service answers fetches. It is safe for concurrent use.
 type Service struct {
 	Repos      *gateway.Repos
 	Advertiser *advertise.Service
-	Streams    Streams
+	Streams    gateway.PackStreams
 	// Packs holds those that clients are reading.
 	Packs  *spool.Spool
 	Limits *config.Limits

@@ -143,6 +143,14 @@ func (v *View) Haves() string {
 	return string(packets)
 }
 
+// Landmarks returns the tip of HEAD's branch, if it has one, and the commits that Haves names.
+func (v *View) Landmarks() [][]byte {
+	if tip := v.head.ID; tip != "" {
+		return append([][]byte{rawID(tip)}, v.ancestors...)
+	}
+	return v.ancestors
+}
+
 // IDBytes returns the length of the repository's object ids.
 func (v *View) IDBytes() int { return git.Format(v.State.GetMeta().GetFormat()).Size() }
 

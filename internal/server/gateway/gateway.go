@@ -34,7 +34,7 @@ const keepPacksFor = 30 * time.Second
 // reader reads what is too large for a message. A *reads.Client is one.
 type reader interface {
 	refs.Lister
-	fetch.Streams
+	gateway.PackStreams
 	gateway.BrowseStreams
 }
 
@@ -65,6 +65,7 @@ func (o *options) reachable(group uint32) bool {
 type parts struct {
 	options
 	gateway.Browser
+	gateway.Transfers
 	memory, spool *admission.Budget
 	cluster       gateway.Cluster
 	requests      *request.Log
@@ -102,6 +103,7 @@ func assemble(o options) *parts {
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, limits.SpoolBytes)
 	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs}
+	g.Transfers = gateway.Transfers{Repos: repos, Streams: o.Reads, Packs: packs}
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }

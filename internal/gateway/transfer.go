@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"quorate/internal/admission"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/request"
+	"quorate/internal/reads"
+	"quorate/internal/reads/spool"
+)
+
+// maxTransferBytes bounds a pack that the gateway holds in memory on its way between two repositories.
+const maxTransferBytes = 256 << 20
+
+// ErrTransferTooLarge says that a pack is over that bound.
+var ErrTransferTooLarge = fmt.Errorf("those commits take more than %d MiB: fetch and push them with Git", maxTransferBytes>>20)
+
+// PackStreams answers the fetches that are too large for a message. A *reads.Client is one.
+type PackStreams interface {
+	Round(context.Context, reads.Fetch) (*pb.Fetched, error)
+	Pack(context.Context, reads.Fetch, *spool.Spool) (*spool.Reader, error)
+}
+
+// Transfer asks for the pack that takes commits from one repository to another.
+type Transfer struct {
+	From, To string
+	// Generation is that of From, and SeeHidden says that the caller may read its hidden references.
+	Generation uint64
+	SeeHidden  bool
+	Wants      [][]byte
+	// Offered is commits that the wants reach, which To may have.
+	Offered [][]byte
+}
+
+// Transfers negotiates between two repositories, as a client with a clone of each would. It is safe for concurrent use.
+type Transfers struct {
+	Repos   *Repos
+	Streams PackStreams
+	Packs   *spool.Spool
+}
+
+// Transfer implements handlers.Repos.
+func (t Transfers) Transfer(ctx context.Context, wanted Transfer, held *admission.Reservation) ([]byte, error) {
+	defer request.From(ctx).Start(request.Read).Stop()
+	haves, err := t.haves(ctx, wanted)
+	if err != nil {
+		return nil, err
+	}
+	place, err := t.Repos.Locate(ctx, wanted.From, nil)
+	if err != nil {
+		return nil, err
+	}
+	fetch := reads.Fetch{
+		From: refs.Source(place), Generation: wanted.Generation, Subject: request.From(ctx).Subject,
+		Request: &pb.Fetch{Wants: wanted.Wants, Haves: haves, Done: true, Thin: true, Offsets: true, SeeHidden: wanted.SeeHidden},
+	}
+	fetched, err := t.Streams.Round(ctx, fetch)
+	switch {
+	case err != nil:
+		return nil, err
+	case fetched.Unknown != nil || fetched.Refusal != "": // It has gone just now. The push will say that it is missing.
+		return nil, nil
+	case fetched.Rest == nil:
+		return fetched.Pack, held.Take(int64(len(fetched.Pack)))
+	}
+	fetch.Request = fetched.Rest
+	return t.read(ctx, fetch, held)
+}
+
+// haves returns commits that the target has: of the offered ones, and on its default branch at growing distances from the tip.
+func (t Transfers) haves(ctx context.Context, wanted Transfer) ([][]byte, error) {
+	place, view, err := t.Repos.Refs.Current(ctx, wanted.To, nil)
+	if err != nil || !protocol.Exists(view.State) { // The push will say so.
+		return nil, err
+	}
+	common, err := t.Streams.Round(ctx, reads.Fetch{
+		From: refs.Source(place), Generation: view.State.Meta.Generation, Subject: request.From(ctx).Subject,
+		Request: &pb.Fetch{Haves: wanted.Offered, WaitForDone: true, SeeHidden: true},
+	})
+	return slices.Concat(common.GetCommon(), view.Landmarks()), err
+}
+
+func (t Transfers) read(ctx context.Context, fetch reads.Fetch, held *admission.Reservation) (pack []byte, _ error) {
+	r, err := t.Streams.Pack(ctx, fetch, t.Packs)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	piece := WriteBuffers.Get().(*[WriteBytes]byte)
+	defer WriteBuffers.Put(piece)
+	err = r.Each(ctx, piece[:], func(data []byte) error {
+		if len(pack)+len(data) > maxTransferBytes {
+			return ErrTransferTooLarge
+		}
+		pack = append(pack, data...)
+		return held.Take(int64(len(data)))
+	})
+	return pack, err
+}
