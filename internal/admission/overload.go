@@ -24,8 +24,8 @@ const (
 	broadTolerance = 32
 
 	// A limit stays wide enough for work to wait only about fairWait, as long as that takes under fairShare of the capacity.
-	fairWait  = time.Second
-	fairShare = 0.25
+	fairWait  = 2 * time.Second
+	fairShare = 0.125
 
 	// Limiting ends once there has been no crowd for idleTime. Clients that go to each
 	// gateway in turn pile up at one and then at another, so a short lull means nothing.
@@ -35,6 +35,9 @@ const (
 	// Work is being turned away if shortfall times as much has arrived as finished, for shortfallTime.
 	shortfall     = 1.25
 	shortfallTime = 3 * time.Second
+
+	// An overload that began with the cluster finishing under stalledShare of its capacity may have been a passing stall.
+	stalledShare = 0.75
 
 	// Rates are means over about rateTime, and may be wrong by the factor rateError.
 	rateTime  = 250 * time.Millisecond
@@ -70,6 +73,8 @@ type detector struct {
 	changed, reviewed time.Time
 	// lifted counts the recent limits that were lifted because work piled up.
 	lifted int
+	// stalled says that the cluster was not working at its capacity when the regime began.
+	stalled bool
 
 	// counted is since reviewed, and rate is a second.
 	counted, rate flow
@@ -116,7 +121,7 @@ func (o occupancy) crowded() bool { return o.held+o.waiting >= crowdTurns }
 func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
 	// A reading describes the time since the one before.
 	d.slow.update(d.reviewed, slowdown > slowFactor)
-	d.swamped.update(d.reviewed, slowdown > swampedFactor)
+	d.swamped.update(d.reviewed, slowdown > swampedFactor && rateError*d.rate.arrived >= d.rate.finished) // A backlog that drains needs no limit.
 	finishing := d.updateRates(now)
 	d.updateGrowth(now, o.held+o.waiting)
 	d.short.update(now, d.rate.arrived > shortfall*d.rate.finished)
@@ -129,6 +134,7 @@ func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
 	}
 	if regime := next(now, o); regime != d.regime {
 		d.regime, d.changed = regime, now
+		d.stalled = d.rate.finished < stalledShare*d.capacity
 		d.capacity = max(d.capacity, finishing) // The mean lags behind a sudden storm.
 		d.stepAt, d.stepSize = now, o.held+o.waiting
 		d.swamped, d.growing, d.short, d.idle, d.futile = streak{}, streak{}, streak{}, streak{}, streak{}
@@ -209,9 +215,12 @@ func (d *detector) servable() bool { return d.rate.arrived <= rateError*d.capaci
 func (d *detector) pilesUp(now time.Time, o occupancy) bool {
 	growing := d.growing.lasted(now, growthTime)
 	if d.regime == storm {
-		return growing && (o.flooded || float64(o.waiting) > 2*fairWait.Seconds()*d.rate.dequeued)
+		return growing && (o.flooded || float64(o.waiting) > 1.5*fairWait.Seconds()*d.rate.dequeued)
 	}
-	return d.short.lasted(now, shortfallTime) && d.mayRetry(now) || growing && now.Sub(d.changed) >= retryAfter[len(retryAfter)-1]
+	if d.stalled && d.short.lasted(now, shortfallTime) && d.mayRetry(now) {
+		return true
+	}
+	return growing && now.Sub(d.changed) >= retryAfter[len(retryAfter)-1]
 }
 
 func (d *detector) mayRetry(now time.Time) bool {

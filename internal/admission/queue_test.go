@@ -250,7 +250,7 @@ func TestAStormIsNeverRefusedForADelayThatALimitCannotCure(t *testing.T) {
 			m.clients.Go(func() {
 				for time.Now().Before(end) {
 					if turn, err := m.queue.Acquire(t.Context(), Work{Class: Read, Repo: "storm"}); assert.NoError(t, err) {
-						assert.Less(t, turn.Waited(), 3*fairWait)
+						assert.Less(t, turn.Waited(), 2*fairWait)
 						m.serve(turn)
 						turn.Release()
 					}
@@ -260,6 +260,32 @@ func TestAStormIsNeverRefusedForADelayThatALimitCannotCure(t *testing.T) {
 		m.route.Store(int64(7 * time.Millisecond))
 		m.offer(100, 15*time.Second, m.serve, names("quiet", 100)...)
 		m.clients.Wait()
+	})
+}
+
+func TestALimitThatAStallCausedIsLifted(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		fast := batching()
+		serve := func(turn *Turn) {
+			m.cores <- struct{}{}
+			<-m.cores
+			fast(turn)
+		}
+		m.offer(100, 30*time.Second, serve, names("quiet", 100)...)
+		m.offer(7000, 25*time.Second, serve, names("busy", 40)...)
+		time.Sleep(5 * time.Second)
+		for range modelCores {
+			m.cores <- struct{}{}
+		}
+		time.Sleep(2 * time.Second)
+		for range modelCores {
+			<-m.cores
+		}
+		time.Sleep(18 * time.Second)
+		late := m.offer(7000, 5*time.Second, serve, names("busy", 40)...)
+		m.clients.Wait()
+		require.Zero(t, len(late.refused))
+		require.Less(t, p99(late.waits), 30*time.Millisecond)
 	})
 }
 
