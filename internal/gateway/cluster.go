@@ -20,20 +20,37 @@ type Cluster struct {
 	Reachable func(repo string) bool
 }
 
-// Locate implements router.Cluster. It is the first call of any read, and so where an overload is held back.
-func (c Cluster) Locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error) {
+// Locate implements router.Cluster.
+func (c Cluster) Locate(ctx context.Context, repo string, next *pb.Read) (place router.Place, err error) {
+	err = c.Admit(ctx, repo, func() (err error) {
+		place, err = c.Cluster.Locate(ctx, repo, next)
+		return err
+	})
+	return place, err
+}
+
+// Admit runs locate, the first round trip of a read, in a turn. This is where an overload is held back.
+func (c Cluster) Admit(ctx context.Context, repo string, locate func() error) error {
 	r := request.From(ctx)
 	turn, err := c.acquire(ctx, r, admission.Work{Class: admission.Read, Repo: repo, Begun: r.Operation == request.Push})
 	if err != nil {
-		return router.Place{}, err
+		return err
 	}
 	defer turn.Release()
 	defer r.Start(request.Locate).Stop()
-	place, err := c.Cluster.Locate(ctx, repo, next)
-	if err == nil {
-		turn.Observe()
+	if err := locate(); err != nil {
+		return err
 	}
-	return place, err
+	turn.Observe()
+	return nil
+}
+
+// Admitted is a Cluster for a caller that puts each Locate inside Admit itself.
+type Admitted struct{ Cluster }
+
+// Locate implements router.Cluster.
+func (a Admitted) Locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error) {
+	return a.Cluster.Cluster.Locate(ctx, repo, next)
 }
 
 // Read implements router.Cluster.
@@ -46,16 +63,6 @@ func (c Cluster) Read(ctx context.Context, place router.Place, read *pb.Read) (*
 	defer turn.Release()
 	defer r.Start(request.Read).Stop()
 	return c.Cluster.Read(ctx, place, read)
-}
-
-// ReadSpans implements router.Cluster. It goes out beside a Locate, whose time is counted.
-func (c Cluster) ReadSpans(ctx context.Context, repo string, read *pb.ReadRefs) (router.Confirmed, error) {
-	turn, err := c.Queue.Acquire(ctx, admission.Work{Class: admission.Read, Repo: repo, Subject: request.From(ctx).Subject})
-	if err != nil {
-		return router.Confirmed{}, err
-	}
-	defer turn.Release()
-	return c.Cluster.ReadSpans(ctx, repo, read)
 }
 
 // Submit is Push for a request. Only the wait for its turn ends with ctx.

@@ -59,6 +59,10 @@ type Lister interface {
 
 // Cache holds the views of the repositories used last. It is safe for concurrent use.
 type Cache struct {
+	// Admit runs a read's first round trip once it is that read's turn. What to ask for is decided
+	// only then: after a wait in a storm, every reader would ask for the same long run of changes.
+	Admit func(ctx context.Context, repo string, first func() error) error
+
 	cluster Cluster
 	lister  Lister
 	entries *cache.Cache[string, *entry]
@@ -72,6 +76,7 @@ type Cache struct {
 // New returns a cache of maxBytes.
 func New(cluster Cluster, lister Lister, maxBytes int64) *Cache {
 	return &Cache{
+		Admit:   func(_ context.Context, _ string, first func() error) error { return first() },
 		cluster: cluster, lister: lister, longListings: make(chan struct{}, maxLongListings),
 		entries: cache.New(cache.Options[string, *entry]{Bytes: maxBytes, Size: func(_ string, e *entry) int64 { return e.view.Load().bytes() }}),
 	}
@@ -92,8 +97,12 @@ func (c *Cache) Current(ctx context.Context, repo string, want Selection) (route
 		e = c.keep(newEntry(strings.Clone(repo)))
 	}
 	r := &request{cache: c, ctx: ctx, entry: e, want: want}
-	before := e.view.Load()
-	view, err := r.open(before)
+	var before, view *View
+	err := c.Admit(ctx, repo, func() (err error) {
+		before = e.view.Load()
+		view, err = r.open(before)
+		return err
+	})
 	for view == nil && err == nil {
 		view, err = r.next()
 	}

@@ -37,6 +37,8 @@ type replica struct {
 	hold                           chan struct{}
 	// afterSpans, if set, runs between a read of spans and its answer's arrival.
 	afterSpans func()
+	// askedFrom is the position from which the last Locate asked for changes.
+	askedFrom uint64
 	// reads counts the round trips that follow a Locate, and listed the references that were sent.
 	reads, streamed, listed atomic.Int32
 }
@@ -111,6 +113,7 @@ func (r *replica) answer(read *pb.ReadRefs) *pb.Reading {
 }
 
 func (r *replica) Locate(_ context.Context, repo string, next *pb.Read) (router.Place, error) {
+	r.askedFrom = next.GetRefs().GetHave()
 	place := router.Place{Repo: repo, Position: r.position, Lineage: r.lineage}
 	if next != nil && r.hold == nil {
 		place.Early = router.Early{Read: next, Reading: r.answer(next.GetRefs())}
@@ -245,6 +248,21 @@ func TestAnUpdateReplacesOneChunk(t *testing.T) {
 	})
 	require.Greater(t, len(old), 100)
 	require.Equal(t, 1, fresh)
+}
+
+func TestAReaderThatHasWaitedAsksOnlyForWhatIsStillMissing(t *testing.T) {
+	r := newReplica().fill(10)
+	c := New(r, r, 1<<30)
+	r.view(t, c)
+	atOnce := c.Admit
+	c.Admit = func(_ context.Context, _ string, first func() error) error {
+		c.Admit = atOnce
+		r.apply(&pb.Ref{Name: "refs/heads/main", Id: id(7)})
+		r.view(t, c)
+		return first()
+	}
+	r.view(t, c)
+	require.Equal(t, c.Peek("r").have(), r.askedFrom)
 }
 
 func TestADeltaThatMissesAChangeIsReplacedByAFullListing(t *testing.T) {

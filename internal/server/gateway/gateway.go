@@ -87,8 +87,9 @@ func assemble(o options) *parts {
 	}}
 	refBytes := cmp.Or(limits.RefCacheBytes, memory.References.Bytes())
 	repos := &gateway.Repos{
-		Cluster: cluster, Refs: refs.New(cluster, o.Reads, refBytes), StaleRefs: refs.New(router.StaleReads{Cluster: cluster}, o.Reads, refBytes/8),
+		Cluster: cluster, Refs: refs.New(gateway.Admitted{Cluster: cluster}, o.Reads, refBytes), StaleRefs: refs.New(router.StaleReads{Cluster: cluster}, o.Reads, refBytes/8),
 	}
+	repos.Refs.Admit = cluster.Admit
 	g := &parts{
 		options:    o,
 		cluster:    cluster,
