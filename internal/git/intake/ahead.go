@@ -46,12 +46,19 @@ func (r Repo) CheckAhead(pushes []*pb.Push, packs [][]byte) *Ahead {
 	for range min(maxAheadWorkers, len(checks), (runtime.GOMAXPROCS(0)+1)/2) {
 		a.workers.Go(func() {
 			for i := a.taken.Add(1) - 1; i < int64(len(checks)); i = a.taken.Add(1) - 1 {
-				checks[i].checked, _ = r.checkInTurn(checks[i].push, checks[i].data, nil)
-				close(checks[i].done)
+				checks[i].run(r)
 			}
 		})
 	}
 	return a
+}
+
+func (e *earlyCheck) run(r Repo) {
+	defer close(e.done)
+	if c, err := r.checkInTurn(e.push, e.data, nil); err == nil {
+		c.prepareLanding()
+		e.checked = c
+	}
 }
 
 // take returns a push's check on top of earlier, or nil if it must be made in turn. A nil Ahead has none.

@@ -43,6 +43,9 @@ type Checked struct {
 	// peeled has the tags that other tags lead through, so that naming each of a chain is not quadratic.
 	peeled map[git.ID]git.ID
 
+	// headPaths is land.Landing's HeadPaths.
+	headPaths uint32
+
 	bytes, rewrittenBytes int
 }
 

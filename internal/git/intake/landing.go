@@ -29,7 +29,7 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (
 		return nil, err
 	}
 	landing := land.Landing{
-		Objects: lander{pack.Reached{Source: &c.all}, c}, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
+		Objects: c.lander(), HeadPaths: c.headPaths, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
 		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings, Rewinds: rewinds,
 	}
 	var result land.Result
@@ -75,12 +75,36 @@ type lander struct {
 	checked *Checked
 }
 
+func (c *Checked) lander() lander { return lander{pack.Reached{Source: &c.all}, c} }
+
+// prepareLanding does the part of a landing that needs no earlier one.
+func (c *Checked) prepareLanding() {
+	if updates := c.push.Updates; c.push.Op == pb.Op_OP_LAND && len(updates) == 1 && c.lander().Fresh(git.IDOf(updates[0].New)) {
+		c.headPaths, _ = land.PathsHash(c.lander(), git.IDOf(updates[0].New)) // Land meets any error again.
+	}
+}
+
 func (l lander) Fresh(id git.ID) bool {
 	_, found := l.checked.index[id]
 	return found
 }
 
-func (l lander) Add(object git.Object, base git.ID, delta []byte) (git.ID, error) {
+// unpublished reports whether this push or an earlier one of its run is the first to bring an object.
+func (l lander) unpublished(id git.ID) bool {
+	_, earlier := l.checked.chain.find(id, l.checked.place)
+	return earlier || l.Fresh(id)
+}
+
+// has spares the search of every pack where it can: what is published has all that it refers to published too.
+func (l lander) has(id, child git.ID) (bool, error) {
+	if l.unpublished(child) && len(l.Files) == len(l.checked.repo.Source.Files) { // A staged pack may hold either.
+		return l.unpublished(id), nil
+	}
+	return l.Has(id)
+}
+
+func (l lander) Add(made land.Made) (git.ID, error) {
+	object, base, delta := made.Object, made.Base, made.Delta
 	if err := fitsReaders(object.Kind, uint64(len(object.Data))); err != nil {
 		return git.ID{}, err
 	}
@@ -88,7 +112,7 @@ func (l lander) Add(object git.Object, base git.ID, delta []byte) (git.ID, error
 	if err != nil {
 		return git.ID{}, err
 	}
-	if kind, err := l.Kind(id); kind != git.None || err != nil {
+	if stored, err := l.has(id, made.Child); stored || err != nil {
 		l.checked.rely(id)
 		return id, err
 	}

@@ -25,7 +25,7 @@ func (l *Landing) addCommit(tree git.ID, rest []byte, parents ...git.ID) (git.ID
 	for _, parent := range parents {
 		data = append(parent.AppendHex(append(data, "parent "...)), '\n')
 	}
-	return l.Objects.Add(git.Object{Kind: git.Commit, Data: append(data, rest...)}, git.ID{}, nil)
+	return l.Objects.Add(Made{Object: git.Object{Kind: git.Commit, Data: append(data, rest...)}, Child: tree})
 }
 
 func (l *Landing) seconds() int64 { return max(l.TimeMs, 0) / 1000 }

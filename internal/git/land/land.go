@@ -37,8 +37,18 @@ type Objects interface {
 	Size(id git.ID) (uint64, error)
 	// Fresh reports whether the push is the first to bring an object, so that no branch reaches it.
 	Fresh(id git.ID) bool
-	// Add adds an object, which delta makes from base unless either is zero.
-	Add(object git.Object, base git.ID, delta []byte) (git.ID, error)
+	// Add adds an object, unless it is stored.
+	Add(Made) (git.ID, error)
+}
+
+// Made is an object that a landing has made.
+type Made struct {
+	git.Object
+	// Delta makes it from Base, unless either is zero.
+	Base  git.ID
+	Delta []byte
+	// Child, unless it is zero, is an object that it refers to. If that is not stored, neither is this one.
+	Child git.ID
 }
 
 // Landing is one push to land.
@@ -53,6 +63,8 @@ type Landing struct {
 	// Settings are the repository's, and Rewinds the branch's. Either may be nil.
 	Settings *pb.Settings
 	Rewinds  *pb.Rewinds
+	// HeadPaths, unless it is zero, is the PathsHash of the commit that is to land.
+	HeadPaths uint32
 }
 
 // Result is what a landing did.

@@ -228,7 +228,8 @@ type failing struct{ *gittest.Store }
 
 func (failing) Fresh(git.ID) bool { return false }
 
-func (f failing) Add(object git.Object, _ git.ID, _ []byte) (git.ID, error) {
+func (f failing) Add(made land.Made) (git.ID, error) {
+	object := made.Object
 	if id := gittest.Hash(git.SHA1, object); strings.Contains(string(object.Data), "100644 mine\x00") {
 		return id, errDisk
 	}

@@ -61,7 +61,7 @@ func (m *merger) root(base, mine, tip git.ID) (git.ID, error) {
 	case len(m.conflicts) > 0:
 		return git.ID{}, m.rejection("")
 	case tree.IsZero():
-		return m.objects.Add(git.Object{Kind: git.Tree}, git.ID{}, nil)
+		return m.objects.Add(Made{Object: git.Object{Kind: git.Tree}})
 	default:
 		return tree, nil
 	}
@@ -175,7 +175,11 @@ func (m *merger) finish(edit *splice, tip git.ID) (git.ID, error) {
 	if len(m.conflicts) > 0 {
 		return tip, nil
 	}
-	return m.objects.Add(git.Object{Kind: git.Tree, Data: tree}, tip, delta)
+	made := Made{Object: git.Object{Kind: git.Tree, Data: tree}, Base: tip, Delta: delta}
+	if child := m.objects.Format().Entries(edit.inserted); child.Kind() != git.None { // A submodule's commit need not be stored.
+		made.Child = child.ID()
+	}
+	return m.objects.Add(made)
 }
 
 // splice edits a tree from start to end, as a delta.
@@ -186,6 +190,8 @@ type splice struct {
 	copied int
 	// grew says that a name was added.
 	grew bool
+	// inserted is the last entry that was put in.
+	inserted []byte
 }
 
 // replace puts entry at the cursor, in place of present. Either may be none.
@@ -193,6 +199,6 @@ func (s *splice) replace(present git.Entry, entry []byte) {
 	offset := len(s.tree) - len(s.at.Rest)
 	s.delta.Copy(s.copied, offset-s.copied)
 	s.delta.Insert(entry)
-	s.copied = offset + len(present.Raw)
+	s.copied, s.inserted = offset+len(present.Raw), entry
 	s.grew = s.grew || !present.Exists() && entry != nil
 }

@@ -2,6 +2,7 @@ package land_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -26,10 +27,12 @@ type storm struct {
 	base, tip git.ID
 	root      [][]byte
 	pushes    int
+	// ahead has a run's packs checked on other processors.
+	ahead bool
 }
 
 func newStorm(t testing.TB, folders int) *storm {
-	s := &storm{t: t, store: gittest.NewStore(t, git.SHA1)}
+	s := &storm{t: t, ahead: true, store: gittest.NewStore(t, git.SHA1)}
 	s.repo = intake.Repo{Source: &s.store.Source, Graph: graph.NewCache()}
 	for i := range folders {
 		s.root = append(s.root, gittest.Entry(fmt.Sprintf("40000 team%04d", i), s.store.Add(gittest.Tree(s.readme()))))
@@ -75,8 +78,18 @@ func (s *storm) next(count int) (pushes []push) {
 func (s *storm) run(pushes []push) {
 	var all []*intake.Checked
 	var earlier *intake.Checked
+	repo := s.repo
+	if s.ahead {
+		var about []*pb.Push
+		var packs [][]byte
+		for _, p := range pushes {
+			about, packs = append(about, p.Push), append(packs, p.data)
+		}
+		repo.Ahead = repo.CheckAhead(about, packs)
+		defer repo.Ahead.Stop()
+	}
 	for _, p := range pushes {
-		checked, err := s.repo.Check(p.Push, p.data, earlier)
+		checked, err := repo.Check(p.Push, p.data, earlier)
 		require.NoError(s.t, err)
 		outcome, err := checked.Land(s.tip.Bytes(), nil, nil)
 		require.NoError(s.t, err)
@@ -113,9 +126,10 @@ func TestEveryLandingOfLongRunsArrivesAtACostThatDoesNotGrow(t *testing.T) {
 
 func TestReplicasLandAlikeWhateverTheirCachesHold(t *testing.T) {
 	warm, cold := newStorm(t, 5), newStorm(t, 5)
-	cold.repo.Graph, cold.store.Cache = nil, nil
+	cold.repo.Graph, cold.store.Cache, cold.ahead = nil, nil, false
 	for range 3 {
 		pushes := warm.next(20)
+		pushes = append(pushes, push{pushes[0].CloneVT(), pushes[0].data}) // One is sent twice.
 		warm.run(pushes)
 		for one := range slices.Chunk(pushes, 1) {
 			cold.run(one)
@@ -167,4 +181,23 @@ func BenchmarkLanding(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestALandingStoresNoObjectTwice(t *testing.T) {
+	s := newStorm(t, 2)
+	pushes := s.next(3)
+	s.run(pushes[:1])
+	before := s.tip
+	s.run(pushes[1:])
+	// The same landings on the same tip make what is stored already.
+	var earlier *intake.Checked
+	for _, p := range pushes[1:] {
+		checked, err := s.repo.Check(p.Push, p.data, earlier)
+		require.NoError(t, err)
+		outcome, err := checked.Land(before.Bytes(), nil, nil)
+		require.NoError(t, err)
+		require.Empty(t, maps.Collect(checked.Objects()))
+		before, earlier = git.IDOf(outcome.Landed.New), checked
+	}
+	require.Equal(t, s.tip, before)
 }

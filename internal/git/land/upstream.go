@@ -47,7 +47,7 @@ func (u *upstream) lookFor(commits []commit) ([]pushed, error) {
 	all := make([]pushed, len(commits))
 	var wanted [1 << 12]bool
 	for i, c := range commits {
-		paths, err := u.landing.pathsHash(c)
+		paths, err := u.pathsHash(c)
 		if err != nil {
 			return nil, err
 		}
@@ -65,6 +65,13 @@ func (u *upstream) lookFor(commits []commit) ([]pushed, error) {
 		}
 		return nil
 	})
+}
+
+func (u *upstream) pathsHash(c commit) (uint32, error) {
+	if c.id == u.head && u.landing.HeadPaths != 0 {
+		return u.landing.HeadPaths, nil
+	}
+	return u.landing.pathsHash(c)
 }
 
 func (u *upstream) compare(p *pushed, stop *graph.Stop) error {
@@ -137,6 +144,16 @@ func shortID(id git.ID) uint32 {
 
 // noPatch is the paths hash of a merge, and of a commit that changes nothing. Git takes neither for a copy of another.
 const noPatch = 1
+
+// PathsHash works out Landing.HeadPaths. It depends on the commit alone, so it need not wait for earlier landings.
+func PathsHash(objects Objects, id git.ID) (uint32, error) {
+	l := Landing{Objects: objects}
+	c, err := l.readCommit(id)
+	if err != nil {
+		return 0, err
+	}
+	return l.pathsHash(c)
+}
 
 // pathsHash is equal for commits that change the same paths. It follows only the first of them down, so it is cheap.
 func (l *Landing) pathsHash(c commit) (uint32, error) {
