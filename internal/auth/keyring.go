@@ -46,11 +46,11 @@ func (a *Access) key(id string) ed25519.PrivateKey {
 	return nil
 }
 
-// signingKey returns the newest key that every gateway should know by now, or the parent's if that is newer.
-func (a *Access) signingKey(parent *Token) ed25519.PrivateKey {
+// signingKey returns the newest key that every gateway should know by now, or the key with that id if it is newer.
+func (a *Access) signingKey(atLeast string) ed25519.PrivateKey {
 	chosen := a.first
 	for _, info := range a.Keys() {
-		if key := a.key(info.ID); key != nil && (info.ID == parent.Key || a.now().Sub(info.Created) >= spreadTime) {
+		if key := a.key(info.ID); key != nil && (info.ID == atLeast || a.now().Sub(info.Created) >= spreadTime) {
 			chosen = key
 		}
 	}
@@ -82,7 +82,7 @@ func (a *Access) Rotate(ctx context.Context, by *Token) (*Issued, error) {
 		return nil, err
 	}
 	// It is no child of the caller's token, so that it can revoke that one.
-	return sign(key, by.Grant, by.Expires, by.ancestors)
+	return sign(key, Token{Grant: by.Grant, Expires: by.Expires, ancestors: by.ancestors})
 }
 
 // Retire ends a signing key, and every token that it signed.

@@ -34,6 +34,8 @@ type Token struct {
 	Expires time.Time `json:"expires"`
 	// Key is the id of the key that signed it.
 	Key string `json:"key"`
+	// InspectsPush says that its reads see the push that is held under its ID.
+	InspectsPush bool `json:"-"`
 	// ancestors are the tokens that it descends from. Revoking one of them revokes it.
 	ancestors []string
 }
@@ -61,6 +63,7 @@ type claims struct {
 	Refs      []string     `json:"refs,omitempty"`
 	Also      []Permission `json:"also,omitempty"`
 	Issuers   []string     `json:"by,omitempty"`
+	Push      bool         `json:"push,omitempty"`
 }
 
 // Access checks and issues a cluster's tokens and SSH keys. It is safe for concurrent use.
@@ -146,7 +149,7 @@ func (a *Access) parse(secret string) (*Token, error) {
 			grant.Issuers = append(grant.Issuers, "token "+id)
 		}
 	}
-	return &Token{Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, ancestors: c.Ancestors}, nil
+	return &Token{Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, InspectsPush: c.Push, ancestors: c.Ancestors}, nil
 }
 
 // Issue makes a token that is no wider and lives no longer than parent. A zero
@@ -177,7 +180,17 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	if expires.After(parent.Expires) {
 		expires = parent.Expires
 	}
-	return sign(a.signingKey(parent), grant, expires, append(slices.Clip(parent.ancestors), parent.ID))
+	return sign(a.signingKey(parent.Key), Token{Grant: grant, Expires: expires, ancestors: append(slices.Clip(parent.ancestors), parent.ID)})
+}
+
+// IssueForPush makes the token with which a pre-receive webhook reads a repository, and a push that is held under the token's id.
+func (a *Access) IssueForPush(repo string, ttl time.Duration) (*Issued, error) {
+	keys := a.Keys()
+	if len(keys) == 0 {
+		return nil, errKey
+	}
+	grant := Grant{Subject: "pre-receive", Repo: repo, Scope: Read}
+	return sign(a.signingKey(keys[0].ID), Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true})
 }
 
 // AdminToken makes an admin token for the whole cluster from the key in keyFile.
@@ -186,14 +199,15 @@ func AdminToken(keyFile string) (*Issued, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sign(key, Grant{Subject: "admin", Repo: Everything, Scope: Admin}, time.Now().Add(MaxTTL), nil)
+	return sign(key, Token{Grant: Grant{Subject: "admin", Repo: Everything, Scope: Admin}, Expires: time.Now().Add(MaxTTL)})
 }
 
-func sign(key ed25519.PrivateKey, grant Grant, expires time.Time, ancestors []string) (*Issued, error) {
-	t := Token{Grant: grant, ID: rand.Text(), Expires: expires.UTC().Truncate(time.Second), Key: keyID(key), ancestors: ancestors}
+// sign gives a token its id and its key, and returns it with its text.
+func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
+	t.ID, t.Expires, t.Key = rand.Text(), t.Expires.UTC().Truncate(time.Second), keyID(key)
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
-		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: grant.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
-		Repo:             grant.Repo, Scope: grant.Scope, Refs: grant.Refs, Also: grant.Also, Ancestors: ancestors, Issuers: grant.Issuers,
+		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
+		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Push: t.InspectsPush, Issuers: t.Issuers,
 	})
 	unsigned.Header = map[string]any{"alg": unsigned.Method.Alg(), "kid": t.Key}
 	secret, err := unsigned.SignedString(key)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -15,12 +16,27 @@ import (
 
 // Browse implements replica.View.
 func (v *View) Browse(question *pb.Browse) (*pb.Browsed, error) {
-	return v.browsable(question.SeeHidden).Small(question)
+	repo := v.browsable(question.SeeHidden)
+	if question.Push != "" {
+		if err := v.addPush(repo, question.Push, true); err != nil {
+			return nil, err
+		}
+	}
+	return repo.Small(question)
 }
 
 // BrowseLarge is Browse for any question. It may run stock Git.
 func (v *View) BrowseLarge(ctx context.Context, question *pb.Browse) (*browse.Answer, error) {
-	return v.browsable(question.SeeHidden).Answer(ctx, question)
+	repo := v.browsable(question.SeeHidden)
+	if question.Push != "" {
+		err := v.addPush(repo, question.Push, false)
+		if errors.As(err, new(*git.Rejection)) || errors.As(err, new(*git.Missing)) {
+			return &browse.Answer{Browsed: &pb.Browsed{Failure: pb.Browsed_CONFLICT, Reason: "the push cannot be accepted: " + err.Error()}}, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return repo.Answer(ctx, question)
 }
 
 // Unreached returns those of ids that no reference reaches, or none that is shown to readers.

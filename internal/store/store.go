@@ -64,6 +64,8 @@ type Store struct {
 	objects  *objects.Shared
 	graph    *graph.Cache
 	browsing *browse.Cache
+	// held maps a heldKey to a heldPush.
+	held sync.Map
 
 	// ctx ends at Close.
 	ctx     context.Context

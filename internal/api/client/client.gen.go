@@ -227,6 +227,14 @@ func (c *Client) Purge(ctx context.Context, name string, headers ...Header) erro
 	return c.do(ctx, r)
 }
 
+// ListPushedObjects calls GET /repos/{name}/-/push/objects. With a pre-receive webhook's token, list the commits, tags and blobs that its push adds.
+func (c *Client) ListPushedObjects(ctx context.Context, name string, params types.ListPushedObjectsParams, headers ...Header) (types.PushedObjectPage, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/push/objects", name), headers: headers, query: url.Values{}}
+	add(r.query, "after", params.After)
+	add(r.query, "limit", params.Limit)
+	return fetch[types.PushedObjectPage](ctx, c, r)
+}
+
 // GetRaw calls GET /repos/{name}/-/raw. Read a file's bytes. With no path, rev is a blob's id.
 func (c *Client) GetRaw(ctx context.Context, name string, params types.GetRawParams, headers ...Header) (io.ReadCloser, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/raw", name), headers: headers, query: url.Values{}}

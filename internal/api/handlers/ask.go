@@ -59,6 +59,9 @@ func (s *Server) browse(c *call, q *pb.Browse, held *admission.Reservation) (ans
 		return answer{}, err
 	}
 	q.SeeHidden = c.admin()
+	if c.token.InspectsPush {
+		q.Push = c.token.ID
+	}
 	reading, body, err := s.Repos.Browse(c.Context(), c.repo, q, held, c.readable)
 	if errors.Is(err, reads.ErrGeneration) {
 		err = errNoRepo

@@ -34,6 +34,7 @@ func (s *Server) operations() []route {
 		{"PUT", "repos/{name}/-/protections", "admin", s.protect},
 		{"POST", "repos/{name}/-/prune", "admin", s.pruneRepo},
 		{"POST", "repos/{name}/-/purge", "admin", s.purgeRepo},
+		{"GET", "repos/{name}/-/push/objects", "read", s.listPushedObjects},
 		{"GET", "repos/{name}/-/raw", "read", s.getRaw},
 		{"GET", "repos/{name}/-/refs", "read", s.listRefs},
 		{"POST", "repos/{name}/-/refs", "write", s.updateRefs},

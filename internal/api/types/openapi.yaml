@@ -287,6 +287,18 @@ paths:
       responses:
         "200": {description: One item for each that was asked for., content: {application/json: {schema: {$ref: "#/components/schemas/Objects"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/push/objects:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listPushedObjects
+      summary: With a pre-receive webhook's token, list the commits, tags and blobs that its push adds.
+      x-scope: read
+      parameters:
+        - {name: after, in: query, description: The next of the page before., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/PushedObjectPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/merge:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
@@ -865,6 +877,23 @@ components:
         type: {type: string, enum: [blob, tree, commit, tag, missing], x-go-type: string}
         size: {$ref: "#/components/schemas/Count"}
         content_base64: {type: string, format: byte, x-go-name: Content, description: "Absent if the object is empty, over max_bytes, or would take the answer past 8 MiB."}
+    PushedObject:
+      type: object
+      additionalProperties: false
+      required: [id, type, size]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        type: {type: string, enum: [commit, tag, blob], x-go-type: string}
+        size: {$ref: "#/components/schemas/Count"}
+        path: {type: string, description: The first path at which a blob was met.}
+    PushedObjectPage:
+      type: object
+      additionalProperties: false
+      required: [position, objects]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        objects: {type: array, description: "A commit follows its parents, and is followed by its blobs.", items: {$ref: "#/components/schemas/PushedObject"}}
+        next: {type: string}
     Objects:
       type: object
       additionalProperties: false

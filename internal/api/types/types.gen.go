@@ -543,6 +543,26 @@ type Protection struct {
 	Pushers []string `json:"pushers,omitempty"`
 }
 
+// PushedObject defines model for PushedObject.
+type PushedObject struct {
+	// ID An object's id. All zeros, or nothing, is no value.
+	ID ID `json:"id"`
+
+	// Path The first path at which a blob was met.
+	Path string `json:"path,omitempty"`
+	Size Count  `json:"size"`
+	Type string `json:"type"`
+}
+
+// PushedObjectPage defines model for PushedObjectPage.
+type PushedObjectPage struct {
+	Next string `json:"next,omitempty"`
+
+	// Objects A commit follows its parents, and is followed by its blobs.
+	Objects  []PushedObject `json:"objects"`
+	Position Count          `json:"position"`
+}
+
 // Ref defines model for Ref.
 type Ref struct {
 	Commit *Commit `json:"commit,omitempty"`
@@ -1035,6 +1055,13 @@ type PruneRepoParams struct {
 type PurgeRepoParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+}
+
+// ListPushedObjectsParams defines parameters for ListPushedObjects.
+type ListPushedObjectsParams struct {
+	// After The next of the page before.
+	After string `form:"after,omitempty" json:"after,omitempty"`
+	Limit int    `form:"limit,omitempty" json:"limit,omitempty"`
 }
 
 // GetRawParams defines parameters for GetRaw.

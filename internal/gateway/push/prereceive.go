@@ -27,6 +27,8 @@ type question struct {
 	Landing bool       `json:"landing"`
 	Updates []proposal `json:"updates"`
 	Options []string   `json:"options"`
+	// Token reads the repository and the push's objects through the API, until the webhook has answered.
+	Token string `json:"token"`
 }
 
 type proposal struct {
@@ -62,13 +64,18 @@ func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) erro
 }
 
 func (svc *Service) ask(ctx context.Context, hook *pb.Webhook, w *write, view *refs.View) error {
-	body, err := json.Marshal(w.question(view))
+	defer request.From(ctx).Start(request.Webhook).Stop()
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	token, err := svc.hold(ctx, w)
 	if err != nil {
 		return err
 	}
-	phase := request.From(ctx).Start(request.Webhook)
+	body, err := json.Marshal(w.question(view, token))
+	if err != nil {
+		return err
+	}
 	reply, err := svc.webhooks.Post(ctx, hook, "pre-receive", body)
-	phase.Stop()
 	if w.message != "" && !strings.HasSuffix(w.message, "\n") {
 		w.message += "\n"
 	}
@@ -88,10 +95,22 @@ func (svc *Service) ask(ctx context.Context, hook *pb.Webhook, w *write, view *r
 	return gateway.ErrWebhookFailed
 }
 
-func (w *write) question(view *refs.View) question {
+// hold has the replicas show w's objects, until ctx ends, to whoever has the token that it returns.
+func (svc *Service) hold(ctx context.Context, w *write) (token string, _ error) {
+	issued, err := svc.Access.IssueForPush(w.repo, svc.Config.Webhooks.Timeout.Duration)
+	if err != nil {
+		return "", err
+	}
+	push := svc.submission(w)
+	// A pack that expands past the tight limit of an inline one will be staged, not refused.
+	push.Id, push.Rules.MaxExpandedBytes = []byte(issued.ID), svc.limits.MaxExpandedBytes
+	return issued.Secret, svc.Stager.Hold(ctx, svc.Map.Config(svc.Map.Group(w.repo)), w.repo, push, w.pack.inline)
+}
+
+func (w *write) question(view *refs.View, token string) question {
 	q := question{
 		Repository: w.repo, Generation: view.State.Meta.Generation, Pusher: w.push.Pusher, IssuedBy: w.push.Issuers,
-		Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...),
+		Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...), Token: token,
 	}
 	text := func(id []byte) string {
 		if len(id) == 0 {

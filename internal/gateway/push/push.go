@@ -8,6 +8,7 @@ import (
 	"log/slog"
 
 	"quorate/internal/admission"
+	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -18,9 +19,10 @@ import (
 	"quorate/internal/staging"
 )
 
-// Stager hands a large pack to a group's replicas. A *staging.Client is one.
+// Stager hands a group's replicas a large pack, or a push that its webhook may read. A *staging.Client is one.
 type Stager interface {
 	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack staging.Spool) error
+	Hold(ctx context.Context, group *pb.Config, repo string, push *pb.Push, inline []byte) error
 }
 
 // Options is what a Service is built on.
@@ -32,6 +34,8 @@ type Options struct {
 	Advertiser *advertise.Service
 	Stager     Stager
 	Map        *protocol.Map
+	// Access makes the tokens of pre-receive webhooks.
+	Access *auth.Access
 	// Spool bounds the packs that wait on disk.
 	Spool *admission.Budget
 	// Rules returns the newest version of the checking rules that every node has.

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/transport/streams"
@@ -113,16 +114,11 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 				return answer
 			}
 		}
-		err = svc.checkQuota(ctx, w, view)
-		if err == nil {
-			err = svc.approve(ctx, w, view)
-		}
-		if declined, ok := errors.AsType[*git.Rejection](err); ok {
+		err = svc.prepare(ctx, w, place, view)
+		if declined, ok := errors.AsType[*git.Rejection](err); ok && declined.Verdict == pb.Verdict_DENIED {
 			return svc.reject(ctx, w, reject(declined.Verdict, "", declined.Reason), view.State)
-		} else if err != nil {
-			return failed(err)
 		}
-		if err := svc.stage(ctx, w, place); errors.Is(err, streams.ErrUnavailable) && svc.stranded(w) {
+		if errors.Is(err, streams.ErrUnavailable) && svc.stranded(w) {
 			continue
 		} else if err != nil {
 			return failed(err)
@@ -132,6 +128,17 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 		}
 	}
 	return failed(fmt.Errorf("%w: the repository's settings or members keep changing, try again shortly", admission.ErrBusy))
+}
+
+// prepare takes the steps before a submission that may be slow. The pack is staged before the webhooks are asked, as they may read it.
+func (svc *Service) prepare(ctx context.Context, w *write, place router.Place, view *refs.View) error {
+	if err := svc.checkQuota(ctx, w, view); err != nil {
+		return err
+	}
+	if err := svc.stage(ctx, w, place); err != nil {
+		return err
+	}
+	return svc.approve(ctx, w, view)
 }
 
 // reject answers a push that the gateway has turned down, at state unless that is nil. One with

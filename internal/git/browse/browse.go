@@ -50,6 +50,8 @@ type Repo struct {
 	Hidden func(ref string) bool
 	// Pushed are more objects that the caller may see, with all that they reach.
 	Pushed []git.ID
+	// Push, unless nil, is the push that the caller inspects.
+	Push *Push
 
 	Cache *Cache
 	// Name tells the repository and its commit-graph file from all others in Cache.
@@ -167,6 +169,8 @@ func (r *reader) dispatch(q *pb.Browse) error {
 		return r.objects(q.Revs, what.Objects)
 	case *pb.Browse_Refs_:
 		return r.refs(what.Refs, int(q.Limit))
+	case *pb.Browse_Additions_:
+		return r.additions(what.Additions, int(q.Limit))
 	}
 	revs, err := r.resolve(q.Revs)
 	if err != nil {

@@ -76,7 +76,10 @@ func (s objectSet) has(kinds ...git.Kind) bool {
 func (r *reader) unreached(objects []object) (objectSet, error) {
 	left := objectSet{}
 	for _, o := range objects {
-		near, err := r.isNear(o)
+		near, err := r.brings(o.id)
+		if err == nil && !near {
+			near, err = r.isNear(o)
+		}
 		if err != nil {
 			return nil, err
 		}

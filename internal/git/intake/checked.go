@@ -179,6 +179,9 @@ func (c *Checked) Objects() iter.Seq2[git.ID, git.Packed] {
 	}
 }
 
+// Source reads the push's objects, and all that they may refer to.
+func (c *Checked) Source() *pack.Source { return &c.all }
+
 // Edge returns the published objects on which the push relies: all else that
 // it needs, they reach. They include delta bases and what Target was asked for.
 func (c *Checked) Edge() []git.ID { return c.edge }

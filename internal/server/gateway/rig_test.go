@@ -144,6 +144,8 @@ func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64,
 	return err
 }
 
+func (*cluster) Hold(context.Context, *pb.Config, string, *pb.Push, []byte) error { return nil }
+
 // rig is a gateway in front of a cluster.
 type rig struct {
 	*cluster

@@ -25,7 +25,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The first request has no data, and the others nothing else.
+// For Stage, the first request has no data, and the others nothing else.
 type StageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            *streamspb.At          `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -159,9 +159,10 @@ const file_internal_staging_stagingpb_staging_proto_rawDesc = "" +
 	"\x06Staged\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x123\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason2L\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason2\x8e\x01\n" +
 	"\aStaging\x12A\n" +
-	"\x05Stage\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged(\x01B$Z\"quorate/internal/staging/stagingpbb\x06proto3"
+	"\x05Stage\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged(\x01\x12@\n" +
+	"\x04Hold\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged0\x01B$Z\"quorate/internal/staging/stagingpbb\x06proto3"
 
 var (
 	file_internal_staging_stagingpb_staging_proto_rawDescOnce sync.Once
@@ -188,9 +189,11 @@ var file_internal_staging_stagingpb_staging_proto_depIdxs = []int32{
 	3, // 1: quorate.staging.StageRequest.push:type_name -> quorate.protocol.Push
 	4, // 2: quorate.staging.Staged.verdict:type_name -> quorate.protocol.Verdict
 	0, // 3: quorate.staging.Staging.Stage:input_type -> quorate.staging.StageRequest
-	1, // 4: quorate.staging.Staging.Stage:output_type -> quorate.staging.Staged
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
+	0, // 4: quorate.staging.Staging.Hold:input_type -> quorate.staging.StageRequest
+	1, // 5: quorate.staging.Staging.Stage:output_type -> quorate.staging.Staged
+	1, // 6: quorate.staging.Staging.Hold:output_type -> quorate.staging.Staged
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Staging_Stage_FullMethodName = "/quorate.staging.Staging/Stage"
+	Staging_Hold_FullMethodName  = "/quorate.staging.Staging/Hold"
 )
 
 // StagingClient is the client API for Staging service.
@@ -29,6 +30,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type StagingClient interface {
 	Stage(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StageRequest, Staged], error)
+	// Hold takes a whole push in one request, answers once, and keeps the push until the stream ends.
+	Hold(ctx context.Context, in *StageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Staged], error)
 }
 
 type stagingClient struct {
@@ -52,11 +55,32 @@ func (c *stagingClient) Stage(ctx context.Context, opts ...grpc.CallOption) (grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Staging_StageClient = grpc.ClientStreamingClient[StageRequest, Staged]
 
+func (c *stagingClient) Hold(ctx context.Context, in *StageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Staged], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Staging_ServiceDesc.Streams[1], Staging_Hold_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StageRequest, Staged]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Staging_HoldClient = grpc.ServerStreamingClient[Staged]
+
 // StagingServer is the server API for Staging service.
 // All implementations must embed UnimplementedStagingServer
 // for forward compatibility.
 type StagingServer interface {
 	Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error
+	// Hold takes a whole push in one request, answers once, and keeps the push until the stream ends.
+	Hold(*StageRequest, grpc.ServerStreamingServer[Staged]) error
 	mustEmbedUnimplementedStagingServer()
 }
 
@@ -69,6 +93,9 @@ type UnimplementedStagingServer struct{}
 
 func (UnimplementedStagingServer) Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error {
 	return status.Error(codes.Unimplemented, "method Stage not implemented")
+}
+func (UnimplementedStagingServer) Hold(*StageRequest, grpc.ServerStreamingServer[Staged]) error {
+	return status.Error(codes.Unimplemented, "method Hold not implemented")
 }
 func (UnimplementedStagingServer) mustEmbedUnimplementedStagingServer() {}
 func (UnimplementedStagingServer) testEmbeddedByValue()                 {}
@@ -98,6 +125,17 @@ func _Staging_Stage_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Staging_StageServer = grpc.ClientStreamingServer[StageRequest, Staged]
 
+func _Staging_Hold_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(StageRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StagingServer).Hold(m, &grpc.GenericServerStream[StageRequest, Staged]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Staging_HoldServer = grpc.ServerStreamingServer[Staged]
+
 // Staging_ServiceDesc is the grpc.ServiceDesc for Staging service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -110,6 +148,11 @@ var Staging_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Stage",
 			Handler:       _Staging_Stage_Handler,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "Hold",
+			Handler:       _Staging_Hold_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "internal/staging/stagingpb/staging.proto",

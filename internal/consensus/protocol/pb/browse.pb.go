@@ -70,7 +70,7 @@ func (x Browse_Refs_Order) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Browse_Refs_Order.Descriptor instead.
 func (Browse_Refs_Order) EnumDescriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 4, 0}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5, 0}
 }
 
 type Browse_Merge_Method int32
@@ -122,7 +122,7 @@ func (x Browse_Merge_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Browse_Merge_Method.Descriptor instead.
 func (Browse_Merge_Method) EnumDescriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 10, 0}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11, 0}
 }
 
 type Browsed_Failure int32
@@ -193,6 +193,8 @@ type Browse struct {
 	SeeHidden bool `protobuf:"varint,5,opt,name=see_hidden,json=seeHidden,proto3" json:"see_hidden,omitempty"`
 	// If the revs resolve to these ids the caller has the answer already.
 	Cached [][]byte `protobuf:"bytes,6,rep,name=cached,proto3" json:"cached,omitempty"`
+	// If set, the id of a push that is held for its pre-receive webhook, and whose objects the caller may see.
+	Push string `protobuf:"bytes,50,opt,name=push,proto3" json:"push,omitempty"`
 	// Types that are valid to be assigned to What:
 	//
 	//	*Browse_Raw_
@@ -205,6 +207,7 @@ type Browse struct {
 	//	*Browse_Archive_
 	//	*Browse_Commit_
 	//	*Browse_Merge_
+	//	*Browse_Additions_
 	What          isBrowse_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -280,6 +283,13 @@ func (x *Browse) GetCached() [][]byte {
 		return x.Cached
 	}
 	return nil
+}
+
+func (x *Browse) GetPush() string {
+	if x != nil {
+		return x.Push
+	}
+	return ""
 }
 
 func (x *Browse) GetWhat() isBrowse_What {
@@ -379,6 +389,15 @@ func (x *Browse) GetMerge() *Browse_Merge {
 	return nil
 }
 
+func (x *Browse) GetAdditions() *Browse_Additions {
+	if x != nil {
+		if x, ok := x.What.(*Browse_Additions_); ok {
+			return x.Additions
+		}
+	}
+	return nil
+}
+
 type isBrowse_What interface {
 	isBrowse_What()
 }
@@ -423,6 +442,10 @@ type Browse_Merge_ struct {
 	Merge *Browse_Merge `protobuf:"bytes,19,opt,name=merge,proto3,oneof"`
 }
 
+type Browse_Additions_ struct {
+	Additions *Browse_Additions `protobuf:"bytes,51,opt,name=additions,proto3,oneof"`
+}
+
 func (*Browse_Raw_) isBrowse_What() {}
 
 func (*Browse_Tree_) isBrowse_What() {}
@@ -442,6 +465,8 @@ func (*Browse_Archive_) isBrowse_What() {}
 func (*Browse_Commit_) isBrowse_What() {}
 
 func (*Browse_Merge_) isBrowse_What() {}
+
+func (*Browse_Additions_) isBrowse_What() {}
 
 // Browsed answers a Browse. On a stream, the bytes of a large file or an archive follow it.
 type Browsed struct {
@@ -467,7 +492,8 @@ type Browsed struct {
 	Made []byte `protobuf:"bytes,16,opt,name=made,proto3" json:"made,omitempty"`
 	Pack []byte `protobuf:"bytes,17,opt,name=pack,proto3" json:"pack,omitempty"`
 	// With CONFLICT, the paths that could not be merged.
-	Conflicts     [][]byte `protobuf:"bytes,18,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Conflicts     [][]byte         `protobuf:"bytes,18,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Added         []*Browsed_Added `protobuf:"bytes,50,rep,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +626,59 @@ func (x *Browsed) GetConflicts() [][]byte {
 	return nil
 }
 
+func (x *Browsed) GetAdded() []*Browsed_Added {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+// Additions asks for the commits, tags and blobs that the push adds.
+type Browse_Additions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last object of the page before.
+	After         []byte `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Browse_Additions) Reset() {
+	*x = Browse_Additions{}
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Browse_Additions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Browse_Additions) ProtoMessage() {}
+
+func (x *Browse_Additions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Browse_Additions.ProtoReflect.Descriptor instead.
+func (*Browse_Additions) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Browse_Additions) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 // Raw asks for the file at path in revs[0].
 type Browse_Raw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -609,7 +688,7 @@ type Browse_Raw struct {
 
 func (x *Browse_Raw) Reset() {
 	*x = Browse_Raw{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[2]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +700,7 @@ func (x *Browse_Raw) String() string {
 func (*Browse_Raw) ProtoMessage() {}
 
 func (x *Browse_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[2]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +713,7 @@ func (x *Browse_Raw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Raw.ProtoReflect.Descriptor instead.
 func (*Browse_Raw) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 0}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 1}
 }
 
 // Tree asks for the folder at path in revs[0].
@@ -647,7 +726,7 @@ type Browse_Tree struct {
 
 func (x *Browse_Tree) Reset() {
 	*x = Browse_Tree{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[3]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +738,7 @@ func (x *Browse_Tree) String() string {
 func (*Browse_Tree) ProtoMessage() {}
 
 func (x *Browse_Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[3]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +751,7 @@ func (x *Browse_Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Tree.ProtoReflect.Descriptor instead.
 func (*Browse_Tree) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 1}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *Browse_Tree) GetLastCommits() bool {
@@ -692,7 +771,7 @@ type Browse_Log struct {
 
 func (x *Browse_Log) Reset() {
 	*x = Browse_Log{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[4]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +783,7 @@ func (x *Browse_Log) String() string {
 func (*Browse_Log) ProtoMessage() {}
 
 func (x *Browse_Log) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[4]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +796,7 @@ func (x *Browse_Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Log.ProtoReflect.Descriptor instead.
 func (*Browse_Log) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 2}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *Browse_Log) GetFirstParent() bool {
@@ -739,7 +818,7 @@ type Browse_Objects struct {
 
 func (x *Browse_Objects) Reset() {
 	*x = Browse_Objects{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[5]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +830,7 @@ func (x *Browse_Objects) String() string {
 func (*Browse_Objects) ProtoMessage() {}
 
 func (x *Browse_Objects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[5]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +843,7 @@ func (x *Browse_Objects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Objects.ProtoReflect.Descriptor instead.
 func (*Browse_Objects) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 3}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *Browse_Objects) GetPaths() [][]byte {
@@ -795,7 +874,7 @@ type Browse_Refs struct {
 
 func (x *Browse_Refs) Reset() {
 	*x = Browse_Refs{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[6]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +886,7 @@ func (x *Browse_Refs) String() string {
 func (*Browse_Refs) ProtoMessage() {}
 
 func (x *Browse_Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[6]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +899,7 @@ func (x *Browse_Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Refs.ProtoReflect.Descriptor instead.
 func (*Browse_Refs) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 4}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *Browse_Refs) GetPrefix() []byte {
@@ -864,7 +943,7 @@ type Browse_Compare struct {
 
 func (x *Browse_Compare) Reset() {
 	*x = Browse_Compare{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[7]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +955,7 @@ func (x *Browse_Compare) String() string {
 func (*Browse_Compare) ProtoMessage() {}
 
 func (x *Browse_Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[7]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +968,7 @@ func (x *Browse_Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Compare.ProtoReflect.Descriptor instead.
 func (*Browse_Compare) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *Browse_Compare) GetPatches() bool {
@@ -915,7 +994,7 @@ type Browse_Blame struct {
 
 func (x *Browse_Blame) Reset() {
 	*x = Browse_Blame{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[8]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1006,7 @@ func (x *Browse_Blame) String() string {
 func (*Browse_Blame) ProtoMessage() {}
 
 func (x *Browse_Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[8]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1019,7 @@ func (x *Browse_Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Blame.ProtoReflect.Descriptor instead.
 func (*Browse_Blame) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 7}
 }
 
 // Archive asks for the files at path in revs[0].
@@ -954,7 +1033,7 @@ type Browse_Archive struct {
 
 func (x *Browse_Archive) Reset() {
 	*x = Browse_Archive{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[9]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1045,7 @@ func (x *Browse_Archive) String() string {
 func (*Browse_Archive) ProtoMessage() {}
 
 func (x *Browse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[9]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1058,7 @@ func (x *Browse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Archive.ProtoReflect.Descriptor instead.
 func (*Browse_Archive) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 7}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 8}
 }
 
 func (x *Browse_Archive) GetFormat() string {
@@ -1007,7 +1086,7 @@ type Browse_Commit struct {
 
 func (x *Browse_Commit) Reset() {
 	*x = Browse_Commit{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1098,7 @@ func (x *Browse_Commit) String() string {
 func (*Browse_Commit) ProtoMessage() {}
 
 func (x *Browse_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1111,7 @@ func (x *Browse_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Commit.ProtoReflect.Descriptor instead.
 func (*Browse_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 8}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 9}
 }
 
 func (x *Browse_Commit) GetAuthorship() *Browse_Authorship {
@@ -1064,7 +1143,7 @@ type Browse_Change struct {
 
 func (x *Browse_Change) Reset() {
 	*x = Browse_Change{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1155,7 @@ func (x *Browse_Change) String() string {
 func (*Browse_Change) ProtoMessage() {}
 
 func (x *Browse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1168,7 @@ func (x *Browse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Change.ProtoReflect.Descriptor instead.
 func (*Browse_Change) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 9}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 10}
 }
 
 func (x *Browse_Change) GetPath() []byte {
@@ -1140,7 +1219,7 @@ type Browse_Merge struct {
 
 func (x *Browse_Merge) Reset() {
 	*x = Browse_Merge{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1231,7 @@ func (x *Browse_Merge) String() string {
 func (*Browse_Merge) ProtoMessage() {}
 
 func (x *Browse_Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1244,7 @@ func (x *Browse_Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Merge.ProtoReflect.Descriptor instead.
 func (*Browse_Merge) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 10}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11}
 }
 
 func (x *Browse_Merge) GetAuthorship() *Browse_Authorship {
@@ -1201,7 +1280,7 @@ type Browse_Authorship struct {
 
 func (x *Browse_Authorship) Reset() {
 	*x = Browse_Authorship{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1292,7 @@ func (x *Browse_Authorship) String() string {
 func (*Browse_Authorship) ProtoMessage() {}
 
 func (x *Browse_Authorship) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1305,7 @@ func (x *Browse_Authorship) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Authorship.ProtoReflect.Descriptor instead.
 func (*Browse_Authorship) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 12}
 }
 
 func (x *Browse_Authorship) GetAuthor() []byte {
@@ -1250,6 +1329,76 @@ func (x *Browse_Authorship) GetMessage() []byte {
 	return nil
 }
 
+type Browsed_Added struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A git.Kind.
+	Kind uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Size uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// Where a blob was first met.
+	Path          []byte `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Browsed_Added) Reset() {
+	*x = Browsed_Added{}
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Browsed_Added) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Browsed_Added) ProtoMessage() {}
+
+func (x *Browsed_Added) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Browsed_Added.ProtoReflect.Descriptor instead.
+func (*Browsed_Added) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Browsed_Added) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Browsed_Added) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Browsed_Added) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Browsed_Added) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type Browsed_Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1264,7 +1413,7 @@ type Browsed_Object struct {
 
 func (x *Browsed_Object) Reset() {
 	*x = Browsed_Object{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1425,7 @@ func (x *Browsed_Object) String() string {
 func (*Browsed_Object) ProtoMessage() {}
 
 func (x *Browsed_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1438,7 @@ func (x *Browsed_Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_Object.ProtoReflect.Descriptor instead.
 func (*Browsed_Object) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 1}
 }
 
 func (x *Browsed_Object) GetId() []byte {
@@ -1334,7 +1483,7 @@ type Browsed_Ref struct {
 
 func (x *Browsed_Ref) Reset() {
 	*x = Browsed_Ref{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1495,7 @@ func (x *Browsed_Ref) String() string {
 func (*Browsed_Ref) ProtoMessage() {}
 
 func (x *Browsed_Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1508,7 @@ func (x *Browsed_Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_Ref.ProtoReflect.Descriptor instead.
 func (*Browsed_Ref) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 1}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 2}
 }
 
 func (x *Browsed_Ref) GetName() []byte {
@@ -1411,7 +1560,7 @@ type Browsed_Comparison struct {
 
 func (x *Browsed_Comparison) Reset() {
 	*x = Browsed_Comparison{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1572,7 @@ func (x *Browsed_Comparison) String() string {
 func (*Browsed_Comparison) ProtoMessage() {}
 
 func (x *Browsed_Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1585,7 @@ func (x *Browsed_Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_Comparison.ProtoReflect.Descriptor instead.
 func (*Browsed_Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 2}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 3}
 }
 
 func (x *Browsed_Comparison) GetBase() []byte {
@@ -1503,7 +1652,7 @@ type Browsed_File struct {
 
 func (x *Browsed_File) Reset() {
 	*x = Browsed_File{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1664,7 @@ func (x *Browsed_File) String() string {
 func (*Browsed_File) ProtoMessage() {}
 
 func (x *Browsed_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1677,7 @@ func (x *Browsed_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_File.ProtoReflect.Descriptor instead.
 func (*Browsed_File) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 3}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *Browsed_File) GetStatus() string {
@@ -1630,7 +1779,7 @@ type Browsed_Lines struct {
 
 func (x *Browsed_Lines) Reset() {
 	*x = Browsed_Lines{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1791,7 @@ func (x *Browsed_Lines) String() string {
 func (*Browsed_Lines) ProtoMessage() {}
 
 func (x *Browsed_Lines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1804,7 @@ func (x *Browsed_Lines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_Lines.ProtoReflect.Descriptor instead.
 func (*Browsed_Lines) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 4}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 5}
 }
 
 func (x *Browsed_Lines) GetLine() uint32 {
@@ -1697,7 +1846,7 @@ var File_internal_consensus_protocol_pb_browse_proto protoreflect.FileDescriptor
 
 const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
-	"+internal/consensus/protocol/pb/browse.proto\x12\x10quorate.protocol\"\x91\x0e\n" +
+	"+internal/consensus/protocol/pb/browse.proto\x12\x10quorate.protocol\"\x8c\x0f\n" +
 	"\x06Browse\x12\x12\n" +
 	"\x04revs\x18\x01 \x03(\fR\x04revs\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -1705,7 +1854,8 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"see_hidden\x18\x05 \x01(\bR\tseeHidden\x12\x16\n" +
-	"\x06cached\x18\x06 \x03(\fR\x06cached\x120\n" +
+	"\x06cached\x18\x06 \x03(\fR\x06cached\x12\x12\n" +
+	"\x04push\x182 \x01(\tR\x04push\x120\n" +
 	"\x03raw\x18\n" +
 	" \x01(\v2\x1c.quorate.protocol.Browse.RawH\x00R\x03raw\x123\n" +
 	"\x04tree\x18\v \x01(\v2\x1d.quorate.protocol.Browse.TreeH\x00R\x04tree\x120\n" +
@@ -1716,7 +1866,10 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x05blame\x18\x10 \x01(\v2\x1e.quorate.protocol.Browse.BlameH\x00R\x05blame\x12<\n" +
 	"\aarchive\x18\x11 \x01(\v2 .quorate.protocol.Browse.ArchiveH\x00R\aarchive\x129\n" +
 	"\x06commit\x18\x12 \x01(\v2\x1f.quorate.protocol.Browse.CommitH\x00R\x06commit\x126\n" +
-	"\x05merge\x18\x13 \x01(\v2\x1e.quorate.protocol.Browse.MergeH\x00R\x05merge\x1a\x05\n" +
+	"\x05merge\x18\x13 \x01(\v2\x1e.quorate.protocol.Browse.MergeH\x00R\x05merge\x12B\n" +
+	"\tadditions\x183 \x01(\v2\".quorate.protocol.Browse.AdditionsH\x00R\tadditions\x1a!\n" +
+	"\tAdditions\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\fR\x05after\x1a\x05\n" +
 	"\x03Raw\x1a)\n" +
 	"\x04Tree\x12!\n" +
 	"\flast_commits\x18\x01 \x01(\bR\vlastCommits\x1a(\n" +
@@ -1772,7 +1925,7 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\fR\x06author\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\fR\tcommitter\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessageB\x06\n" +
-	"\x04what\"\xfe\v\n" +
+	"\x04what\"\x8a\r\n" +
 	"\aBrowsed\x12;\n" +
 	"\afailure\x18\x01 \x01(\x0e2!.quorate.protocol.Browsed.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
@@ -1791,7 +1944,13 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x05blame\x18\x0f \x03(\v2\x1f.quorate.protocol.Browsed.LinesR\x05blame\x12\x12\n" +
 	"\x04made\x18\x10 \x01(\fR\x04made\x12\x12\n" +
 	"\x04pack\x18\x11 \x01(\fR\x04pack\x12\x1c\n" +
-	"\tconflicts\x18\x12 \x03(\fR\tconflicts\x1aT\n" +
+	"\tconflicts\x18\x12 \x03(\fR\tconflicts\x125\n" +
+	"\x05added\x182 \x03(\v2\x1f.quorate.protocol.Browsed.AddedR\x05added\x1aS\n" +
+	"\x05Added\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\x1aT\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
@@ -1855,59 +2014,63 @@ func file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_browse_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_consensus_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_consensus_protocol_pb_browse_proto_goTypes = []any{
 	(Browse_Refs_Order)(0),     // 0: quorate.protocol.Browse.Refs.Order
 	(Browse_Merge_Method)(0),   // 1: quorate.protocol.Browse.Merge.Method
 	(Browsed_Failure)(0),       // 2: quorate.protocol.Browsed.Failure
 	(*Browse)(nil),             // 3: quorate.protocol.Browse
 	(*Browsed)(nil),            // 4: quorate.protocol.Browsed
-	(*Browse_Raw)(nil),         // 5: quorate.protocol.Browse.Raw
-	(*Browse_Tree)(nil),        // 6: quorate.protocol.Browse.Tree
-	(*Browse_Log)(nil),         // 7: quorate.protocol.Browse.Log
-	(*Browse_Objects)(nil),     // 8: quorate.protocol.Browse.Objects
-	(*Browse_Refs)(nil),        // 9: quorate.protocol.Browse.Refs
-	(*Browse_Compare)(nil),     // 10: quorate.protocol.Browse.Compare
-	(*Browse_Blame)(nil),       // 11: quorate.protocol.Browse.Blame
-	(*Browse_Archive)(nil),     // 12: quorate.protocol.Browse.Archive
-	(*Browse_Commit)(nil),      // 13: quorate.protocol.Browse.Commit
-	(*Browse_Change)(nil),      // 14: quorate.protocol.Browse.Change
-	(*Browse_Merge)(nil),       // 15: quorate.protocol.Browse.Merge
-	(*Browse_Authorship)(nil),  // 16: quorate.protocol.Browse.Authorship
-	(*Browsed_Object)(nil),     // 17: quorate.protocol.Browsed.Object
-	(*Browsed_Ref)(nil),        // 18: quorate.protocol.Browsed.Ref
-	(*Browsed_Comparison)(nil), // 19: quorate.protocol.Browsed.Comparison
-	(*Browsed_File)(nil),       // 20: quorate.protocol.Browsed.File
-	(*Browsed_Lines)(nil),      // 21: quorate.protocol.Browsed.Lines
+	(*Browse_Additions)(nil),   // 5: quorate.protocol.Browse.Additions
+	(*Browse_Raw)(nil),         // 6: quorate.protocol.Browse.Raw
+	(*Browse_Tree)(nil),        // 7: quorate.protocol.Browse.Tree
+	(*Browse_Log)(nil),         // 8: quorate.protocol.Browse.Log
+	(*Browse_Objects)(nil),     // 9: quorate.protocol.Browse.Objects
+	(*Browse_Refs)(nil),        // 10: quorate.protocol.Browse.Refs
+	(*Browse_Compare)(nil),     // 11: quorate.protocol.Browse.Compare
+	(*Browse_Blame)(nil),       // 12: quorate.protocol.Browse.Blame
+	(*Browse_Archive)(nil),     // 13: quorate.protocol.Browse.Archive
+	(*Browse_Commit)(nil),      // 14: quorate.protocol.Browse.Commit
+	(*Browse_Change)(nil),      // 15: quorate.protocol.Browse.Change
+	(*Browse_Merge)(nil),       // 16: quorate.protocol.Browse.Merge
+	(*Browse_Authorship)(nil),  // 17: quorate.protocol.Browse.Authorship
+	(*Browsed_Added)(nil),      // 18: quorate.protocol.Browsed.Added
+	(*Browsed_Object)(nil),     // 19: quorate.protocol.Browsed.Object
+	(*Browsed_Ref)(nil),        // 20: quorate.protocol.Browsed.Ref
+	(*Browsed_Comparison)(nil), // 21: quorate.protocol.Browsed.Comparison
+	(*Browsed_File)(nil),       // 22: quorate.protocol.Browsed.File
+	(*Browsed_Lines)(nil),      // 23: quorate.protocol.Browsed.Lines
 }
 var file_internal_consensus_protocol_pb_browse_proto_depIdxs = []int32{
-	5,  // 0: quorate.protocol.Browse.raw:type_name -> quorate.protocol.Browse.Raw
-	6,  // 1: quorate.protocol.Browse.tree:type_name -> quorate.protocol.Browse.Tree
-	7,  // 2: quorate.protocol.Browse.log:type_name -> quorate.protocol.Browse.Log
-	8,  // 3: quorate.protocol.Browse.objects:type_name -> quorate.protocol.Browse.Objects
-	9,  // 4: quorate.protocol.Browse.refs:type_name -> quorate.protocol.Browse.Refs
-	10, // 5: quorate.protocol.Browse.compare:type_name -> quorate.protocol.Browse.Compare
-	11, // 6: quorate.protocol.Browse.blame:type_name -> quorate.protocol.Browse.Blame
-	12, // 7: quorate.protocol.Browse.archive:type_name -> quorate.protocol.Browse.Archive
-	13, // 8: quorate.protocol.Browse.commit:type_name -> quorate.protocol.Browse.Commit
-	15, // 9: quorate.protocol.Browse.merge:type_name -> quorate.protocol.Browse.Merge
-	2,  // 10: quorate.protocol.Browsed.failure:type_name -> quorate.protocol.Browsed.Failure
-	17, // 11: quorate.protocol.Browsed.objects:type_name -> quorate.protocol.Browsed.Object
-	17, // 12: quorate.protocol.Browsed.commits:type_name -> quorate.protocol.Browsed.Object
-	18, // 13: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
-	19, // 14: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
-	21, // 15: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
-	0,  // 16: quorate.protocol.Browse.Refs.order:type_name -> quorate.protocol.Browse.Refs.Order
-	16, // 17: quorate.protocol.Browse.Commit.authorship:type_name -> quorate.protocol.Browse.Authorship
-	14, // 18: quorate.protocol.Browse.Commit.changes:type_name -> quorate.protocol.Browse.Change
-	16, // 19: quorate.protocol.Browse.Merge.authorship:type_name -> quorate.protocol.Browse.Authorship
-	1,  // 20: quorate.protocol.Browse.Merge.method:type_name -> quorate.protocol.Browse.Merge.Method
-	20, // 21: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 0: quorate.protocol.Browse.raw:type_name -> quorate.protocol.Browse.Raw
+	7,  // 1: quorate.protocol.Browse.tree:type_name -> quorate.protocol.Browse.Tree
+	8,  // 2: quorate.protocol.Browse.log:type_name -> quorate.protocol.Browse.Log
+	9,  // 3: quorate.protocol.Browse.objects:type_name -> quorate.protocol.Browse.Objects
+	10, // 4: quorate.protocol.Browse.refs:type_name -> quorate.protocol.Browse.Refs
+	11, // 5: quorate.protocol.Browse.compare:type_name -> quorate.protocol.Browse.Compare
+	12, // 6: quorate.protocol.Browse.blame:type_name -> quorate.protocol.Browse.Blame
+	13, // 7: quorate.protocol.Browse.archive:type_name -> quorate.protocol.Browse.Archive
+	14, // 8: quorate.protocol.Browse.commit:type_name -> quorate.protocol.Browse.Commit
+	16, // 9: quorate.protocol.Browse.merge:type_name -> quorate.protocol.Browse.Merge
+	5,  // 10: quorate.protocol.Browse.additions:type_name -> quorate.protocol.Browse.Additions
+	2,  // 11: quorate.protocol.Browsed.failure:type_name -> quorate.protocol.Browsed.Failure
+	19, // 12: quorate.protocol.Browsed.objects:type_name -> quorate.protocol.Browsed.Object
+	19, // 13: quorate.protocol.Browsed.commits:type_name -> quorate.protocol.Browsed.Object
+	20, // 14: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
+	21, // 15: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
+	23, // 16: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
+	18, // 17: quorate.protocol.Browsed.added:type_name -> quorate.protocol.Browsed.Added
+	0,  // 18: quorate.protocol.Browse.Refs.order:type_name -> quorate.protocol.Browse.Refs.Order
+	17, // 19: quorate.protocol.Browse.Commit.authorship:type_name -> quorate.protocol.Browse.Authorship
+	15, // 20: quorate.protocol.Browse.Commit.changes:type_name -> quorate.protocol.Browse.Change
+	17, // 21: quorate.protocol.Browse.Merge.authorship:type_name -> quorate.protocol.Browse.Authorship
+	1,  // 22: quorate.protocol.Browse.Merge.method:type_name -> quorate.protocol.Browse.Merge.Method
+	22, // 23: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_browse_proto_init() }
@@ -1926,16 +2089,17 @@ func file_internal_consensus_protocol_pb_browse_proto_init() {
 		(*Browse_Archive_)(nil),
 		(*Browse_Commit_)(nil),
 		(*Browse_Merge_)(nil),
+		(*Browse_Additions_)(nil),
 	}
-	file_internal_consensus_protocol_pb_browse_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_consensus_protocol_pb_browse_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_consensus_protocol_pb_browse_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_consensus_protocol_pb_browse_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_browse_proto_rawDesc), len(file_internal_consensus_protocol_pb_browse_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,41 @@
+package handlers
+
+import (
+	"cmp"
+	"encoding/hex"
+	"net/http"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+)
+
+// maxAddedPage is large because each page walks the push from its start.
+const maxAddedPage = 100_000
+
+func (s *Server) listPushedObjects(c *call) error {
+	limit, err := c.limitOr(types.MaxPage, maxAddedPage)
+	after, valid := parseID(c.query("after"))
+	switch {
+	case !c.token.InspectsPush:
+		err = problem(http.StatusForbidden, "only the token that a pre-receive webhook is given has a push to list")
+	case !valid:
+		err = cmp.Or[error](err, invalid("after must be the next of the page before"))
+	}
+	if err != nil {
+		return err
+	}
+	q := &pb.Browse{Limit: uint32(limit), What: &pb.Browse_Additions_{Additions: &pb.Browse_Additions{After: after}}}
+	return s.ask(c, q, func(a answer) error {
+		page := types.PushedObjectPage{Position: a.position, Objects: []types.PushedObject{}}
+		for _, o := range a.Added {
+			page.Objects = append(page.Objects, types.PushedObject{
+				ID: hex.EncodeToString(o.Id), Type: git.Kind(o.Kind).String(), Size: o.Size, Path: types.EscapePath(o.Path),
+			})
+		}
+		if a.MoreAfter > 0 {
+			page.Next = page.Objects[len(page.Objects)-1].ID
+		}
+		return reply(c, http.StatusOK, page)
+	})
+}

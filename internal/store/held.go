@@ -1,0 +1,114 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/browse"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/objects"
+)
+
+// A push that waits for its pre-receive webhook is held in memory, so that the webhook can read its
+// objects. Nothing of it is checked until then, and nothing is written but a pack that is staged anyway.
+
+// maxSmallExpandedBytes bounds the check of a held pack for an answer that must be quick.
+const maxSmallExpandedBytes = 4 << 20
+
+var errNotHeld = errors.New("the push does not wait for its pre-receive webhook")
+
+type heldKey struct{ repo, id string }
+
+type heldPush struct {
+	*pb.Push
+	inline []byte
+}
+
+// Hold lets questions that name a push's id see its objects, until release is called. Inline is its pack, unless that is staged.
+func (s *Store) Hold(repo string, push *pb.Push, inline []byte) (release func()) {
+	key := heldKey{repo, string(push.Id)}
+	s.held.Store(key, heldPush{push, inline})
+	return func() { s.held.Delete(key) }
+}
+
+// addPush gives repo the objects of a held push. If small is set and that may take long, it returns git.ErrLarge.
+// A *git.Rejection or a *git.Missing is the fault of the push.
+func (v *View) addPush(repo *browse.Repo, id string, small bool) error {
+	value, found := v.s.held.Load(heldKey{v.r.name, id})
+	held, _ := value.(heldPush)
+	switch {
+	case small && (!found || held.Pack.GetStaged() || protocol.IsFork(v.h.meta())):
+		return git.ErrLarge
+	case !found:
+		return errNotHeld // Another replica may have it.
+	}
+	push := held.Push
+	if small {
+		push = &pb.Push{Updates: held.Updates, Pack: held.Pack, Rules: held.Rules.CloneVT()}
+		push.Rules.MaxExpandedBytes = maxSmallExpandedBytes
+	}
+	one, err := v.checkHeld(push, held.inline)
+	if err != nil && small {
+		return git.ErrLarge
+	} else if err != nil {
+		return err
+	}
+	repo.Push, repo.Source = &browse.Push{Updates: push.Updates, Published: repo.Source}, one.Source()
+	for _, u := range push.Updates {
+		if len(u.New) > 0 {
+			repo.Pushed = append(repo.Pushed, git.IDOf(u.New))
+		}
+	}
+	published := repo.GitDir
+	repo.GitDir = func() (string, io.Closer, error) {
+		dir, remove, err := published()
+		if err != nil {
+			return "", nil, err
+		}
+		if err := v.writeHeld(one, filepath.Join(dir, "objects", "pack", "pack-held")); err != nil {
+			return "", nil, errors.Join(err, remove.Close())
+		}
+		return dir, remove, nil
+	}
+	return nil
+}
+
+// checkHeld makes the checks of a push's objects that its vote would.
+func (v *View) checkHeld(push *pb.Push, inline []byte) (*checked, error) {
+	result, err := v.Check(push, inline, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, u := range push.Updates {
+		if len(u.New) == 0 {
+			continue
+		}
+		if _, _, err := result.Target(u.New); err != nil {
+			return nil, err
+		}
+	}
+	if protocol.IsFork(v.h.meta()) { // Or a webhook could read what only the fork's relatives reach, by naming it in a push.
+		foreign, err := v.Foreign(result)
+		if err != nil {
+			return nil, err
+		}
+		if len(foreign) > 0 {
+			return nil, &git.Missing{IDs: foreign}
+		}
+	}
+	return result.(*checked), nil
+}
+
+// writeHeld makes a pack of Git's of a held push's objects.
+func (v *View) writeHeld(one *checked, base string) error {
+	if one.file != nil {
+		return objects.Link(pack.Sibling(one.file.Path(), ""), base, v.s.disk.FS.Link)
+	}
+	return objects.WritePack(v.s.disk, base, one.Source(), slices.Collect(maps.Keys(maps.Collect(one.Objects()))))
+}
