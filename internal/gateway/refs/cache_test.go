@@ -38,7 +38,7 @@ type replica struct {
 	// afterSpans, if set, runs between a read of spans and its answer's arrival.
 	afterSpans func()
 	// askedFrom is the position from which the last Locate asked for changes.
-	askedFrom uint64
+	askedFrom atomic.Uint64
 	// reads counts the round trips that follow a Locate, and listed the references that were sent.
 	reads, streamed, listed atomic.Int32
 }
@@ -113,7 +113,7 @@ func (r *replica) answer(read *pb.ReadRefs) *pb.Reading {
 }
 
 func (r *replica) Locate(_ context.Context, repo string, next *pb.Read) (router.Place, error) {
-	r.askedFrom = next.GetRefs().GetHave()
+	r.askedFrom.Store(next.GetRefs().GetHave())
 	place := router.Place{Repo: repo, Position: r.position, Lineage: r.lineage}
 	if next != nil && r.hold == nil {
 		place.Early = router.Early{Read: next, Reading: r.answer(next.GetRefs())}
@@ -262,7 +262,7 @@ func TestAReaderThatHasWaitedAsksOnlyForWhatIsStillMissing(t *testing.T) {
 		return first()
 	}
 	r.view(t, c)
-	require.Equal(t, c.Peek("r").have(), r.askedFrom)
+	require.Equal(t, c.Peek("r").have(), r.askedFrom.Load())
 }
 
 func TestADeltaThatMissesAChangeIsReplacedByAFullListing(t *testing.T) {

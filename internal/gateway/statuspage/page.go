@@ -1,4 +1,4 @@
-// Package page serves the read-only status page. The server draws all of it,
+// Package statuspage serves the read-only status page. The server draws all of it,
 // so html/template alone decides how users' text is shown.
 package statuspage
 
