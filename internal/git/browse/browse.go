@@ -120,7 +120,7 @@ type reader struct {
 
 func (repo *Repo) newReader(ctx context.Context, maxObjectBytes uint64) *reader {
 	r := &reader{Answer: &Answer{Browsed: &pb.Browsed{}}, repo: repo, ctx: ctx, source: *repo.Source}
-	r.source.MaxBytes = maxObjectBytes
+	r.source.MaxBytes, r.source.KeepBases = maxObjectBytes, true
 	return r
 }
 

@@ -18,6 +18,8 @@ const (
 	MaxObjectBytes = 1 << 40
 	// peekBytes are read with an entry's header. Most deltas and commits are no longer.
 	peekBytes = 512
+	// keptBaseEvery spaces the bases that are cached along a chain.
+	keptBaseEvery = 4
 )
 
 // ErrOutdated says that a source's objects were moved or removed while it was in use.
@@ -37,6 +39,8 @@ type Source struct {
 	Scratch Scratch
 	// MaxBytes, unless zero, makes the reading of a larger object fail with git.ErrLarge.
 	MaxBytes uint64
+	// KeepBases caches some of the trees on the way to each. A walk of history reads many from each chain of deltas.
+	KeepBases bool
 }
 
 // Singles is the stored objects that are in no pack of Git's.
@@ -269,6 +273,9 @@ func (s *Source) load(top link) (object Loaded, err error) {
 	var spare []byte // Two buffers serve a whole chain.
 	for i := range slices.Backward(chain) {
 		base := object.Buffer
+		if depth := object.Depth + uint32(len(chain)-1-i); s.KeepBases && !shared && depth%keptBaseEvery == 0 {
+			shared = s.keepBase(&chain[i], object, depth)
+		}
 		object.Buffer, err = s.patch(base.Data, &chain[i], spare)
 		spare = nil
 		if !shared && !base.Mapped {
@@ -289,6 +296,15 @@ func (s *Source) load(top link) (object Loaded, err error) {
 		s.Cache.add(top.key, cached{git.Object{Kind: object.Kind, Data: object.Data}, object.Depth})
 	}
 	return object, nil
+}
+
+// keepBase reports whether it has given the cache the base of a delta.
+func (s *Source) keepBase(delta *link, base Loaded, depth uint32) bool {
+	if delta.baseOffset == 0 || base.Kind != git.Tree || base.Mapped {
+		return false
+	}
+	s.Cache.add(linkAt(delta.file, delta.baseOffset).key, cached{git.Object{Kind: base.Kind, Data: base.Data}, depth})
+	return true
 }
 
 // descend follows deltas down to an object that is whole, or is shared with the cache.
