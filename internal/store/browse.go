@@ -49,9 +49,10 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 	repo := &browse.Repo{
 		Source: v.h.source(), Refs: v, Head: v.h.meta().GetHead(),
 		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.h.storageId(), " ", graphFile),
-		CommitGraph: func() []byte { return v.readCommitGraph(graphFile) },
+		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
+		SharedGitDir: v.sharedGitDir,
 		GitDir: func() (string, io.Closer, error) {
-			dir, err := v.forStockGit().gitDirWith(func(io.Writer) error { return nil })
+			dir, err := v.bareGitDir()
 			if err != nil {
 				return "", nil, err
 			}

@@ -22,6 +22,7 @@ type Remains struct {
 
 // Remains looks for what is left of a repository whose state in the cluster is now.
 func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, error) {
+	s.sharedDirs.withdraw(repo)
 	// Each step of a purge is noted before the one before it is forgotten, so they are read in that order.
 	row, err := s.Row(repo)
 	if err != nil {

@@ -50,20 +50,21 @@ type Store struct {
 	options Options
 	temp    string
 	// format is the version in the folder's stamp.
-	format   uint32
-	disk     *disk.Disk
-	lock     *pebble.Lock
-	db       *db.DB
-	log      *wal.Log
-	space    space
-	repos    *cache.Cache[string, *repo]
-	staging  staging
-	families [familyLocks]family
-	keeper   keeper
-	changes  changeLog
-	objects  *objects.Shared
-	graph    *graph.Cache
-	browsing *browse.Cache
+	format     uint32
+	disk       *disk.Disk
+	lock       *pebble.Lock
+	db         *db.DB
+	log        *wal.Log
+	space      space
+	repos      *cache.Cache[string, *repo]
+	staging    staging
+	families   [familyLocks]family
+	keeper     keeper
+	changes    changeLog
+	objects    *objects.Shared
+	graph      *graph.Cache
+	sharedDirs sharedDirs
+	browsing   *browse.Cache
 	// held maps a heldKey to a heldPush.
 	held sync.Map
 

@@ -60,6 +60,8 @@ type Repo struct {
 	CommitGraph func() []byte
 	// GitDir makes a bare repository with Source's objects and no references, which may be written to.
 	GitDir func() (path string, remove io.Closer, err error)
+	// SharedGitDir is GitDir for reading only. The folder may be older than Source, but has all that needs reach.
+	SharedGitDir func(needs []git.ID) (path string, release io.Closer, err error)
 }
 
 // Answer is the answer to a question. It does not depend on its Repo staying open, and must be closed.
@@ -110,6 +112,9 @@ type reader struct {
 	// small says that work beyond smallReads ends with git.ErrLarge.
 	small bool
 	reads int
+	// writes says that Git may write to its folder, and needs are the objects that the folder must have.
+	writes bool
+	needs  []git.ID
 	// index and dir are set on first use.
 	index *index
 	dir   string
@@ -172,6 +177,7 @@ func (r *reader) dispatch(q *pb.Browse) error {
 	case *pb.Browse_Additions_:
 		return r.additions(what.Additions, int(q.Limit))
 	}
+	r.writes = q.GetMerge() != nil
 	revs, err := r.resolve(q.Revs)
 	if err != nil {
 		return err

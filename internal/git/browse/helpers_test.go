@@ -112,6 +112,7 @@ func (f *fixture) open() {
 		data, _ := os.ReadFile(filepath.Join(dir, "objects", "info", "commit-graph"))
 		return data
 	}
+	f.repo.SharedGitDir = func([]git.ID) (string, io.Closer, error) { return f.repo.GitDir() }
 	f.repo.GitDir = func() (string, io.Closer, error) {
 		f.processes++
 		path := f.t.TempDir()

@@ -266,7 +266,7 @@ func (r *reader) strikeHeadFiles(left objectSet) error {
 func (r *reader) strikeListed(left objectSet, tips []*pb.Ref) error {
 	wants := make([][]byte, len(tips))
 	for i, ref := range tips {
-		wants[i] = ref.Id
+		wants[i], r.needs = ref.Id, append(r.needs, git.IDOf(ref.Id))
 	}
 	if len(wants) == 0 {
 		return nil

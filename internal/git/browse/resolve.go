@@ -38,7 +38,7 @@ func (r *reader) resolve(revs [][]byte) ([]object, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.Resolved = append(r.Resolved, objects[i].id.Append(nil))
+		r.Resolved, r.needs = append(r.Resolved, objects[i].id.Append(nil)), append(r.needs, objects[i].id)
 	}
 	return objects, nil
 }

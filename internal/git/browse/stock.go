@@ -21,7 +21,7 @@ func (r *reader) git() (stock.Git, error) {
 		return stock.Git{}, git.ErrLarge
 	}
 	if r.dir == "" {
-		dir, remove, err := r.repo.GitDir()
+		dir, remove, err := r.gitDir()
 		if err != nil {
 			return stock.Git{}, err
 		}
@@ -33,6 +33,13 @@ func (r *reader) git() (stock.Git, error) {
 		// A larger file is streamed, and is binary to a diff.
 		Config: []string{"core.fsync=none", "core.bigFileThreshold=32m"},
 	}, nil
+}
+
+func (r *reader) gitDir() (string, io.Closer, error) {
+	if r.writes || len(r.repo.Pushed) > 0 {
+		return r.repo.GitDir()
+	}
+	return r.repo.SharedGitDir(r.needs)
 }
 
 // readGit runs Git, and gives read what it prints. If read leaves some of that unread, Git is stopped.
