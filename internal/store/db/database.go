@@ -142,6 +142,7 @@ func Open(o Options) (*DB, error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].IndexBlockSize = 256 << 10 // One index for a table, not two levels of them.
 	var err error
 	d.pebble, err = pebble.Open(o.Dir, options)
 	// Pebble does not mark all the ways in which its files can be wrong. What the system did not refuse is damage.

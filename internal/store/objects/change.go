@@ -32,7 +32,7 @@ func (s *Set) Change(batch db.Batch, keys db.Contents) Change {
 func (c *Change) Keep(show func()) (retired []Retired) {
 	s := c.set
 	if len(c.added) > 0 {
-		s.recents.add(s.recents.next, c.added)
+		s.recents.add(s.recents.next, append(s.recents.objects, c.added...))
 	}
 	show()
 	s.folder.version.Store(s.version) // After show, or a hold on this version could be for an older set.
@@ -178,7 +178,7 @@ func (c *Change) dropRecents(before uint64) {
 	c.countLive(r.objects[:count], -1)
 	c.set.recents = newRecents(before)
 	c.set.recents.next = r.next
-	c.set.recents.insert(r.objects[count:])
+	c.set.recents.extend(slices.Clone(r.objects[count:]))
 	c.set.version++
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -110,9 +111,10 @@ func appendRecents(b []byte, objects []Single) []byte {
 	return b
 }
 
-func parseRecents(b []byte) (objects []Single, ok bool) {
-	const leastBytes = 36
-	objects = make([]Single, 0, len(b)/leastBytes)
+// parseRecents appends the objects of a stored list.
+func parseRecents(objects []Single, b []byte) (_ []Single, ok bool) {
+	const usualBytes = 40
+	objects = slices.Grow(objects, len(b)/usualBytes)
 	for len(b) > 0 {
 		o := Single{kind: git.Kind(b[0])}
 		b = b[1:]
@@ -148,47 +150,62 @@ type recents struct {
 }
 
 // recentIndex finds an object's place by a hash of its id, or the next free number after that.
+// Lookups fill it, so a repository that is loaded for its references alone does not pay for it.
 type recentIndex struct {
 	sync.RWMutex
-	places map[uint64]int32
+	places  map[uint64]int32
+	covered atomic.Int32
 }
 
 var indexSeed = maphash.MakeSeed()
 
 func newRecents(next uint64) recents {
-	return recents{index: &recentIndex{places: map[uint64]int32{}}, first: next, next: next}
+	return recents{index: &recentIndex{}, first: next, next: next}
 }
 
-// add takes in the newest list.
-func (r *recents) add(list uint64, objects []Single) {
+// add takes in the newest list. All is r.objects with that list appended.
+func (r *recents) add(list uint64, all []Single) {
 	if r.first == r.next {
 		r.first = list
 	}
 	r.next = list + 1
-	for i := range objects {
-		objects[i].list = list
+	for i := len(r.objects); i < len(all); i++ {
+		all[i].list = list
 	}
-	r.insert(objects)
+	r.extend(all)
 }
 
-func (r *recents) insert(objects []Single) {
-	r.index.Lock()
-	defer r.index.Unlock()
-	for i := range objects {
+func (r *recents) extend(all []Single) {
+	for i := len(r.objects); i < len(all); i++ {
+		r.bytes += uint64(all[i].length)
+	}
+	r.objects = all
+}
+
+// cover adds the objects that the index lacks.
+func (x *recentIndex) cover(objects []Single) {
+	x.Lock()
+	defer x.Unlock()
+	if x.places == nil {
+		x.places = make(map[uint64]int32, len(objects))
+	}
+	for i := len(x.places); i < len(objects); i++ {
 		key := maphash.Comparable(indexSeed, objects[i].id)
-		for r.index.places[key] != 0 {
+		for x.places[key] != 0 {
 			key++
 		}
-		r.index.places[key] = int32(len(r.objects) + i + 1)
-		r.bytes += uint64(objects[i].length)
+		x.places[key] = int32(i + 1)
 	}
-	r.objects = append(r.objects, objects...)
+	x.covered.Store(int32(len(x.places)))
 }
 
 // find returns an object, or nil.
 func (r *recents) find(id git.ID) *Single {
 	if len(r.objects) == 0 {
 		return nil
+	}
+	if int(r.index.covered.Load()) < len(r.objects) {
+		r.index.cover(r.objects)
 	}
 	r.index.RLock()
 	defer r.index.RUnlock()

@@ -108,7 +108,7 @@ func (s *Set) LoadPacks(stored *db.StoredPacks) {
 
 // LoadRecents takes in a stored list of recent objects, after those with lower numbers.
 func (s *Set) LoadRecents(number uint64, list []byte) error {
-	objects, ok := parseRecents(list)
+	objects, ok := parseRecents(s.recents.objects, list)
 	if !ok {
 		return errors.New("a list of recent objects is malformed")
 	}
