@@ -39,8 +39,9 @@ disk has written more, so its watermark no longer looks old. The node therefore 
 A former disk must not return after a reopening that it has not heeded: it could hold a history that was given up, in a group that
 has since taken its node in on the word of another disk. The scenario `returnAfterReopening` shows that case.
 
-A volume can also be mounted over the folder of a running node. The store opens files by path, so the node looks ten times a
-second whether the path still names the folder that it opened, and exits without closing anything if not.
+A volume can also be mounted over the folder of a running node. The store opens files by path, so the node looks, each second and
+whenever Linux reports a mount, whether the path still names the folder that it opened. If not, it exits without closing anything.
+It first looked ten times a second, which took 5% of a node's processor time in a large fleet.
 
 ## What is set aside
 

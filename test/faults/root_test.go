@@ -157,3 +157,11 @@ func TestNodesStartOnFullDisksServeReadsAndRecover(t *testing.T) {
 	}
 	c.requireIdenticalDisks("app")
 }
+
+func TestANodeStopsWhenAVolumeIsMountedOverItsFolder(t *testing.T) {
+	c := newTrial(t)
+	data := c.Process("node1").Data
+	c.run("mount", "-t", "tmpfs", "-o", "size=1m", "none", data)
+	t.Cleanup(func() { c.run("umount", data) })
+	c.awaitLog("node1", "was exchanged")
+}

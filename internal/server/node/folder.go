@@ -14,8 +14,8 @@ import (
 	"quorate/internal/wake"
 )
 
-// folderCheckGap is how long a volume that is mounted over the data folder can go unnoticed.
-const folderCheckGap = 100 * time.Millisecond
+// folderCheckGap is how long an exchange of the data folder can go unnoticed. On Linux a mount is noticed at once.
+const folderCheckGap = time.Second
 
 // claimFolder makes sure that the data folder is this node's, in this cluster, before anything in it changes (rule 16).
 func (p *process) claimFolder(ctx context.Context) error {
@@ -67,7 +67,9 @@ func whose(self witness.Owner, named *witness.Owner, disk uint64) string {
 // guardFolder ends the process if the data folder's path comes to name another folder, as when a
 // volume is mounted late. The store opens files by path, so even closing it would damage that volume.
 func (p *process) guardFolder(ctx context.Context, opened fs.FileInfo) {
-	for wake.After(ctx, folderCheckGap) == nil {
+	wait, stop := watchMounts()
+	defer stop()
+	for ; ctx.Err() == nil; wait(folderCheckGap) {
 		if now, err := os.Stat(p.cfg.Data); err == nil && !os.SameFile(opened, now) {
 			p.log.Error("the data folder was exchanged for another while the node ran; start the node again", "folder", p.cfg.Data)
 			os.Exit(1)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package node
+
+import "time"
+
+func watchMounts() (wait func(time.Duration), stop func()) { return time.Sleep, func() {} }
