@@ -34,6 +34,16 @@ const (
 	urgencies
 )
 
+// Cost is how many of the load's turns a running repair takes.
+type Cost int
+
+const (
+	// Copying a snapshot mostly waits, for the network and the disk.
+	Copying Cost = 1
+	// Replaying entries keeps a processor busy. There are two turns for each, so replays get half of them at most.
+	Replaying Cost = 4
+)
+
 const (
 	// maxAwaited bounds the further repairs that start because pushes wait for them.
 	maxAwaited = 256
@@ -64,6 +74,7 @@ type job struct {
 	urgency Urgency
 	stage   stage
 	work    func()
+	cost    Cost
 }
 
 // Queue starts and runs repairs in order of urgency. Call it only from its Env's events.
@@ -75,8 +86,9 @@ type Queue struct {
 
 	jobs map[string]*job
 	// waiting may hold jobs that have since moved or ended. They are skipped.
-	waiting          [urgencies][]*job
-	ready            []*job
+	waiting [urgencies][]*job
+	ready   []*job
+	// started counts jobs, and running adds up their costs.
 	started, running int
 	filling          bool
 	// length is len(jobs), for other goroutines.
@@ -109,13 +121,13 @@ func (q *Queue) Raise(repo string, urgency Urgency) {
 }
 
 // Run calls work once the load allows, unless the repair ends first. It calls it at once if the repair is running or has not started.
-func (q *Queue) Run(repo string, work func()) {
+func (q *Queue) Run(repo string, cost Cost, work func()) {
 	j := q.jobs[repo]
 	if j == nil || j.stage != started {
 		work()
 		return
 	}
-	j.stage, j.work, q.ready = ready, work, append(q.ready, j)
+	j.stage, j.work, j.cost, q.ready = ready, work, cost, append(q.ready, j)
 	q.fill()
 }
 
@@ -136,7 +148,7 @@ func (q *Queue) end(repo string) {
 	case ready:
 		q.ready = slices.DeleteFunc(q.ready, func(other *job) bool { return other == j })
 	case running:
-		q.running--
+		q.running -= int(j.cost)
 	}
 }
 
@@ -178,12 +190,12 @@ func (q *Queue) runNext() bool {
 		}
 	}
 	j := q.ready[first]
-	if j.urgency != Awaited && q.running >= q.limit.Slots(q.env.Now(), q.running) {
+	if slots := q.limit.Slots(q.env.Now(), q.running); j.urgency != Awaited && q.running > 0 && q.running+int(j.cost) > slots {
 		return false
 	}
 	work := j.work
 	j.stage, j.work, q.ready = running, nil, slices.Delete(q.ready, first, first+1)
-	q.running++
+	q.running += int(j.cost)
 	work()
 	return true
 }

@@ -20,7 +20,7 @@ func newPullingQueue() (q *Queue, started, ran *[]string) {
 	started, ran = new([]string), new([]string)
 	q = NewQueue(stillClock{}, admission.NewLimit(&admission.Load{}, admission.Policy{Least: 1, Most: 1}), 4, func(repo string) {
 		*started = append(*started, repo)
-		q.Run(repo, func() { *ran = append(*ran, repo) })
+		q.Run(repo, Replaying, func() { *ran = append(*ran, repo) })
 	})
 	for i := range 6 {
 		q.Add(fmt.Sprint("r", i), Rest)
@@ -45,4 +45,18 @@ func TestARepairThatAPushAwaitsWaitsForNoOther(t *testing.T) {
 	q.Raise("r2", Awaited)
 	q.Add("r5", Awaited)
 	require.Equal(t, []string{"r0", "r2", "r5"}, *ran)
+}
+
+func TestFewerReplaysRunAtOnceThanCopies(t *testing.T) {
+	for cost, want := range map[Cost]int{Copying: 8, Replaying: 2} {
+		var q *Queue
+		ran := 0
+		q = NewQueue(stillClock{}, admission.NewLimit(&admission.Load{}, admission.Policy{Least: 8, Most: 8}), 20, func(repo string) {
+			q.Run(repo, cost, func() { ran++ })
+		})
+		for i := range 20 {
+			q.Add(fmt.Sprint("r", i), Rest)
+		}
+		require.Equal(t, want, ran)
+	}
 }

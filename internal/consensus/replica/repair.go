@@ -127,7 +127,7 @@ func (p *repo) startRepair() {
 		p.replica.repairs.Remove(p.name)
 	case (p.row.Diverged || p.repair.needSnapshot) && p.identified(p.nextSource(sources)):
 		p.repair.pulling = true
-		p.replica.repairs.Run(p.name, func() {
+		p.replica.repairs.Run(p.name, repair.Copying, func() {
 			p.repair.pulling = false
 			if source := p.nextSource(sources); p.isRepairable() && p.identified(source) {
 				p.snapshot(source, len(sources))
@@ -176,7 +176,7 @@ func (p *repo) pull(source string, after uint64, maxBytes uint32, sources int) {
 		case p.place == nil:
 			return
 		case len(pulled.GetParcels()) > 0:
-			p.replica.repairs.Run(p.name, func() {
+			p.replica.repairs.Run(p.name, repair.Replaying, func() {
 				p.repair.pulling = false
 				p.followLineage()
 				if p.lineage == lineage {
