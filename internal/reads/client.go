@@ -26,6 +26,8 @@ type Source struct {
 	Min uint64
 	// Nodes are tried in order.
 	Nodes []string
+	// Avoid lists those of them that no spreading of work may put first.
+	Avoid []string
 }
 
 func (s Source) request() *streamspb.At { return &streamspb.At{Repo: s.Repo, Min: s.Min} }

@@ -30,7 +30,9 @@ func (f Fetch) request() *readspb.FetchRequest {
 func (f Fetch) order() []string {
 	digest, nodes := digestOf(f.Request), slices.Sorted(slices.Values(f.From.Nodes))
 	first := binary.BigEndian.Uint64(digest[:]) % uint64(max(len(nodes), 1))
-	return slices.Concat(nodes[first:], nodes[:first])
+	isAvoided := func(node string) bool { return slices.Contains(f.From.Avoid, node) }
+	well := slices.DeleteFunc(slices.Concat(nodes[first:], nodes[:first]), isAvoided)
+	return append(well, slices.DeleteFunc(slices.Clone(f.From.Nodes), func(node string) bool { return !isAvoided(node) })...)
 }
 
 // Round answers a round of a fetch. Any pack is left for the answer's Rest.

@@ -140,6 +140,16 @@ func TestANodeThatHasJustReturnedIsAskedLast(t *testing.T) {
 	require.Equal(t, []string{"b", "c", "a"}, []string{s.sent[0].to, s.sent[1].to, s.sent[2].to})
 }
 
+func TestAPlaceNamesTheNodesToAvoid(t *testing.T) {
+	s := newStage(1)
+	s.returned = "a"
+	var avoid []string
+	s.Locate("r", nil, func(place Place, _ error) { avoid = place.Avoid })
+	s.stand(0, 7)
+	s.stand(1, 7)
+	require.Equal(t, []string{"a"}, avoid)
+}
+
 func TestAnEarlyReadingThatIsBehindIsReadAgain(t *testing.T) {
 	s := newStage(1)
 	served := s.read(t, "r")

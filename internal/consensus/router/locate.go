@@ -291,6 +291,12 @@ func (p *probe) found(position uint64) {
 	if place.Lineage > 0 { // Streams go by name, and a node that has not answered may be on a disk from before the reopening.
 		place.Nodes = slices.DeleteFunc(place.Nodes, p.unheard)
 	}
+	for _, node := range place.Nodes {
+		isStale := slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node && s.stale })
+		if isStale || protocol.HealthIn(p.config, p.client.env, node) != protocol.Steady {
+			place.Avoid = append(place.Avoid, node)
+		}
+	}
 	p.client.group(p.config.Group).lost = false
 	sound := protocol.HasMajority(p.config, func(m *pb.Member) bool {
 		return slices.ContainsFunc(p.standings, func(s standing) bool { return s.Is(m) && !s.stale && max(s.reach, s.published) >= position })

@@ -63,6 +63,8 @@ type Place struct {
 	Lineage  uint64
 	// Nodes lists the group's nodes, those known to be at Position first.
 	Nodes []string
+	// Avoid lists those of them that are down, slow or stale.
+	Avoid []string
 	Early Early
 }
 
