@@ -23,7 +23,7 @@ linters:
             - pkg: quorate/internal/gateway
             - pkg: quorate/internal/api
             - pkg: quorate/internal/control
-            - pkg: quorate/internal/feed
+            - pkg: quorate/internal/feed$
             - pkg: quorate/internal/reads
             - pkg: quorate/internal/staging
             - pkg: quorate/internal/inspect

@@ -172,7 +172,8 @@ func (q *Queue) fill() {
 		return
 	}
 	q.filling = true
-	for q.runNext() || q.startNext() {
+	for more := true; more; {
+		more = q.runNext() || q.startNext()
 	}
 	q.filling = false
 	q.length.Store(int64(len(q.jobs)))

@@ -48,7 +48,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 	graphFile := v.commitGraphFile()
 	repo := &browse.Repo{
 		Source: v.h.source(), Refs: v, Head: v.h.meta().GetHead(),
-		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.h.storageId(), " ", graphFile),
+		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.h.storageID(), " ", graphFile),
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
 		SharedGitDir: v.sharedGitDir,
 		GitDir: func() (string, io.Closer, error) {

@@ -138,10 +138,10 @@ func (c *change) addPack(p objects.Pack) {
 }
 
 // dropObjects removes every object but the packs brought for another storage id, and starts an era.
-func (c *change) dropObjects(keptStorageId uint64) {
+func (c *change) dropObjects(keptStorageID uint64) {
 	c.setAncestors(nil)
 	c.objectChange.DropRecents()
-	c.objectChange.ReplacePacks(func(p objects.Pack) bool { return p.StorageId != keptStorageId })
+	c.objectChange.ReplacePacks(func(p objects.Pack) bool { return p.StorageId != keptStorageID })
 	c.era = c.s.eras.Add(1)
 }
 
@@ -158,7 +158,7 @@ func (c *change) setPurge(purge *db.StoredPurge) {
 
 // adopt does what a change of meta demands of references and objects.
 func (c *change) adopt(meta *pb.Meta) {
-	if meta.GetStorageId() != c.storageId() && c.storageId() != 0 {
+	if meta.GetStorageId() != c.storageID() && c.storageID() != 0 {
 		c.tableChange.Clear()
 		c.dropObjects(meta.GetStorageId())
 		c.purgeNow(&db.StoredPurge{})
@@ -167,7 +167,7 @@ func (c *change) adopt(meta *pb.Meta) {
 		c.purgeNow(&db.StoredPurge{Prune: true})
 		c.forgetAncestors()
 	}
-	if meta.GetHead() != c.meta().GetHead() && c.storageId() != 0 {
+	if meta.GetHead() != c.meta().GetHead() && c.storageID() != 0 {
 		c.forgetAncestors()
 	}
 }

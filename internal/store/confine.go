@@ -67,7 +67,7 @@ func (v *View) CheckFork(push *pb.Push, meta *pb.Meta) (replica.Checked, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &checked{Checked: result, storageId: v.h.storageId(), era: v.h.era}, nil
+	return &checked{Checked: result, storageID: v.h.storageID(), era: v.h.era}, nil
 }
 
 // ownOf returns those of some stored objects that a fork has itself, and not only because a relative does.

@@ -298,7 +298,7 @@ func (n *node) copyFrom(source *node) {
 	var data strings.Builder
 	mine := n.view(demo).h
 	require.NoError(n.t, v.WritePack(n.t.Context(), &data, must(v.h.tips()), must(sift(mine.source(), must(mine.tips()), true))))
-	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.storageId(), v.h.meta().Format, strings.NewReader(data.String())))
+	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.storageID(), v.h.meta().Format, strings.NewReader(data.String())))
 	require.NoError(n.t, n.Install(demo, snapshot))
 }
 

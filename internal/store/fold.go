@@ -41,7 +41,7 @@ func (s *Store) fold(r *repo, h *head) ([]objects.Pack, error) {
 	if err := s.space.above(s.space.reserve.Load()/2 + int64(size.Bytes)); err != nil {
 		return nil, err
 	}
-	thin, err := h.objects.Fold(h.storageId(), h.format(), objects.Among(slices.Concat(r.claimed, r.completing)))
+	thin, err := h.objects.Fold(h.storageID(), h.format(), objects.Among(slices.Concat(r.claimed, r.completing)))
 	if err != nil {
 		return nil, h.source().Explain(err)
 	}
@@ -54,7 +54,7 @@ func (s *Store) fold(r *repo, h *head) ([]objects.Pack, error) {
 
 // follows returns errOvertaken unless the change builds on the same objects as h, or more.
 func (c *change) follows(h *head) error {
-	if c.was.era != h.era || c.was.storageId() != h.storageId() {
+	if c.was.era != h.era || c.was.storageID() != h.storageID() {
 		return errOvertaken
 	}
 	return nil

@@ -50,7 +50,7 @@ func (v *View) forStockGit() *View {
 		_ = v.s.request(repackTask, v.r.name)
 	}
 	h := *v.h
-	if now.era == h.era && now.storageId() == h.storageId() {
+	if now.era == h.era && now.storageID() == h.storageID() {
 		h.objects = now.objects
 	}
 	return v.of(&h)

@@ -72,15 +72,15 @@ func (h *head) forget(old func(loggedEntry) bool) {
 func emptyRow() *pb.Row { return &pb.Row{State: &pb.State{}} }
 
 func (h *head) meta() *pb.Meta     { return h.row.State.GetMeta() }
-func (h *head) storageId() uint64  { return h.meta().GetStorageId() }
+func (h *head) storageID() uint64  { return h.meta().GetStorageId() }
 func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
 
 // published returns the objects of the published storage id.
-func (h *head) published() objects.Set { return h.objectsOn(h.storageId()) }
+func (h *head) published() objects.Set { return h.objectsOn(h.storageID()) }
 
-func (h *head) objectsOn(storageId uint64) objects.Set {
-	set := h.objects.Where(func(p objects.Pack) bool { return p.StorageId == storageId })
-	if storageId != h.storageId() {
+func (h *head) objectsOn(storageID uint64) objects.Set {
+	set := h.objects.Where(func(p objects.Pack) bool { return p.StorageId == storageID })
+	if storageID != h.storageID() {
 		return set.Only(set.Packs...)
 	}
 	return set

@@ -66,7 +66,7 @@ func TestGitMergesWhatIsTooLargeForTheNode(t *testing.T) {
 	}
 	v := n.view(demo)
 	inputs := v.h.published()
-	merged, err := inputs.NewPack(v.h.storageId(), v.h.format(), func(base string) error { return v.mergeByGit(base, inputs) })
+	merged, err := inputs.NewPack(v.h.storageID(), v.h.format(), func(base string) error { return v.mergeByGit(base, inputs) })
 	require.NoError(t, err)
 	require.ElementsMatch(t, must(inputs.IDs()), must(merged.IDs()))
 }
@@ -173,7 +173,7 @@ func TestAPurgeSparesWhatIsForcedAwayAfterIt(t *testing.T) {
 	copied, v := newNode(t, Options{}), n.view(demo)
 	var objects bytes.Buffer
 	require.NoError(t, v.WritePack(t.Context(), &objects, [][]byte{after.Bytes()}, nil))
-	require.NoError(t, copied.Import(t.Context(), demo, v.h.storageId(), pb.ObjectFormat_SHA1, &objects))
+	require.NoError(t, copied.Import(t.Context(), demo, v.h.storageID(), pb.ObjectFormat_SHA1, &objects))
 	snapshot := snapshotOf(t, v, 0)
 	require.NoError(t, copied.Install(demo, snapshot))
 	require.NoError(t, copied.purge())

@@ -85,7 +85,7 @@ func (s *Store) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte,
 	defer from.Close()
 	err = from.unlessSearched(func() error {
 		return s.update(repo, durably, func(c *change) error {
-			if c.storageId() == meta.StorageId && c.published().Size().Objects > 0 {
+			if c.storageID() == meta.StorageId && c.published().Size().Objects > 0 {
 				return nil
 			}
 			packs, err := from.linkInto(&c.objects, meta.StorageId, c.objectsOn(meta.StorageId).Packs)

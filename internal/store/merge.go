@@ -106,7 +106,7 @@ func (v *View) rewrite(inputs []objects.Pack) error {
 	if err := v.s.space.admit(set.Size().Bytes); err != nil {
 		return err
 	}
-	made, err := v.h.objects.NewPack(v.h.storageId(), v.h.format(), func(base string) error {
+	made, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
 		if !inputs[0].Thin() && set.Size().Exceeds(maxOwnMerge) {
 			return v.mergeByGit(base, set)
 		}

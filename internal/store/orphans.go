@@ -34,13 +34,13 @@ const (
 
 // purgeLevel says how much destruction a copy has been through. The zero value claims none.
 type purgeLevel struct {
-	storageId uint64
+	storageID uint64
 	purgedMs  int64
 }
 
 // doomedBy reports whether the copy may hold objects that were destroyed on the way to a state.
 func (v purgeLevel) doomedBy(now *pb.State) bool {
-	return now.GetMeta().GetPurgedMs() > v.purgedMs || destroyedAStorageId(now) && (v.storageId == 0 || v.storageId != now.Meta.StorageId)
+	return now.GetMeta().GetPurgedMs() > v.purgedMs || destroyedAStorageID(now) && (v.storageID == 0 || v.storageID != now.Meta.StorageId)
 }
 
 type census map[string]purgeLevel
@@ -111,7 +111,7 @@ func readCensus(dir string) (census, error) {
 	for line := range strings.Lines(string(text)) {
 		var name string
 		var v purgeLevel
-		if _, err := fmt.Sscanf(line, censusLine, &v.storageId, &v.purgedMs, &name); err != nil {
+		if _, err := fmt.Sscanf(line, censusLine, &v.storageID, &v.purgedMs, &name); err != nil {
 			return nil, fs.ErrNotExist // Take it again.
 		}
 		repos[name] = v
@@ -122,7 +122,7 @@ func readCensus(dir string) (census, error) {
 func (repos census) save(dir string) error {
 	var text bytes.Buffer
 	for _, name := range slices.Sorted(maps.Keys(repos)) {
-		fmt.Fprintf(&text, censusLine, repos[name].storageId, repos[name].purgedMs, name)
+		fmt.Fprintf(&text, censusLine, repos[name].storageID, repos[name].purgedMs, name)
 	}
 	path := filepath.Join(dir, censusFile)
 	if err := errors.Join(os.WriteFile(path+".new", text.Bytes(), 0o600), syncPath(path+".new")); err != nil {

@@ -23,7 +23,7 @@ var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 
 // Import durably adds a peer's pack, which may be thin, to a storage id, which need
 // not be the published one. It fails unless all that the pack refers to is in it or on that storage id.
-func (s *Store) Import(ctx context.Context, repo string, storageId uint64, format pb.ObjectFormat, data io.Reader) error {
+func (s *Store) Import(ctx context.Context, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader) error {
 	raw := s.path(tempDir, disk.UniqueName())
 	spooled, err := os.OpenFile(raw+objects.PackExt, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -39,7 +39,7 @@ func (s *Store) Import(ctx context.Context, repo string, storageId uint64, forma
 		return err
 	}
 	defer v.Close()
-	source := v.h.objectsOn(storageId).Source(git.Format(format))
+	source := v.h.objectsOn(storageID).Source(git.Format(format))
 	checker := s.intake(repo, source)
 	if err := checker.Stage(ctx, intake.Trusted, raw+objects.PackExt); err != nil {
 		return err
@@ -58,7 +58,7 @@ func (s *Store) Import(ctx context.Context, repo string, storageId uint64, forma
 		if c.era != v.h.era {
 			return replica.ErrRecheck
 		}
-		p, err := c.objects.NewPack(storageId, source.Format(), func(base string) error { return objects.Link(raw, base, s.disk.FS.Link) })
+		p, err := c.objects.NewPack(storageID, source.Format(), func(base string) error { return objects.Link(raw, base, s.disk.FS.Link) })
 		if err != nil {
 			return err
 		}
@@ -71,13 +71,13 @@ func (s *Store) Import(ctx context.Context, repo string, storageId uint64, forma
 }
 
 // Lacks returns those of ids that a storage id does not hold. What it holds, it holds with all that it refers to.
-func (s *Store) Lacks(repo string, storageId uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
+func (s *Store) Lacks(repo string, storageID uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
 	v, err := s.Read(repo)
 	if err != nil {
 		return nil, err
 	}
 	defer v.Close()
-	return sift(v.h.objectsOn(storageId).Source(git.Format(format)), ids, false)
+	return sift(v.h.objectsOn(storageID).Source(git.Format(format)), ids, false)
 }
 
 // sift returns those of ids that a source holds, or those that it does not.

@@ -47,8 +47,8 @@ func (s *Store) purgeOf(name string) *db.StoredPurge {
 	return s.keeper.purges[name]
 }
 
-// destroyedAStorageId reports whether a repository is purged, or may have been before its present generation.
-func destroyedAStorageId(state *pb.State) bool {
+// destroyedAStorageID reports whether a repository is purged, or may have been before its present generation.
+func destroyedAStorageID(state *pb.State) bool {
 	return state.GetBorn() > 1 || state.GetBorn() == 1 && state.Meta.StorageId == 0
 }
 

@@ -125,13 +125,13 @@ func (v *View) repacked(from *donor) (packs []objects.Pack, err error) {
 	}()
 	write := v.writeReachable
 	if from != nil {
-		packs, err = from.linkInto(&v.h.objects, v.h.storageId(), nil)
+		packs, err = from.linkInto(&v.h.objects, v.h.storageID(), nil)
 		if err != nil {
 			return packs, err
 		}
 		write = func(base string) error { return v.writeRemainder(base, packs) }
 	}
-	p, err := v.h.objects.NewPack(v.h.storageId(), v.h.format(), write)
+	p, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), write)
 	if err != nil {
 		return packs, err
 	}

@@ -100,7 +100,7 @@ func (s *Store) repackIfDue(name string, due func(*head) bool) error {
 // borrowingFor returns how much longer objects from a peer are safe from a prune, or zero.
 func (h *head) borrowingFor() (wait time.Duration) {
 	for _, p := range h.objects.Packs {
-		if !p.Linked() || p.StorageId != h.storageId() {
+		if !p.Linked() || p.StorageId != h.storageID() {
 			wait = max(wait, time.Until(time.UnixMilli(p.BorrowedMs).Add(borrowedLifetime)))
 		}
 	}

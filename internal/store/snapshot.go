@@ -89,7 +89,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 			}
 		}
 		c.r.pruning.spoil()
-		if c.storageId() == 0 && destroyedAStorageId(state) && s.mayHaveQuarantined(repo) {
+		if c.storageID() == 0 && destroyedAStorageID(state) && s.mayHaveQuarantined(repo) {
 			c.purgeNow(&db.StoredPurge{}) // That copy may have missed the purge.
 		}
 		c.adopt(state.Meta)

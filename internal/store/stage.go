@@ -67,7 +67,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 	defer p.release()
 	defer s.staging.touch(p)
 	if p.ready != "" {
-		if row, err := s.Row(repo); err != nil || row.State.Meta.GetStorageId() == p.storageId {
+		if row, err := s.Row(repo); err != nil || row.State.Meta.GetStorageId() == p.storageID {
 			return err
 		}
 		p.discard()
@@ -82,7 +82,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 		return err
 	}
 	defer v.Close()
-	if v.h.storageId() == 0 { // This replica is behind, and does not know the object format.
+	if v.h.storageID() == 0 { // This replica is behind, and does not know the object format.
 		return &git.Missing{IDs: [][]byte{push.Pack.Hash}}
 	}
 	return v.finishStaging(s.intake(repo, v.h.source()), push, p)
@@ -141,8 +141,8 @@ func (v *View) finishStaging(repo intake.Repo, push *pb.Push, p *stagedPack) err
 		_, _ = os.Remove(p.raw+objects.IndexExt), os.Remove(p.raw+objects.EdgeExt)
 		return err
 	}
-	p.storageId, p.format = v.h.storageId(), v.h.format()
-	p.ready = v.s.path(stagedDir, fmt.Sprintf("%s-%x-%d", p.key, p.storageId, p.format))
+	p.storageID, p.format = v.h.storageID(), v.h.format()
+	p.ready = v.s.path(stagedDir, fmt.Sprintf("%s-%x-%d", p.key, p.storageID, p.format))
 	if err == nil {
 		err = v.s.syncChecked(p.raw)
 	}
@@ -182,7 +182,7 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 			return err
 		}
 	}
-	if p.ready == "" || p.storageId != v.h.storageId() {
+	if p.ready == "" || p.storageID != v.h.storageID() {
 		return replica.ErrNoPack
 	}
 	result.staged, result.file = p, v.s.objects.File(p.ready, p.format)

@@ -36,7 +36,7 @@ type stagedPack struct {
 	// partial is the name of what a copy brought to the scratch folder before it was cut off.
 	partial string
 	// A thin pack was completed from one storage id, and is good only for that.
-	storageId uint64
+	storageID uint64
 	format    git.Format
 
 	// The lock of staging guards these. Repo is empty for a pack from before the start that is not recorded.
@@ -115,7 +115,7 @@ func (s *Store) loadStaged() error {
 		name, _, _ := strings.Cut(file, ".")
 		p := &stagedPack{files: s.objects, turn: make(chan struct{}, 1), ready: s.path(stagedDir, name), used: time.Now()}
 		var repo, hash string
-		if _, err := fmt.Sscanf(strings.ReplaceAll(name, "-", " "), "%s %s %x %d", &repo, &hash, &p.storageId, &p.format); err != nil {
+		if _, err := fmt.Sscanf(strings.ReplaceAll(name, "-", " "), "%s %s %x %d", &repo, &hash, &p.storageID, &p.format); err != nil {
 			return true
 		}
 		for _, ext := range stagedExts {

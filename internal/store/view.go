@@ -89,7 +89,7 @@ func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 type checked struct {
 	*intake.Checked
 	// What it was made against.
-	storageId, era uint64
+	storageID, era uint64
 	packs          []objects.Pack
 	updates        []*pb.Update
 	// stacked says that it was made on top of an earlier one.
@@ -117,7 +117,7 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 		}
 	}
 	v.r.expectPublication()
-	result, repo := &checked{storageId: v.h.storageId(), era: v.h.era, packs: v.h.objects.Packs, updates: push.Updates}, v.s.intake(v.r.name, v.h.source())
+	result, repo := &checked{storageID: v.h.storageID(), era: v.h.era, packs: v.h.objects.Packs, updates: push.Updates}, v.s.intake(v.r.name, v.h.source())
 	var err error
 	var before *intake.Checked
 	if earlier != nil {

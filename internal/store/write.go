@@ -115,7 +115,7 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 // here. The edge of a check made on top of another is not the whole of that.
 func (h *head) upholds(one *checked) error {
 	switch {
-	case one.storageId != h.storageId(), one.era != h.era && one.stacked:
+	case one.storageID != h.storageID(), one.era != h.era && one.stacked:
 		return replica.ErrRecheck
 	case one.era == h.era:
 		return nil
@@ -210,7 +210,7 @@ func (c *change) publishStaged(one *checked) error {
 	if one.staged == nil {
 		return nil
 	}
-	p, err := c.objects.NewPack(c.storageId(), c.format(), func(base string) error {
+	p, err := c.objects.NewPack(c.storageID(), c.format(), func(base string) error {
 		return objects.Link(pack.Sibling(one.file.Path(), ""), base, c.s.disk.FS.Link)
 	})
 	if errors.Is(err, fs.ErrNotExist) { // The staged files have gone.
@@ -255,7 +255,7 @@ func (s *Store) Drop(group uint32) error {
 		defer r.writing.Unlock()
 		c := s.begin(r, b)
 		defer c.tableChange.Cancel()
-		if s.options.Superseded(group) && c.storageId() != 0 {
+		if s.options.Superseded(group) && c.storageID() != 0 {
 			if err := s.quarantine(r, c.was); err != nil {
 				return err
 			}

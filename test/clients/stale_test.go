@@ -23,7 +23,7 @@ func TestStaleReadsNeedTheRepositoryAndTheRequestToAllowThem(t *testing.T) {
 	}
 	positions := map[*stage]uint64{}
 	for _, s := range append(open, closed) {
-		positions[s] = uint64(f.Converge(s.name).Position)
+		positions[s] = f.Converge(s.name).Position
 	}
 	f.Kill("node1", "node2")
 

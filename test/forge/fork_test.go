@@ -22,14 +22,14 @@ import (
 const bulkBytes = 6 << 20
 
 // bulky returns the work tree of a repository that has a large pack, a tag, a branch, and small pushes since.
-func bulky(c *harness.Cluster, name string) *gittest.Repo {
-	work := c.NewRepo(name)
+func bulky(c *harness.Cluster) *gittest.Repo {
+	work := c.NewRepo("app")
 	work.Commit("bulk", "bulk", noise(bulkBytes), "dir/file", strings.Repeat("a line\n", 100))
 	work.Git("tag", "-a", "-m", "first", "v1")
 	work.Git("push", "origin", "main", "main:side", "v1")
 	work.Commit("small", "a", "1")
 	work.Git("push", "origin", "main")
-	c.Converge(name)
+	c.Converge("app")
 	return work
 }
 
@@ -73,7 +73,7 @@ func cloneOf(t *testing.T, remote string, flags ...string) *gittest.Repo {
 func TestAForkSharesItsParentsObjectsAndIsARepositoryOfItsOwn(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
-	work, admin := bulky(c, "app"), c.REST(c.Token, 0)
+	work, admin := bulky(c), c.REST(c.Token, 0)
 	admin.Call("PUT repos/app~a", `{"fork_of": "app"}`).Is(http.StatusCreated, `"fork_of":"app"`)
 	admin.Call("PUT repos/app~a", `{"fork_of": "app"}`).Is(http.StatusOK)
 	require.Equal(t, listing(work, c.Remote(0, "app")), listing(work, c.Remote(1, "app~a")))
@@ -148,7 +148,7 @@ func tokenFor(c *harness.Cluster, scope string, repos ...string) string {
 func TestAForkGivesAwayNothingThatOnlyItsParentHas(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
-	work := bulky(c, "app")
+	work := bulky(c)
 	clean := work.ID("HEAD").String()
 	secret := func(ref string) leak {
 		l := leak{text: noise(1000)}
@@ -252,7 +252,7 @@ func TestRepairAndMovesCopyAFamilysObjectsOnce(t *testing.T) {
 		t.Run(fmt.Sprint("the parent is purged: ", purged), func(t *testing.T) {
 			t.Parallel()
 			c := harness.Start(t)
-			work := bulky(c, "app")
+			work := bulky(c)
 			forks := []string{"app~a", "app~b", "app~c", "app~d"}
 			for i, name := range forks {
 				if i == 2 {
@@ -286,7 +286,7 @@ func TestRepairAndMovesCopyAFamilysObjectsOnce(t *testing.T) {
 func TestACommitIsBroughtFromAForkByWhoeverMayReadItAndWriteTheParent(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
-	work := bulky(c, "app")
+	work := bulky(c)
 	c.Quorate("repo", "fork", "app", "app~a")
 	fork := c.Remote(0, "app~a")
 
@@ -332,7 +332,7 @@ func TestACommitIsBroughtFromAForkByWhoeverMayReadItAndWriteTheParent(t *testing
 func TestARestoredForkIsAForkAgainEvenWithoutItsParent(t *testing.T) {
 	t.Parallel()
 	c, backups := harness.Start(t), t.TempDir()
-	work := bulky(c, "app")
+	work := bulky(c)
 	for _, name := range []string{"app~a", "app~b"} {
 		c.Quorate("repo", "fork", "app", name)
 		work.Commit("more", "a", name)

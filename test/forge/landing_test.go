@@ -12,8 +12,8 @@ import (
 )
 
 // landAt lands a revision on a branch, and returns the commit that the pusher is told of.
-func landAt(t *testing.T, work *gittest.Repo, revision, branch string) string {
-	told := regexp.MustCompile(`\.\.([0-9a-f]+)`).FindStringSubmatch(work.Git("push", "--porcelain", "origin", revision+":refs/land/"+branch))
+func landAt(t *testing.T, work *gittest.Repo, revision string) string {
+	told := regexp.MustCompile(`\.\.([0-9a-f]+)`).FindStringSubmatch(work.Git("push", "--porcelain", "origin", revision+":refs/land/main"))
 	require.NotNil(t, told)
 	return told[1]
 }
@@ -36,22 +36,22 @@ func TestLandingBringsBackNothingThatWasTakenOff(t *testing.T) {
 	}
 
 	empty := on(base, "empty")
-	first := landAt(t, work, empty, "main")
-	landAt(t, work, on(base, "mine", "text", "1\n2\n3\n4\nfive\n"), "main")
+	first := landAt(t, work, empty)
+	landAt(t, work, on(base, "mine", "text", "1\n2\n3\n4\nfive\n"))
 	tip := fetch()
 	require.Equal(t, "one\n2\n3\n4\nfive", work.Git("show", tip+":text"))
 	events := c.REST(c.Token, 0).Call("GET repos/app/-/events", "").Body
-	require.Equal(t, first, landAt(t, work, empty, "main"))
+	require.Equal(t, first, landAt(t, work, empty))
 	require.Equal(t, tip, fetch())
 	updates := regexp.MustCompile(`"new"`)
 	require.Len(t, updates.FindAllString(c.REST(c.Token, 0).Call("GET repos/app/-/events", "").Body, -1), len(updates.FindAllString(events, -1)))
 
 	mistake := on(base, "mistake", "mistake", "1")
-	landAt(t, work, mistake, "main")
+	landAt(t, work, mistake)
 	work.Git("checkout", "--quiet", "--detach", fetch())
 	work.Git("revert", "--no-edit", "HEAD")
 	work.Git("push", "origin", "HEAD:main")
-	landAt(t, work, on(mistake, "next", "next", "1"), "main")
+	landAt(t, work, on(mistake, "next", "next", "1"))
 	clean := fetch()
 	require.Equal(t, "next\ntext", work.Git("ls-tree", "--name-only", clean))
 
@@ -75,5 +75,5 @@ func TestLandingBringsBackNothingThatWasTakenOff(t *testing.T) {
 		_, err := work.Try(nil, "push", "origin", "HEAD:refs/land/"+branch)
 		require.ErrorContains(t, err, secret+" was forced off")
 	}
-	landAt(t, work, on(base, "without it", "innocent", "1"), "main")
+	landAt(t, work, on(base, "without it", "innocent", "1"))
 }

@@ -88,7 +88,8 @@ func (s *Server) createRepo(c *call) error {
 		return err
 	}
 	status, state := http.StatusCreated, &pb.State{Position: answer.Position, Meta: answer.Outcome.Meta}
-	if answer.Outcome.Verdict == pb.Verdict_EXISTS {
+	switch answer.Outcome.Verdict {
+	case pb.Verdict_EXISTS:
 		status = http.StatusOK
 		state, _, err = s.state(c.Context(), c.repo)
 		if err == nil && !protocol.Exists(state) {
@@ -97,9 +98,9 @@ func (s *Server) createRepo(c *call) error {
 		if err == nil && request.ForkOf != "" && request.ForkOf != state.Meta.ForkOf {
 			return problem(http.StatusConflict, "the repository exists, and is not a fork of %s", request.ForkOf)
 		}
-	} else if answer.Outcome.Verdict == pb.Verdict_MISSING_OBJECT {
+	case pb.Verdict_MISSING_OBJECT:
 		return errParentNotReady
-	} else {
+	default:
 		err = rejection(push, answer.Outcome)
 	}
 	if err != nil {

@@ -22,7 +22,7 @@ import (
 const (
 	// Branches starts the name of every branch.
 	Branches = "refs/heads/"
-	// Landings, followed by a branch's name, is where to push commits that are to be replayed on that branch.
+	// Landings and then a branch's name is where to push commits that are to be replayed on that branch.
 	Landings = "refs/land/"
 	// RestoringHead is a repository's HEAD while it is restored. It is blocked meanwhile to all but an admin's updates.
 	RestoringHead = Branches + "quorate-restore-in-progress"

@@ -187,7 +187,9 @@ func TestOneWrongClockExpiresNoRepository(t *testing.T) {
 	}
 	apply(&pb.Push{Op: pb.Op_OP_DELETE, TimeMs: 1, ReceivedMs: nowMs})
 	require.True(t, expire("node1", nowMs-weekMs) && expire("node2", nowMs-weekMs), "the gateway's clock was behind")
-	require.True(t, expire("node1", 2*nowMs) && expire("node1", 2*nowMs), "one node is ahead")
+	for range 2 {
+		require.True(t, expire("node1", 2*nowMs), "one node is ahead")
+	}
 
 	apply(&pb.Push{Op: pb.Op_OP_UNDELETE})
 	apply(&pb.Push{Op: pb.Op_OP_DELETE, TimeMs: nowMs, ReceivedMs: nowMs})

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -31,7 +32,7 @@ func readRefs(v View, read *pb.ReadRefs, r *pb.Reading) (err error) {
 	}
 	switch {
 	case len(read.Spans) > 0:
-		r.Spans = append(looked, read.Spans...)
+		r.Spans = slices.Concat(looked, read.Spans)
 		r.Refs, r.Large, err = listSpans(v, r.Spans)
 	case read.Have == 0:
 		r.Refs, r.Large, err = listSpans(v, []*pb.Span{{}})

@@ -119,7 +119,7 @@ type Peers interface {
 	// CopyPack stages here a pack that node has staged.
 	CopyPack(node, repo string, push *pb.Push) error
 	// CopyObjects stores those objects that node has published, with all that they refer to.
-	CopyObjects(node, repo string, storageId uint64, ids [][]byte) error
+	CopyObjects(node, repo string, storageID uint64, ids [][]byte) error
 	// Inherit stores what ids reach for a fork that is about to be created with meta. It takes
 	// the objects from a relative in this store, and copies the rest from nodes that have published the fork.
 	Inherit(nodes []string, repo string, meta *pb.Meta, ids [][]byte) error

@@ -36,7 +36,7 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 	// Each round but the last brings something that a push lacked. A pack may
 	// lack a thin base first, and only then be seen to lack more.
 	for rounds := 3 * len(t.pushes); ; rounds-- {
-		verdicts, storageId, err := t.once(prepare)
+		verdicts, storageID, err := t.once(prepare)
 		var lacking *lackingPack
 		switch {
 		case rounds == 0:
@@ -46,7 +46,7 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 			}
 		case err == nil:
 			i := slices.IndexFunc(verdicts, func(v verdict) bool { return v.missing != nil })
-			if i >= 0 && t.supply(storageId, verdicts[i]) {
+			if i >= 0 && t.supply(storageID, verdicts[i]) {
 				continue
 			}
 		}
@@ -54,7 +54,7 @@ func (t *trial) run(prepare func(View) ([][]byte, error)) ([]verdict, error) {
 	}
 }
 
-func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, storageId uint64, err error) {
+func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, storageID uint64, err error) {
 	view, err := t.store.View(t.repo)
 	if err != nil {
 		return nil, 0, err
@@ -72,12 +72,12 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 }
 
 // supply gets the objects that v found missing. It asks every object source, as one that has none of them does not say so.
-func (t *trial) supply(storageId uint64, v verdict) (answered bool) {
+func (t *trial) supply(storageID uint64, v verdict) (answered bool) {
 	if v.fork != nil {
 		return t.inherit(v)
 	}
 	for _, node := range t.objectSources {
-		answered = t.peers.CopyObjects(node, t.repo, storageId, v.missing) == nil || answered
+		answered = t.peers.CopyObjects(node, t.repo, storageID, v.missing) == nil || answered
 	}
 	return answered
 }

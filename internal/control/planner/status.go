@@ -145,11 +145,12 @@ func (f *fleet) count(steps []step) report.Groups {
 		if len(f.survivors(c.Members)) < int(f.view.Cluster().Replicas) {
 			counts.Short++
 		}
-		if f.view.Closed(c) {
+		switch {
+		case f.view.Closed(c):
 			counts.Closed++
-		} else if !protocol.IsMajority(c.Members, f.up) {
+		case !protocol.IsMajority(c.Members, f.up):
 			counts.Unavailable++
-		} else if !protocol.IsMajority(c.Members, f.writable) {
+		case !protocol.IsMajority(c.Members, f.writable):
 			counts.Unwritable++
 		}
 	}

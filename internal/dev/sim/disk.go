@@ -26,7 +26,7 @@ type stored struct {
 	row  *pb.Row
 	refs refs
 	// storage ids holds the visible objects: those of the published storage id, and any brought for another.
-	storageIds map[uint64]objectSet
+	storageIDs map[uint64]objectSet
 	// entries are consecutive, and end at the published position.
 	entries []*pb.Entry
 	// packs holds the packs of published pushes and staged packs, until they expire.
@@ -56,8 +56,8 @@ func blankImage() *image {
 }
 
 func (s *stored) position() uint64   { return s.row.State.GetPosition() }
-func (s *stored) storageId() uint64  { return s.row.State.GetMeta().GetStorageId() }
-func (s *stored) objects() objectSet { return s.storageIds[s.storageId()] }
+func (s *stored) storageID() uint64  { return s.row.State.GetMeta().GetStorageId() }
+func (s *stored) objects() objectSet { return s.storageIDs[s.storageID()] }
 func (s *stored) hasRow() bool       { return s.position() > 0 || s.row.Recorded != nil || s.row.Diverged }
 
 // sound reports whether the copy passes a scrub.
@@ -65,10 +65,10 @@ func (s *stored) sound() bool {
 	return protocol.MatchesDigest(s.row.State, s.refs.list()) && s.objects().covers(s.refs.reach())
 }
 
-func (s *stored) setStorageId(storageId uint64, objects objectSet) {
-	storageIds := map[uint64]objectSet{}
-	maps.Copy(storageIds, s.storageIds)
-	storageIds[storageId], s.storageIds = objects, storageIds
+func (s *stored) setStorageID(storageID uint64, objects objectSet) {
+	storageIDs := map[uint64]objectSet{}
+	maps.Copy(storageIDs, s.storageIDs)
+	storageIDs[storageID], s.storageIDs = objects, storageIDs
 }
 
 // prune destroys the objects that neither a reference nor the recorded entry needs, and reports whether there were any.
@@ -80,7 +80,7 @@ func (s *stored) prune(o *objects) bool {
 	for edge := range o.each(s.relied) {
 		garbage = garbage.minus(edge.history)
 	}
-	s.storageIds = map[uint64]objectSet{s.storageId(): s.objects().minus(garbage)}
+	s.storageIDs = map[uint64]objectSet{s.storageID(): s.objects().minus(garbage)}
 	return garbage != objectSet{}
 }
 
@@ -259,7 +259,7 @@ func (d *disk) takeIn(s *stored, e *pb.Entry, checks []replica.Checked) (brought
 	for i, v := range e.Pushes {
 		if c, ok := checks[i].(*checked); ok {
 			if c.storageID != 0 {
-				held = s.storageIds[c.storageID]
+				held = s.storageIDs[c.storageID]
 			}
 			relied, brought = relied.plus(c.relied.minus(brought)), brought.plus(c.brought)
 			if v.Push.Pack != nil {
@@ -285,7 +285,7 @@ func (d *disk) Publish(name string, state *pb.State, e *pb.Entry, checks []repli
 			return err
 		}
 		s.setState(state)
-		s.setStorageId(s.storageId(), s.objects().plus(brought))
+		s.setStorageID(s.storageID(), s.objects().plus(brought))
 		s.refs, s.entries, s.packs = d.objects.set(s.refs, protocol.RefsSetBy(e)), append(slices.Clip(s.entries), e), slices.Concat(s.packs, packs)
 		r.checkPublished(d.name, s)
 		return nil
@@ -294,8 +294,8 @@ func (d *disk) Publish(name string, state *pb.State, e *pb.Entry, checks []repli
 
 // setState drops the recorded entry and, if the storage id changes, all that was on the old one.
 func (s *stored) setState(state *pb.State) {
-	if state.GetMeta().GetStorageId() != s.storageId() {
-		s.setStorageId(s.storageId(), objectSet{})
+	if state.GetMeta().GetStorageId() != s.storageID() {
+		s.setStorageID(s.storageID(), objectSet{})
 		s.refs = refs{}
 	}
 	s.row, s.recordedPacks, s.relied = &pb.Row{State: state, Diverged: s.row.Diverged}, nil, objectSet{}

@@ -329,7 +329,7 @@ func (b blow) damage() {
 		s.damaged, b.disk.everDamaged[r.index] = true, true
 		ref := pick(b.world, refX, refMain, b.rng.IntN(len(refNames)))
 		if tip := s.refs[ref]; tip != nil && b.chance(0.3) {
-			s.setStorageId(s.storageId(), s.objects().minus(objectSet{}.with(pick(b.world, slices.Collect(b.objects.each(tip.history))...))))
+			s.setStorageID(s.storageID(), s.objects().minus(objectSet{}.with(pick(b.world, slices.Collect(b.objects.each(tip.history))...))))
 		} else {
 			s.refs[ref] = pick(b.world, pick(b.world, r.versions...).refs[ref], r.child(nil))
 		}

@@ -66,7 +66,7 @@ func (o *op) mayLackObjects() bool {
 }
 
 func (v view) CheckFork(_ *pb.Push, meta *pb.Meta) (replica.Checked, error) {
-	return &checked{w: v.w, below: v.storageIds[meta.StorageId], storageID: meta.StorageId}, nil
+	return &checked{w: v.w, below: v.storageIDs[meta.StorageId], storageID: meta.StorageId}, nil
 }
 
 func (v view) Foreign(one replica.Checked) (ids [][]byte, _ error) {
@@ -88,14 +88,14 @@ func (v view) Foreign(one replica.Checked) (ids [][]byte, _ error) {
 // Inherit takes all that the parent stores, whether the fork reaches it or not.
 func (p peers) Inherit(nodes []string, name string, meta *pb.Meta, ids [][]byte) error {
 	inherited := p.objects.whole(p.disk.copyOf(meta.ForkOf).objects())
-	err := p.store(name, func(s *stored) { s.setStorageId(meta.StorageId, s.storageIds[meta.StorageId].plus(inherited)) })
+	err := p.store(name, func(s *stored) { s.setStorageID(meta.StorageId, s.storageIDs[meta.StorageId].plus(inherited)) })
 	if err != nil || !slices.ContainsFunc(ids, func(id []byte) bool { return !inherited.has(p.objects.find(id)) }) {
 		p.counts["forks linked"]++
 		return err
 	}
 	err = errNoRelative
 	for i := 0; i < len(nodes) && err != nil; i++ {
-		if source := p.named[nodes[i]].disk.copyOf(name); source.storageId() == meta.StorageId {
+		if source := p.named[nodes[i]].disk.copyOf(name); source.storageID() == meta.StorageId {
 			err = p.CopyObjects(nodes[i], name, meta.StorageId, ids)
 		}
 	}

@@ -195,7 +195,7 @@ func (b blow) stutter() {
 	const period, paused = 100 * time.Millisecond, 80 * time.Millisecond
 	d := b.while()
 	for at := time.Duration(0); at+paused < d; at += period {
-		b.world.after(at, func() { b.process.pausedUntil = max(b.process.pausedUntil, b.now+paused) })
+		b.after(at, func() { b.process.pausedUntil = max(b.process.pausedUntil, b.now+paused) })
 	}
 	b.during(d, nil, &b.troubles)
 }

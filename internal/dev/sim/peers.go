@@ -58,19 +58,19 @@ func (p peers) CopyPack(node, name string, push *pb.Push) error {
 }
 
 // CopyObjects copies what the object source has, and does not fail for the rest.
-func (p peers) CopyObjects(node, name string, storageId uint64, ids [][]byte) error {
+func (p peers) CopyObjects(node, name string, storageID uint64, ids [][]byte) error {
 	source, err := p.reach(node)
 	if err != nil {
 		return err
 	}
 	var lent objectSet
 	for _, id := range ids {
-		if history := p.objects.find(id).history; source.disk.copyOf(name).storageIds[storageId].covers(history) {
+		if history := p.objects.find(id).history; source.disk.copyOf(name).storageIDs[storageID].covers(history) {
 			lent = lent.plus(history)
 			p.counts["objects copied"]++
 		}
 	}
-	return p.store(name, func(s *stored) { s.setStorageId(storageId, s.storageIds[storageId].plus(lent)) })
+	return p.store(name, func(s *stored) { s.setStorageID(storageID, s.storageIDs[storageID].plus(lent)) })
 }
 
 func (p peers) Snapshot(node, name string, mine *pb.Row) (*pb.Snapshot, error) {
@@ -99,8 +99,8 @@ func (p peers) Snapshot(node, name string, mine *pb.Row) (*pb.Snapshot, error) {
 	snapshot.Entries, _ = theirs.since(mine.State.GetPosition())
 	return snapshot, p.store(name, func(s *stored) {
 		if mine.Diverged {
-			s.setStorageId(s.storageId(), p.objects.whole(s.objects()))
+			s.setStorageID(s.storageID(), p.objects.whole(s.objects()))
 		}
-		s.setStorageId(theirs.storageId(), s.storageIds[theirs.storageId()].plus(theirs.refs.reach()))
+		s.setStorageID(theirs.storageID(), s.storageIDs[theirs.storageID()].plus(theirs.refs.reach()))
 	})
 }

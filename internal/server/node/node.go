@@ -316,7 +316,3 @@ func (n *node) forgetPacks(repo string) {
 		reader.Forget(repo)
 	}
 }
-
-func (n *node) busy() bool {
-	return n.load.Slowdown(time.Now()) > admission.NodePolicies().Pack.Tolerance
-}

@@ -106,14 +106,14 @@ func (s *Shared) File(base string, format git.Format) *pack.File {
 	return pack.NewFile(base+PackExt, format, s.Disk.File(base+PackExt), s.Disk.File(base+IndexExt))
 }
 
-func newStoredPack(storageId uint64, format git.Format) *db.StoredPack {
-	return &db.StoredPack{Name: "pack-" + disk.UniqueName(), StorageId: storageId, Format: pb.ObjectFormat(format)}
+func newStoredPack(storageID uint64, format git.Format) *db.StoredPack {
+	return &db.StoredPack{Name: "pack-" + disk.UniqueName(), StorageId: storageID, Format: pb.ObjectFormat(format)}
 }
 
 // NewPack has write make the files of a pack of Git's, and returns it durable but not yet listed.
-func (s *Set) NewPack(storageId uint64, format git.Format, write func(base string) error) (p Pack, err error) {
+func (s *Set) NewPack(storageID uint64, format git.Format, write func(base string) error) (p Pack, err error) {
 	f := s.folder
-	p = f.packOf(newStoredPack(storageId, format))
+	p = f.packOf(newStoredPack(storageID, format))
 	base := f.Base(p)
 	err = s.addFiles(base, func() error {
 		if err := write(base); err != nil {

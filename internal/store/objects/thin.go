@@ -226,13 +226,13 @@ func (p Pack) indexesThatStay(objects uint64) int {
 // Fold durably appends the recent objects, of which there are some, to a thin
 // pack, and returns that pack, which Change.Fold lists. It is the newest thin
 // pack of that storage id, unless that is full or sealed. A repository has one fold at a time.
-func (s *Set) Fold(storageId uint64, format git.Format, sealed func(Pack) bool) (p Pack, err error) {
+func (s *Set) Fold(storageID uint64, format git.Format, sealed func(Pack) bool) (p Pack, err error) {
 	for _, p := range slices.Backward(s.Packs) {
-		if p.Thin() && p.StorageId == storageId && !p.Size().Exceeds(FullThinPack) && !sealed(p) {
+		if p.Thin() && p.StorageId == storageID && !p.Size().Exceeds(FullThinPack) && !sealed(p) {
 			return s.appendTo(p)
 		}
 	}
-	p = Pack{StoredPack: newStoredPack(storageId, format)}
+	p = Pack{StoredPack: newStoredPack(storageID, format)}
 	err = s.addFiles(s.folder.Base(p), func() (err error) {
 		p, err = s.appendTo(p)
 		return err

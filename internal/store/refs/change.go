@@ -63,9 +63,10 @@ func (c *Change) Set(ref *pb.Ref) error {
 		change.old.Store(&oldRef{old, change.old.Load()})
 		c.touched[ref.Name] = true
 	}
-	if s.tree == nil {
+	switch s.tree {
+	case nil:
 		s.tree = newTree()
-	} else if s.tree == c.was.tree {
+	case c.was.tree:
 		s.tree = s.tree.Clone()
 	}
 	if len(ref.Id) == 0 && s.since == nil {
