@@ -37,7 +37,7 @@ func (c *controlSet) Run(s *session) error {
 	if c.Grace < 0 || c.Grace.Seconds() > math.MaxUint32 {
 		return errors.New("--grace is out of range")
 	}
-	settings := report.Settings{Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())), MovesPerNode: c.MovesPerNode}
+	settings := types.ControlSettings{Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())), MovesPerNode: c.MovesPerNode}
 	settings, err := s.ConfigureControl(s.ctx, settings)
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (c *controlReopen) Run(s *session) error {
 	return errors.New("nothing has changed: to go ahead, add --accept-loss")
 }
 
-func printReopening(w io.Writer, r *report.Reopening) {
+func printReopening(w io.Writer, r *types.Reopening) {
 	var repos []string
 	for _, group := range r.Closed {
 		repos = append(repos, group.Repos...)

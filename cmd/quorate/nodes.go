@@ -33,9 +33,9 @@ func (*nodesList) Run(s *session) error {
 		return err
 	}
 	list := struct {
-		Nodes []report.NodeStatus `json:"nodes"`
-		Pins  []report.PinStatus  `json:"pins,omitempty"`
-		Hot   []report.HotStatus  `json:"hot,omitempty"`
+		Nodes []types.NodeStatus `json:"nodes"`
+		Pins  []types.PinStatus  `json:"pins,omitempty"`
+		Hot   []types.HotStatus  `json:"hot,omitempty"`
 	}{status.Nodes, status.Pins, status.Hot}
 	return output(s.json, list, func(w io.Writer) {
 		fmt.Fprintln(w, "NODE\tSTATE\tZONE\tMACHINE\tADDRESS\tWEIGHT\tGROUPS\tHOMES\tREPOS\tSTALE\tFREE")
@@ -52,7 +52,7 @@ func (*nodesList) Run(s *session) error {
 	})
 }
 
-func nodeState(n report.NodeStatus) string {
+func nodeState(n types.NodeStatus) string {
 	state := "down"
 	if n.Up {
 		state = "up"
@@ -106,7 +106,7 @@ func (c *nodesDrain) follow(s *session) error {
 		if err != nil {
 			return fmt.Errorf("the drain goes on, and this command follows it again: %w", err)
 		}
-		list.Drains = slices.DeleteFunc(list.Drains, func(d report.Drain) bool { return !slices.Contains(c.Nodes, d.Node) })
+		list.Drains = slices.DeleteFunc(list.Drains, func(d types.Drain) bool { return !slices.Contains(c.Nodes, d.Node) })
 		if len(list.Drains) < len(c.Nodes) {
 			return errors.New("one of these nodes has been undrained or removed")
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/control/report"
 	"quorate/internal/provision"
 )
@@ -47,7 +48,7 @@ func (t tally) with(up bool) tally {
 
 func (t tally) String() string { return fmt.Sprintf("%d of %d up", t.up, t.all) }
 
-func printStatus(w io.Writer, s *report.Status) {
+func printStatus(w io.Writer, s *types.Status) {
 	roles, zones := map[string]tally{}, map[string]tally{}
 	for _, p := range s.Processes {
 		roles[p.Role] = roles[p.Role].with(p.Up)
@@ -90,7 +91,7 @@ func printStatus(w io.Writer, s *report.Status) {
 	}
 }
 
-func printRepositories(w io.Writer, s *report.Status) {
+func printRepositories(w io.Writer, s *types.Status) {
 	r := s.Repositories
 	if r == nil {
 		fmt.Fprintln(w, "Repositories\tunknown")
@@ -103,7 +104,7 @@ func printRepositories(w io.Writer, s *report.Status) {
 }
 
 // printSlow names the slow nodes, and the slow links between the others. The cluster works round both.
-func printSlow(w io.Writer, nodes []report.NodeStatus) {
+func printSlow(w io.Writer, nodes []types.NodeStatus) {
 	byCause, isSlow := map[string][]string{}, map[string]bool{}
 	for _, n := range nodes {
 		if n.Slow != "" {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth/authtest"
-	"quorate/internal/control/report"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/gateway/statuspage"
 	"quorate/test/harness"
@@ -71,7 +71,7 @@ func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.Handle("/", statuspage.New(statuspage.Options{
 		Gateway: "gateway7", Access: access, Activity: tenBusyMinutes(),
-		Status: func(context.Context) *report.Status { return fleet() },
+		Status: func(context.Context) *types.Status { return fleet() },
 	}))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -93,28 +93,28 @@ func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	require.Empty(t, tab.complaints())
 }
 
-func fleet() *report.Status {
-	s := &report.Status{ControlUp: true, Groups: report.Groups{Total: 16384, Moving: 12}, Problems: []report.Problem{
+func fleet() *types.Status {
+	s := &types.Status{ControlUp: true, Groups: types.Groups{Total: 16384, Moving: 12}, Problems: []types.Problem{
 		{What: "nodes down: node212, node640", Do: "Start them. `quorate nodes drain NAME` moves their groups now."},
 		{What: "stale replicas: 4800", Do: "Wait for repair."},
 	}}
-	s.Repositories = &report.Repositories{Total: 1_800_000, Short: 9818}
+	s.Repositories = &types.Repositories{Total: 1_800_000, Short: 9818}
 	for i := range 10 {
-		s.Busiest = append(s.Busiest, report.Busy{Repo: fmt.Sprint("team/p", i), Requests: 90_000 / (i + 1)})
+		s.Busiest = append(s.Busiest, types.Busy{Repo: fmt.Sprint("team/p", i), Requests: 90_000 / (i + 1)})
 	}
 	for i := range 15 {
 		role := map[bool]string{true: "control", false: "gateway"}[i < 3]
-		s.Processes = append(s.Processes, report.Presence{Process: report.Process{Role: role}, Up: true})
+		s.Processes = append(s.Processes, types.Presence{Process: types.Process{Role: role}, Up: true})
 	}
 	for i := range 1100 {
-		s.Nodes = append(s.Nodes, report.NodeStatus{
+		s.Nodes = append(s.Nodes, types.NodeStatus{
 			Name: fmt.Sprint("node", i+1), Machine: fmt.Sprint("db", i+1), Address: fmt.Sprintf("db%d.example:7411", i+1),
 			Zone: []string{"east", "north", "<b>west</b>"}[i%3], Up: i != 211 && i != 639,
 			Groups: 45, Repositories: 4909, FreeBytes: 3 << 39, TotalBytes: 4 << 40,
 		})
 	}
 	s.Nodes[87].Stale, s.Nodes[87].StaleNames = 4800, []string{"p1017", "team/app", strings.Repeat("long", 50)}
-	s.Nodes[901].Drain = &report.Drain{}
+	s.Nodes[901].Drain = &types.Drain{}
 	return s
 }
 

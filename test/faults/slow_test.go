@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
-	"quorate/internal/control/report"
 	"quorate/test/harness"
 )
 
@@ -76,14 +75,14 @@ func TestASlowNodeIsNamedAndLosesItsGroupsUntilItRecovers(t *testing.T) {
 			victim := l.coordinator()
 			end := fault(c, n, victim)
 			l.awaitShown(l.repos[0], func(shown types.Repo) bool { return shown.Coordinator != victim })
-			c.awaitNode(victim, func(node report.NodeStatus) bool { return node.Slow != "" })
+			c.awaitNode(victim, func(node types.NodeStatus) bool { return node.Slow != "" })
 			require.Regexp(t, `slow.*`+victim, c.Try("status").Stdout)
 			require.Positive(t, c.count("quorate_transport_slow_peers", except(nodes, victim)...))
 			l.awaitProgress()
 
 			end()
 			l.finish()
-			c.awaitNode(victim, func(node report.NodeStatus) bool { return node.Slow == "" })
+			c.awaitNode(victim, func(node types.NodeStatus) bool { return node.Slow == "" })
 			c.requireIdenticalDisks(l.repos...)
 		})
 	}
@@ -106,11 +105,11 @@ func TestASlowNodeOrLinkFailsNothing(t *testing.T) {
 	}
 }
 
-func (c *trial) awaitNode(name string, wanted func(report.NodeStatus) bool) {
+func (c *trial) awaitNode(name string, wanted func(types.NodeStatus) bool) {
 	c.t.Helper()
 	harness.Eventually(c.t, func() error {
 		status, err := c.API.Status(c.t.Context(), 0)
-		if !slices.ContainsFunc(status.Nodes, func(n report.NodeStatus) bool { return n.Name == name && wanted(n) }) {
+		if !slices.ContainsFunc(status.Nodes, func(n types.NodeStatus) bool { return n.Name == name && wanted(n) }) {
 			return errors.Join(err, fmt.Errorf("still %+v", status.Nodes))
 		}
 		return nil

@@ -7,7 +7,6 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/control/planner"
-	"quorate/internal/control/report"
 	"quorate/internal/inspect"
 )
 
@@ -68,7 +67,7 @@ func (s *Server) pinRepo(c *call) error {
 }
 
 func (s *Server) configureControl(c *call) error {
-	settings, err := decode[report.Settings](c)
+	settings, err := decode[types.ControlSettings](c)
 	if err == nil {
 		settings, err = s.Admin().Configure(c.Context(), settings)
 	}

@@ -15,10 +15,10 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -34,7 +34,7 @@ type Options struct {
 	// control down. It must be outside a node's data folder. Empty saves nothing.
 	File string
 	// Process, if it has a name, answers when status asks who is up. Nodes are asked directly.
-	Process report.Process
+	Process types.Process
 	Log     *slog.Logger
 }
 
@@ -56,7 +56,7 @@ type Client struct {
 	tasks   sync.WaitGroup
 
 	// busiest is nil except in a gateway.
-	busiest atomic.Pointer[func() []report.Busy]
+	busiest atomic.Pointer[func() []types.Busy]
 
 	view    atomic.Pointer[View]
 	groups  atomic.Pointer[protocol.Map]
@@ -256,7 +256,7 @@ func (c *Client) Amend(ctx context.Context, propose func(*View) ([]*Row, error))
 
 // Connect opens the client that a process's configuration describes. A node
 // passes no self; a gateway passes its role and address.
-func Connect(cfg *config.Process, self report.Process) (*Client, error) {
+func Connect(cfg *config.Process, self types.Process) (*Client, error) {
 	dialling, err := DialTLS(cfg)
 	if err != nil {
 		return nil, err

@@ -15,12 +15,12 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
 	member "quorate/internal/control/etcd"
-	"quorate/internal/control/report"
 )
 
 // placed returns the rows of a cluster whose groups are all placed.
@@ -68,7 +68,7 @@ func startEtcd(t *testing.T) (connect func() *Client) {
 	return func() *Client {
 		own := cfg.Process
 		own.State = t.TempDir()
-		c, err := Connect(&own, report.Process{})
+		c, err := Connect(&own, types.Process{})
 		require.NoError(t, err)
 		t.Cleanup(c.Close)
 		require.NoError(t, c.Ready(t.Context()))

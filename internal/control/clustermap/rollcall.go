@@ -9,7 +9,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/control/report"
+	"quorate/internal/api/types"
 	"quorate/internal/wake"
 )
 
@@ -31,12 +31,12 @@ func (c *Client) answerRollCalls(ctx context.Context) {
 
 // rollCallAnswer is the value of a process's key.
 type rollCallAnswer struct {
-	report.Process
-	Busiest []report.Busy `json:"busiest,omitempty"`
+	types.Process
+	Busiest []types.Busy `json:"busiest,omitempty"`
 }
 
 // TellBusiest has the process add its busiest repositories to its answers.
-func (c *Client) TellBusiest(list func() []report.Busy) { c.busiest.Store(&list) }
+func (c *Client) TellBusiest(list func() []types.Busy) { c.busiest.Store(&list) }
 
 func (c *Client) answer() etcd.Op {
 	answer := rollCallAnswer{Process: c.options.Process}
@@ -48,12 +48,12 @@ func (c *Client) answer() etcd.Op {
 }
 
 // RollCall asks every process that has ever run, and gives them timeout to answer.
-func (c *Client) RollCall(ctx context.Context, timeout time.Duration) (map[string]*report.Presence, error) {
+func (c *Client) RollCall(ctx context.Context, timeout time.Duration) (map[string]*types.Presence, error) {
 	reply, err := c.link.Txn(ctx, nil, etcd.OpPut(rollCallKey, rand.Text()), etcd.OpGet(ProcessKeys, etcd.WithPrefix()))
 	if err != nil {
 		return nil, err
 	}
-	roll := map[string]*report.Presence{}
+	roll := map[string]*types.Presence{}
 	errAllUp := errors.New("all up")
 	note := func(found Entries) error {
 		for _, kv := range found.Kvs {
@@ -61,7 +61,7 @@ func (c *Client) RollCall(ctx context.Context, timeout time.Duration) (map[strin
 			if err := json.Unmarshal(kv.Value, &answer); err != nil {
 				return err
 			}
-			roll[answer.Name] = &report.Presence{Process: answer.Process, Up: kv.ModRevision > reply.Header.Revision, Busiest: answer.Busiest}
+			roll[answer.Name] = &types.Presence{Process: answer.Process, Up: kv.ModRevision > reply.Header.Revision, Busiest: answer.Busiest}
 		}
 		for _, p := range roll {
 			if !p.Up {

@@ -10,12 +10,12 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/placement"
-	"quorate/internal/control/report"
 )
 
 // Admin does what an operator asks. Its client is Ready.
@@ -53,12 +53,12 @@ func (f *fleet) room() error {
 	return nil
 }
 
-func (f *fleet) drain(i int) *report.Drain {
+func (f *fleet) drain(i int) *types.Drain {
 	n := f.nodes[i]
 	if n.State != clustermap.State_DRAINING {
 		return nil
 	}
-	d := &report.Drain{Node: n.Info.Name, GroupsLeft: f.held[i], GroupsAtStart: max(int(n.DrainGroups), f.held[i])}
+	d := &types.Drain{Node: n.Info.Name, GroupsLeft: f.held[i], GroupsAtStart: max(int(n.DrainGroups), f.held[i])}
 	if done := d.GroupsAtStart - d.GroupsLeft; done > 0 && d.GroupsLeft > 0 {
 		d.SecondsLeft = 1 + int(time.Since(time.UnixMilli(n.DrainBeganMs)).Seconds()*float64(d.GroupsLeft)/float64(done))
 	}
@@ -66,12 +66,12 @@ func (f *fleet) drain(i int) *report.Drain {
 }
 
 // Drains returns the progress of each draining node.
-func (a *Admin) Drains(ctx context.Context) ([]report.Drain, error) {
+func (a *Admin) Drains(ctx context.Context) ([]types.Drain, error) {
 	view, err := a.Fresh(ctx)
 	if err != nil {
 		return nil, err
 	}
-	f, drains := supposing(view), []report.Drain{}
+	f, drains := supposing(view), []types.Drain{}
 	for i := range f.nodes {
 		if d := f.drain(i); d != nil {
 			drains = append(drains, *d)
@@ -155,12 +155,12 @@ func (a *Admin) Pin(ctx context.Context, repo string, machines []string) error {
 	})
 }
 
-func settingsOf(c *clustermap.Cluster) report.Settings {
-	return report.Settings{Replicas: c.Replicas, GraceSeconds: c.GraceSeconds, MovesPerNode: c.MovesPerNode}
+func settingsOf(c *clustermap.Cluster) types.ControlSettings {
+	return types.ControlSettings{Replicas: c.Replicas, GraceSeconds: c.GraceSeconds, MovesPerNode: c.MovesPerNode}
 }
 
 // Configure changes those settings that are not zero, and returns them all.
-func (a *Admin) Configure(ctx context.Context, s report.Settings) (report.Settings, error) {
+func (a *Admin) Configure(ctx context.Context, s types.ControlSettings) (types.ControlSettings, error) {
 	if s.Replicas != 0 && s.Replicas != 3 && s.Replicas != 5 {
 		return s, fmt.Errorf("%w: replicas must be 3 or 5", clustermap.ErrRefused)
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
@@ -25,7 +26,6 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	member "quorate/internal/control/etcd"
-	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -140,7 +140,7 @@ func (tc *testCluster) addNode() *testNode {
 }
 
 func (n *testNode) start() {
-	c, err := clustermap.Connect(n.config, report.Process{})
+	c, err := clustermap.Connect(n.config, types.Process{})
 	require.NoError(n.cluster.t, err)
 	watermark := n.watermark.CloneVT()
 	n.Client = c
@@ -200,7 +200,7 @@ func BenchmarkNewDiskInClusterOfThree(b *testing.B) {
 
 func BenchmarkControlWith1100Nodes(b *testing.B) {
 	tc := newCluster(b, 3, 0, 16384)
-	c, err := clustermap.Connect(tc.process("node1", auth.Node), report.Process{})
+	c, err := clustermap.Connect(tc.process("node1", auth.Node), types.Process{})
 	require.NoError(b, err)
 	defer c.Close()
 	ctx, view := tc.context(), newPaper(b, 1100, 16384).view
@@ -243,7 +243,7 @@ func BenchmarkControlWith1100Nodes(b *testing.B) {
 
 // admin returns a gateway's Admin, for which a node is up while its client runs.
 func (tc *testCluster) admin() *Admin {
-	c, err := clustermap.Connect(tc.process("gateway1", auth.Gateway), report.Process{Role: "gateway"})
+	c, err := clustermap.Connect(tc.process("gateway1", auth.Gateway), types.Process{Role: "gateway"})
 	require.NoError(tc.t, err)
 	tc.t.Cleanup(c.Close)
 	require.NoError(tc.t, c.Ready(tc.context()))
@@ -261,7 +261,7 @@ func (tc *testCluster) admin() *Admin {
 }
 
 // settle finishes moves until status is healthy.
-func (tc *testCluster) settle(a *Admin, mover *testNode) (s *report.Status) {
+func (tc *testCluster) settle(a *Admin, mover *testNode) (s *types.Status) {
 	tc.t.Helper()
 	ctx := tc.context()
 	mover.copyUntil("healthy", func(*clustermap.View) bool { s = a.Status(ctx); return s.Healthy })

@@ -14,6 +14,7 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/net/http/httpproxy"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
@@ -21,13 +22,12 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 )
 
 // More groups than fit one transaction.
 const testGroups = 256
 
-func problems(s *report.Status) string { return fmt.Sprint(s.Problems) }
+func problems(s *types.Status) string { return fmt.Sprint(s.Problems) }
 
 func TestTheFirstPlacementCoversEveryInitialNode(t *testing.T) {
 	t.Parallel()
@@ -137,7 +137,7 @@ func TestAddPinDrainAndRemove(t *testing.T) {
 	require.ErrorContains(t, a.Drain(ctx, []string{"node3"}), "add a node first")
 	require.ErrorContains(t, a.Drain(ctx, []string{"node9"}), "there is no node")
 	require.ErrorContains(t, a.Remove(ctx, []string{"node3"}), "is up and holds")
-	_, err := a.Configure(ctx, report.Settings{Replicas: 5})
+	_, err := a.Configure(ctx, types.ControlSettings{Replicas: 5})
 	require.ErrorContains(t, err, "5 replicas need 5 machines")
 
 	added := tc.addNode()
@@ -167,7 +167,7 @@ func TestStatusShowsAStoppedProcessAtOnce(t *testing.T) {
 	t.Parallel()
 	tc := newCluster(t, 1, 3, testGroups)
 	ctx, a := tc.context(), tc.admin()
-	other, err := clustermap.Connect(tc.process("gateway2", auth.Gateway), report.Process{Role: "gateway"})
+	other, err := clustermap.Connect(tc.process("gateway2", auth.Gateway), types.Process{Role: "gateway"})
 	require.NoError(t, err)
 	tc.eventually("known", func() bool { return len(a.Status(ctx).Processes) == 3 })
 	other.Close()
@@ -198,7 +198,7 @@ func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, testGroups, r.Groups)
 	require.Equal(t, []string{"node3"}, r.Returnable)
-	require.Equal(t, report.ClosedGroup{Group: a.Map().Group("repo"), Survivors: []string{"node1"}, Repos: []string{"repo"}}, r.Closed[0])
+	require.Equal(t, types.ClosedGroup{Group: a.Map().Group("repo"), Survivors: []string{"node1"}, Repos: []string{"repo"}}, r.Closed[0])
 	require.NotZero(t, a.View().Node("node2").Disk)
 
 	_, err = a.Reopen(ctx, []string{"node2"}, true)
@@ -256,7 +256,7 @@ func TestControlIsRebuiltFromTheNodesAndWaitsForEachOfThem(t *testing.T) {
 	require.Equal(t, before.Cluster().Id, a.View().Cluster().Id)
 	require.Equal(t, map[string]bool{"token": true}, clustermap.NewTable[bool](a.Client, "revoked").All())
 	tc.eventually("waiting", func() bool {
-		return slices.ContainsFunc(a.Status(ctx).Problems, func(p report.Problem) bool {
+		return slices.ContainsFunc(a.Status(ctx).Problems, func(p types.Problem) bool {
 			return p.What == "control lost data and is taking it back from the nodes, so nothing moves; it has not heard from node4"
 		})
 	})

@@ -4,18 +4,19 @@ import (
 	"fmt"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/control/report"
 )
 
 // diagnosis adds problems to a status.
-type diagnosis struct{ *report.Status }
+type diagnosis struct{ *types.Status }
 
 func (s diagnosis) problem(what, do string) {
-	s.Problems = append(s.Problems, report.Problem{What: what, Do: do})
+	s.Problems = append(s.Problems, types.Problem{What: what, Do: do})
 }
 
 // nodesProblem adds a problem that names the nodes which have it, if any do.
-func (s diagnosis) nodesProblem(has func(report.NodeStatus) bool, what, do string) {
+func (s diagnosis) nodesProblem(has func(types.NodeStatus) bool, what, do string) {
 	var names []string
 	for _, n := range s.Nodes {
 		if has(n) {
@@ -57,12 +58,12 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 		s.problem(fmt.Sprintf("groups with fewer than %d copies: %d", s.Settings.Replicas, s.Groups.Short-s.Groups.Closed),
 			"Start a node on another machine, or free some space, so that they have somewhere to go.")
 	default:
-		s.nodesProblem(func(n report.NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }, "draining, with nowhere for their groups to go",
+		s.nodesProblem(func(n types.NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }, "draining, with nowhere for their groups to go",
 			"Start or add a node, free some space, or run `quorate nodes undrain NAME`.")
 	}
 }
 
-func closedRepos(closed []report.ClosedGroup) string {
+func closedRepos(closed []types.ClosedGroup) string {
 	var names []string
 	for _, group := range closed {
 		names = append(names, group.Repos...)
@@ -105,15 +106,15 @@ func (s diagnosis) diagnoseNodes(f *fleet) {
 	if f.tooManyMissing() {
 		do = "Start them. So many are down that control replaces none unasked; `quorate nodes drain --down` tells it to."
 	}
-	s.nodesProblem(func(n report.NodeStatus) bool { return !n.Up && n.Groups > 0 }, "nodes down", do)
-	s.nodesProblem(func(n report.NodeStatus) bool { return !n.Up && n.Groups == 0 }, "nodes down that hold nothing",
+	s.nodesProblem(func(n types.NodeStatus) bool { return !n.Up && n.Groups > 0 }, "nodes down", do)
+	s.nodesProblem(func(n types.NodeStatus) bool { return !n.Up && n.Groups == 0 }, "nodes down that hold nothing",
 		"Start them, or run `quorate nodes remove NAME`.")
-	s.nodesProblem(func(n report.NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
+	s.nodesProblem(func(n types.NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
 		"Wait. If it lasts, see in their logs why they cannot report to control.")
-	s.nodesProblem(func(n report.NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",
+	s.nodesProblem(func(n types.NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",
 		"Free space on their disks or repair them, or run `quorate nodes drain NAME`.")
 	// A long backlog holds comparisons back, and is reported as such below.
-	s.nodesProblem(func(n report.NodeStatus) bool { return len(n.Unchecked) > 0 && n.Stale == 0 }, "nodes that could not compare themselves with a peer that is up",
+	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Unchecked) > 0 && n.Stale == 0 }, "nodes that could not compare themselves with a peer that is up",
 		"Ask again. If it lasts, check the network between them; --json names the peers.")
 	var stale int
 	var names []string

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 )
 
 // paper is a cluster with no processes, for the planner's decisions alone.
@@ -156,7 +156,7 @@ func TestTwoNewDisksCloseAGroup(t *testing.T) {
 	p.edit(t, "node1", func(n *clustermap.Node) { n.Disk++ })
 	p.edit(t, "node2", func(n *clustermap.Node) { n.Disk++ })
 	require.Empty(t, p.plan())
-	require.Equal(t, report.Groups{Total: 60, Short: 60, Closed: 60}, p.fleet().count(nil))
+	require.Equal(t, types.Groups{Total: 60, Short: 60, Closed: 60}, p.fleet().count(nil))
 }
 
 func TestAReopenedGroupTakesOnlyNodesThatHaveLeftIt(t *testing.T) {
@@ -214,12 +214,12 @@ func TestRepositoriesAreCountedByTheWorstThatIsTrueOfThem(t *testing.T) {
 	}
 	p.conditions["node1"] = condition{up: true, usage: usage(false, 5, 1)}
 	p.conditions["node2"] = condition{up: true, usage: usage(false, 4, 2)}
-	require.Equal(t, &report.Repositories{Total: 7}, p.fleet().countRepositories())
+	require.Equal(t, &types.Repositories{Total: 7}, p.fleet().countRepositories())
 	p.conditions["node3"] = condition{}
-	require.Equal(t, &report.Repositories{Total: 7, Short: 7}, p.fleet().countRepositories())
+	require.Equal(t, &types.Repositories{Total: 7, Short: 7}, p.fleet().countRepositories())
 	p.conditions["node2"] = condition{up: true, usage: usage(true, 4, 2)}
-	require.Equal(t, &report.Repositories{Total: 7, Unwritable: 7}, p.fleet().countRepositories())
+	require.Equal(t, &types.Repositories{Total: 7, Unwritable: 7}, p.fleet().countRepositories())
 	require.Equal(t, 4, p.fleet().count(nil).Unwritable)
 	p.conditions["node2"] = condition{usage: usage(false, 4, 2)}
-	require.Equal(t, &report.Repositories{Total: 7, Unavailable: 7}, p.fleet().countRepositories())
+	require.Equal(t, &types.Repositories{Total: 7, Unavailable: 7}, p.fleet().countRepositories())
 }

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -123,9 +123,9 @@ func hotGroups(view *clustermap.View) (hot []*clustermap.Hot) {
 	return hot
 }
 
-func describeHot(view *clustermap.View) (described []report.HotStatus) {
+func describeHot(view *clustermap.View) (described []types.HotStatus) {
 	for _, hot := range hotGroups(view) {
-		described = append(described, report.HotStatus{Repo: hot.Repo, Group: hot.Group, Nodes: protocol.NodesOf(view.Configs()[hot.Group])})
+		described = append(described, types.HotStatus{Repo: hot.Repo, Group: hot.Group, Nodes: protocol.NodesOf(view.Configs()[hot.Group])})
 	}
 	return described
 }

@@ -17,10 +17,10 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -75,7 +75,7 @@ type heard struct {
 
 // Run plans whenever no other member does, until ctx ends.
 func Run(ctx context.Context, cfg *config.Control) error {
-	c, err := clustermap.Connect(&cfg.Process, report.Process{Role: string(auth.Control), Address: cfg.Advertise})
+	c, err := clustermap.Connect(&cfg.Process, types.Process{Role: string(auth.Control), Address: cfg.Advertise})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/control/clustermap"
@@ -41,11 +42,11 @@ func (f *fleet) successors(c *pb.Config) (members []*pb.Member) {
 
 // describeClosed says who would get each group: its survivors or, if it has
 // none, the successor that holds most of its repositories, if one holds any.
-func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config) []report.ClosedGroup {
-	closed, candidates := make([]report.ClosedGroup, len(configs)), make([][]*pb.Member, len(configs))
+func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config) []types.ClosedGroup {
+	closed, candidates := make([]types.ClosedGroup, len(configs)), make([][]*pb.Member, len(configs))
 	for i, c := range configs {
 		survivors := f.survivors(c.Members)
-		closed[i] = report.ClosedGroup{Group: c.Group, Survivors: protocol.NodesOf(&pb.Config{Members: survivors})}
+		closed[i] = types.ClosedGroup{Group: c.Group, Survivors: protocol.NodesOf(&pb.Config{Members: survivors})}
 		if len(survivors) > 0 {
 			candidates[i] = survivors[:1]
 		} else {
@@ -66,7 +67,7 @@ func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Conf
 		}
 	}
 	// In a small cluster most groups are empty, and those that are not matter more.
-	slices.SortStableFunc(closed, func(a, b report.ClosedGroup) int { return min(len(b.Repos), 1) - min(len(a.Repos), 1) })
+	slices.SortStableFunc(closed, func(a, b types.ClosedGroup) int { return min(len(b.Repos), 1) - min(len(a.Repos), 1) })
 	return closed
 }
 
@@ -131,7 +132,7 @@ func lose(v *clustermap.View, names []string) ([]*clustermap.Row, error) {
 // Reopen declares the disks of the lost nodes gone for good, and gives each
 // group that has no majority without them to its survivors, in a new lineage.
 // Pushes that no survivor has are lost. Unless accept is set, it only describes that.
-func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*report.Reopening, error) {
+func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*types.Reopening, error) {
 	if running := a.running(ctx, lost); len(running) > 0 {
 		return nil, fmt.Errorf("%w: these nodes are up, so they are not lost: %s", clustermap.ErrRefused, report.Few(running))
 	}
@@ -148,7 +149,7 @@ func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*report
 	if len(closed) == 0 {
 		return nil, fmt.Errorf("%w: every group would still have a majority; name all the nodes that are gone, or use `quorate nodes remove`", clustermap.ErrRefused)
 	}
-	r := &report.Reopening{Groups: len(closed), Closed: a.describeClosed(ctx, f, closed), Returnable: f.returnable(closed)}
+	r := &types.Reopening{Groups: len(closed), Closed: a.describeClosed(ctx, f, closed), Returnable: f.returnable(closed)}
 	for _, row := range rows {
 		r.Lost = append(r.Lost, row.Node.Info.Name)
 	}
@@ -175,7 +176,7 @@ func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*report
 }
 
 // reopen returns the closed groups' rows in their next lineage. Described is what the operator was told.
-func (f *fleet) reopen(described []report.ClosedGroup) (rows []*clustermap.Row, err error) {
+func (f *fleet) reopen(described []types.ClosedGroup) (rows []*clustermap.Row, err error) {
 	heirs := map[uint32][]string{}
 	for _, group := range described {
 		heirs[group.Group] = group.Survivors

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/control/report"
@@ -14,7 +15,7 @@ import (
 func (f *fleet) writable(m *pb.Member) bool { return f.view.Sound(m) && f.takes(f.index[m.Node]) }
 
 // countRepositories goes by each group's fullest copy, as a stale one may lack some.
-func (f *fleet) countRepositories() *report.Repositories {
+func (f *fleet) countRepositories() *types.Repositories {
 	configs := f.view.Configs()
 	sizes := make([]int, len(configs))
 	for i, c := range f.conditions {
@@ -24,7 +25,7 @@ func (f *fleet) countRepositories() *report.Repositories {
 			}
 		}
 	}
-	counts := &report.Repositories{}
+	counts := &types.Repositories{}
 	for group, c := range configs {
 		counts.Total += sizes[group]
 		switch {
@@ -40,7 +41,7 @@ func (f *fleet) countRepositories() *report.Repositories {
 }
 
 // busiest adds up what the gateways that are up have said.
-func busiest(processes []report.Presence) (all []report.Busy) {
+func busiest(processes []types.Presence) (all []types.Busy) {
 	requests := map[string]int{}
 	for _, p := range processes {
 		for _, busy := range p.Busiest {
@@ -50,8 +51,8 @@ func busiest(processes []report.Presence) (all []report.Busy) {
 		}
 	}
 	for repo, count := range requests {
-		all = append(all, report.Busy{Repo: repo, Requests: count})
+		all = append(all, types.Busy{Repo: repo, Requests: count})
 	}
-	slices.SortFunc(all, func(a, b report.Busy) int { return cmp.Or(b.Requests-a.Requests, strings.Compare(a.Repo, b.Repo)) })
+	slices.SortFunc(all, func(a, b types.Busy) int { return cmp.Or(b.Requests-a.Requests, strings.Compare(a.Repo, b.Repo)) })
 	return all[:min(len(all), report.ShownNames)]
 }

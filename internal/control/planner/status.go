@@ -12,6 +12,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
@@ -27,8 +28,8 @@ const (
 )
 
 // Status asks every process now. It takes a few seconds at most.
-func (a *Admin) Status(ctx context.Context) *report.Status {
-	s := &report.Status{Problems: []report.Problem{}}
+func (a *Admin) Status(ctx context.Context) *types.Status {
+	s := &types.Status{Problems: []types.Problem{}}
 	var asking sync.WaitGroup
 	asking.Go(func() { s.Processes, s.ControlUp = a.processes(ctx) })
 	surveys := a.survey(ctx, a.View().Nodes())
@@ -87,15 +88,15 @@ func (a *Admin) learn(ctx context.Context, k *knowledge) error {
 	return json.Unmarshal(plan, &k.plan)
 }
 
-func (a *Admin) processes(ctx context.Context) (all []report.Presence, controlUp bool) {
+func (a *Admin) processes(ctx context.Context) (all []types.Presence, controlUp bool) {
 	// These are for when the roll call fails, which takes long enough already.
-	members := make([]report.Presence, len(a.Link().Endpoints()))
+	members := make([]types.Presence, len(a.Link().Endpoints()))
 	var asking sync.WaitGroup
 	probing, stop := context.WithTimeout(ctx, rollCallTimeout)
 	defer stop()
 	for i, address := range a.Link().Endpoints() {
 		asking.Go(func() {
-			members[i] = report.Presence{Process: report.Process{Name: address, Role: "control", Address: address}, Up: a.Link().Answers(probing, address)}
+			members[i] = types.Presence{Process: types.Process{Name: address, Role: "control", Address: address}, Up: a.Link().Answers(probing, address)}
 		})
 	}
 	calling, cancel := context.WithTimeout(ctx, clustermap.AttemptTimeout+rollCallTimeout+time.Second)
@@ -111,7 +112,7 @@ func (a *Admin) processes(ctx context.Context) (all []report.Presence, controlUp
 	return all, true
 }
 
-func (f *fleet) describe(surveys map[string]router.Survey) (nodes []report.NodeStatus) {
+func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeStatus) {
 	homes := map[string]int{}
 	for _, c := range f.view.Configs() {
 		homes[c.Members[0].Node]++
@@ -123,7 +124,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []report.NodeS
 		c, info := f.conditions[i], n.Info
 		survey, up := surveys[info.Name]
 		unchecked := slices.DeleteFunc(slices.Clone(survey.Unchecked), func(peer string) bool { _, up := surveys[peer]; return !up })
-		nodes = append(nodes, report.NodeStatus{
+		nodes = append(nodes, types.NodeStatus{
 			Name: info.Name, Address: info.Address, Zone: info.Zone, Machine: info.Machine, Weight: cmp.Or(info.Weight, 1),
 			Up: up, SilentSeconds: int(c.silence.Seconds()), WrongDisk: up && survey.Disk != n.Disk,
 			Drain: f.drain(i), Groups: f.held[i], Homes: homes[info.Name],
@@ -136,8 +137,8 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []report.NodeS
 	return nodes
 }
 
-func (f *fleet) count(steps []step) report.Groups {
-	counts := report.Groups{Total: len(f.view.Configs()), Waiting: len(steps)}
+func (f *fleet) count(steps []step) types.Groups {
+	counts := types.Groups{Total: len(f.view.Configs()), Waiting: len(steps)}
 	for _, c := range f.view.Configs() {
 		if protocol.IsJoint(c) {
 			counts.Moving++
@@ -157,13 +158,13 @@ func (f *fleet) count(steps []step) report.Groups {
 	return counts
 }
 
-func pins(v *clustermap.View) (pins []report.PinStatus) {
+func pins(v *clustermap.View) (pins []types.PinStatus) {
 	for _, row := range v.Under(clustermap.PinRows) {
 		if len(row.Pin.Machines) > 0 {
-			pins = append(pins, report.PinStatus{Repo: row.Pin.Repo, Group: row.Pin.Group, Machines: row.Pin.Machines})
+			pins = append(pins, types.PinStatus{Repo: row.Pin.Repo, Group: row.Pin.Group, Machines: row.Pin.Machines})
 		}
 	}
-	slices.SortFunc(pins, func(a, b report.PinStatus) int { return strings.Compare(a.Repo, b.Repo) })
+	slices.SortFunc(pins, func(a, b types.PinStatus) int { return strings.Compare(a.Repo, b.Repo) })
 	return pins
 }
 

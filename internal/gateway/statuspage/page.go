@@ -13,8 +13,8 @@ import (
 	"net/http"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
-	"quorate/internal/control/report"
 	"quorate/internal/gateway/activity"
 )
 
@@ -51,7 +51,7 @@ type Options struct {
 	Activity *activity.Tally
 	Access   *auth.Access
 	// Status asks every process now, and takes a few seconds at most.
-	Status func(context.Context) *report.Status
+	Status func(context.Context) *types.Status
 }
 
 // Page is an http.Handler. It authenticates each request itself.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/control/report"
+	"quorate/internal/api/types"
 	"quorate/internal/gateway/activity"
 )
 
@@ -16,16 +16,16 @@ import (
 type rig struct {
 	surveys
 	time  time.Time
-	nodes []report.NodeStatus
+	nodes []types.NodeStatus
 	asked int
 }
 
 func newRig(nodes int) *rig {
-	r := &rig{time: time.Unix(1e9, 0), nodes: make([]report.NodeStatus, nodes)}
+	r := &rig{time: time.Unix(1e9, 0), nodes: make([]types.NodeStatus, nodes)}
 	r.now = func() time.Time { return r.time }
-	r.ask = func(context.Context) *report.Status {
+	r.ask = func(context.Context) *types.Status {
 		r.asked++
-		return &report.Status{Nodes: append([]report.NodeStatus{}, r.nodes...)}
+		return &types.Status{Nodes: append([]types.NodeStatus{}, r.nodes...)}
 	}
 	return r
 }
@@ -59,7 +59,7 @@ func TestALargeClusterIsAskedLessOften(t *testing.T) {
 func TestRepairsProgressIsCountedFromTheMostSeenLately(t *testing.T) {
 	r := newRig(1)
 	see := func(after time.Duration, stale int) []repair {
-		r.nodes[0] = report.NodeStatus{Name: "node1", Up: true, Stale: stale}
+		r.nodes[0] = types.NodeStatus{Name: "node1", Up: true, Stale: stale}
 		return r.after(after).Repairs
 	}
 	require.Zero(t, see(0, 100)[0].Left)

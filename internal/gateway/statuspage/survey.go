@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/control/report"
+	"quorate/internal/api/types"
 )
 
 // A survey has every node compare itself with its peers, so larger clusters are asked less often.
@@ -18,7 +18,7 @@ const (
 
 // surveys shares one survey among all who look.
 type surveys struct {
-	ask func(context.Context) *report.Status
+	ask func(context.Context) *types.Status
 	now func() time.Time
 
 	// mu is held while the cluster is asked, so that the others wait for that answer.
@@ -28,7 +28,7 @@ type surveys struct {
 
 // survey never changes once it is made.
 type survey struct {
-	*report.Status
+	*types.Status
 	Time time.Time
 	// peaks has, for each node with stale replicas, the most that it has had since it had none.
 	peaks map[string]peak

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/control/report"
+	"quorate/internal/api/types"
 	"quorate/internal/gateway/activity"
 )
 
@@ -33,7 +33,7 @@ type view struct {
 	Rate, Latency chart
 	Hot           []activity.Hot
 	// Slow has the nodes that the cluster is working round.
-	Slow []report.NodeStatus
+	Slow []types.NodeStatus
 }
 
 // tally counts processes.
@@ -53,14 +53,14 @@ type zone struct {
 }
 
 type node struct {
-	report.NodeStatus
+	types.NodeStatus
 	// State is in words, and Level is its colour.
 	State, Level string
 }
 
 // repair is one node's way back from the most stale replicas that the page has seen on it.
 type repair struct {
-	report.NodeStatus
+	types.NodeStatus
 	Peak, Done int
 	// Left is zero until there is progress to judge by.
 	Left time.Duration
@@ -105,7 +105,7 @@ func newView(gateway string, s *survey, pushes *activity.Tally, now time.Time) *
 	return v
 }
 
-func describe(n report.NodeStatus) node {
+func describe(n types.NodeStatus) node {
 	switch {
 	case !n.Up:
 		return node{n, "down", "bad"}
@@ -134,7 +134,7 @@ func (z *zone) Notable() []node {
 	return slices.DeleteFunc(slices.Clone(z.Nodes), func(n node) bool { return n.Level == "good" })
 }
 
-func (s *survey) repairOf(n report.NodeStatus) repair {
+func (s *survey) repairOf(n types.NodeStatus) repair {
 	peak := s.peaks[n.Name]
 	r := repair{NodeStatus: n, Peak: peak.stale, Done: peak.stale - n.Stale}
 	if r.Done > 0 {

@@ -10,6 +10,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"quorate/internal/admission"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
@@ -126,9 +127,9 @@ func (g *parts) Refs(ctx context.Context, repo, prefix, after string, limit int,
 }
 
 // busiest lists more than status shows, so that the sums over gateways miss little.
-func (g *parts) busiest() (all []report.Busy) {
+func (g *parts) busiest() (all []types.Busy) {
 	for _, hot := range g.requests.Activity.Busiest(time.Now(), 3*report.ShownNames) {
-		all = append(all, report.Busy{Repo: hot.Repo, Requests: hot.Count})
+		all = append(all, types.Busy{Repo: hot.Repo, Requests: hot.Count})
 	}
 	return all
 }

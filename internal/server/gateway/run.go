@@ -14,13 +14,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/api/handlers"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
 	"quorate/internal/gateway"
@@ -57,7 +57,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if err != nil {
 		return err
 	}
-	ctl, err := clustermap.Connect(&cfg.Process, report.Process{Role: string(auth.Gateway), Address: cfg.Listen})
+	ctl, err := clustermap.Connect(&cfg.Process, types.Process{Role: string(auth.Gateway), Address: cfg.Listen})
 	if err != nil {
 		return err
 	}

@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 	"quorate/internal/dev/local"
 )
 
@@ -51,7 +51,7 @@ func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
 	first := &process{cfg: startNode(1)}
 	double := first.cfg.Process
 	double.State = t.TempDir()
-	asFirst, err := clustermap.Connect(&double, report.Process{})
+	asFirst, err := clustermap.Connect(&double, types.Process{})
 	require.NoError(t, err)
 	defer asFirst.Close()
 	var record witness.Record

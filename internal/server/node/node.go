@@ -18,6 +18,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"quorate/internal/admission"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/config"
 	"quorate/internal/consensus/eventloop"
@@ -27,7 +28,6 @@ import (
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
 	"quorate/internal/inspect"
@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	if p.tls, err = auth.TLS(&cfg.Process); err != nil {
 		return err
 	}
-	if p.control, err = clustermap.Connect(&cfg.Process, report.Process{}); err != nil {
+	if p.control, err = clustermap.Connect(&cfg.Process, types.Process{}); err != nil {
 		return err
 	}
 	defer p.control.Close()
