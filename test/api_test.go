@@ -320,6 +320,7 @@ func everyEndpointNeedsItsScope(s *apiScenario) {
 	require.NoError(s, err)
 	outsider := s.as("other/*", auth.Admin, "eve")
 	lesser := map[any]harness.REST{"read": outsider, "write": s.as("*", auth.Read, "eve"), "admin": s.as("*", auth.Write, "eve")}
+	lesser["status"] = lesser["admin"]
 	for path, item := range spec.Paths.Map() {
 		for method, operation := range item.Operations() {
 			line := method + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path[1:], s.repo)
