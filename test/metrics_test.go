@@ -31,6 +31,9 @@ func TestEveryMetricInTheAlertsAndTheManualIsServedFromTheStart(t *testing.T) {
 		names := regexp.MustCompile(`quorate_[a-z_]+`).FindAllString(string(text), -1)
 		require.NotEmpty(t, names)
 		for _, name := range names {
+			if name == "quorate_transport_slow_peer" { // It has a series for each slow node, and the fault tests look for one.
+				continue
+			}
 			require.True(t, regexp.MustCompile(`\b`+name+`\b`).MatchString(served), "%s names %s", file, name)
 		}
 	}

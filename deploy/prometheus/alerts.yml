@@ -5,7 +5,7 @@ groups:
       - alert: QuoratePushesFailing
         expr: |
           sum(rate(quorate_gateway_push_seconds_count{outcome=~"refused|unknown"}[5m]))
-            / sum(rate(quorate_gateway_push_seconds_count[5m])) > 0.01
+            / sum(rate(quorate_gateway_push_seconds_count{outcome=~"accepted|refused|unknown"}[5m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:
@@ -54,6 +54,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The process is down. Start it; a node that stays silent is replaced after the grace period.
+
+      - alert: QuorateNodeSlow
+        expr: count by (peer) (quorate_transport_slow_peer == 1) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Several processes find {{ $labels.peer }} slow, and other nodes serve in its place. Run quorate status."
 
       - alert: QuoratePushesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(quorate_gateway_push_seconds_bucket[5m]))) > 0.25

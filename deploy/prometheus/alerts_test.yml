@@ -17,6 +17,34 @@ tests:
             exp_annotations:
               summary: Over 1% of pushes are refused or end unknown. Run quorate status.
 
+  - name: a storm of lost races does not hide refusals
+    interval: 1m
+    input_series:
+      - {series: 'quorate_gateway_push_seconds_count{outcome="accepted"}', values: 0+100x30}
+      - {series: 'quorate_gateway_push_seconds_count{outcome="stale"}', values: 0+90000x30}
+      - {series: 'quorate_gateway_push_seconds_count{outcome="refused"}', values: 0+10x30}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: QuoratePushesFailing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Over 1% of pushes are refused or end unknown. Run quorate status.
+
+  - name: a node is slow if more than one process says so
+    interval: 1m
+    input_series:
+      - {series: 'quorate_transport_slow_peer{instance="a", peer="node1", cause="disk"}', values: 1x30}
+      - {series: 'quorate_transport_slow_peer{instance="b", peer="node1", cause="disk"}', values: 1x30}
+      - {series: 'quorate_transport_slow_peer{instance="a", peer="node2", cause="network"}', values: 1x30}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: QuorateNodeSlow
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: node1}
+            exp_annotations:
+              summary: Several processes find node1 slow, and other nodes serve in its place. Run quorate status.
+
   - name: moving groups are available
     interval: 1m
     input_series:

@@ -38,13 +38,15 @@ const (
 	Pack
 	// Repair is copying for a stale replica.
 	Repair
+	// Verify is checking a replica for an operator.
+	Verify
 	// Upkeep is folding, repacking, cleaning and scrubbing.
 	Upkeep
 	classes
 )
 
 func (c Class) String() string {
-	return [classes]string{"push", "read", "stage", "pack", "repair", "upkeep"}[c]
+	return [classes]string{"push", "read", "stage", "pack", "repair", "verify", "upkeep"}[c]
 }
 
 // Work says whom a turn is for.
@@ -72,7 +74,7 @@ type Policy struct {
 }
 
 // Policies has a Policy for each pool.
-type Policies struct{ Live, Stage, Pack, Repair, Upkeep Policy }
+type Policies struct{ Live, Stage, Pack, Repair, Verify, Upkeep Policy }
 
 // NodePolicies returns the policies of a node. Its live work never gives way, and is only put in a fair order.
 func NodePolicies() Policies {
@@ -83,6 +85,7 @@ func NodePolicies() Policies {
 		Stage:  Policy{Least: max(4, cores/2), Most: max(4, cores), Tolerance: 3, MaxWaiting: maxWaiting},
 		Pack:   Policy{Least: max(2, cores/4), Most: max(4, cores), Tolerance: 2, MaxWaiting: maxWaiting},
 		Repair: Policy{Least: 2, Most: max(8, 2*cores), Tolerance: 1.75, MaxWaiting: maxWaiting},
+		Verify: Policy{Least: 2, Most: max(4, cores/2), Tolerance: 1.5, MaxWaiting: maxWaiting},
 		Upkeep: Policy{Least: 1, Most: max(1, cores/2), Tolerance: 1.5, MaxWaiting: maxWaiting},
 	}
 }

@@ -16,6 +16,10 @@ var (
 		Name: "quorate_admission_waiting", Help: "Work that is waiting for a turn.",
 	}, []string{"pool"})
 
+	regimeGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "quorate_admission_state", Help: "Why a gateway limits live work: 0 if it does not, 1 a storm, 2 an overload, 3 an overload by very many repositories.",
+	})
+
 	exported    atomic.Pointer[Load]
 	waitSeconds [classes]prometheus.Observer
 	refusals    [classes]prometheus.Counter

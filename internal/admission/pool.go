@@ -246,6 +246,7 @@ func (p *pool) detect(now time.Time, slowdown float64) {
 		atLeast: before != unlimited && max(int(p.limit.slots), p.held.Len()) <= p.policy.Least,
 	})
 	if p.detector.regime != before {
+		regimeGauge.Set(float64(p.detector.regime))
 		p.startLimit(now)
 	} else if p.held.Len() <= int(p.limit.slots) { // Otherwise the wait is for work that began before the limit fell.
 		p.limit.floor = p.limit.slots * min(p.detector.starvation(p.waiting), maxFloorRise)

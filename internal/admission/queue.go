@@ -28,6 +28,7 @@ func NewQueue(load *Load, p Policies) *Queue {
 		Stage:  newPool(Stage.String(), p.Stage, load),
 		Pack:   newPool(Pack.String(), p.Pack, load),
 		Repair: newPool(Repair.String(), p.Repair, load),
+		Verify: newPool(Verify.String(), p.Verify, load),
 		Upkeep: newPool(Upkeep.String(), p.Upkeep, load),
 	}}
 }

@@ -189,6 +189,10 @@ type Limits struct {
 	MaxFetchRequestBytes int64 `toml:"max_fetch_request_bytes"`
 	// IdleTime is how long a client may neither send nor read when it is its turn.
 	IdleTime Duration `toml:"idle_time"`
+	// GreetingTime is how long a new client has for its TLS handshake and its headers, or for its first word of SSH.
+	GreetingTime Duration `toml:"greeting_time"`
+	// KeepAliveTime is how long an HTTP connection stays open between requests.
+	KeepAliveTime Duration `toml:"keep_alive_time"`
 	// QueueTime is the longest wait for a turn that a new request is let in for.
 	QueueTime Duration `toml:"queue_time"`
 	// RaceWait is the longest that a fetch waits for its turn because its subject keeps losing a race.
@@ -248,8 +252,9 @@ func DefaultGateway() *Gateway {
 		Listen:  "127.0.0.1:7400",
 		Limits: Limits{
 			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
-			IdleTime: Duration{10 * time.Minute}, MaxConnections: 16384,
-			SpoolBytes: 64 << 30, QueueTime: Duration{5 * time.Second}, RaceWait: Duration{5 * time.Second},
+			IdleTime: Duration{10 * time.Minute}, GreetingTime: Duration{30 * time.Second}, KeepAliveTime: Duration{2 * time.Minute},
+			MaxConnections: 16384,
+			SpoolBytes:     64 << 30, QueueTime: Duration{5 * time.Second}, RaceWait: Duration{5 * time.Second},
 		},
 		Forge:    Forge{Timeout: Duration{5 * time.Second}, Cache: Duration{10 * time.Second}},
 		Stop:     Stop{Notice: Duration{10 * time.Second}, Drain: Duration{10 * time.Minute}},

@@ -34,8 +34,6 @@ const (
 	// SessionBytes is what a session counts for, apart from what its client sends
 	// or fetches. So a bound on bytes is also one on sessions.
 	SessionBytes = 32 << 10
-	// GreetingTime is how long a stranger has to send its headers or finish its handshake.
-	GreetingTime = 30 * time.Second
 	// DrainTime is how long a refused client may go on sending.
 	DrainTime = 10 * time.Second
 	// WriteBytes is how much is handed to a connection at a time.

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/inspect/inspectpb"
@@ -21,13 +20,11 @@ import (
 
 const verifyWorkers = 4
 
-// verifications keeps any number of requests from taking every core.
-var verifications = semaphore.NewWeighted(int64(max(verifyWorkers, runtime.GOMAXPROCS(0)/2)))
-
 // Service answers a Client.
 type Service struct {
 	inspectpb.UnimplementedInspectServer
 	Views *views.Opener
+	Queue *admission.Queue
 	// Groups returns, in order, the groups of which the node's disk is a member.
 	Groups func() []uint32
 	// ControlTables answers Client.Tables.
@@ -49,20 +46,19 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 		r := &inspectpb.Repo{Name: repo}
 		page.Items = append(page.Items, r)
 		group.Go(func() error {
-			err := cmp.Or(ctx.Err(), protocol.ValidRepoName(repo))
-			if err == nil {
-				_ = s.Views.Replica.Await(lag, repo, at.Min) // The caller sees the position of one that stays behind.
-				err = verifications.Acquire(ctx, 1)
-			}
-			if err != nil {
+			if err := cmp.Or(ctx.Err(), protocol.ValidRepoName(repo)); err != nil {
 				return err
 			}
-			defer verifications.Release(1)
-			if r.State, err = s.Views.Verify(ctx, repo); err != nil {
-				r.Fault = err.Error()
-				s.Views.Log.Warn("verification failed", "repo", repo, "error", err)
-			}
-			return ctx.Err()
+			_ = s.Views.Replica.Await(lag, repo, at.Min) // The caller sees the position of one that stays behind.
+			return s.Queue.Do(ctx, admission.Work{Class: admission.Verify, Repo: repo}, func() error {
+				state, err := s.Views.Verify(ctx, repo)
+				r.State = state
+				if err != nil {
+					r.Fault = err.Error()
+					s.Views.Log.Warn("verification failed", "repo", repo, "error", err)
+				}
+				return ctx.Err()
+			})
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -3,6 +3,8 @@ package clients
 import (
 	"bytes"
 	"errors"
+	"io"
+	"net"
 	"net/url"
 	"os"
 	"regexp"
@@ -16,7 +18,6 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
-	"quorate/internal/gateway"
 	"quorate/internal/git/wire"
 	"quorate/test/harness"
 )
@@ -64,9 +65,27 @@ func TestSSH(t *testing.T) {
 		require.NoError(t, session.Wait())
 		require.Regexp(t, "ng refs/heads/main pack is .*corrupt", out.String())
 	})
-	t.Run("a person may be slower over a passphrase than a machine over its greeting", func(t *testing.T) {
-		_, err := f.dial(t, pausing(gateway.GreetingTime+time.Second))
-		require.NoError(t, err)
+}
+
+func TestAPersonMayBeSlowerOverAPassphraseThanAMachineOverItsGreeting(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	f.setLimits(t, func(l *config.Limits) { l.GreetingTime.Duration = 2 * time.Second })
+	_, err := f.dial(t, pausing(3*time.Second))
+	require.NoError(t, err)
+
+	server, err := url.Parse(f.SSH[0])
+	require.NoError(t, err)
+	silent, err := net.Dial("tcp", server.Host)
+	require.NoError(t, err)
+	defer silent.Close()
+	_, err = io.ReadAll(silent)
+	require.NoError(t, err)
+	harness.Eventually(t, func() error {
+		if log, _ := os.ReadFile(f.Process("gateway1").Log); !bytes.Contains(log, []byte("limits.greeting_time")) {
+			return errors.New("the log does not name the limit")
+		}
+		return nil
 	})
 }
 

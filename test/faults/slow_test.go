@@ -77,7 +77,7 @@ func TestASlowNodeIsNamedAndLosesItsGroupsUntilItRecovers(t *testing.T) {
 			l.awaitShown(l.repos[0], func(shown types.Repo) bool { return shown.Coordinator != victim })
 			c.awaitNode(victim, func(node types.NodeStatus) bool { return node.Slow != "" })
 			require.Regexp(t, `slow.*`+victim, c.Try("status").Stdout)
-			require.Positive(t, c.count("quorate_transport_slow_peers", except(nodes, victim)...))
+			require.Positive(t, c.count("quorate_transport_slow_peer", except(nodes, victim)...))
 			l.awaitProgress()
 
 			end()

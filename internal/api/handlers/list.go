@@ -3,6 +3,7 @@ package handlers
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/inspect"
 )
 
@@ -131,8 +133,7 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 		}
 	}
 	if len(configs) > 0 {
-		return nil, "", problem(http.StatusServiceUnavailable,
-			"no quorum: too few members of group %d answered, so the list could be incomplete", configs[0].GetGroup())
+		return nil, "", fmt.Errorf("%w: too few members of group %d answered, so the list could be incomplete", router.ErrNoQuorum, configs[0].GetGroup())
 	}
 	return answers, horizon, nil
 }

@@ -2,11 +2,13 @@ package handlers
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
+	"quorate/internal/admission"
 	"quorate/internal/api/types"
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
@@ -140,7 +142,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		}
 		return reply(c, http.StatusOK, describeSettings(cmp.Or(answer.Outcome.Meta, state.Meta)))
 	}
-	return problem(http.StatusServiceUnavailable, "busy: the settings keep changing")
+	return fmt.Errorf("%w: the settings keep changing", admission.ErrBusy)
 }
 
 func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {

@@ -1,8 +1,10 @@
 package gitssh
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +29,13 @@ func (s *Server) logIn(socket net.Conn) (*ssh.ServerConn, <-chan ssh.NewChannel,
 		}
 		socket.Close()
 	}).Stop()
-	_ = socket.SetReadDeadline(time.Now().Add(gateway.GreetingTime))
-	return ssh.NewServerConn(&greeted{Conn: socket}, &config)
+	_ = socket.SetReadDeadline(time.Now().Add(s.GreetingTime))
+	conn, channels, requests, err := ssh.NewServerConn(&greeted{Conn: socket}, &config)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		why := gateway.OverLimit("the client's silence, in seconds, is", "greeting_time", int64(s.GreetingTime.Seconds()))
+		s.Log.Info("closing an SSH connection that has sent nothing", "remote", socket.RemoteAddr().String(), "reason", why)
+	}
+	return conn, channels, requests, err
 }
 
 // greeted is a connection whose deadline is lifted once the client has sent something.

@@ -39,9 +39,11 @@ type Options struct {
 	Memory *admission.Budget
 	// IdleTime is how long a client may keep a command waiting.
 	IdleTime time.Duration
-	Requests *request.Log
-	Drain    *gateway.Drain
-	Log      *slog.Logger
+	// GreetingTime is how long a new client may take to send anything.
+	GreetingTime time.Duration
+	Requests     *request.Log
+	Drain        *gateway.Drain
+	Log          *slog.Logger
 }
 
 // Server serves Git's two commands, and nothing else of SSH.

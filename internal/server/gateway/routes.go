@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/request"
@@ -121,7 +122,7 @@ func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
 		}
 	}
 	if 2*cutOff >= groups || (all && cutOff > 0) {
-		http.Error(w, fmt.Sprintf("no quorum: %d of %d groups have too few nodes answering", cutOff, groups), http.StatusServiceUnavailable)
+		http.Error(w, fmt.Sprintf("%v: %d of %d groups have too few nodes answering", router.ErrNoQuorum, cutOff, groups), http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = io.WriteString(w, "ok\n")

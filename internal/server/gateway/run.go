@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"syscall"
-	"time"
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
@@ -23,7 +22,6 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
-	"quorate/internal/gateway"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/inspect"
@@ -166,7 +164,7 @@ func serveHTTP(cfg *config.Gateway, routes *routes, fail func(error)) (*http.Ser
 	}
 	server := &http.Server{
 		Handler: routes, TLSConfig: https, MaxHeaderBytes: 64 << 10,
-		ReadHeaderTimeout: gateway.GreetingTime, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: 2 * time.Minute,
+		ReadHeaderTimeout: cfg.Limits.GreetingTime.Duration, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: cfg.Limits.KeepAliveTime.Duration,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	routes.connections.Attach(server)
@@ -192,6 +190,7 @@ func (g *parts) listenSSH() (stop func(), err error) {
 	}
 	return gitssh.Serve(listener, gitssh.Options{
 		Services: g.services, Access: g.Access, HostKeys: hostKeys,
-		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, Requests: g.requests, Drain: &g.drain, Log: g.Log,
+		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
+		Requests: g.requests, Drain: &g.drain, Log: g.Log,
 	}).Close, nil
 }

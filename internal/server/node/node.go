@@ -283,7 +283,7 @@ func (n *node) serveStreams(port net.Listener) (stop func()) {
 	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Queue: n.queue}, &copier.Service{Views: opener, Queue: n.queue},
-		&inspect.Service{Views: opener, Groups: n.memberOf, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
+		&inspect.Service{Views: opener, Queue: n.queue, Groups: n.memberOf, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
 	go func() { n.stop(server.Serve(port)) }()
 	return func() {
 		server.Close()
