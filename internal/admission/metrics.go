@@ -19,6 +19,9 @@ var (
 	regimeGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "quorate_admission_state", Help: "Why a gateway limits live work: 0 if it does not, 1 a storm, 2 an overload, 3 an overload by very many repositories.",
 	})
+	heldRate = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "quorate_gateway_storm_rate", Help: "Calls a second to which busy repositories are held for the others' sake, or 0.",
+	})
 
 	exported    atomic.Pointer[Load]
 	waitSeconds [classes]prometheus.Observer
@@ -51,6 +54,15 @@ func newPoolGauges(pool string) poolGauges {
 func (g poolGauges) set(slots, waiting int) {
 	g.slots.Set(float64(slots))
 	g.waiting.Set(float64(waiting))
+}
+
+func (d *detector) export() {
+	regimeGauge.Set(float64(d.regime))
+	if d.regime == unlimited {
+		heldRate.Set(0)
+	} else {
+		heldRate.Set(d.rate.dequeued)
+	}
 }
 
 // ExportMetric publishes l as the process's load. It replaces any other.

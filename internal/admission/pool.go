@@ -245,8 +245,8 @@ func (p *pool) detect(now time.Time, slowdown float64) {
 		held: p.held.Len(), waiting: p.waiting, flooded: p.waiting > p.policy.MaxWaiting/4,
 		atLeast: before != unlimited && max(int(p.limit.slots), p.held.Len()) <= p.policy.Least,
 	})
+	p.detector.export()
 	if p.detector.regime != before {
-		regimeGauge.Set(float64(p.detector.regime))
 		p.startLimit(now)
 	} else if p.held.Len() <= int(p.limit.slots) { // Otherwise the wait is for work that began before the limit fell.
 		p.limit.floor = p.limit.slots * min(p.detector.starvation(p.waiting), maxFloorRise)
