@@ -51,6 +51,9 @@ var forgeCalls = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "quorate_forge_calls_total", Help: "Questions to the forge about a user's rights.",
 }, []string{"result"})
 
+// Prometheus sees no rise in a series that appears with its first failures already counted.
+func init() { forgeCalls.WithLabelValues("failed") }
+
 // Question is the body of a call to the forge.
 type Question struct {
 	Credential Credential `json:"credential"`
