@@ -278,8 +278,8 @@ func (p *probe) found(position uint64) {
 	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: protocol.NodesOf(p.config), Early: p.early}
 	first := 0
 	for _, s := range p.standings {
-		if s.published == position && !s.stale {
-			i := slices.Index(place.Nodes, s.Node)
+		// In a move from one of its disks to another, a node may have answered from each.
+		if i := slices.Index(place.Nodes, s.Node); i >= first && s.published == position && !s.stale {
 			place.Nodes[first], place.Nodes[i] = place.Nodes[i], place.Nodes[first]
 			first++
 		}

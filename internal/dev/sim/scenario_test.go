@@ -49,6 +49,8 @@ func TestScenarios(t *testing.T) {
 		{"control's proof of an old disk counts though it comes late", (*scene).lateProof},
 		{"a disk from before a reopening does not return in another's place", (*scene).returnAfterReopening},
 		{"a node joins a reopened group only once it has dropped the old lineage", (*scene).aheadOfTheSurvivor},
+		{"a replica catches up with a parent before it votes on a fork", (*scene).forkOfAStaleParent},
+		{"a push that has won is not confined again", (*scene).forkWithAShortHistory},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
 		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// makeFork makes a fork of the scene's repository that starts with x, and has the scene go on with that.
+func (s *scene) makeFork() {
+	parent := s.r
+	s.r = newRepo(s.world, 1, 1)
+	s.r.becomeForkOf(parent)
+	s.repos = append(s.repos, s.r)
+	push := s.r.creation()
+	push.Updates = []*pb.Update{update(refX, nil, parent.head().refs[refX])}
+	answer := s.push(s.g1, push)
+	s.wait(time.Second)
+	s.accepted(answer)
+}
+
+// C has missed the parent's last push, and is needed for the fork.
+func (s *scene) forkOfAStaleParent() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.jam(traffic{to: s.c})
+	s.accepted(s.pushX(s.g1, nil))
+	s.jams = nil
+	s.b.process.kill()
+	s.makeFork()
+	s.b.start()
+}
+
+// C has forgotten the deleted branch from which a push takes its commit. It is outvoted, and follows all the same.
+func (s *scene) forkWithAShortHistory() {
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	s.makeFork()
+	x := s.r.head().refs[refX]
+	s.accepted(s.push(s.g1, pushOf(update(refX, x, nil))))
+	s.wait(time.Second)
+	s.c.disk.alter(s.r, func(held *stored) { held.entries = nil })
+	s.accepted(s.push(s.g1, pushOf(update(refY, nil, x))))
+	s.wait(time.Second)
+	require.Equal(s.t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
+	require.Zero(s.t, s.counts["snapshots"])
+}
