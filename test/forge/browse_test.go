@@ -179,7 +179,7 @@ func onlyWhatIsVisibleIsServed(t *testing.T, c *harness.Cluster) {
 	served(writer, http.StatusOK)
 
 	work.Git("push", "--force", "origin", base+":main")
-	admin.Call("PATCH repos/secrets/-/settings", hideKeep).Is(http.StatusOK)
+	admin.Call("PATCH repos/secrets/-/settings", `{"hidden_from_fetch": ["refs/keep/"]}`).Is(http.StatusOK)
 	served(writer, http.StatusNotFound)
 	served(admin, http.StatusOK)
 	require.NotContains(t, writer.Call("GET repos/secrets/-/refs?commits=true", "").Is(http.StatusOK).Body, leak)
@@ -192,8 +192,6 @@ func onlyWhatIsVisibleIsServed(t *testing.T, c *harness.Cluster) {
 	admin.Call("PATCH repos/secrets/-/settings", `{"blocked": true}`).Is(http.StatusOK)
 	served(writer, http.StatusForbidden)
 }
-
-const hideKeep = `{"hidden": ["refs/keep/"]}`
 
 func badReadsGetClearErrors(_ *testing.T, c *harness.Cluster) {
 	work, api := c.NewRepo("errors"), c.REST(c.Token, 0)
