@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/wake"
 )
 
@@ -121,7 +122,7 @@ func onNode(n types.NodeRemains) (copies []Copy) {
 // inRelatives looks for the objects in the repositories whose names differ only after ~, which are each other's forks.
 func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _ error) {
 	copies = []Copy{}
-	root, _, _ := strings.Cut(e.Repo, "~")
+	root := protocol.FamilyOf(e.Repo)
 	live, liveErr := t.list(ctx, root+"~", false)
 	relatives, err := t.list(ctx, root+"~", true)
 	if err = cmp.Or(liveErr, err); client.Status(err) == http.StatusForbidden {

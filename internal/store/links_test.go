@@ -16,19 +16,19 @@ import (
 const demoFork = demo + "~fork"
 
 // proposeFork runs the push that makes a fork of demo's main.
-func (n *node) proposeFork(name string) proposal {
+func (n *node) proposeFork() proposal {
 	meta := &pb.Meta{Generation: 7, StorageId: 7, Head: main, ForkOf: demo}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta, Updates: []*pb.Update{{Ref: main, New: n.ref(demo, main).Bytes()}}}
-	linked, _, err := n.Link(name, meta)
+	linked, _, err := n.Link(demoFork, meta)
 	require.NoError(n.t, err)
 	require.True(n.t, linked)
-	v := n.view(name)
+	v := n.view(demoFork)
 	defer v.Close()
 	check, err := v.CheckFork(push, meta)
 	require.NoError(n.t, err)
 	_, _, err = check.Target(push.Updates[0].New)
 	require.NoError(n.t, err)
-	return n.propose(name, push, &pb.Outcome{Meta: meta}, check)
+	return n.propose(demoFork, push, &pb.Outcome{Meta: meta}, check)
 }
 
 // withBulk returns a node whose demo has a pack that is worth sharing.
@@ -56,7 +56,7 @@ func (n *node) largePacks() int {
 
 func TestAForkFollowsItsParentsRepacks(t *testing.T) {
 	n, client := withBulk(t)
-	n.proposeFork(demoFork).commit()
+	n.proposeFork().commit()
 	own := n.grow(demoFork, client, 2)
 	require.False(t, must(n.view(demoFork).wantsRelink()))
 	require.False(t, must(n.hasGarbage(demoFork)))
@@ -74,7 +74,7 @@ func TestAForkFollowsItsParentsRepacks(t *testing.T) {
 
 func TestARecordedForkOutlivesARestartAndItsParentsPurge(t *testing.T) {
 	n, _ := withBulk(t)
-	fork := n.proposeFork(demoFork)
+	fork := n.proposeFork()
 	require.NoError(t, fork.record())
 	n.restart()
 	n.alter(demo, func(m *pb.Meta) { m.StorageId, m.DeletedMs = 0, 1 })
@@ -94,9 +94,9 @@ func TestARecordedForkOutlivesARestartAndItsParentsPurge(t *testing.T) {
 func TestAPruneReachesEveryLinkToItsPacks(t *testing.T) {
 	const secret = "a secret that must go"
 	for name, when := range map[string]func(n *node, prune func()){
-		"a fork":                 func(n *node, prune func()) { n.proposeFork(demoFork).commit(); prune() },
-		"a fork made meanwhile":  func(n *node, prune func()) { prune(); n.proposeFork(demoFork).commit() },
-		"a fork that never came": func(n *node, prune func()) { n.proposeFork(demoFork); prune() },
+		"a fork":                 func(n *node, prune func()) { n.proposeFork().commit(); prune() },
+		"a fork made meanwhile":  func(n *node, prune func()) { prune(); n.proposeFork().commit() },
+		"a fork that never came": func(n *node, prune func()) { n.proposeFork(); prune() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, client := withBulk(t)
@@ -124,7 +124,7 @@ func TestAForksCheckOfAPushAsksOnlyAboutTheCommitThatItBuildsOn(t *testing.T) {
 	n, client := started(t, Options{})
 	base := client.Commit("folders", "a/b/c", "1", "a/b/d", "2", "a/e", "3", "f/g", "4")
 	n.runHead(demo, client).commit()
-	n.proposeFork(demoFork).commit()
+	n.proposeFork().commit()
 	client.Commit("one", "a/b/c", "5")
 	client.Commit("two", "file", "6")
 	assumed, err := n.runHead(demoFork, client).checks[0].(*checked).Assumed()

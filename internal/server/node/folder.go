@@ -68,11 +68,11 @@ func whose(self witness.Owner, named *witness.Owner, disk uint64) string {
 // volume is mounted late. The store opens files by path, so even closing it would damage that volume.
 func (p *process) guardFolder(ctx context.Context, opened fs.FileInfo) {
 	wait, stop := watchMounts()
-	defer stop()
 	for ; ctx.Err() == nil; wait(folderCheckGap) {
 		if now, err := os.Stat(p.cfg.Data); err == nil && !os.SameFile(opened, now) {
 			p.log.Error("the data folder was exchanged for another while the node ran; start the node again", "folder", p.cfg.Data)
 			os.Exit(1)
 		}
 	}
+	stop()
 }
