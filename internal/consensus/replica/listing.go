@@ -100,7 +100,11 @@ func changesSince(v View, have uint64) (changes []*pb.RefChange, ok bool) {
 	}
 	err := v.Entries(have, func(e *pb.Entry) bool {
 		for old, ref := range protocol.RefsChangedBy(e) {
-			changes = append(changes, &pb.RefChange{Position: e.Position, Old: old, Ref: ref})
+			change := &pb.RefChange{Position: e.Position, Old: old, Ref: ref}
+			if ref.Name == state.Meta.GetHead() {
+				change.Winner = winnerOf(e, ref.Name)
+			}
+			changes = append(changes, change)
 		}
 		return len(changes) <= maxListedRefs
 	})
@@ -108,4 +112,18 @@ func changesSince(v View, have uint64) (changes []*pb.RefChange, ok bool) {
 		return nil, false
 	}
 	return changes, true
+}
+
+// winnerOf returns who changed a reference in an entry, unless that was by landings. An entry has only one such push.
+func winnerOf(e *pb.Entry, ref string) string {
+	for _, v := range e.Pushes {
+		if !slices.ContainsFunc(protocol.AppliedUpdates(v), func(u *pb.Update) bool { return u.Ref == ref }) {
+			continue
+		}
+		if v.Outcome.Landed != nil {
+			break
+		}
+		return v.Push.Pusher
+	}
+	return ""
 }

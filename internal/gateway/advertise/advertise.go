@@ -25,7 +25,9 @@ type Service struct {
 
 // New returns a Service for repos. A subject that keeps losing a race waits up to raceWait for a listing.
 func New(repos *gateway.Repos, raceWait time.Duration) *Service {
-	return &Service{repos: repos, turns: race.New(raceWait)}
+	turns := race.New(raceWait)
+	repos.Refs.OnWin = func(repo, pusher string) { turns.Served(race.Racer{Repo: repo, Subject: pusher}) }
+	return &Service{repos: repos, turns: turns}
 }
 
 func racer(s *gateway.Session) race.Racer { return race.Racer{Repo: s.Repo, Subject: s.Subject} }

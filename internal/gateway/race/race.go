@@ -164,6 +164,16 @@ func (t *Turns) Won(who Racer, defaultBranch bool) {
 	}
 }
 
+// Served notes a win at any gateway, which counts as a turn. Otherwise
+// a subject that has just won elsewhere could be first in line here.
+func (t *Turns) Served(who Racer) {
+	if r, known := t.records.Peek(who); known {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		r.lastTurn = time.Now()
+	}
+}
+
 // Wait returns when a fetch may be told of the references. That is at once, unless its subject has been losing.
 func (t *Turns) Wait(ctx context.Context, who Racer) error {
 	if _, known := t.records.Peek(who); !known {

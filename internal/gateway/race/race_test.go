@@ -76,8 +76,10 @@ func TestAWinGoesToWhoeverHasGoneLongestWithoutATurn(t *testing.T) {
 		turns.Won(Racer{"r", "engineer"}, false)
 		synctest.Wait()
 		require.Empty(t, released, "a push to a branch of one's own ends no round")
+		time.Sleep(time.Millisecond)
+		turns.Served(Racer{"r", "second"}) // It has won through another gateway.
 		began := time.Now()
-		for _, subject := range []string{"second", "third", "first"} {
+		for _, subject := range []string{"third", "first", "second"} {
 			turns.Won(Racer{"r", "anyone"}, true)
 			require.Equal(t, subject, <-released)
 		}

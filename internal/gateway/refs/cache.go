@@ -59,6 +59,10 @@ type Lister interface {
 
 // Cache holds the views of the repositories used last. It is safe for concurrent use.
 type Cache struct {
+	// OnWin, unless nil, is told who has moved a default branch, through whichever gateway, as
+	// a view learns of it. Set it before the first read. It must not block, or call the cache.
+	OnWin func(repo, pusher string)
+
 	// Admit runs a read's first round trip once it is that read's turn. What to ask for is decided
 	// only then: after a wait in a storm, every reader would ask for the same long run of changes.
 	Admit func(ctx context.Context, repo string, first func() error) error
@@ -94,7 +98,7 @@ func (c *Cache) Peek(repo string) *View {
 func (c *Cache) Current(ctx context.Context, repo string, want Selection) (router.Place, *View, error) {
 	e, found := c.entries.Get(repo)
 	if !found {
-		e = c.keep(newEntry(strings.Clone(repo)))
+		e = c.keep(newEntry(strings.Clone(repo), c.OnWin))
 	}
 	r := &request{cache: c, ctx: ctx, entry: e, want: want}
 	var before, view *View

@@ -29,6 +29,8 @@ type entry struct {
 	name string
 	// key is different for each entry that a repository has had.
 	key string
+	// onWin is Cache.OnWin.
+	onWin func(repo, pusher string)
 	// view is replaced under mu.
 	view atomic.Pointer[View]
 
@@ -42,8 +44,8 @@ type entry struct {
 
 var entriesMade atomic.Uint64
 
-func newEntry(name string) *entry {
-	e := &entry{name: name, key: strconv.FormatUint(entriesMade.Add(1), 36)}
+func newEntry(name string, onWin func(repo, pusher string)) *entry {
+	e := &entry{name: name, onWin: onWin, key: strconv.FormatUint(entriesMade.Add(1), 36)}
 	e.view.Store(unknown)
 	return e
 }
@@ -122,6 +124,11 @@ func (e *entry) advance(have uint64, reading *pb.Reading, lineage uint64) error 
 		return errDigest
 	}
 	deltas.Inc()
+	for _, change := range changes {
+		if change.Winner != "" && e.onWin != nil {
+			e.onWin(e.name, change.Winner)
+		}
+	}
 	view := old.movedTo(reading, lineage).with(nil, refsIn(old.covered, changes))
 	if e.awaited == 0 || len(e.recent) > maxRecent {
 		e.replace(view)

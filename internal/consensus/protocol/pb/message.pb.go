@@ -1770,10 +1770,12 @@ func (x *Span) GetEnd() []byte {
 
 // RefChange is what the entry at position did to one reference. A deleted one has no id.
 type RefChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Old           []byte                 `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
-	Ref           *Ref                   `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Old      []byte                 `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
+	Ref      *Ref                   `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	// Set if a plain push moved the default branch. Nothing proves it: it only orders the turns of a race.
+	Winner        string `protobuf:"bytes,50,opt,name=winner,proto3" json:"winner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1829,13 @@ func (x *RefChange) GetRef() *Ref {
 		return x.Ref
 	}
 	return nil
+}
+
+func (x *RefChange) GetWinner() string {
+	if x != nil {
+		return x.Winner
+	}
+	return ""
 }
 
 type ReadEntries struct {
@@ -3645,11 +3654,12 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x16.quorate.protocol.SpanR\x05spans\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"b\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"z\n" +
 	"\tRefChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12'\n" +
-	"\x03ref\x18\x03 \x01(\v2\x15.quorate.protocol.RefR\x03ref\"9\n" +
+	"\x03ref\x18\x03 \x01(\v2\x15.quorate.protocol.RefR\x03ref\x12\x16\n" +
+	"\x06winner\x182 \x01(\tR\x06winner\"9\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"0\n" +

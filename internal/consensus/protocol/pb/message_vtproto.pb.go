@@ -753,6 +753,7 @@ func (m *RefChange) CloneVT() *RefChange {
 	r := new(RefChange)
 	r.Position = m.Position
 	r.Ref = m.Ref.CloneVT()
+	r.Winner = m.Winner
 	if rhs := m.Old; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2956,6 +2957,9 @@ func (this *RefChange) EqualVT(that *RefChange) bool {
 		return false
 	}
 	if !this.Ref.EqualVT(that.Ref) {
+		return false
+	}
+	if this.Winner != that.Winner {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5552,6 +5556,15 @@ func (m *RefChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Winner) > 0 {
+		i -= len(m.Winner)
+		copy(dAtA[i:], m.Winner)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Winner)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Ref != nil {
 		size, err := m.Ref.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8058,6 +8071,10 @@ func (m *RefChange) SizeVT() (n int) {
 	if m.Ref != nil {
 		l = m.Ref.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Winner)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12391,6 +12408,38 @@ func (m *RefChange) UnmarshalVT(dAtA []byte) error {
 			if err := m.Ref.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Winner", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Winner = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
