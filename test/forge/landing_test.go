@@ -2,6 +2,7 @@ package forge_test
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 
@@ -76,4 +77,29 @@ func TestLandingBringsBackNothingThatWasTakenOff(t *testing.T) {
 		require.ErrorContains(t, err, secret+" was forced off")
 	}
 	landAt(t, work, on(base, "without it", "innocent", "1"))
+}
+
+func TestWhoeverLosesARaceIsToldHowToLand(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	base := work.Commit("base").String()
+	work.Git("push", "origin", "main")
+	// Git runs this hook between the advertisement and the push.
+	hook := "#!/bin/sh\nexec git push --quiet --no-verify origin theirs:main\n"
+	require.NoError(t, os.MkdirAll(filepath.Join(work.Dir, ".git/hooks"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(work.Dir, ".git/hooks/pre-push"), []byte(hook), 0o700))
+	lose := func(file string) string {
+		work.Git("checkout", "--quiet", "-B", "theirs", base)
+		base = work.Commit("theirs", file+"-theirs", "1").String()
+		work.Git("checkout", "--quiet", "--detach", "HEAD^")
+		work.Commit("mine", file, "1")
+		_, err := work.Try(nil, "-c", "core.hooksPath=.git/hooks", "push", "origin", "HEAD:main")
+		require.ErrorContains(t, err, "stale info")
+		return err.Error()
+	}
+	require.NotContains(t, lose("a"), "refs/land/")
+	c.Quorate("repo", "settings", "app", "--landing")
+	require.Contains(t, lose("b"), "git push origin HEAD:refs/land/main")
+	work.Git("push", "--no-verify", "origin", "HEAD:refs/land/main")
 }
