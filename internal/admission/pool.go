@@ -17,7 +17,7 @@ const (
 	usageHalfLife = time.Second
 	// A repository is quiet if it has had fewer than quietTurns of late. Beside
 	// one that has had quietFactor times as many, it is also treated as quiet.
-	quietTurns, quietFactor = 32, 8
+	quietTurns, quietFactor = 32, 3
 	// maxFloorRise is the most by which one reading widens a limit so as to shorten the wait.
 	maxFloorRise = 1.25
 	// reviewGap is how often a pool with waiters looks for room that no release has announced.
@@ -149,6 +149,10 @@ func (p *pool) enqueue(t *Turn, now time.Time) {
 		p.dequeue(victim)
 		victim.refuse(errQueueFull)
 	}
+	p.reviewSoon()
+}
+
+func (p *pool) reviewSoon() {
 	if !p.reviewing {
 		p.reviewing = true
 		time.AfterFunc(reviewGap, p.review)
@@ -248,6 +252,7 @@ func (p *pool) detect(now time.Time, slowdown float64) {
 	p.detector.export()
 	if p.detector.regime != before {
 		p.startLimit(now)
+		p.reviewSoon()
 	} else if p.held.Len() <= int(p.limit.slots) { // Otherwise the wait is for work that began before the limit fell.
 		p.limit.floor = p.limit.slots * min(p.detector.starvation(p.waiting), maxFloorRise)
 	}
@@ -281,7 +286,7 @@ func (p *pool) review() {
 	now := time.Now()
 	p.forgetUsage(now)
 	p.dispatch(now)
-	p.reviewing = p.waiting > 0
+	p.reviewing = p.waiting > 0 || p.detector.regime != unlimited // A limit must end even if no more work comes.
 	if p.reviewing {
 		time.AfterFunc(reviewGap, p.review)
 	}

@@ -158,6 +158,13 @@ func (m *model) serve(turn *Turn) {
 	turn.Observe()
 }
 
+func (m *model) regime() regime {
+	live := m.queue.pools[Read]
+	live.mu.Lock()
+	defer live.mu.Unlock()
+	return live.detector.regime
+}
+
 // offer sends requests at a steady rate, to each of repos in turn.
 func (m *model) offer(rate int, length time.Duration, serve func(*Turn), repos ...string) *tally {
 	result := &tally{}
@@ -347,6 +354,10 @@ func TestABurstThatCanWaitIsNotRefused(t *testing.T) {
 		burst := m.offer(2*modelCapacity, time.Second, m.serve, "storm")
 		m.clients.Wait()
 		require.Zero(t, len(burst.refused))
+		require.Greater(t, p99(burst.waits), 100*time.Millisecond)
+		require.NotEqual(t, unlimited, m.regime())
+		time.Sleep(2 * idleTime)
+		require.Equal(t, unlimited, m.regime(), "the limit ends by itself")
 	})
 }
 
