@@ -78,12 +78,12 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	}
 	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default()})
 	defer cluster.Close()
-	nodes := streams.NewClient(streams.ClientOptions{TLS: peers, Address: ctl.Address})
+	up := func(node string) bool { return cluster.UpFor(node) > 0 }
+	nodes := streams.NewClient(streams.ClientOptions{TLS: peers, Address: ctl.Address, Up: up})
 	defer nodes.Close()
 	inspector := inspect.NewClient(nodes)
 	go ctl.FollowNodes(ctx, inspector.Tables)
 
-	up := func(node string) bool { return cluster.UpFor(node) > 0 }
 	hooks.Feed = &feed.Reader{Nodes: feed.Remote(nodes), Cluster: cluster, Map: ctl.Map(), Up: up, Disks: func() []protocol.Peer { return ctl.View().Disks() }}
 	go hooks.Run(ctx, cfg.Name, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
 

@@ -14,6 +14,7 @@ import (
 	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 
 	"quorate/internal/transport/streams/streamspb"
@@ -49,6 +50,8 @@ type ClientOptions struct {
 	TLS *tls.Config
 	// Address returns a node's host and port.
 	Address func(node string) string
+	// Up, unless nil, reports whether a node is answering heartbeats.
+	Up func(node string) bool
 }
 
 // Client opens streams to nodes. It is safe for concurrent use.
@@ -117,6 +120,11 @@ type Session struct {
 func (c *Client) Open(ctx context.Context, node string, window Window) (*Session, error) {
 	to := route{node, window}
 	conn, err := c.connect(to)
+	if err == nil && conn.GetState() == connectivity.TransientFailure && c.opts.Up != nil && c.opts.Up(node) {
+		// Until its next attempt, this connection would fail every call with the error of its last.
+		c.disconnect(to, conn)
+		conn, err = c.connect(to)
+	}
 	if err != nil {
 		return nil, err
 	}
