@@ -121,7 +121,7 @@ func (o occupancy) crowded() bool { return o.held+o.waiting >= crowdTurns }
 func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
 	// A reading describes the time since the one before.
 	d.slow.update(d.reviewed, slowdown > slowFactor)
-	d.swamped.update(d.reviewed, slowdown > swampedFactor && rateError*d.rate.arrived >= d.rate.finished) // A backlog that drains needs no limit.
+	d.swamped.update(d.reviewed, slowdown > swampedFactor && !d.draining())
 	finishing := d.updateRates(now)
 	d.updateGrowth(now, o.held+o.waiting)
 	d.short.update(now, d.rate.arrived > shortfall*d.rate.finished)
@@ -136,7 +136,7 @@ func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
 		d.regime, d.changed = regime, now
 		d.stalled = d.rate.finished < stalledShare*d.capacity
 		d.capacity = max(d.capacity, finishing) // The mean lags behind a sudden storm.
-		d.stepAt, d.stepSize = now, o.held+o.waiting
+		d.stepAt, d.stepSize, d.refused = now, o.held+o.waiting, false
 		d.swamped, d.growing, d.short, d.idle, d.futile = streak{}, streak{}, streak{}, streak{}, streak{}
 	}
 }
@@ -172,7 +172,7 @@ func (d *detector) nextWhileUnlimited(now time.Time, o occupancy) regime {
 	if now.Sub(d.changed) > memoryTime {
 		d.lifted = 0
 	}
-	if !d.slow.lasted(now, stormTime) || !o.crowded() {
+	if !d.slow.lasted(now, stormTime) || !o.crowded() || d.draining() {
 		return unlimited
 	}
 	storming := d.rate.storming >= d.rate.arrived/2
@@ -206,6 +206,9 @@ func (d *detector) nextWhileLimited(now time.Time, o occupancy) regime {
 	}
 	return d.regime
 }
+
+// draining reports whether a backlog is shrinking by itself.
+func (d *detector) draining() bool { return d.rate.finished > rateError*d.rate.arrived }
 
 // servable reports whether the cluster has lately served as much as is arriving.
 func (d *detector) servable() bool { return d.rate.arrived <= rateError*d.capacity }
