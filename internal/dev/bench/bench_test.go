@@ -54,6 +54,9 @@ func TestBotsBuildOnWhatTheyFetch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			target, enough := stockGit(t), make(chan struct{})
 			workload, options := &Monorepo{Bots: 3, Engineers: 2, Gap: 100 * time.Millisecond, Refs: 20, Shape: content.Shape{6, 2, 3}, Git: git}, brief
+			if git { // Then no client in this process lists main.
+				workload.Engineers = 0
+			}
 			target.Enough, options.Warmup, options.Duration = enough, 0, time.Hour
 			target.Progress = func(phase string) {
 				if phase == "measuring" {

@@ -175,6 +175,9 @@ func (m *Monorepo) drive(ctx context.Context, r *run) {
 		shared = append(shared, newSharedBranch(m.repo, releaseBranch(i)))
 	}
 	origin := content.NewOrigin(m.repo.first.Commit)
+	if m.Git { // The checker takes main's first value from a listing, and the git command records none.
+		(&committer{run: r, identity: identity{group: "bots"}, branch: main, clone: origin.Clone()}).fetch()
+	}
 	bots, engineers := r.newCrowd("bots", m.Backoff), r.newCrowd("engineers on shared branches", m.Backoff)
 	var clients sync.WaitGroup
 	for number := range m.Bots {
