@@ -80,3 +80,33 @@ cluster it has itself removed and added; it founds one only when all say that th
 Heartbeats with leases would show a killed gateway as up for their whole lifetime. Dialling each gateway
 needs routes and certificates between gateways. `status` instead writes one key, and gateways and
 controls, which watch it, each write back. The price is that with control down gateways are unknown.
+
+## Hot repositories
+
+**Problem.** Under Zipf's law the busiest of 1.8 million repositories takes 7% of all traffic, which is 25 times a whole node's share.
+Placement counted groups, so that repository kept 44 groups of neighbours, and could share a machine with the next busiest. Only an operator's pin helped.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What is hot? | A fixed rate of requests; a multiple of the mean; a share of the node's processors | The share. A rate that fills two cores is nothing on 32, and in an idle cluster anything is many times the mean. The node divides its processor time by requests, sampled one in 16, so the protocol knows nothing of it |
+| Who decides? | Each plan, from the reports; a row in the map | A row. `status` runs the same plan on a gateway, and a new planner must not move thousands of repositories back because it has heard nothing yet |
+| What moves? | The hot group; its neighbours | Both, for different ends. Moving the group copies 110 repositories, but every node has neighbours, so it only serves to part two hot groups. Room comes from moving the neighbours, which copies about 15,000 |
+| How? | Sizes for groups in the balancing; a tiny weight for the hot group's nodes | The weight. Balancing already empties such a node as far as the rules allow, and needed no new case |
+
+Half an hour was the first time to cool. A monorepo that is busy by day would then have moved 15,000 repositories twice a day, so it is three days.
+
+The property test found a plan that never came to rest. Where a zone could spare only one node, the first member was reserved, and
+spreading the homes then changed which member was first. The choice now ignores the order.
+
+## Control's own costs
+
+From `go test -bench . ./internal/control/...`, on a 32-core AMD EPYC virtual machine
+that was running other work, with three members of control in one process.
+
+| Work | Takes |
+|---|---|
+| Plan for 1,100 nodes | 23 ms |
+| Fetch the map of 1,100 nodes | 3.7 ms and 340 KB, and 16 ms to decode |
+| One report from each of 1,100 nodes | 0.28 s |
+| `status` at 1,100 nodes, apart from waiting for the nodes | 0.11 s |
+| Control's part in a new disk in a cluster of three (16,384 rows, twice) | 1.1 s |
