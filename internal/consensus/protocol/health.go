@@ -59,10 +59,11 @@ func HealthIn(c *pb.Config, env Env, node string) Health {
 }
 
 // Avoids reports whether a group is better off without node as its coordinator:
-// it is down, or it is slow while a majority is not.
+// it is down, or it is slow while a majority is not, or it is overdue while a majority answers.
 func Avoids(c *pb.Config, env Env, node string) bool {
-	if env.UpFor(node) == 0 {
-		return true
+	health, least := env.Health(node), Recovering
+	if health == Overdue {
+		least = SlowNetwork
 	}
-	return env.Health(node).IsSlow() && HasMajority(c, func(m *pb.Member) bool { return env.Health(m.Node) >= Recovering })
+	return health == Down || health.IsSlow() && HasMajority(c, func(m *pb.Member) bool { return env.Health(m.Node) >= least })
 }

@@ -19,6 +19,7 @@ const readTimeout = 3 * time.Second
 
 // Client is called only from its Env's events, and calls back in later ones or at once.
 type Client struct {
+	alerts  alerts
 	env     protocol.Env
 	cluster *protocol.Map
 	calls   *call.Table
@@ -38,7 +39,7 @@ type Client struct {
 // New returns a client that knows no coordinator yet.
 func New(env protocol.Env, cluster *protocol.Map) *Client {
 	return &Client{
-		env: env, cluster: cluster, calls: call.NewTable(env),
+		env: env, cluster: cluster, calls: call.NewTable(env), alerts: alerts{lastAt: map[string]time.Time{}},
 		clock: runningClock{env: env}, groups: map[uint32]*group{}, detours: map[string]detour{}, locating: map[string][]locator{},
 	}
 }
@@ -62,6 +63,9 @@ func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
 func (c *Client) Changed(node string, up bool) {
 	delete(c.detours, node)
 	c.calls.Changed(node, up)
+	if !up {
+		c.alertLater(node)
+	}
 }
 
 // Slowed tells the client that a node turned slow or overdue. What waits for it seeks another way, as if it were down.

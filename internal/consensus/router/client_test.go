@@ -20,7 +20,9 @@ type stage struct {
 	down   bool
 	// returned is a node that came up a second ago.
 	returned string
-	sent     []sent
+	// unwell has the health of the nodes that are slow or overdue.
+	unwell map[string]protocol.Health
+	sent   []sent
 }
 
 type timer struct {
@@ -66,6 +68,8 @@ func (s *stage) Health(node string) protocol.Health {
 		return protocol.Down
 	case node == s.returned:
 		return protocol.Recovering
+	case s.unwell[node] != protocol.Down:
+		return s.unwell[node]
 	}
 	return protocol.Steady
 }
@@ -264,4 +268,31 @@ func TestAGatewayThatWakesFromAPauseAsksBeforeItGivesUp(t *testing.T) {
 	s.stand(1, 7)
 	s.Receive(protocol.Peer{Node: "a", Disk: 1}, protocol.AnswerTo(s.sent[len(s.sent)-1].Message, &pb.Message_Reading{Reading: &pb.Reading{State: &pb.State{Position: 7}}}))
 	require.Equal(t, []uint64{7}, *served)
+}
+
+func TestTheMembersAreAlertedOnceToACoordinatorThatStaysUnwell(t *testing.T) {
+	s := newStage(8)
+	for group := range uint32(8) {
+		s.group(group).note(&pb.Epoch{Version: 1, Round: 1, Node: "a"})
+	}
+	s.Slowed("a")
+	s.pass(time.Second)
+	require.Empty(t, s.sent, "it has answered since")
+
+	s.unwell = map[string]protocol.Health{"a": protocol.Overdue}
+	for range 3 {
+		s.Slowed("a")
+		s.pass(time.Second)
+	}
+	require.Len(t, s.sent, 1, "all the groups have the same members")
+	require.Equal(t, "b", s.sent[0].to)
+	require.False(t, s.sent[0].GetLead().Handover, "the members must judge for themselves")
+}
+
+func TestASlowMemberIsBetterThanASilentCoordinator(t *testing.T) {
+	s := newStage(1)
+	s.unwell = map[string]protocol.Health{"a": protocol.Overdue, "b": protocol.SlowNetwork}
+	require.True(t, protocol.Avoids(s.cluster.Config(0), s, "a"))
+	s.unwell["a"] = protocol.SlowDisk
+	require.False(t, protocol.Avoids(s.cluster.Config(0), s, "a"))
 }

@@ -170,7 +170,7 @@ func (s *search) next() {
 		s.next()
 		return
 	}
-	s.client.calls.Ask(node, s.request(config), s.client.slowAfter(leadTimeout), func(answer *pb.Message) {
+	s.client.calls.Ask(node, s.group.leadRequest(config), s.client.slowAfter(leadTimeout), func(answer *pb.Message) {
 		switch {
 		case answer.GetDone() != nil:
 			s.end(&route{answer.Epoch, node})
@@ -204,7 +204,7 @@ func (s *search) tryOnTheSide(via, node string, config *pb.Config) {
 		return
 	}
 	s.trying = append(s.trying, via)
-	m := s.client.calls.Expect(via, s.request(config), s.client.slowAfter(leadTimeout), func(answer *pb.Message) {
+	m := s.client.calls.Expect(via, s.group.leadRequest(config), s.client.slowAfter(leadTimeout), func(answer *pb.Message) {
 		s.trying = slices.DeleteFunc(s.trying, func(other string) bool { return other == via })
 		if answer.GetDone() != nil && !s.ended {
 			s.client.detours[node] = detour{via: via, checkAt: s.client.now().Add(detourFor)}
@@ -217,9 +217,9 @@ func (s *search) tryOnTheSide(via, node string, config *pb.Config) {
 	s.client.env.Send(via, m)
 }
 
-func (s *search) request(config *pb.Config) *pb.Message {
+func (g *group) leadRequest(config *pb.Config) *pb.Message {
 	return &pb.Message{
-		To: pb.Role_COORDINATOR, From: pb.Role_CLIENT, Group: s.group.id, Epoch: s.group.epoch,
+		To: pb.Role_COORDINATOR, From: pb.Role_CLIENT, Group: g.id, Epoch: g.epoch,
 		Body: &pb.Message_Lead{Lead: &pb.Lead{Config: config}},
 	}
 }
