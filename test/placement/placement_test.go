@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -220,14 +219,14 @@ func TestWholeMachinesFromBeforeAReopeningBringNothingInWhileControlIsDown(t *te
 			}
 			f.Pause(scenario.away...)
 			f.TryUp("--timeout=1ms")
-			harness.Eventually(t, func() error {
-				if log, _ := os.ReadFile(f.Process("node2").Log); !regexp.MustCompile(`msg=serving|old=true`).Match(log) {
-					return errors.New("node2 has not examined its disk")
-				}
-				return nil
-			})
+			logs := func(text string) bool {
+				log, _ := os.ReadFile(f.Process("node2").Log)
+				return strings.Contains(string(log), text)
+			}
+			require.Eventually(t, func() bool { return logs("to vouch for the disk") }, harness.Timeout, harness.Timeout/10000, "node2 has not examined its disk")
 			f.Resume(scenario.away[1:]...)
 			f.Try("status") // It has the nodes compare themselves.
+			require.False(t, logs("msg=serving"), "node2 serves without control's word")
 			f.Resume("control1")
 			if len(scenario.old) > 1 {
 				harness.Eventually(t, func() error {

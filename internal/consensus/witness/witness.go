@@ -81,6 +81,10 @@ func (w *Witness) Watermarks() []*pb.Watermark { return slices.Clone(w.heard) }
 // Receive handles a message addressed to the witness. A node answers these
 // even while it is examining its own disk, or all could wait for each other.
 func (w *Witness) Receive(from protocol.Peer, m *pb.Message) {
+	if !protocol.IsSupported(m) {
+		w.options.Env.Send(from.Node, protocol.Unsupported(m))
+		return
+	}
 	recall := m.GetRecall()
 	if recall == nil {
 		// An answer that comes after its round has ended is proof all the same.
