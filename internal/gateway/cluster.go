@@ -32,7 +32,7 @@ func (c Cluster) Locate(ctx context.Context, repo string, next *pb.Read) (place 
 // Admit runs locate, the first round trip of a read, in a turn. This is where an overload is held back.
 func (c Cluster) Admit(ctx context.Context, repo string, locate func() error) error {
 	r := request.From(ctx)
-	turn, err := c.acquire(ctx, r, admission.Work{Class: admission.Read, Repo: repo, Begun: r.Operation == request.Push})
+	turn, err := c.acquire(ctx, r, admission.Work{Class: admission.Read, Repo: repo, Begun: r.Operation.Continues()})
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ var start = time.Now().Add(-stepGap)
 // Enter admits a request, unless it would open a conversation after Close. The caller then calls leave.
 func (d *Drain) Enter(operation request.Operation) (leave func(), err error) {
 	d.inProgress.Add(1)
-	if d.closed.Load() && operation != request.Push && operation != request.Fetch {
+	if d.closed.Load() && !operation.Continues() {
 		d.inProgress.Add(-1)
 		return nil, ErrStopping
 	}

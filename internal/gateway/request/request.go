@@ -33,6 +33,9 @@ func (o Operation) String() string {
 	return [operations]string{"advertise_push", "push", "advertise_fetch", "list", "fetch", "api", "write", "other"}[o]
 }
 
+// Continues reports whether the request follows an advertisement. Refusing it would waste what its Git command has already cost.
+func (o Operation) Continues() bool { return o == Push || o == List || o == Fetch }
+
 // Outcome is how a request ended.
 type Outcome int
 
