@@ -13,8 +13,12 @@ import (
 	"quorate/internal/reads/spool"
 )
 
-// answerCopies is how many times an answer is in memory: as a message, and as JSON.
-const answerCopies = 2
+const (
+	// answerCopies is how many times an answer is in memory: as a message, and as JSON.
+	answerCopies = 2
+	// quickCommits are read in about a millisecond.
+	quickCommits = 100
+)
 
 // BrowseStreams answers the questions that are too large for a message. A *reads.Client is one.
 type BrowseStreams interface {
@@ -28,13 +32,17 @@ type Browser struct {
 	Answers *spool.Spool
 }
 
-// Browse implements handlers.Repos. A small question rides on the quorum read, and so takes one round trip.
+// Browse implements handlers.Repos.
 func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *admission.Reservation, check func(*pb.State) error) (*pb.Reading, io.ReadCloser, error) {
 	read := &pb.Read{}
 	if q.SizeVT() <= protocol.MaxInlinePackBytes {
 		read.What = &pb.Read_Browse{Browse: q}
 	}
-	place, err := b.Repos.Locate(ctx, repo, read)
+	var piggyback *pb.Read
+	if isQuick(q) {
+		piggyback = read
+	}
+	place, err := b.Repos.Locate(ctx, repo, piggyback)
 	reading := &pb.Reading{}
 	if err == nil && place.Position > 0 {
 		reading, err = b.Repos.Cluster.Read(ctx, place, read)
@@ -57,4 +65,19 @@ func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *ad
 	defer record.Start(request.Read).Stop()
 	question := reads.Question{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: record.Subject, Body: encoded}
 	return b.Streams.Browse(ctx, question, b.Answers, take)
+}
+
+// isQuick reports whether a question may be answered along with the quorum read. The
+// repository's other requests wait for that, pushes too, so a walk of history may not.
+func isQuick(q *pb.Browse) bool {
+	switch what := q.What.(type) {
+	case *pb.Browse_Raw_:
+		return true
+	case *pb.Browse_Tree_:
+		return !what.Tree.LastCommits
+	case *pb.Browse_Log_:
+		return len(q.Revs) == 1 && len(q.Path) == 0 && q.Skip+q.Limit <= quickCommits
+	default:
+		return false
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"quorate/internal/consensus/protocol"
@@ -24,6 +25,8 @@ import (
 const (
 	// smallReads is how many objects a small answer may read, which takes some milliseconds.
 	smallReads = 600
+	// stepsPerRead is how many commits of a graph, or references, cost about as much to visit as one object to read.
+	stepsPerRead = 16
 	// smallBytes is the size of a small answer, and of any object that it reads.
 	smallBytes = protocol.MaxInlinePackBytes
 	// maxParsedBytes bounds an object that is read into memory. A file that is sent as it is has no limit.
@@ -110,8 +113,8 @@ type reader struct {
 	ctx    context.Context
 	source pack.Source
 	// small says that work beyond smallReads ends with git.ErrLarge.
-	small bool
-	reads int
+	small        bool
+	reads, steps int
 	// writes says that Git may write to its folder, and needs are the objects that the folder must have.
 	writes bool
 	needs  []git.ID
@@ -156,6 +159,23 @@ func (r *reader) spend() error {
 		return git.ErrLarge
 	}
 	return r.ctx.Err()
+}
+
+// step accounts for a visit to one commit of the graph, or to one reference.
+func (r *reader) step() error {
+	r.steps++
+	if r.steps%stepsPerRead != 0 {
+		return nil
+	}
+	return r.spend()
+}
+
+// maxSteps bounds a walk that the graph makes by itself.
+func (r *reader) maxSteps() int {
+	if r.small {
+		return smallReads * stepsPerRead
+	}
+	return math.MaxInt
 }
 
 func (r *reader) answer(q *pb.Browse) error {

@@ -23,7 +23,11 @@ func (r *reader) compare(revs []object, page page, q *pb.Browse_Compare) error {
 	r.Comparison = &pb.Browsed_Comparison{Ahead: 1}
 	var before git.ID // A root commit is compared with nothing.
 	if len(sides) > 1 {
-		from, d := sides[1], h.Diverge(sides[1], head)
+		from := sides[1]
+		d, err := h.Diverge(from, head, r.maxSteps())
+		if err != nil {
+			return err
+		}
 		r.Comparison = &pb.Browsed_Comparison{Base: h.ID(from).Append(nil), Ahead: uint32(d.Ahead), Behind: uint32(d.Behind)}
 		if len(d.Bases) > 0 {
 			r.Comparison.MergeBase = h.ID(d.Bases[0]).Append(nil)

@@ -2,6 +2,7 @@ package browse
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"quorate/internal/git"
@@ -35,7 +36,7 @@ func (r *reader) lastCommits(rev object, p path, tree git.ID) ([]git.ID, error) 
 	t.last = make([]git.ID, len(all))
 	t.pass(start[0], all)
 	for t.queue.Len() > 0 {
-		if err := t.step(t.queue.Pop()); err != nil {
+		if err := cmp.Or(r.step(), t.step(t.queue.Pop())); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/gittest"
 )
 
 func TestWhatWasForcedAwayIsServedNoMore(t *testing.T) {
@@ -136,5 +137,36 @@ func TestADamagedCommitGraphIsNotBelieved(t *testing.T) {
 		f.repo.Name = fmt.Sprint(at)
 		f.repo.CommitGraph = func() []byte { return append(append(sound[:at:at], ^sound[at]), sound[at+1:]...) }
 		require.Len(t, f.ask(logQuestion(9, "a", "main")).Objects, 2)
+	}
+}
+
+func TestAGraphThatIsTooLargeForTheCacheIsReadOnceWhileItIsInUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.Generate(gittest.History{Commits: 100})
+	f.refresh()
+	loads := 0
+	f.repo.Cache, f.repo.CommitGraph = NewCache(4<<10), func() []byte { loads++; return nil }
+	for range 3 {
+		f.ask(logQuestion(9, "", "main"))
+		f.repo.Cache.Age()
+	}
+	require.Equal(t, 1, loads)
+	f.repo.Cache.Age()
+	f.ask(logQuestion(9, "", "main"))
+	require.Equal(t, 2, loads)
+}
+
+func TestALongWalkIsNoSmallQuestion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	commit := "commit refs/heads/main\ncommitter C <c> 1 +0000\ndata 0\n"
+	f.Pipe([]byte(commit+"reset refs/heads/root\nfrom refs/heads/main\n"+strings.Repeat(commit, smallReads*stepsPerRead+9)), "fast-import", "--quiet")
+	f.Git("commit-graph", "write", "--reachable", "--changed-paths")
+	f.refresh()
+	for _, q := range []*pb.Browse{compareQuestion(0, false, "main", "root"), logQuestion(1, "", "main", "root"), logQuestion(1, "none", "main")} {
+		_, err := f.repo.Small(q)
+		require.ErrorIs(t, err, git.ErrLarge)
+		f.ask(q)
 	}
 }

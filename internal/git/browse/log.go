@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"slices"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -18,9 +19,16 @@ func (r *reader) log(revs []object, p path, page page, q *pb.Browse_Log) error {
 	}
 	h := r.history()
 	w := &logWalk{h: h, path: r.follow(p), firstParent: q.FirstParent}
+	if len(starts) > 1 {
+		w.only, err = h.Only(starts[0], starts[1:], r.maxSteps())
+		if err != nil {
+			return err
+		}
+	}
 	w.start(starts[0], starts[1:])
 	for passed, size := 0, 0; w.wanted > 0; {
 		c, shown, err := w.next()
+		err = cmp.Or(err, r.step())
 		switch {
 		case err != nil:
 			return err
@@ -61,9 +69,6 @@ type logWalk struct {
 
 func (w *logWalk) start(tip graph.Commit, bottoms []graph.Commit) {
 	w.queue, w.bottoms = w.h.ByDate(), bottoms
-	if len(bottoms) > 0 {
-		w.only = w.h.Only(tip, bottoms)
-	}
 	w.push(tip)
 	w.push(bottoms...)
 	for _, c := range bottoms {

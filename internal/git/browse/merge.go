@@ -48,8 +48,10 @@ func (r *reader) merge(revs []object, q *pb.Browse_Merge) error {
 // run returns the branch's new value.
 func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	h := m.r.history()
-	d := h.Diverge(m.ours, m.theirs)
+	d, err := h.Diverge(m.ours, m.theirs, m.r.maxSteps())
 	switch {
+	case err != nil:
+		return git.ID{}, err
 	case d.Ahead == 0:
 		return ours, nil
 	case len(d.Bases) == 0:

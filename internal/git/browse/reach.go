@@ -13,12 +13,8 @@ import (
 	"quorate/internal/git/stock"
 )
 
-const (
-	// refsPerRead is how many references cost about as much to visit as one object to read.
-	refsPerRead = 16
-	// maxSearchedTrees bounds the search of the default branch's files, after which Git's is quicker.
-	maxSearchedTrees = 2000
-)
+// maxSearchedTrees bounds the search of the default branch's files, after which Git's is quicker.
+const maxSearchedTrees = 2000
 
 // Unreached returns those of ids that no visible reference reaches, whether they are stored or not.
 // The answer is exact. Commits and references' values are judged in process.
@@ -157,13 +153,9 @@ func (r *reader) commitOf(id git.ID) (c graph.Commit, found bool, err error) {
 
 // eachRef calls each for visible references, until it returns false or an error.
 func (r *reader) eachRef(prefix, from string, each func(*pb.Ref) (more bool, err error)) (err error) {
-	visited := 0
 	listing := r.repo.Refs.RefsFrom(prefix, from, func(ref *pb.Ref) bool {
 		more := true
-		visited++
-		if visited%refsPerRead == 0 {
-			err = r.spend()
-		}
+		err = r.step()
 		if err == nil && !r.hidden(ref.Name) {
 			more, err = each(ref)
 		}

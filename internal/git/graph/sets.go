@@ -3,6 +3,8 @@ package graph
 import (
 	"cmp"
 	"slices"
+
+	"quorate/internal/git"
 )
 
 // Set is some of the commits of one History.
@@ -68,8 +70,8 @@ func (h *History) Reaches(tip, ancestor Commit) bool {
 	return set.Has(ancestor)
 }
 
-// Only returns the commits that tip reaches and none of others does.
-func (h *History) Only(tip Commit, others []Commit) Set {
+// Only returns the commits that tip reaches and none of others does. It returns git.ErrLarge rather than visit more than limit commits.
+func (h *History) Only(tip Commit, others []Commit, limit int) (Set, error) {
 	queue, hidden, only := h.ByGeneration(), h.NewSet(), h.NewSet()
 	for _, c := range others {
 		hidden.Add(c)
@@ -80,7 +82,10 @@ func (h *History) Only(tip Commit, others []Commit) Set {
 		shown++
 	}
 	var parents []Commit
-	for shown > 0 {
+	for ; shown > 0; limit-- {
+		if limit == 0 {
+			return nil, git.ErrLarge
+		}
 		c := queue.Pop()
 		if !hidden.Has(c) {
 			only.Add(c)
@@ -96,7 +101,7 @@ func (h *History) Only(tip Commit, others []Commit) Set {
 			}
 		}
 	}
-	return only
+	return only, nil
 }
 
 // Divergence says how two commits stand to each other.
@@ -107,8 +112,8 @@ type Divergence struct {
 	Ahead, Behind int
 }
 
-// Diverge compares a head with a base.
-func (h *History) Diverge(base, head Commit) (d Divergence) {
+// Diverge compares a head with a base. It returns git.ErrLarge rather than visit more than limit commits.
+func (h *History) Diverge(base, head Commit, limit int) (d Divergence, _ error) {
 	queue, ofBase, ofHead, belowBase := h.ByGeneration(), h.NewSet(), h.NewSet(), h.NewSet()
 	ofBase.Add(base)
 	ofHead.Add(head)
@@ -116,7 +121,10 @@ func (h *History) Diverge(base, head Commit) (d Divergence) {
 	queue.Push(head)
 	var parents []Commit
 	// Open counts the queued commits that are not below a common ancestor.
-	for open := queue.Len(); open > 0; {
+	for open := queue.Len(); open > 0; limit-- {
+		if limit == 0 {
+			return Divergence{}, git.ErrLarge
+		}
 		c := queue.Pop()
 		common := ofBase.Has(c) && ofHead.Has(c)
 		if !belowBase.Has(c) {
@@ -140,7 +148,7 @@ func (h *History) Diverge(base, head Commit) (d Divergence) {
 		}
 	}
 	slices.SortFunc(d.Bases, func(a, b Commit) int { return cmp.Or(cmp.Compare(h.Time(b), h.Time(a)), h.ID(a).Compare(h.ID(b))) })
-	return d
+	return d, nil
 }
 
 func (d *Divergence) count(c Commit, ofBase, ofHead bool) {
