@@ -122,8 +122,12 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 	}
 	// A setting that is newer than the manifest was off.
 	for _, field := range reflect.ValueOf(&m.Settings).Elem().Fields() {
-		if field.IsNil() {
-			field.Set(reflect.New(field.Type().Elem()))
+		if !field.IsNil() {
+			continue
+		}
+		field.Set(reflect.New(field.Type().Elem()))
+		if value := field.Elem(); value.Kind() == reflect.Slice { // An empty list, unlike null, clears the setting.
+			value.Set(reflect.MakeSlice(value.Type(), 0, 0))
 		}
 	}
 	return m, nil
