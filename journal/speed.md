@@ -191,3 +191,60 @@ Five threads a process instead of seven gave 96, 60 and 48 ms against 74, 74 and
 | System calls | 11% | |
 | Hashing: objects, with collision detection, and packs twice | 8% | |
 | Pebble's memtable | 3% | |
+
+# A second series: winning back what the rework cost
+
+These timings are from a shared 32-vCPU machine with 13 cores for the servers, so runs differ by a tenth or more. To compare two builds in spite of that,
+one cluster ran them side by side, a build on each node, and the nodes' processor times were compared. Nodes of one build differ by under 3%.
+
+## 15. The gateway idled the cluster
+
+**How we knew.** `saturated` gave 2,700 pushes/s, where `6df6f7f` gave 9,500 on the same ten cores. The nodes were two thirds idle, and each gateway had 8 calls in flight.
+
+**Cause.** The new fair queue held every load to 1.5 times the calm delay. But the cluster batches its writes, so it reaches its capacity only at several times that delay:
+with no limit, 64 clients got 7,850 pushes/s, and 256 got 9,280. The queue's tests used a model whose capacity did not depend on the load, and so could not show it.
+
+**Change.** The tight limit applies only while a few repositories make the load. The model now has a case that batches.
+
+## 16. Room for the collector
+
+A saturated node allocated 520 MB/s beside 520 MB of live caches, and so marked them all every 0.75 s. Marking, assists and barriers took 15% of its time.
+
+| Room for garbage | A node's processor time, against its twins | A gateway's |
+|---|---|---|
+| 384 MB | 1 | 1 |
+| All of the 2 GB budget | 0.93 | 1.03 to 1.16: its heap is small, so it only faulted in more pages |
+
+So the room now grows only for a heap that is both large and busy: to two seconds of garbage, and at most twice the live heap. A saturated node holds about 1.4 GB instead of 1.0.
+
+## 17. A cache without pointers
+
+The cache of inflated objects held 300,000 of them in 165 MB, and its map and list took another 96 MB. It was a third of all that the collector visited.
+It is now `cache.Ring`: values are copied into chunks, and the index is a flat table. As the cache no longer keeps the caller's bytes, a pack is inflated into reused memory.
+A node took 7% and 12% less time than its twin in two runs.
+
+## 18. Tried, and not taken
+
+| Idea | Result |
+|---|---|
+| Profile-guided compilation, again | 1% less, and 1% more, than the twin |
+| Huge pages for the heap, again | A saturated node took 10 to 12% less time. Under 190 pushes/s of the real `git` command it took the same (29.3 s against 28.8 and 29.7), so the code stays out. A system whose transparent huge pages are set to `always` needs none. |
+| An inflater of our own | Not built. On Go's source files, libdeflate in C made 430 MB/s where our library made about 290. Even matching it would save 5% of a node, for a parser on which replicas must agree for ever. |
+| Feeding the inflater without a copy | No difference |
+| Fewer threads, on 8 cores at 1,000 pushes and 5,000 reads a second | p99 was 20, 15 and 54 ms with 4, 3 and 2 threads a process, in one run each, for the same processor time |
+| Answering protocol 2's first request from the gateway's cache | Not built. It is 5 of the 13 quorum reads behind a push and its five reads, and about a tenth of their cost by the profile. But it is the only request whose 403, 404 or 503 Git shows to the user. |
+
+## What is left now
+
+The profile is flat, and much of it is cache misses. A saturated node's time goes to:
+
+| Part | Share |
+|---|---|
+| Inflating what was pushed and the bases of its deltas, with Adler-32 | 17% |
+| Allocation and collection | 16% |
+| System calls | 9% |
+| Hashing objects and packs | 7% |
+| Pebble's memtable and flushes | 5% |
+| The protocol's decisions, messages and the store's bookkeeping | The rest, with no function over 2% |
+
+The gateways take a quarter of the total. That is about twice what they took with the hand-written HTTP parser, without the access log, and with one write fewer for each push.
