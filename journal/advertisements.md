@@ -23,44 +23,71 @@ in step. A leaf is deflated at most once; the gzip time that is left is mostly t
 | **4 KB** | 5 to 8 µs | 1.5 to 2.3 µs | 23 µs | 37.3% |
 | 16 KB | 20 µs | 4.2 µs | 8 µs | 36.1% |
 
-## A fast advertisement was not enough
+## A wrong turn: pacing the advertisements
 
-With that in place, 700 bots still landed only 4 commits a second, and the gateway's profile was
-four-fifths socket writes and copies. The cost was not the problem; the age was. All 700 downloads
-shared the processors, so each ended hundreds of milliseconds after its view was taken, and only one
-push can win from a view.
+With that in place, the benchmark's 700 bots still made only 4 commits a second on main. All 700 downloads shared the processors, so each
+ended hundreds of milliseconds after its view was taken, and only one push can win from a view. So we sent long advertisements a few at a
+time, and took the view after the wait. With one gateway, servers on 4 cores and bots on 4, two runs of 5 s each gave:
 
-So long advertisements of one repository now go a few at a time, and the view is taken after the wait.
-`quorate bench monorepo`, one gateway, servers on 4 cores and bots on 4, two runs of 5 s each:
+| At a time | Commits/s | Median attempt |
+|---|---|---|
+| All | 4.2, 4.4 | 468, 455 ms |
+| 1 | 197, 162 | 1,305, 1,442 ms |
+| 2 | 191, 82 | 770, 786 ms |
+| 4 | 147, 50 | 704, 1,318 ms |
 
-| At a time | Commits/s | Median attempt | Reads' p99 |
-|---|---|---|---|
-| All | 4.2, 4.4 | 468, 455 ms | 601, 670 ms |
-| 1 | 197, 162 | 1,305, 1,442 ms | 4, 5 ms |
-| **2** | 191, 82 | 770, 786 ms | 6, 53 ms |
-| 4 | 147, 50 | 704, 1,318 ms | 11, 43 ms |
+We shipped two at a time, and published 182 commits a second. **The figure was false for any real client.** The benchmark's bots read the
+advertisement and then built their commit on the value in it, from memory that they all shared. Git does it the other way round: it fetches,
+builds on what it fetched, and reads the advertisement last. For Git a fresh advertisement is worth nothing, and each moment spent waiting for one
+makes its commit staler. Bots that kept Git's order made 0.5 commits a second, and an engineer's push to their own branch waited 2.4 s in the same queue.
 
-The machine grew busier during the last two runs. An attempt takes longer, but far more of them win.
-Two keeps most of the gain with a shorter queue. A slow reader must not hold up the rest, so a turn
-ends after the time that 200 MB/s would take, and nobody waits more than 5 s.
+The signs were there. One real `git` made 2.5 commits a second in that repository, and with compare-and-swap no crowd can beat a lone client.
+A gain of forty times from a queue should have sent us to check the client first.
+
+What keeps the benchmark honest now:
+
+- A bot has a clone of its own, and learns of other commits only from the packs that it fetches and hashes (`content.Clone`). There is no shared tip to read.
+- `TestBotsBuildOnWhatTheyFetch` runs the bots against stock Git, which refuses a commit that was built on anything else.
+- `--git` replaces each bot by the `git` command, and the row `monorepo-git` runs both kinds side by side.
+- The engineers are part of the workload, and the report counts the bots that never landed. A throttle that moves the wait to someone else shows.
+
+## The cure: losers wait before they fetch
+
+Main moves once in the time from a winner's fetch to its commit, so nothing may delay a client after its fetch. These are the options, with 700 bots that fetch first:
+
+| Who waits, and where | Commits/s | An engineer's own branch, p99 |
+|---|---|---|
+| Everyone, for the advertisement, oldest first | 0.5 | 2.4 s |
+| Nobody | 6.3 | 0.8 s |
+| Everyone, for the advertisement, newest first | 10.4 | 5.8 s |
+| **Subjects that have been losing, before the fetch's listing** | 38 | 0.1 s |
+
+The first three rows were measured on the first version with another generator, and the last with `scripts/targets`, row `monorepo`. `gateway/race` has the design. Its parts each answer one problem:
+
+- **Most losses are silent.** Git sends no push if the advertisement shows that it has lost. So an advertisement that no push follows counts as a loss.
+- **Gateways exchange nothing.** Each win releases one waiter at the winner's own gateway. So there is about one client at work in the whole cluster, however many gateways there are.
+- **A long wait spoils a turn.** A bot that has waited 5 s has some 200 commits to fetch, and its turn would be slow. So in a long queue the turns go to bots that have just
+  come back from a lost attempt, which have little to fetch. The rest are let go in a steady stream at the limit. They lose, but catch up, and come back as candidates.
+- **Each gateway saw only its share of a bot's wins,** so with several of them, "longest without a turn" was close to chance. A replica now names the pusher with each change of the default branch.
+  With four gateways on a busy machine, 109 of 700 bots never landed among 1,140 commits, where pure chance gives 137. Afterwards it was 128 among 780, where chance gives 230.
+
+What is left: bots that share a subject cannot be told apart before their fetch, so which of them wins is chance. A strict queue would be fair to them, but at 40 commits a second
+each would wait 18 s, and then have 700 commits to fetch in its turn. And every bot must fetch every commit, so the nodes' work grows with the bots times the commits. Only [landing](landing.md) avoids both.
 
 ## Keeping the pack small
 
 Git leaves out of its pack only what is reachable from advertised ids that it has. Once main has moved,
 that may be nothing. On Git's own history, a one-commit push from 10 commits behind sent 292 MB to
-stock Git. The gateway adds `.have` lines from two sources: the tips that it saw go by, thinned to one
-for each doubling of their age, which cost nothing; and first-parent ancestors at growing distances,
-read from a replica once an hour, or once a minute for a busy branch. With the 40 lines for that history,
-`git pack-objects` adds to the pusher's own objects:
+stock Git. So an advertisement has `.have` lines for first-parent ancestors of the default branch, at growing distances. With 40 such
+lines for that history, `git pack-objects` adds to the pusher's own objects:
 
 | Behind by | 10 | 100 | 1,000 |
 |---|---|---|---|
 | Resent | 1.5 KB | 155 KB | 1.1 MB |
 
-Two wrong guesses. Thinning dropped the oldest tip, which left its clones with nothing; it now stays.
-And a repository with only one push seemed to need no ancestors, but an imported history has clones
-from before the import. The price is one more read at a repository's first push advertisement: 0.2 s for
-that history on a node that had just started.
+At first the gateway kept the tips that it saw go by, and read more ancestors from a replica once an hour. That had two faults: thinning dropped the
+oldest tip, which left its clones with nothing, and the read cost 0.2 s for that history on a node that had just started. We had also guessed that a repository
+with only one push needs no ancestors, but an imported history has clones from before the import. Replicas now store the list and move it as they publish (`store/ancestry`).
 
 ## Trusting a cached view
 

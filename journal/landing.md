@@ -11,12 +11,30 @@ one may take 330 µs, with the check of its pack. A bot's base may be thousands 
 Stock Git is out: starting any process costs milliseconds, and its merges change between versions.
 
 A landing merges three trees by path: the commit's parent's, the commit's and the tip's. Wherever two
-of them have the same id, it is done, so it reads only folders that both sides have changed. A file that
-both have changed is a conflict, even if they made the same change; a repeated landing is therefore rejected, not applied
-twice. A new tree is made as a delta to the tip's and stored in that form.
+of them have the same id, it is done, so it reads only folders that both sides have changed. A new tree is made as a delta to the tip's and stored in that form.
 
-The committer is the pusher, at the push's time, and every other header is kept. The tests require the
-same commit ids as `git rebase` gives with rename detection off.
+## The first rule was too strict, and not safe
+
+At first a file that both sides had changed was a conflict, and we took that for the cautious choice. It refused what `git pull --rebase && git push` takes every
+day: another hunk of the same file, and a second commit on top of one's own landed one. No team could switch to that without changing how it works. It was not even
+safe. A commit that had been landed and reverted, or forced off the branch, came back with the next landing that built on it, because its paths looked untouched.
+
+The rule is now that a landing gives the tree of that rebase, or a refusal. Three things were needed for it:
+
+| Need | Chosen | Not chosen |
+|---|---|---|
+| Merge lines alike on every replica | Our own diff and merge (`git/diff`), under version 2 of the rules | Stock Git, whose results change between versions and whose start takes milliseconds |
+| Know what has landed | A `landed-from` header in each replayed commit, and Git's patch ids | A table of landings, which a prune, a snapshot or a backup could lose or make differ between replicas |
+| Know what was forced off | The last 1,024 such commits of a branch, in the voted state | The client's reflog, which Git uses and a server does not have |
+
+Where Git would follow a rename, a landing refuses. Two tests hold it to `git rebase`. One plays seeded teams that commit, revert, copy and land. The other draws topics and reverts from a real history:
+
+```sh
+go test ./internal/git/land -run RealHistory -v -timeout 1h -history PATH_TO_GIT.GIT -draws 600
+```
+
+On Git's own history, up to `1a3e64c6c4`, 477 draws gave the same tree, both refused 103, and none gave another tree. Git alone took 19. Each of those was a topic that
+contained a merge, which lands only with `landing_merge_commits`.
 
 ## Finding the base
 
@@ -39,8 +57,27 @@ The line counts merges. If none came after the base, nothing else can have broug
 Otherwise each commit that was already stored needs `graph.Reaches`, which walks from both ends and stops
 when all that is left lies below the commit in question. Dates choose the order of that walk, never its answer.
 
-The same line gives the `.have` ancestors, each a quarter farther back than the last. A client then resends at
-most about a quarter as many commits as it is behind.
+## Keeping up, with honest bots
+
+The benchmark's landing bots once took their base from its checker, which fetched only commits, and no two of them ever changed one file. Now they build on clones that fetch
+whole packs, a tenth of their commits merge lines, and `git clone` runs beside them. That gave 2,200 landings a second on eight cores of a busy machine, and showed two bottlenecks.
+
+**The chain.** A profile put about 200 µs of each landing in the part that must go one after another.
+
+| Step | Share | Change |
+|---|---|---|
+| Checking the pushed pack | 46% | Done ahead on other processors, against the published objects alone. It is done again in turn if that fails, or if an earlier push of the chain brings one of its objects |
+| Hashing the commit's paths, to find copies of it | 7%, and more once the caches are cold | Done ahead too |
+| Looking for each new tree in every pack | It grows with the number of packs | An object that refers to a new one must be new, so it is not looked for |
+| Looking for each object again when the entry is published | After the chain, but before the next | Only in the packs that have changed since the check |
+
+That left about 100 µs in turn. Inflating packs ahead, which we had tried first, moved only the smaller half of the check.
+
+**The followers.** A faster chain at first made the run worse. A fetch of more than 5,000 commits went to stock Git, which had to wait for the newest objects to be repacked.
+So a clone that fell two seconds behind took over ten to catch up, and so timed out again and again. Commits that no bitmap covers no longer count
+against that limit. The in-process fetch also looked each object up four times, and now does so once or twice.
+
+[Performance](../docs/performance.md) has the present figures.
 
 ## What is left
 
