@@ -62,8 +62,8 @@ func (v *View) Close() {
 // Row implements replica.View. Its State is never nil.
 func (v *View) Row() *pb.Row { return v.h.row }
 
-// SizeBytes implements replica.View.
-func (v *View) SizeBytes() uint64 { return v.h.published().Size().Bytes }
+// SizeBytes implements replica.View. A fork is not charged for linked packs, which grow as its parent does.
+func (v *View) SizeBytes() uint64 { return v.h.unlinked().Size().Bytes }
 
 // Ref implements replica.View.
 func (v *View) Ref(name string) ([]byte, error) {

@@ -23,6 +23,9 @@ func TestAQuotaRefusesWhatWouldPassItUntilRoomIsMade(t *testing.T) {
 	work.Commit("large", "large", noise(900<<10))
 	work.Git("push", "origin", base+":refs/heads/main", "HEAD:refs/heads/large")
 	require.InDelta(t, 900<<10, *c.Show("app").SizeBytes, 8<<10)
+	c.REST(c.Token, 0).Call("PUT repos/app~ada", `{"fork_of": "app"}`).Is(http.StatusCreated)
+	require.Less(t, *c.Show("app~ada").SizeBytes, uint64(8<<10), "a fork is not charged for what it shares")
+	c.Quorate("repo", "purge", "app~ada", "--yes")
 
 	for _, bytes := range []int{600 << 10, 200 << 10} { // One is staged, and one is not.
 		work.Git("checkout", "--quiet", "--detach", base)
