@@ -191,7 +191,9 @@ var scenarios = map[string]func(*stage){
 		other.Git("push", "--dry-run", "origin", "main:dry")
 		other.Git("-c", "push.negotiate=true", "-c", "http.postBuffer=65536", "push", "--no-thin", "--signed=if-asked", "origin", "main:side")
 		if s.version == 2 {
-			s.seen = append(s.seen, s.work.Git("fetch", "--server-option=x", "--negotiate-only", "--negotiation-tip=main", "origin"))
+			// A server may or may not name the ancestors of a common commit too.
+			common := s.work.Git("fetch", "--server-option=x", "--negotiate-only", "--negotiation-tip=main", "origin")
+			s.seen = append(s.seen, s.work.Git(append([]string{"rev-list"}, strings.Fields(common)...)...))
 		}
 	},
 	"a submodule's commit need not be there": func(s *stage) {

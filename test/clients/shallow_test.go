@@ -1,10 +1,16 @@
 package clients
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"quorate/internal/git/gittest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,6 +38,33 @@ func (s *stage) tangle(random *rand.Rand) {
 	s.work.Pipe([]byte(script.String()), "fast-import", "--quiet")
 }
 
+// deepensFromEachShallowCommit reports whether the installed Git has the meaning of --deepen that 2.55 gave up.
+func (s *stage) deepensFromEachShallowCommit() bool {
+	var major, minor int
+	_, err := fmt.Sscanf(s.work.Git("version"), "git version %d.%d", &major, &minor)
+	require.NoError(s, err)
+	return major == 2 && minor < 55
+}
+
+// absolute returns a flag that means to any Git what how means from 2.55 on.
+func (s *stage) absolute(how string, reader *gittest.Repo, tip string) string {
+	var more int
+	if _, err := fmt.Sscanf(how, "--deepen=%d", &more); err != nil {
+		return how
+	}
+	shallow, err := os.ReadFile(filepath.Join(reader.Git("rev-parse", "--absolute-git-dir"), "shallow"))
+	if !errors.Is(err, os.ErrNotExist) {
+		require.NoError(s, err)
+	}
+	for depth, level := 1, []string{s.work.ID(tip).String()}; len(level) > 0; depth++ {
+		if slices.ContainsFunc(level, func(id string) bool { return strings.Contains(string(shallow), id) }) {
+			return fmt.Sprint("--depth=", depth+more)
+		}
+		level = strings.Fields(s.work.Git(append([]string{"show", "--no-patch", "--format=%P"}, level...)...))
+	}
+	return "--no-tags"
+}
+
 // The gateway and the nodes find a shallow client's commits themselves, so they are held to Git's upload-pack.
 func TestShallowFetchesEndWhereStockGitsDo(t *testing.T) {
 	t.Parallel()
@@ -53,7 +86,11 @@ func TestShallowFetchesEndWhereStockGitsDo(t *testing.T) {
 				"--depth=1", fmt.Sprint("--depth=", 1+random.IntN(8)), fmt.Sprint("--deepen=", 1+random.IntN(3)), "--no-tags", "--depth=2147483647",
 				fmt.Sprint("--shallow-since=", day(tip-random.IntN(15))), fmt.Sprint("--shallow-exclude=t", tip-1-random.IntN(15)),
 			}[random.IntN(7)]
-			_, err := reader.Try(nil, "fetch", "--no-tags", how, "origin", "+main:main")
+			asked := how
+			if s.name == "" && s.deepensFromEachShallowCommit() {
+				asked = s.absolute(how, reader, fmt.Sprint("t", tip))
+			}
+			_, err := reader.Try(nil, "fetch", "--no-tags", asked, "origin", "+main:main")
 			s.seen = append(s.seen, fmt.Sprint(how, " succeeded: ", err == nil))
 			s.see(reader)
 		}

@@ -118,15 +118,14 @@ func findBoundary(source git.Source, request *pb.Fetch, theirs []git.ID, refs Re
 		}
 		return b, nil
 	}
-	if asked.Depth > 0 && asked.Relative {
-		return atDepth(source, theirs, int(asked.Depth)+1, budget)
-	}
 	wanted, err := peeledCommits(source, request.Wants)
 	switch {
 	case err != nil:
 		return boundary{}, err
+	case asked.Depth > 0 && asked.Relative:
+		return deeperBy(source, wanted, theirs, int(asked.Depth), budget)
 	case asked.Depth > 0:
-		return atDepth(source, wanted, int(asked.Depth), budget)
+		return descend(source, wanted, budget, func(depth int, _ []git.ID) bool { return depth == int(asked.Depth) })
 	}
 	excluded, err := resolve(source, refs, asked.Excluded)
 	if err != nil {
@@ -135,8 +134,30 @@ func findBoundary(source git.Source, request *pb.Fetch, theirs []git.ID, refs Re
 	return outside(source, wanted, excluded, asked.Since, budget)
 }
 
-// atDepth finds the commits whose shortest way from any start has that many.
-func atDepth(source git.Source, starts []git.ID, depth int, budget Budget) (boundary, error) {
+// deeperBy goes on for some commits past the nearest of the reader's shallow ones, as Git does from version 2.55.
+// Before that it counted from each of them, which could cut off history that the reader had.
+func deeperBy(source git.Source, wanted, theirs []git.ID, more int, budget Budget) (boundary, error) {
+	if len(theirs) == 0 {
+		return boundary{}, nil
+	}
+	shallow, nearest := map[git.ID]bool{}, 0
+	for _, id := range theirs {
+		shallow[id] = true
+	}
+	b, err := descend(source, wanted, budget, func(depth int, level []git.ID) bool {
+		if nearest == 0 && slices.ContainsFunc(level, func(id git.ID) bool { return shallow[id] }) {
+			nearest = depth
+		}
+		return nearest > 0 && depth == nearest+more
+	})
+	if nearest == 0 {
+		return boundary{}, err
+	}
+	return b, err
+}
+
+// descend takes the commits by their shortest way from any start, which has depth 1, until it is told that a level is the last.
+func descend(source git.Source, starts []git.ID, budget Budget, isLast func(depth int, level []git.ID) bool) (boundary, error) {
 	b, seen := boundary{inner: map[git.ID]bool{}}, map[git.ID]bool{}
 	add := func(id git.ID) {
 		if !seen[id] {
@@ -146,7 +167,7 @@ func atDepth(source git.Source, starts []git.ID, depth int, budget Budget) (boun
 	for _, id := range starts {
 		add(id)
 	}
-	for ; depth > 1 && len(b.last) > 0; depth-- {
+	for depth := 1; len(b.last) > 0 && !isLast(depth, b.last); depth++ {
 		level := b.last
 		b.last = nil
 		if len(b.inner)+len(level) > budget.commits() {
