@@ -116,11 +116,16 @@ type Usage struct {
 	Writable bool
 }
 
+// Writable implements replica.Store.
+func (s *Store) Writable() bool {
+	return s.space.refusal == nil && s.space.free.Load() >= s.space.reserve.Load() && s.log.Failure() == nil
+}
+
 // Usage does not wait for the disk.
 func (s *Store) Usage() Usage {
 	return Usage{
 		Repositories: uint64(s.existing.Load()),
 		FreeBytes:    uint64(max(s.space.free.Load(), 0)), TotalBytes: uint64(s.space.total.Load()),
-		Writable: s.space.admit(0) == nil && s.log.Failure() == nil,
+		Writable: s.Writable(),
 	}
 }

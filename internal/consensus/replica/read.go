@@ -25,7 +25,7 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 			return
 		}
 		p.replica.answer(req, &pb.Message_Standing{Standing: &pb.Standing{
-			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(), Reading: reading,
+			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(), Unwritable: !p.replica.Store.Writable(), Reading: reading,
 		}})
 	}
 	serve := func() {

@@ -43,6 +43,8 @@ type Store interface {
 	// Drop durably destroys every repository of a group. The promise stays.
 	Drop(group uint32) error
 
+	// Writable reports whether an entry could be recorded now. It alone never blocks.
+	Writable() bool
 	// Row returns a repository's row; for a name never used, an empty one.
 	Row(repo string) (*pb.Row, error)
 	// List returns every repository of a group that has a row, in order of name.

@@ -63,9 +63,9 @@ type locator struct {
 type standing struct {
 	protocol.Peer
 	// reach is the last position that it had recorded or published when it first answered.
-	reach     uint64
-	published uint64
-	stale     bool
+	reach             uint64
+	published         uint64
+	stale, unwritable bool
 }
 
 // Locate finds a position that includes every push acknowledged before the call.
@@ -185,7 +185,7 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 			p.standings[i].reach++
 		}
 	}
-	p.standings[i].published, p.standings[i].stale = answer.Position, answer.Stale
+	p.standings[i].published, p.standings[i].stale, p.standings[i].unwritable = answer.Position, answer.Stale, answer.Unwritable
 
 	var published, reach uint64
 	for _, s := range p.standings {
@@ -299,7 +299,9 @@ func (p *probe) found(position uint64) {
 	}
 	p.client.group(p.config.Group).lost = false
 	sound := protocol.HasMajority(p.config, func(m *pb.Member) bool {
-		return slices.ContainsFunc(p.standings, func(s standing) bool { return s.Is(m) && !s.stale && max(s.reach, s.published) >= position })
+		return slices.ContainsFunc(p.standings, func(s standing) bool {
+			return s.Is(m) && !s.stale && !s.unwritable && max(s.reach, s.published) >= position
+		})
 	})
 	inFlux := slices.ContainsFunc(p.standings, func(s standing) bool { return s.reach != position || s.published != position })
 	p.client.located.put(p.client.env.Now(), p.repo, knownPosition{position: position, lineage: place.Lineage, sound: sound, inFlux: inFlux || p.awaited > 0})

@@ -8,7 +8,8 @@ const freshFor = 250 * time.Millisecond
 
 type knownPosition struct {
 	position, lineage uint64
-	// sound is set if a majority had reached the position, and was not stale.
+	// sound is set if a majority had reached the position, and could record. Without one, a push
+	// that took one round would end as unknown, where two rounds refuse it.
 	sound bool
 	// inFlux is set if the replicas were not all at rest there.
 	inFlux bool

@@ -351,3 +351,5 @@ func (d *disk) Drop(group uint32) error {
 		return nil
 	})
 }
+
+func (d *disk) Writable() bool { return d.full == 0 }

@@ -999,7 +999,9 @@ type Standing struct {
 	Recorded bool `protobuf:"varint,2,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	Stale    bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The answer to the piggybacked read, if it was served. Nothing says yet that it is current.
-	Reading       *Reading `protobuf:"bytes,4,opt,name=reading,proto3" json:"reading,omitempty"`
+	Reading *Reading `protobuf:"bytes,4,opt,name=reading,proto3" json:"reading,omitempty"`
+	// Its disk is full or failing.
+	Unwritable    bool `protobuf:"varint,5,opt,name=unwritable,proto3" json:"unwritable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1062,13 @@ func (x *Standing) GetReading() *Reading {
 		return x.Reading
 	}
 	return nil
+}
+
+func (x *Standing) GetUnwritable() bool {
+	if x != nil {
+		return x.Unwritable
+	}
+	return false
 }
 
 type Submit struct {
@@ -3603,12 +3612,15 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\x04R\x03min\x124\n" +
-	"\tpiggyback\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\tpiggyback\"\x8d\x01\n" +
+	"\tpiggyback\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\tpiggyback\"\xad\x01\n" +
 	"\bStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\brecorded\x18\x02 \x01(\bR\brecorded\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x123\n" +
-	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\"\x91\x01\n" +
+	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\x12\x1e\n" +
+	"\n" +
+	"unwritable\x18\x05 \x01(\bR\n" +
+	"unwritable\"\x91\x01\n" +
 	"\x06Submit\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1d\n" +

@@ -423,6 +423,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Recorded = m.Recorded
 	r.Stale = m.Stale
 	r.Reading = m.Reading.CloneVT()
+	r.Unwritable = m.Unwritable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2458,6 +2459,9 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		return false
 	}
 	if !this.Reading.EqualVT(that.Reading) {
+		return false
+	}
+	if this.Unwritable != that.Unwritable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4813,6 +4817,16 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unwritable {
+		i--
+		if m.Unwritable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Reading != nil {
 		size, err := m.Reading.MarshalToSizedBufferVT(dAtA[:i])
@@ -7762,6 +7776,9 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Reading != nil {
 		l = m.Reading.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unwritable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10752,6 +10769,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwritable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unwritable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
