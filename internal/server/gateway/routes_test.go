@@ -1,10 +1,22 @@
 package gateway
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
+
+	"quorate/internal/config"
 
 	"github.com/stretchr/testify/require"
 )
@@ -27,4 +39,44 @@ func TestARequestWaitsForAGatewayThatIsStarting(t *testing.T) {
 		rs.open(&endpoints{parts: g})
 		require.Equal(t, http.StatusUnauthorized, <-early)
 	})
+}
+
+func TestAConnectionEndsAfterARequestWithTwoLengths(t *testing.T) {
+	r := newRig(t)
+	socket, err := net.Dial("tcp", r.server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	const hidden = "GET /healthz HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n"
+	body := "0\r\n\r\n" + hidden
+	_, err = fmt.Fprintf(socket, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\nTransfer-Encoding: chunked\r\n\r\n%s", pushPath, len(body), body)
+	require.NoError(t, err)
+	answers, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(answers), "HTTP/1.1 "), string(answers))
+}
+
+func TestHTTP1IsPreferredAndHTTP2IsStillServed(t *testing.T) {
+	cfg := config.DefaultGateway()
+	sample := httptest.NewTLSServer(nil)
+	cfg.Listen = sample.Listener.Addr().String()
+	sample.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(sample.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	file := filepath.Join(t.TempDir(), "https.pem")
+	require.NoError(t, os.WriteFile(file, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: sample.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
+	), 0o600))
+	cfg.HTTPS = config.HTTPS{Cert: file, Key: file}
+	server, err := serveHTTP(cfg, newRoutes(), func(error) {})
+	require.NoError(t, err)
+	defer server.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(sample.Certificate())
+	for want, offered := range map[string][]string{"http/1.1": {"h2", "http/1.1"}, "h2": {"h2"}} {
+		socket, err := tls.Dial("tcp", cfg.Listen, &tls.Config{RootCAs: roots, NextProtos: offered})
+		require.NoError(t, err)
+		require.Equal(t, want, socket.ConnectionState().NegotiatedProtocol)
+		socket.Close()
+	}
 }
