@@ -97,3 +97,29 @@ func (s *scene) alwaysOutvoted() {
 	s.wait(200 * time.Millisecond)
 	require.Equal(s.t, pb.Verdict_STALE, answer.Outcome.GetVerdict(), answer.Err)
 }
+
+// A push's first submission is refused by a coordinator that has been deposed.
+func (s *scene) submittedAgain() {
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	s.quick = true
+	s.elect(s.b)
+	before := s.counts["unvoted records"]
+	answer := s.pushX(s.g1, s.r.head().refs[refX])
+	s.wait(time.Second)
+	s.accepted(answer)
+	require.Equal(s.t, before, s.counts["unvoted records"])
+}
+
+// A and D are no majority of the old members, so D must record nothing on A's vote.
+func (s *scene) quietPushDuringAMove() {
+	s.create(s.a)
+	s.move(s.a, s.b, s.d)
+	s.tell(s.machines...)
+	s.wait(3 * time.Second)
+	s.accepted(s.pushX(s.g1, nil))
+	s.quick = true
+	before := s.counts["unvoted records"]
+	s.accepted(s.pushX(s.g1, s.r.head().refs[refX]))
+	require.Equal(s.t, before, s.counts["unvoted records"])
+}

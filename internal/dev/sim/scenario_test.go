@@ -61,6 +61,9 @@ func TestScenarios(t *testing.T) {
 		{"nor does one whose own replica has only recorded it", (*scene).presumesPastItself},
 		{"a ballot that starts again gets no vote of its first start", (*scene).ballotStartsAgain},
 		{"a push that nobody confirms is decided in two rounds", (*scene).alwaysOutvoted},
+		{"a push that is submitted again takes two rounds", (*scene).submittedAgain},
+		{"a group that is moving takes two rounds", (*scene).quietPushDuringAMove},
+		{"a read is not refused while its first probe is on its way", (*scene).quorumReturns},
 		{"a quiet push takes one round, even the first after a restart", (*scene).quietPush},
 	} {
 		for _, rounds := range []string{"two rounds", "one round"} {
@@ -72,6 +75,33 @@ func TestScenarios(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The quorum is back, but the gateway learns of only one node before its probe is answered.
+func (s *scene) quorumReturns() {
+	s.create(s.a)
+	gateway, lies := s.g1.process, &s.lies[s.g1.index]
+	locate := func() *error {
+		result := new(errNoPeer)
+		gateway.clientLoop.Do(func() { gateway.client.Locate(s.r.name, nil, func(_ router.Place, err error) { *result = err }) })
+		return result
+	}
+	lies[s.a.index], lies[s.b.index], lies[s.c.index] = -1, -1, -1
+	s.changed()
+	s.jam(traffic{to: s.g1})
+	refused := locate()
+	s.wait(10 * time.Second)
+	require.Error(s.t, *refused)
+
+	s.jams = nil
+	release := s.jam(traffic{to: s.g1})
+	served := locate()
+	gateway.clientLoop.Do(func() { gateway.client.Changed(s.a.name, true) })
+	release()
+	s.wait(moment)
+	require.NoError(s.t, *served)
+	*lies = [maxMachines]int{}
+	s.changed()
 }
 
 func (s *scene) rivalEntries() {
