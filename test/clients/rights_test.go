@@ -98,6 +98,8 @@ func TestTheForgeDecidesWhoMayDoWhat(t *testing.T) {
 		assert.Equal(t, []string{auth.ForgeIssuer, "ada"}, append(event.IssuedBy, event.Pusher))
 	}
 	ada.Call("POST repos/ada/café/-/refs", `{"updates": [{"ref": "refs/heads/b", "new": "`+tip+`"}]}`).Is(http.StatusOK)
+	mergeTip := `{"branch": "b", "old": "` + tip + `", "source": "main"`
+	ada.Call("POST repos/ada/café/-/merge", mergeTip+"}").Is(http.StatusOK)
 	ada.Call("DELETE repos/ada/café", "").Is(http.StatusForbidden, "ask an owner")
 	ada.Call("GET repos/stored/1", "").Is(http.StatusNotFound)
 	for _, line := range []string{"GET repos", "POST tokens", "GET tokens/self", "GET status", "GET events"} {
@@ -118,6 +120,8 @@ func TestTheForgeDecidesWhoMayDoWhat(t *testing.T) {
 	users.change(func() { users.public = true })
 	work.Git("clone", anonymous, t.TempDir())
 	refused("could not read Username", "push", anonymous, "main:other")
+	c.REST("", 0).Call("POST repos/ada/app/-/merge", mergeTip+`, "dry_run": true}`, "Authorization", "").Is(http.StatusOK)
+	c.REST("", 0).Call("POST repos/ada/app/-/merge", mergeTip+"}", "Authorization", "").Is(http.StatusUnauthorized)
 
 	// A token of the cluster is never shown to the forge, even once it is revoked.
 	token := strings.TrimSpace(c.Quorate("token", "create", "--repo=*", "--scope=read"))

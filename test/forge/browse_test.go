@@ -202,7 +202,7 @@ func badReadsGetClearErrors(_ *testing.T, c *harness.Cluster) {
 	for path, text := range map[string]string{
 		"raw?path=../a": "invalid path", "tree?limit=0": "limit must", "commits?after=main.1": "after must", "commits?after=-1": "after must",
 		"archive?format=rar": "format must", "archive?prefix=../up": "invalid path", "refs?sort=size": "sort must", "refs?sort=newest&after=x": "after must",
-		"compare?patches=please": "true or false", "commits?" + strings.Repeat("not=main&", 16): "at most 16",
+		"compare?patches=please": "true or false", "raw?path=dir/a&rev=v1;2": "invalid query", "raw?path=dir/a&rev=100%": "invalid query", "commits?" + strings.Repeat("not=main&", 16): "at most 16",
 	} {
 		api.Call("GET repos/errors/-/"+path, "").Is(http.StatusBadRequest, text)
 	}

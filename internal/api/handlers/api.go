@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -113,6 +114,7 @@ func (s *Server) serve(c *call) (err error) {
 	if ofRepo {
 		name, _, _ = strings.Cut(rest, "/-/")
 		path = repoPath + rest[len(name):]
+		c.name = name
 		c.token, c.repo, err = s.Access.Admit(c.Request, name, cmp.Or(s.routes[path][c.Method].scope, auth.Read))
 	} else {
 		c.token, err = s.Access.Authenticate(c.Request)
@@ -132,6 +134,11 @@ func (s *Server) serve(c *call) (err error) {
 	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
 		return err
 	}
+	// URL.Query would drop a malformed parameter, and the answer would be to another question.
+	c.params, err = url.ParseQuery(c.URL.RawQuery)
+	if err != nil {
+		return invalid("invalid query: %v; percent-encode each value", err)
+	}
 	return chosen.handle(c)
 }
 
@@ -145,6 +152,20 @@ func (s *Server) route(c *call, path string) (route, error) {
 		return route{}, problem(http.StatusMethodNotAllowed, "this endpoint takes %s", c.w.Header().Get("Allow"))
 	}
 	return route{}, problem(http.StatusNotFound, "no such endpoint: see %sopenapi.yaml", types.Prefix)
+}
+
+// raise is for a request whose body shows that it needs more than its route's scope. A forge's yes covers only the action that it was asked about.
+func (s *Server) raise(c *call, scope auth.Scope) error {
+	token, repo, err := s.Access.Admit(c.Request, c.name, scope)
+	if err != nil {
+		return err
+	}
+	if err := protocol.ValidRepoName(repo); err != nil {
+		return invalid("%v", err)
+	}
+	record := request.From(c.Context())
+	c.token, c.repo, record.Subject, record.Repo = token, repo, token.Subject, repo
+	return c.need(repo, scope)
 }
 
 // need refuses a token that lacks scope over target, a name or a glob.

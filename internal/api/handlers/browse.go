@@ -70,7 +70,7 @@ func (s *Server) listTree(c *call) error {
 
 func (s *Server) listCommits(c *call) error {
 	revs := []string{c.query("rev")}
-	for _, not := range c.values()["not"] {
+	for _, not := range c.params["not"] {
 		if not != "" {
 			revs = append(revs, not)
 		}

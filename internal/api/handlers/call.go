@@ -32,10 +32,9 @@ type call struct {
 	*http.Request
 	w     http.ResponseWriter
 	token *auth.Token
-	// repo is the valid name in the path, if there is one.
-	repo string
-	// params is the query, once parsed.
-	params url.Values
+	// name is the repository in the path, if there is one, and repo the valid name under which it is stored.
+	name, repo string
+	params     url.Values
 	// body is the JSON text, once decoded.
 	body []byte
 }
@@ -150,14 +149,7 @@ func decodeUpTo[T any](c *call, maxBytes int64) (body T, err error) {
 	return body, nil
 }
 
-func (c *call) query(name string) string { return c.values().Get(name) }
-
-func (c *call) values() url.Values {
-	if c.params == nil {
-		c.params = c.URL.Query()
-	}
-	return c.params
-}
+func (c *call) query(name string) string { return c.params.Get(name) }
 
 // number returns a parameter, or zero if it is absent.
 func (c *call) number(name string) (uint64, error) {

@@ -109,7 +109,7 @@ func (s *Server) merge(c *call) error {
 		return err
 	}
 	if !request.DryRun {
-		if err := c.need(c.repo, auth.Write); err != nil {
+		if err := s.raise(c, auth.Write); err != nil {
 			return err
 		}
 	}

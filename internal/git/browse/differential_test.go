@@ -234,7 +234,7 @@ func TestReferencesAreInGitsOrder(t *testing.T) {
 	eachHistory(t, func(t *testing.T, f *fixture) {
 		for order, key := range []string{"refname", "-committerdate", "committerdate"} {
 			for prefix, star := range map[string]string{"refs/heads/": "", "refs/tags/v": "*"} {
-				var got []string
+				got := []string{}
 				what := &pb.Browse_Refs{Prefix: []byte(prefix), Order: pb.Browse_Refs_Order(order)}
 				for more := true; more; {
 					page := f.ask(&pb.Browse{Limit: 4, What: &pb.Browse_Refs_{Refs: what}})

@@ -31,10 +31,13 @@ func (f *fixture) requireWhole(answer *pb.Browsed, sides ...string) {
 func TestMergesAreGits(t *testing.T) {
 	eachHistory(t, func(t *testing.T, f *fixture) {
 		merges, outcomes := f.lines("rev-list", "--all", "--min-parents=2", "--max-parents=2"), map[pb.Browsed_Failure]int{}
+		attributesFile := filepath.Join(t.TempDir(), "attributes")
 		for range 2 * *samples {
 			sides := f.lines("rev-parse", pick(f, merges)+"^@")
 			answer, _ := f.try(mergeQuestion(pb.Browse_Merge_MERGE, sides...))
-			output, err := f.Try(nil, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", sides[0], sides[1])
+			attributes, _ := f.Try(nil, "cat-file", "blob", sides[0]+":.gitattributes") // Git reads none without a checkout.
+			require.NoError(t, os.WriteFile(attributesFile, attributes, 0o600))
+			output, err := f.Try(nil, "-c", "core.attributesFile="+attributesFile, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", sides[0], sides[1])
 			want := strings.FieldsFunc(string(output), func(c rune) bool { return c == 0 })
 			outcomes[answer.Failure]++
 			switch {
