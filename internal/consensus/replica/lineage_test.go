@@ -23,6 +23,7 @@ type alone struct {
 }
 
 func (*alone) Now() time.Time                 { return time.Unix(1, 0) }
+func (*alone) Writable() bool                 { return true }
 func (*alone) Random() uint64                 { return 1 }
 func (*alone) After(time.Duration, func())    {}
 func (*alone) UpFor(string) time.Duration     { return 0 }
