@@ -18,6 +18,7 @@ import (
 	"quorate/internal/reads/readspb"
 	"quorate/internal/reads/spool"
 	"quorate/internal/store"
+	"quorate/internal/store/gitdir"
 	"quorate/internal/transport/streams"
 	"quorate/internal/transport/streams/streamspb"
 )
@@ -121,7 +122,7 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 	}
 	defer turn.Release()
 	packings.Inc()
-	var dir *store.GitDir
+	var dir *gitdir.Dir
 	err = s.Views.With(request.At, func(view *store.View) (err error) { // A view of its own, as the wait may have been long.
 		if err := suits(request, view); err != nil {
 			return err
@@ -163,7 +164,7 @@ func writeInProcess(w io.Writer, view *store.View, rest *pb.Fetch) error {
 }
 
 // packWithGit runs pack-objects as Git's own upload-pack would.
-func packWithGit(ctx context.Context, w io.Writer, dir *store.GitDir, rest *pb.Fetch) error {
+func packWithGit(ctx context.Context, w io.Writer, dir *gitdir.Dir, rest *pb.Fetch) error {
 	args := []string{"--shallow-file", "", "pack-objects", "--revs", "--stdout", "--quiet"}
 	for flag, wanted := range map[string]bool{
 		"--thin": rest.Thin, "--shallow": rest.Thin && len(rest.Shallows) > 0, "--delta-base-offset": rest.Offsets,

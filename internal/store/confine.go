@@ -58,7 +58,7 @@ func (v *View) Foreign(one replica.Checked) ([][]byte, error) {
 
 // CheckFork implements replica.View.
 func (v *View) CheckFork(push *pb.Push, meta *pb.Meta) (replica.Checked, error) {
-	if err := v.s.space.admit(0); err != nil {
+	if err := v.s.space.Admit(0); err != nil {
 		return nil, err
 	}
 	v.r.expectPublication()

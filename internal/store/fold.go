@@ -38,7 +38,7 @@ func (s *Store) fold(r *repo, h *head) ([]objects.Pack, error) {
 	if size.Objects == 0 {
 		return h.objects.Packs, nil
 	}
-	if err := s.space.above(s.space.reserve.Load()/2 + int64(size.Bytes)); err != nil {
+	if err := s.space.AdmitUpkeep(size.Bytes); err != nil {
 		return nil, err
 	}
 	thin, err := h.objects.Fold(h.storageID(), h.format(), objects.Among(slices.Concat(r.claimed, r.completing)))

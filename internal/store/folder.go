@@ -1,8 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -38,13 +36,7 @@ func (s *Store) path(parts ...string) string {
 	return filepath.Join(s.options.Dir, filepath.Join(parts...))
 }
 
-// fileName stands for a repository in paths, whatever its name holds.
-func fileName(repo string) string {
-	sum := sha256.Sum256([]byte(repo))
-	return hex.EncodeToString(sum[:16])
-}
-
-func (s *Store) folderOf(repo string) string { return s.path(packsDir, fileName(repo)) }
+func (s *Store) folderOf(repo string) string { return s.path(packsDir, disk.NameOf(repo)) }
 
 // TempDir returns a scratch folder on the same disk, which Open empties.
 func (s *Store) TempDir() string { return s.temp }

@@ -134,7 +134,7 @@ func (n *node) describeRepo(out io.Writer, name string) {
 	dir, err := v.GitDir()
 	require.NoError(n.t, err)
 	defer dir.Close()
-	objects, err := dir.git().Output(n.t.Context(), nil, "cat-file", "--batch-all-objects", "--batch-check")
+	objects, err := dir.Git().Output(n.t.Context(), nil, "cat-file", "--batch-all-objects", "--batch-check")
 	require.NoError(n.t, err)
 	fmt.Fprintf(out, "%s", objects)
 }

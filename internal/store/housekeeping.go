@@ -15,6 +15,7 @@ import (
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/refs"
+	"quorate/internal/store/staged"
 	"quorate/internal/wake"
 )
 
@@ -138,7 +139,7 @@ func (s *Store) startHousekeeping() {
 	s.every(idleLifetime, "forget", s.forgetIdle)
 	s.every(5*time.Second, "expire", func() error {
 		s.deleteRetired(objects.Retired.Held)
-		return s.expireStaged(s.space.cutoff(stagedLifetime))
+		return s.expireStaged(s.space.Cutoff(staged.Lifetime))
 	})
 }
 

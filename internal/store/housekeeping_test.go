@@ -345,7 +345,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 	v := n.view(demo)
 	dir, err := v.GitDir()
 	require.NoError(t, err)
-	_, err = dir.git().Output(t.Context(), nil, "rev-list", "--test-bitmap", "HEAD")
+	_, err = dir.Git().Output(t.Context(), nil, "rev-list", "--test-bitmap", "HEAD")
 	require.NoError(t, err)
 	require.FileExists(t, dir.Path+"/objects/info/commit-graph")
 	peer := newNode(t, Options{})

@@ -75,7 +75,7 @@ type donor struct {
 // Link gives a fork the objects of a relative, on meta's storage id, which need not be the published
 // one. It reports whether there was such a relative, and returns commits that the fork then has.
 func (s *Store) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte, err error) {
-	if err := s.space.admit(0); err != nil {
+	if err := s.space.Admit(0); err != nil {
 		return false, nil, err
 	}
 	from, err := s.donorFor(repo, meta, func(*View) (bool, error) { return true, nil })

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"quorate/internal/git/pack"
+	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
 )
 
@@ -103,7 +104,7 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 // rewrite replaces some of the view's packs by one of Git's. The caller holds r.merging.
 func (v *View) rewrite(inputs []objects.Pack) error {
 	set := v.h.objects.Only(inputs...)
-	if err := v.s.space.admit(set.Size().Bytes); err != nil {
+	if err := v.s.space.Admit(set.Size().Bytes); err != nil {
 		return err
 	}
 	made, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
@@ -138,14 +139,14 @@ func (v *View) mergeByGit(base string, inputs objects.Set) error {
 	}
 	defer dir.Close()
 	// Given the packs' names instead, Git would walk every tree in them.
-	output, err := dir.runOn(v.s.ctx, func(w *bufio.Writer) error {
+	output, err := dir.RunOn(v.s.ctx, func(w *bufio.Writer) error {
 		for _, p := range inputs.Packs {
 			ids, err := p.IDs()
 			if err != nil {
 				return err
 			}
 			for _, id := range ids {
-				writeID(w, id)
+				gitdir.WriteID(w, id)
 			}
 		}
 		return nil

@@ -125,13 +125,13 @@ func TestOnlyAnOperatorDeletesACopyFromBeforeAReopening(t *testing.T) {
 func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T) {
 	for name, makeDue := range map[string]func(*node){
 		"old":        func(n *node) { n.Store.options.History = -time.Hour },
-		"in the way": func(n *node) { n.space.free.Store(n.space.reserve.Load()) },
+		"in the way": func(n *node) { n.space.Set(1<<30, n.space.TotalBytes(), 1<<30) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := leaked(t, Options{}, "content")
 			state := n.row(demo).State
 			n.quarantineDisk()
-			n.space.free.Store(n.space.total.Load())
+			require.NoError(t, n.measureSpace())
 			stays := func(answer *pb.State) bool {
 				current := func(string) *pb.State { return answer }
 				require.NoError(t, n.PurgeOrphans(t.Context(), current))

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/witness"
+	"quorate/internal/store/space"
 )
 
 // These files say whose a data folder is and how far it is trusted. They are read before the store is opened.
@@ -38,7 +39,7 @@ func ReadOwner(dir string) (*witness.Owner, error) {
 // WriteOwner durably gives a folder, which it makes if need be, to an owner.
 func WriteOwner(dir string, owner witness.Owner) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return asFull(err)
+		return space.AsFull(err)
 	}
 	return replaceFile(dir, ownerFile, fmt.Appendf(nil, ownerLines, owner.Cluster, owner.Node))
 }
@@ -87,7 +88,7 @@ func RemoveUnconfirmed(dir string) error {
 // replaceFile durably writes a small file in one step.
 func replaceFile(dir, name string, data []byte) error {
 	if err := renameio.WriteFile(filepath.Join(dir, name), data, 0o600, renameio.WithTempDir(dir)); err != nil {
-		return asFull(err)
+		return space.AsFull(err)
 	}
 	return syncPath(dir)
 }

@@ -30,7 +30,7 @@ func (s *Store) Import(ctx context.Context, repo string, storageID uint64, forma
 		return err
 	}
 	defer s.objects.Remove(raw)
-	_, err = s.spool(spooled, data)
+	_, err = s.staged.Spool(spooled, data)
 	if err := errors.Join(err, spooled.Close()); err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (s *Store) Import(ctx context.Context, repo string, storageID uint64, forma
 	if _, err := checker.CheckStaged(&pb.Push{Rules: intake.Trusted}, file, nil); err != nil {
 		return err
 	}
-	if err := s.syncChecked(raw); err != nil { // Now, as the repository's writes wait during the change.
+	if err := s.staged.SyncChecked(raw); err != nil { // Now, as the repository's writes wait during the change.
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
@@ -118,7 +118,7 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 		return err
 	}
 	defer dir.Close()
-	cmd := dir.git().Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
+	cmd := dir.Git().Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
 	cmd.Stdin, cmd.Stdout = stock.Revisions(wants, haves), w
 	return stock.Run(cmd)
 }

@@ -15,6 +15,7 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/wal"
 	"quorate/internal/wake"
@@ -108,12 +109,9 @@ func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
 	doomed, destroyed := map[string]bool{}, map[string]uint64{}
 	for name, purge := range due {
 		if !purge.Moved && !s.irreplaceable(name) {
-			doomed[fileName(name)], destroyed[name] = true, math.MaxUint64
+			doomed[disk.NameOf(name)], destroyed[name] = true, math.MaxUint64
 		}
-		earlier := func(p *stagedPack) bool {
-			return strings.HasPrefix(p.key, fileName(name)) && p.arrived.UnixMilli() <= purge.TimeMs
-		}
-		if err := errors.Join(s.sweep(name), s.dropStaged(earlier)); err != nil {
+		if err := errors.Join(s.sweep(name), s.staged.Purge(name, purge.TimeMs, s.guardStaged)); err != nil {
 			return err
 		}
 	}

@@ -70,7 +70,7 @@ func isQuarantinedDisk(child fs.DirEntry) bool {
 func (s *Store) mayHaveQuarantined(repo string) bool {
 	asides, err := os.ReadDir(s.path(quarantineDir))
 	return err != nil || slices.ContainsFunc(asides, func(child fs.DirEntry) bool {
-		return isQuarantinedDisk(child) || strings.HasPrefix(child.Name(), fileName(repo))
+		return isQuarantinedDisk(child) || strings.HasPrefix(child.Name(), disk.NameOf(repo))
 	})
 }
 
@@ -107,7 +107,7 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 
 // quarantine keeps what can be read of a head for the operator, as a bare repository.
 func (s *Store) quarantine(r *repo, h *head) error {
-	dir := quarantinePath(s.path(), fileName(r.name))
+	dir := quarantinePath(s.path(), disk.NameOf(r.name))
 	v := &View{s: s, r: r, h: h}
 	err := v.layOut(dir, v.writeRefs, os.Link)
 	if errors.Is(err, git.ErrDamaged) {
@@ -140,7 +140,7 @@ func (s *Store) ExpireDisks(ctx context.Context, current func(repo string) *pb.S
 		return err
 	}
 	for _, child := range children {
-		if isQuarantinedDisk(child) && (s.space.tight() || quarantinedBefore(child, time.Now().Add(-s.options.History))) {
+		if isQuarantinedDisk(child) && (s.space.Tight() || quarantinedBefore(child, time.Now().Add(-s.options.History))) {
 			err = errors.Join(err, s.expireDisk(ctx, s.path(quarantineDir, child.Name()), current))
 		}
 	}
@@ -155,7 +155,7 @@ func (s *Store) expireDisk(ctx context.Context, dir string, current func(string)
 	replaced := map[string]bool{}
 	for name := range repos {
 		if ctx.Err() == nil && !s.irreplaceable(name) && current(name) != nil {
-			replaced[fileName(name)] = true
+			replaced[disk.NameOf(name)] = true
 		}
 	}
 	// A damaged disk's census may lack names, so after any reopening its log and database stay.

@@ -35,8 +35,8 @@ func (s *Store) reclaimLoop() {
 // logCutoff returns the time before which peers need nothing of the log, or there is no room for it.
 func (s *Store) logCutoff() time.Time {
 	cutoff := s.keeper.retention.Cutoff(time.Now(), s.options.MemberDown())
-	if s.space.tight() {
-		return s.space.cutoff(maintenance.LogLifetime)
+	if s.space.Tight() {
+		return s.space.Cutoff(maintenance.LogLifetime)
 	}
 	return cutoff
 }
@@ -81,7 +81,7 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 
 // emptyZone evicts a zone's owners. It rests in between, unless room is short or a purge waits.
 func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err error) {
-	if err := errors.Join(s.pace(), s.space.admitSmall()); err != nil {
+	if err := errors.Join(s.pace(), s.space.AdmitSmall()); err != nil {
 		return false, err
 	}
 	owners, err := s.log.Owners(zone)
@@ -95,7 +95,7 @@ func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err erro
 		if s.run("evict", name, func() error { return s.evict(name, zone) }) != nil {
 			empty = false
 		}
-		if rest := pacer.Rest(began, time.Now()); rest > 0 && len(s.keeper.purgeDue) == 0 && !s.space.tight() {
+		if rest := pacer.Rest(began, time.Now()); rest > 0 && len(s.keeper.purgeDue) == 0 && !s.space.Tight() {
 			_ = s.sleep(rest) // The next line tells.
 		}
 		if s.ctx.Err() != nil {

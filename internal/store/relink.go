@@ -153,7 +153,7 @@ func (v *View) discard(packs []objects.Pack) {
 // writeRemainder is writeReachable without what the linked packs have.
 func (v *View) writeRemainder(base string, linked []objects.Pack) error {
 	own := v.h.unlinked()
-	if err := v.s.space.above(v.s.space.reserve.Load()/2 + int64(own.Size().Bytes)); err != nil {
+	if err := v.s.space.AdmitUpkeep(own.Size().Bytes); err != nil {
 		return err
 	}
 	both := *v.h

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/store/disk"
 )
 
 // Remains is what a store still has of a repository's pruned or purged objects.
@@ -35,12 +36,12 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 	}
 	for _, child := range copies {
 		dir := filepath.Join(quarantineDir, child.Name())
-		held := strings.HasPrefix(child.Name(), fileName(repo))
+		held := strings.HasPrefix(child.Name(), disk.NameOf(repo))
 		if isQuarantinedDisk(child) {
 			repos, err := readCensus(s.path(dir))
 			level, listed := repos[repo]
 			r.Purging = r.Purging || orphaned && (err != nil || listed && level.doomedBy(now))
-			_, err = os.Stat(s.path(dir, packsDir, fileName(repo)))
+			_, err = os.Stat(s.path(dir, packsDir, disk.NameOf(repo)))
 			held = err == nil || listed && s.irreplaceable(repo)
 		} else if held && orphaned {
 			r.Purging = r.Purging || purgeLevel{}.doomedBy(now)

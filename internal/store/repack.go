@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,8 +12,8 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/git/stock"
 	"quorate/internal/store/db"
+	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
 )
 
@@ -226,7 +225,7 @@ func (s *Store) endPrune(r *repo) {
 // writeReachable writes a pack of what the references and the history reach.
 func (v *View) writeReachable(base string) error {
 	size := v.h.published().Size()
-	if err := v.s.space.above(v.s.space.reserve.Load()/2 + int64(size.Bytes)); err != nil {
+	if err := v.s.space.AdmitUpkeep(size.Bytes); err != nil {
 		return err
 	}
 	dir, err := v.checkedGitDir()
@@ -248,12 +247,9 @@ func (v *View) writeReachable(base string) error {
 	}
 	made := filepath.Join(dir.Path, "new-"+name)
 	if large {
-		// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
-		graph := stock.Git{Dir: dir.Path, Config: []string{"commitGraph.generationVersion=1"}}
-		if err := stock.RunNice(graph.Command(ctx, "commit-graph", "write", "--reachable", "--changed-paths", "--no-progress")); err != nil {
+		if err := dir.WriteCommitGraph(ctx, made+objects.GraphExt); err != nil {
 			return err
 		}
-		_ = os.Rename(filepath.Join(dir.Path, "objects", "info", "commit-graph"), made+objects.GraphExt) // There is none without commits.
 	}
 	return objects.Link(made, base, v.s.disk.FS.Link)
 }
@@ -261,7 +257,7 @@ func (v *View) writeReachable(base string) error {
 // searchMerged replaces the packs in dir that were made of pushes by one with deltas found anew.
 // They hold many whole copies of the files that change often, and Git tries no
 // delta between whole objects of one pack: it takes that for done.
-func (v *View) searchMerged(dir *GitDir) error {
+func (v *View) searchMerged(dir *gitdir.Dir) error {
 	packs, flags := filepath.Join(dir.Path, "objects", "pack"), []string{"--no-reuse-delta"}
 	var merged []string
 	for _, p := range v.h.published().Packs {
@@ -282,13 +278,13 @@ func (v *View) searchMerged(dir *GitDir) error {
 }
 
 // packReachable has Git pack what the references and the history reach, and returns what it adds to the name base.
-func (v *View) packReachable(dir *GitDir, base string, flags []string) (string, error) {
+func (v *View) packReachable(dir *gitdir.Dir, base string, flags []string) (string, error) {
 	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
-	return dir.runOn(v.s.ctx, v.writeNamed, slices.Concat(args, flags, []string{base})...)
+	return dir.RunOn(v.s.ctx, v.writeNamed, slices.Concat(args, flags, []string{base})...)
 }
 
 func (v *View) writeNamed(w *bufio.Writer) error {
-	return v.eachReplaced(func(id git.ID) { writeID(w, id) })
+	return v.eachReplaced(func(id git.ID) { gitdir.WriteID(w, id) })
 }
 
 // eachReplaced calls each for the stored objects that references held in the kept entries

@@ -104,7 +104,7 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 		return false, err
 	}
 	defer dir.Close()
-	output, err := dir.runOn(s.ctx, v.writeNamed, "rev-list", "--objects", "--count", "--all", "--stdin")
+	output, err := dir.RunOn(s.ctx, v.writeNamed, "rev-list", "--objects", "--count", "--all", "--stdin")
 	if err != nil {
 		return false, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
 )
 
@@ -34,7 +35,7 @@ type sharedDirs struct {
 }
 
 type sharedDir struct {
-	*GitDir
+	*gitdir.Dir
 	owner *sharedDirs
 	repo  string
 	era   uint64
@@ -44,7 +45,7 @@ type sharedDir struct {
 }
 
 // bareGitDir is GitDir without references.
-func (v *View) bareGitDir() (*GitDir, error) {
+func (v *View) bareGitDir() (*gitdir.Dir, error) {
 	return v.forStockGit().gitDirWith(func(io.Writer) error { return nil })
 }
 
@@ -60,7 +61,7 @@ func (v *View) sharedGitDir(needs []git.ID) (string, io.Closer, error) {
 	if err != nil {
 		return "", nil, err
 	}
-	return dir.Path, v.s.sharedDirs.add(&sharedDir{GitDir: dir, repo: v.r.name, era: v.h.era}), nil
+	return dir.Path, v.s.sharedDirs.add(&sharedDir{Dir: dir, repo: v.r.name, era: v.h.era}), nil
 }
 
 func (s *sharedDirs) newest(repo string, era uint64) *sharedDir {
@@ -122,7 +123,7 @@ func (d *sharedDir) Close() error {
 	if !last {
 		return nil
 	}
-	err := d.GitDir.Close()
+	err := d.Dir.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.byRepo[d.repo], s.count = slices.DeleteFunc(s.byRepo[d.repo], func(other *sharedDir) bool { return other == d }), s.count-1

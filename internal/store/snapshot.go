@@ -47,7 +47,7 @@ func (v *View) History(after uint64, each func([]*pb.Entry) error) error {
 // AddHistory durably stores a chain of committed entries from past the published
 // position: those of a snapshot that are too many for Install. No view shows them before that.
 func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
-	if err := s.space.admit(0); err != nil {
+	if err := s.space.Admit(0); err != nil {
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
@@ -67,7 +67,7 @@ func (v *View) AddedHistory(last uint64, each func([]*pb.Entry) error) error {
 
 // Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
 func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
-	if err := s.space.admitSmall(); err != nil {
+	if err := s.space.AdmitSmall(); err != nil {
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {

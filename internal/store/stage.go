@@ -1,27 +1,20 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"slices"
+	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
-	"quorate/internal/git/pack"
-	"quorate/internal/store/disk"
-	"quorate/internal/store/objects"
+	"quorate/internal/store/staged"
 )
-
-// spoolStepBytes of a pack are synced at a time. One sync of gigabytes would
-// hold up the log's, and with it every push, on all its replicas at once.
-const spoolStepBytes = 8 << 20
 
 // Stage takes in the pack that push.Pack describes, verifies its hash, checks
 // it by push.Rules and makes it durable. If the same pack is staged or being
@@ -29,50 +22,45 @@ const spoolStepBytes = 8 << 20
 // the push's fault. After a *git.Missing the pack is kept, though not
 // durably, and View.Check tries again.
 func (s *Store) Stage(ctx context.Context, repo string, push *pb.Push, data io.Reader) error {
-	return s.stage(ctx, repo, push, func(p *stagedPack) error {
-		defer p.dropPartial()
-		return s.receive(p, push.Pack, 0, data)
+	return s.stage(ctx, repo, push, func(p *staged.Pack) error {
+		defer p.DropPartial()
+		return p.Receive(push.Pack, 0, data)
 	})
 }
 
 // Resume is Stage for a copy whose data starts at an offset, which is at most
 // what Received says. If the copy is cut off, what arrived stays for the next.
 func (s *Store) Resume(ctx context.Context, repo string, push *pb.Push, offset uint64, data io.Reader) error {
-	return s.stage(ctx, repo, push, func(p *stagedPack) error { return s.receive(p, push.Pack, offset, data) })
+	return s.stage(ctx, repo, push, func(p *staged.Pack) error { return p.Receive(push.Pack, offset, data) })
 }
 
 // Received returns how many bytes of a pack Resume can do without. That is never all.
 func (s *Store) Received(ctx context.Context, repo string, pack *pb.Pack) (uint64, error) {
-	p, err := s.staging.take(ctx, repo, pack)
+	p, err := s.staged.Take(ctx, repo, pack)
 	if err != nil {
 		return 0, err
 	}
-	defer p.release()
-	if p.partial != "" {
-		if info, err := os.Stat(p.partial + objects.PackExt); err == nil {
-			return min(uint64(info.Size()), pack.Size-1), nil
-		}
-	}
-	return 0, nil
+	defer p.Release()
+	return min(p.PartialBytes(), pack.Size-1), nil
 }
 
-func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive func(*stagedPack) error) error {
+func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive func(*staged.Pack) error) error {
 	if len(push.Pack.GetHash()) != sha256.Size {
 		return errors.New("the push describes no pack")
 	}
-	p, err := s.staging.take(ctx, repo, push.Pack)
+	p, err := s.staged.Take(ctx, repo, push.Pack)
 	if err != nil {
 		return err
 	}
-	defer p.release()
-	defer s.staging.touch(p)
-	if p.ready != "" {
-		if row, err := s.Row(repo); err != nil || row.State.Meta.GetStorageId() == p.storageID {
+	defer p.Release()
+	defer p.Touch()
+	if storageID, ready := p.Ready(); ready {
+		if row, err := s.Row(repo); err != nil || row.State.Meta.GetStorageId() == storageID {
 			return err
 		}
-		p.discard()
+		p.Discard()
 	}
-	if p.raw == "" {
+	if !p.Raw() {
 		if err := receive(p); err != nil {
 			return err
 		}
@@ -88,133 +76,79 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 	return v.finishStaging(s.intake(repo, v.h.source()), push, p)
 }
 
-// receive adds data to the first offset bytes of p's partial file, and makes that its raw one.
-func (s *Store) receive(p *stagedPack, pack *pb.Pack, offset uint64, data io.Reader) error {
-	if err := s.space.admit(pack.Size - offset); err != nil {
-		p.dropPartial()
-		return err
-	}
-	p.partial = cmp.Or(p.partial, s.path(tempDir, disk.UniqueName()))
-	file, err := os.OpenFile(p.partial+objects.PackExt, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	hash := sha256.New()
-	if _, err := io.CopyN(hash, file, int64(offset)); err != nil {
-		p.dropPartial()
-		return fmt.Errorf("the start of the pack is gone: %w", err)
-	}
-	size, err := s.spool(file, io.TeeReader(io.LimitReader(data, int64(pack.Size-offset)+1), hash))
-	if err != nil {
-		return err
-	}
-	if offset+size != pack.Size || !bytes.Equal(hash.Sum(nil), pack.Hash) {
-		p.dropPartial()
-		return errors.New("the pack that arrived is not the one that the push describes")
-	}
-	p.raw, p.partial = p.partial, ""
-	return file.Truncate(int64(pack.Size)) // An earlier source may have sent too much.
-}
-
-// spool copies a pack to a scratch file for as long as there is space.
-func (s *Store) spool(file *os.File, data io.Reader) (size uint64, _ error) {
-	for {
-		n, err := io.CopyN(file, data, spoolStepBytes)
-		if err == nil {
-			err = file.Sync()
-		}
-		size += uint64(n)
-		s.space.free.Add(-n)
-		if err == io.EOF { //nolint:errorlint // Only the bare error is the stream's end.
-			return size, nil
-		} else if err := errors.Join(err, s.space.admit(0)); err != nil {
-			return size, err
-		}
-	}
-}
-
 // finishStaging checks a raw pack. It goes on if the sender leaves, as the run will want the result.
-func (v *View) finishStaging(repo intake.Repo, push *pb.Push, p *stagedPack) error {
-	err := repo.Stage(v.s.ctx, push.Rules, p.raw+objects.PackExt)
-	if missing := (*git.Missing)(nil); errors.As(err, &missing) {
-		_, _ = os.Remove(p.raw+objects.IndexExt), os.Remove(p.raw+objects.EdgeExt)
-		return err
-	}
-	p.storageID, p.format = v.h.storageID(), v.h.format()
-	p.ready = v.s.path(stagedDir, fmt.Sprintf("%s-%x-%d", p.key, p.storageID, p.format))
-	if err == nil {
-		err = v.s.syncChecked(p.raw)
-	}
-	for _, ext := range stagedExts {
-		if err == nil {
-			err = v.s.disk.FS.Rename(p.raw+ext, p.ready+ext)
-		}
-	}
-	if err == nil {
-		err = v.s.disk.Sync(v.s.path(stagedDir))
-	}
-	if err != nil {
-		p.discard()
-	}
-	p.raw = ""
-	return err
-}
-
-// syncChecked syncs the files that intake has made of a large pack.
-func (s *Store) syncChecked(base string) error {
-	for _, ext := range stagedExts {
-		if _, err := s.disk.SyncLarge(base + ext); err != nil {
-			return err
-		}
-	}
-	return nil
+func (v *View) finishStaging(repo intake.Repo, push *pb.Push, p *staged.Pack) error {
+	return p.Finish(v.h.storageID(), v.h.format(), func(path string) error { return repo.Stage(v.s.ctx, push.Rules, path) })
 }
 
 func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Checked, result *checked) error {
-	p, err := v.s.staging.take(v.s.ctx, v.r.name, push.Pack)
+	p, err := v.s.staged.Take(v.s.ctx, v.r.name, push.Pack)
 	if err != nil {
 		return err
 	}
-	defer p.release()
-	if p.raw != "" {
+	defer p.Release()
+	if p.Raw() {
 		if err := v.finishStaging(repo, push, p); err != nil {
 			return err
 		}
 	}
-	if p.ready == "" || p.storageID != v.h.storageID() {
+	if storageID, ready := p.Ready(); !ready || storageID != v.h.storageID() {
 		return replica.ErrNoPack
 	}
-	result.staged, result.file = p, v.s.objects.File(p.ready, p.format)
+	result.staged, result.file = p, p.File()
 	if _, err := result.file.Len(); errors.Is(err, git.ErrDamaged) {
-		p.discard()
+		p.Discard()
 		return replica.ErrNoPack
 	}
 	result.Checked, err = repo.CheckStaged(push, result.file, earlier)
 	if errors.Is(err, git.ErrDamaged) {
-		p.discard()
+		p.Discard()
 	}
 	return err
 }
 
 // Staged returns a staged pack as the client sent it, or replica.ErrNoPack. It waits for a Stage in progress.
 func (s *Store) Staged(ctx context.Context, repo string, described *pb.Pack) (io.ReadCloser, error) {
-	p, err := s.staging.take(ctx, repo, described)
+	p, err := s.staged.Take(ctx, repo, described)
 	if err != nil {
 		return nil, err
 	}
-	defer p.release()
-	if p.ready == "" {
+	defer p.Release()
+	if _, ready := p.Ready(); !ready {
 		return nil, replica.ErrNoPack
 	}
-	file, err := pack.Open(p.ready+objects.PackExt, p.format) // Its own descriptors outlast an expiry.
+	reader, err := p.Original()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", replica.ErrNoPack, err.Error())
 	}
-	reader, writer := io.Pipe()
-	go func() {
-		defer file.Close()
-		writer.CloseWithError(intake.Original(writer, file))
-	}()
 	return reader, nil
+}
+
+func (s *Store) loadStaged() (err error) {
+	s.staged, err = staged.Open(staged.Options{Dir: s.path(stagedDir), Temp: s.temp, Files: s.objects, Space: &s.space}, s.unfinished)
+	return err
+}
+
+// expireStaged deletes the packs that were last used before a time.
+func (s *Store) expireStaged(before time.Time) error { return s.staged.Expire(before, s.guardStaged) }
+
+// guardStaged is a staged.Guard.
+func (s *Store) guardStaged(repo string, p *staged.Pack, forget func()) error {
+	r, err := s.pin(repo)
+	if err != nil {
+		return err
+	}
+	defer r.unpin()
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	// Until its publication is durable, a crash could make an entry need its pack again.
+	if r.written.Load() > s.log.Applied().Address {
+		if err := s.Sync(); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(r.head.Load().row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return p.Is(repo, v.Push.Pack) }) {
+		forget()
+	}
+	return nil
 }

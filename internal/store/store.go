@@ -33,6 +33,8 @@ import (
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
+	"quorate/internal/store/staged"
 	"quorate/internal/store/wal"
 )
 
@@ -40,7 +42,7 @@ var (
 	// ErrDiskDamaged is wrapped by an error which shows that the disk as a whole cannot be trusted.
 	ErrDiskDamaged = db.ErrDamaged
 	// ErrFull is wrapped by a write that was refused for lack of space.
-	ErrFull = errors.New("the disk is full")
+	ErrFull = space.ErrFull
 
 	errReadOnly = fmt.Errorf("%w: the store is read-only until there is room", ErrFull)
 )
@@ -55,9 +57,9 @@ type Store struct {
 	lock       *pebble.Lock
 	db         *db.DB
 	log        *wal.Log
-	space      space
+	space      space.Meter
 	repos      *cache.Cache[string, *repo]
-	staging    staging
+	staged     *staged.Area
 	families   [familyLocks]family
 	keeper     keeper
 	changes    changeLog
@@ -110,7 +112,7 @@ func Open(options Options) (*Store, error) {
 		if errors.Is(err, wal.ErrDamaged) {
 			err = fmt.Errorf("%w: %w", ErrDiskDamaged, err)
 		}
-		return nil, fmt.Errorf("opening %s: %w", options.Dir, asFull(err))
+		return nil, fmt.Errorf("opening %s: %w", options.Dir, space.AsFull(err))
 	}
 	return s, nil
 }
@@ -130,7 +132,7 @@ func (s *Store) open() (err error) {
 		s.options.readOnly = true
 	}
 	if s.options.readOnly {
-		s.space.refusal = errReadOnly
+		s.space.Refusal = errReadOnly
 	}
 	s.db, err = db.Open(db.Options{
 		FS: s.options.fs, Dir: s.path(databaseDir), Lock: s.lock, Log: s.options.Log, ReadOnly: s.options.readOnly, Damaged: s.options.Damaged,
@@ -146,7 +148,7 @@ func (s *Store) open() (err error) {
 	}
 	s.log, err = wal.Open(wal.Options{
 		Disk: s.disk, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
-		Refusal: s.space.refusal,
+		Refusal: s.space.Refusal,
 	}, from)
 	if err != nil {
 		return err
@@ -237,11 +239,11 @@ func (s *Store) Start(disk uint64) error {
 	}
 	boot := &pb.Watermark{Disk: disk, Starts: s.boot.Load().Starts + 1}
 	if err := s.setDurably([]byte{db.BootKey}, boot); err != nil {
-		return asFull(err)
+		return space.AsFull(err)
 	}
 	s.boot.Store(boot)
 	if err := s.upgrade(); err != nil {
-		return asFull(err)
+		return space.AsFull(err)
 	}
 	if !s.options.still {
 		s.startHousekeeping()
@@ -261,7 +263,7 @@ func (s *Store) Promise(group uint32, epoch *pb.Epoch) error {
 }
 
 func (s *Store) setDurably(key []byte, value db.Record) error {
-	if err := s.space.admitSmall(); err != nil {
+	if err := s.space.AdmitSmall(); err != nil {
 		return err
 	}
 	return s.write(durably, func(b db.Batch) error { b.Put(key, value); return nil })

@@ -83,7 +83,7 @@ func TestRecordedObjectsAreInvisibleUntilPublished(t *testing.T) {
 			require.ErrorAs(t, err, new(*git.Missing))
 			dir, err := n.view(demo).GitDir()
 			require.NoError(t, err)
-			_, err = dir.git().Output(t.Context(), nil, "cat-file", "-e", tip.String())
+			_, err = dir.Git().Output(t.Context(), nil, "cat-file", "-e", tip.String())
 			require.Error(t, err)
 
 			require.NoError(t, p.publish())

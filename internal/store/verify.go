@@ -5,11 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
 
 	"quorate/internal/consensus/protocol"
@@ -17,7 +12,6 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/pack"
-	"quorate/internal/git/stock"
 	"quorate/internal/store/objects"
 )
 
@@ -72,22 +66,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 		return err
 	}
 	defer dir.Close()
-	err = filepath.WalkDir(filepath.Join(dir.Path, "objects"), func(path string, file os.DirEntry, err error) error {
-		switch ext := filepath.Ext(path); {
-		case err != nil || file.IsDir() || ext == objects.IndexExt:
-			return err
-		case ext == objects.PackExt:
-			return dir.judge(ctx, stock.RunNice(dir.git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
-		default:
-			return verifyTrailer(path, v.h.format())
-		}
-	})
-	if err != nil {
-		return err
-	}
-	cmd := dir.git().Command(ctx, "rev-list", "--objects", "--quiet", "--stdin")
-	cmd.Stdin = stock.Revisions(tips, nil)
-	return dir.judge(ctx, stock.RunNice(cmd))
+	return dir.Verify(ctx, v.h.format(), tips)
 }
 
 // verifySingles is verifyObjects for a repository without packs of Git's, with no process.
@@ -114,43 +93,6 @@ func (v *View) verifySingles(tips [][]byte) error {
 	fetched, err := fetch.Answer(source, &pb.Fetch{Wants: tips, Done: true}, nil, inProcess)
 	if len(fetched.GetUnknown()) > 0 {
 		return fmt.Errorf("%w: object %x is missing", git.ErrDamaged, fetched.Unknown)
-	}
-	return err
-}
-
-// starved matches how Git says that the machine ran short. That may befall every replica at once.
-var starved = regexp.MustCompile(`(?i)out of memory|cannot allocate memory|no space left|too many open files|temporarily unavailable`)
-
-// judge takes Git's own refusal for damage, but not its being stopped, starved or broken.
-func (d *GitDir) judge(ctx context.Context, err error) error {
-	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || !exit.Exited() || starved.MatchString(err.Error()) {
-		return err
-	}
-	// Git exits alike for every fault, so see whether it can do what needs no object.
-	if stock.Run(d.git().Command(ctx, "rev-parse", "--git-dir")) != nil {
-		return err
-	}
-	return fmt.Errorf("%w: %w", git.ErrDamaged, err)
-}
-
-// verifyTrailer checks a file that ends in its own checksum, as Git's indexes do.
-func verifyTrailer(path string, format git.Format) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	sum := format.Checksum()
-	if _, err := io.Copy(sum, io.LimitReader(file, info.Size()-int64(format.Size()))); err != nil {
-		return err
-	}
-	trailer, err := io.ReadAll(file)
-	if err == nil && !bytes.Equal(trailer, sum.Sum(nil)) {
-		return fmt.Errorf("%w: %s has a wrong checksum", git.ErrDamaged, filepath.Base(path))
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/staged"
 )
 
 // View implements replica.View. The packs that it reads stay while it is open, unless they are
@@ -97,7 +98,7 @@ type checked struct {
 	// pack is the inline pack, if any.
 	pack []byte
 	// staged is the staged pack, if any, and file reads it.
-	staged *stagedPack
+	staged *staged.Pack
 	file   *pack.File
 }
 
@@ -112,7 +113,7 @@ func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
 	// A vote for what cannot be recorded would make the push unknown, where it should be refused.
 	if len(push.Updates) > 0 {
-		if err := v.s.space.admit(0); err != nil {
+		if err := v.s.space.Admit(0); err != nil {
 			return nil, err
 		}
 	}

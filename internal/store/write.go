@@ -20,9 +20,9 @@ import (
 
 // Record implements replica.Store.
 func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Checked) error {
-	admit := s.space.admitSmall()
+	admit := s.space.AdmitSmall()
 	if slices.ContainsFunc(recorded.Entry.Pushes, func(v *pb.Voted) bool { return len(v.Push.Updates) > 0 }) {
-		admit = s.space.admit(0)
+		admit = s.space.Admit(0)
 	}
 	if admit != nil {
 		return admit
@@ -38,7 +38,7 @@ func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Chec
 
 // Publish implements replica.Store.
 func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []replica.Checked) error {
-	if err := s.space.admitSmall(); err != nil {
+	if err := s.space.AdmitSmall(); err != nil {
 		return err
 	}
 	return s.update(repo, lazily, func(c *change) error {
@@ -92,7 +92,7 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 		if err := c.upholds(one); err != nil {
 			return nil, nil, err
 		}
-		if one.staged != nil && !c.s.staging.touch(one.staged) {
+		if one.staged != nil && !one.staged.Touch() {
 			return nil, nil, replica.ErrRecheck
 		}
 		own[i] = one
@@ -100,7 +100,7 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 		if len(one.pack) == 0 || packs[i] != 0 && c.trusts(packs[i], one) {
 			continue
 		}
-		err := c.s.space.admit(0)
+		err := c.s.space.Admit(0)
 		if err == nil {
 			packs[i], err = c.s.log.Put(c.r.name, one.pack)
 		}

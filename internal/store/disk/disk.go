@@ -9,6 +9,7 @@ package disk
 import (
 	"bufio"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -123,4 +124,10 @@ func UniqueName() string {
 	var b [16]byte
 	rand.Read(b[:])
 	return hex.EncodeToString(b[:])
+}
+
+// NameOf stands for a repository in paths, whatever its name holds.
+func NameOf(repo string) string {
+	sum := sha256.Sum256([]byte(repo))
+	return hex.EncodeToString(sum[:16])
 }

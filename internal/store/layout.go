@@ -3,30 +3,21 @@ package store
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
 )
-
-// GitDir is a throw-away bare repository with one view's references, HEAD and
-// objects. Its packs are hard links, so housekeeping cannot take them away.
-type GitDir struct {
-	Path string
-	// ScatteredBytes is the size of all packs but the largest. Git looks for deltas only between packs.
-	ScatteredBytes uint64
-}
 
 // maxTemporaryPack is the most in a thin pack that is rewritten for each run of stock Git. A larger one is completed for good.
 var maxTemporaryPack = objects.Size{Objects: 2048, Bytes: 8 << 20}
@@ -37,10 +28,10 @@ func largeThinPack(p objects.Pack) bool { return p.Size().Exceeds(maxTemporaryPa
 // early. It may have objects that were published after the view.
 //
 // This use is what makes a repository worth the work of packing it well.
-func (v *View) GitDir() (*GitDir, error) { return v.forStockGit().checkedGitDir() }
+func (v *View) GitDir() (*gitdir.Dir, error) { return v.forStockGit().checkedGitDir() }
 
 // GitDirOfTags is GitDir with no references but the annotated tags, each under its id. It costs the same however many others there are.
-func (v *View) GitDirOfTags() (*GitDir, error) { return v.forStockGit().gitDirWith(v.writeTags) }
+func (v *View) GitDirOfTags() (*gitdir.Dir, error) { return v.forStockGit().gitDirWith(v.writeTags) }
 
 func (v *View) forStockGit() *View {
 	// If either fails, as on a full disk, Git is only slower.
@@ -56,55 +47,26 @@ func (v *View) forStockGit() *View {
 	return v.of(&h)
 }
 
-func (v *View) checkedGitDir() (*GitDir, error) {
+func (v *View) checkedGitDir() (*gitdir.Dir, error) {
 	if err := v.verifyRefs(); err != nil {
 		return nil, err
 	}
 	return v.uncheckedGitDir()
 }
 
-func (v *View) uncheckedGitDir() (*GitDir, error) { return v.gitDirWith(v.writeRefs) }
+func (v *View) uncheckedGitDir() (*gitdir.Dir, error) { return v.gitDirWith(v.writeRefs) }
 
-func (v *View) gitDirWith(refs func(io.Writer) error) (*GitDir, error) {
+func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
 	var largest uint64
 	published := v.h.published()
 	for _, p := range published.Packs {
 		largest = max(largest, p.Bytes)
 	}
-	dir := &GitDir{v.s.path(tempDir, disk.UniqueName()), published.Size().Bytes - largest}
+	dir := &gitdir.Dir{Path: v.s.path(tempDir, disk.UniqueName()), ScatteredBytes: published.Size().Bytes - largest}
 	if err := v.layOut(dir.Path, refs, v.s.disk.FS.Link); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
 	return dir, nil
-}
-
-// Close removes it.
-func (d *GitDir) Close() error { return os.RemoveAll(d.Path) }
-
-// git syncs nothing. The store syncs what it keeps, and more gently.
-func (d *GitDir) git() stock.Git { return stock.Git{Dir: d.Path, Config: []string{"core.fsync=none"}} }
-
-// runOn runs a Git command at low priority on what write gives it, and returns its output.
-func (d *GitDir) runOn(ctx context.Context, write func(*bufio.Writer) error, args ...string) (string, error) {
-	input, err := os.CreateTemp(d.Path, "input")
-	if err != nil {
-		return "", err
-	}
-	defer input.Close()
-	w := bufio.NewWriter(io.NewOffsetWriter(input, 0))
-	if err := errors.Join(write(w), w.Flush()); err != nil {
-		return "", err
-	}
-	var output strings.Builder
-	cmd := d.git().Command(ctx, args...)
-	cmd.Stdin, cmd.Stdout = input, &output
-	err = stock.RunNice(cmd)
-	return strings.TrimSpace(output.String()), err
-}
-
-// writeID writes a line. Flush returns the first error.
-func writeID(w *bufio.Writer, id git.ID) {
-	_, _ = w.Write(append(id.AppendHex(w.AvailableBuffer()), '\n'))
 }
 
 // Touch returns once the disk has taken or refused a write such as GitDir's.

@@ -1,0 +1,62 @@
+// Package gitdir runs stock Git in a throw-away bare repository, which the store has laid out.
+package gitdir
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"quorate/internal/git"
+	"quorate/internal/git/stock"
+)
+
+// Dir has one view's references, HEAD and objects. Its packs are hard links, so housekeeping cannot take them away.
+type Dir struct {
+	Path string
+	// ScatteredBytes is the size of all packs but the largest. Git looks for deltas only between packs.
+	ScatteredBytes uint64
+}
+
+// Close removes it.
+func (d *Dir) Close() error { return os.RemoveAll(d.Path) }
+
+// Git syncs nothing. The store syncs what it keeps, and more gently.
+func (d *Dir) Git() stock.Git { return stock.Git{Dir: d.Path, Config: []string{"core.fsync=none"}} }
+
+// RunOn runs a Git command at low priority on what write gives it, and returns its output.
+func (d *Dir) RunOn(ctx context.Context, write func(*bufio.Writer) error, args ...string) (string, error) {
+	input, err := os.CreateTemp(d.Path, "input")
+	if err != nil {
+		return "", err
+	}
+	defer input.Close()
+	w := bufio.NewWriter(io.NewOffsetWriter(input, 0))
+	if err := errors.Join(write(w), w.Flush()); err != nil {
+		return "", err
+	}
+	var output strings.Builder
+	cmd := d.Git().Command(ctx, args...)
+	cmd.Stdin, cmd.Stdout = input, &output
+	err = stock.RunNice(cmd)
+	return strings.TrimSpace(output.String()), err
+}
+
+// WriteID writes a line. Flush returns the first error.
+func WriteID(w *bufio.Writer, id git.ID) {
+	_, _ = w.Write(append(id.AppendHex(w.AvailableBuffer()), '\n'))
+}
+
+// WriteCommitGraph writes one of all that the references reach to path. There is none without commits.
+func (d *Dir) WriteCommitGraph(ctx context.Context, path string) error {
+	// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
+	graph := stock.Git{Dir: d.Path, Config: []string{"commitGraph.generationVersion=1"}}
+	if err := stock.RunNice(graph.Command(ctx, "commit-graph", "write", "--reachable", "--changed-paths", "--no-progress")); err != nil {
+		return err
+	}
+	_ = os.Rename(filepath.Join(d.Path, "objects", "info", "commit-graph"), path) // Git does without.
+	return nil
+}

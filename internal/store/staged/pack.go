@@ -1,0 +1,187 @@
+package staged
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/intake"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/disk"
+	"quorate/internal/store/objects"
+)
+
+// spoolStepBytes of a pack are synced at a time. One sync of gigabytes would
+// hold up the log's, and with it every push, on all its replicas at once.
+const spoolStepBytes = 8 << 20
+
+// checkedExts are the files that intake makes of a large pack.
+var checkedExts = []string{objects.IndexExt, objects.EdgeExt, objects.PackExt}
+
+// Pack is one large pack of one repository.
+type Pack struct {
+	// key is the repository's name in paths, and the pack's hash.
+	key     string
+	arrived time.Time
+	area    *Area
+	// turn is held by whoever works on it, and guards the next five fields.
+	turn chan struct{}
+	// The one of these that is set names its files, without their extensions.
+	partial, raw, ready string
+	// A thin pack was completed from one storage id, and is good only for that.
+	storageID uint64
+	format    git.Format
+
+	// The area's lock guards these. Repo is empty for a pack from before the start that is not recorded.
+	repo string
+	used time.Time
+}
+
+// Release ends the turn that Take gave.
+func (p *Pack) Release() { <-p.turn }
+
+// Is reports whether this is the pack that a push to repo describes.
+func (p *Pack) Is(repo string, described *pb.Pack) bool { return p.key == keyOf(repo, described) }
+
+// Raw reports whether the pack has arrived whole and is not checked, as when a delta's base was missing.
+func (p *Pack) Raw() bool { return p.raw != "" }
+
+// Ready reports whether the pack is checked and durable, and for which storage id.
+func (p *Pack) Ready() (storageID uint64, ready bool) { return p.storageID, p.ready != "" }
+
+// File reads a ready pack.
+func (p *Pack) File() *pack.File { return p.area.Files.File(p.ready, p.format) }
+
+// Discard deletes all that there is of the pack.
+func (p *Pack) Discard() {
+	for _, base := range []string{p.partial, p.raw, p.ready} {
+		if base != "" {
+			p.area.Files.Remove(base)
+		}
+	}
+	p.partial, p.raw, p.ready = "", "", ""
+}
+
+// DropPartial deletes what a copy brought before it was cut off.
+func (p *Pack) DropPartial() {
+	if p.partial != "" {
+		p.area.Files.Remove(p.partial)
+	}
+	p.partial = ""
+}
+
+// PartialBytes measures what a copy brought before it was cut off.
+func (p *Pack) PartialBytes() uint64 {
+	if p.partial != "" {
+		if info, err := os.Stat(p.partial + objects.PackExt); err == nil {
+			return uint64(info.Size())
+		}
+	}
+	return 0
+}
+
+// Receive adds data to the first offset bytes of p's partial file, and makes that its raw one.
+func (p *Pack) Receive(described *pb.Pack, offset uint64, data io.Reader) error {
+	if err := p.area.Space.Admit(described.Size - offset); err != nil {
+		p.DropPartial()
+		return err
+	}
+	p.partial = cmp.Or(p.partial, filepath.Join(p.area.Temp, disk.UniqueName()))
+	file, err := os.OpenFile(p.partial+objects.PackExt, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.CopyN(hash, file, int64(offset)); err != nil {
+		p.DropPartial()
+		return fmt.Errorf("the start of the pack is gone: %w", err)
+	}
+	size, err := p.area.Spool(file, io.TeeReader(io.LimitReader(data, int64(described.Size-offset)+1), hash))
+	if err != nil {
+		return err
+	}
+	if offset+size != described.Size || !bytes.Equal(hash.Sum(nil), described.Hash) {
+		p.DropPartial()
+		return errors.New("the pack that arrived is not the one that the push describes")
+	}
+	p.raw, p.partial = p.partial, ""
+	return file.Truncate(int64(described.Size)) // An earlier source may have sent too much.
+}
+
+// Spool copies a pack to a scratch file for as long as there is space.
+func (a *Area) Spool(file *os.File, data io.Reader) (size uint64, _ error) {
+	for {
+		n, err := io.CopyN(file, data, spoolStepBytes)
+		if err == nil {
+			err = file.Sync()
+		}
+		size += uint64(n)
+		a.Space.Spend(n)
+		if err == io.EOF { //nolint:errorlint // Only the bare error is the stream's end.
+			return size, nil
+		} else if err := errors.Join(err, a.Space.Admit(0)); err != nil {
+			return size, err
+		}
+	}
+}
+
+// Finish makes a raw pack ready, if check passes the file at path. After a *git.Missing it stays raw.
+func (p *Pack) Finish(storageID uint64, format git.Format, check func(path string) error) error {
+	a := p.area
+	err := check(p.raw + objects.PackExt)
+	if missing := (*git.Missing)(nil); errors.As(err, &missing) {
+		_, _ = os.Remove(p.raw+objects.IndexExt), os.Remove(p.raw+objects.EdgeExt)
+		return err
+	}
+	p.storageID, p.format = storageID, format
+	p.ready = filepath.Join(a.Dir, fmt.Sprintf("%s-%x-%d", p.key, p.storageID, p.format))
+	if err == nil {
+		err = a.SyncChecked(p.raw)
+	}
+	for _, ext := range checkedExts {
+		if err == nil {
+			err = a.Files.Disk.FS.Rename(p.raw+ext, p.ready+ext)
+		}
+	}
+	if err == nil {
+		err = a.Files.Disk.Sync(a.Dir)
+	}
+	if err != nil {
+		p.Discard()
+	}
+	p.raw = ""
+	return err
+}
+
+// SyncChecked syncs the files that intake has made of a large pack.
+func (a *Area) SyncChecked(base string) error {
+	for _, ext := range checkedExts {
+		if _, err := a.Files.Disk.SyncLarge(base + ext); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Original returns a ready pack as the client sent it. The reader outlasts the turn, and an expiry.
+func (p *Pack) Original() (io.ReadCloser, error) {
+	file, err := pack.Open(p.ready+objects.PackExt, p.format)
+	if err != nil {
+		return nil, err
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		defer file.Close()
+		writer.CloseWithError(intake.Original(writer, file))
+	}()
+	return reader, nil
+}
