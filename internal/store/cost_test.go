@@ -187,3 +187,22 @@ func TestTheLogIsKeptForAMemberThatIsDownWhileThereIsRoom(t *testing.T) {
 	require.NoError(t, n.measureSpace())
 	require.True(t, n.logCutoff().After(outage))
 }
+
+func TestCleaningLoadsARepositoryOnceHoweverManyZonesItWroteTo(t *testing.T) {
+	n, client := started(t, Options{zoneBytes: 4 << 10})
+	n.grow(demo, client, 20)
+	require.NoError(t, n.Sync())
+	zones := n.log.Zones(time.Now())
+	require.Greater(t, len(zones), 2)
+
+	for i, zone := range zones {
+		require.True(t, must(n.emptyZone(zone, time.Now())))
+		if i == 0 {
+			require.NoError(t, errors.Join(n.Sync(), n.forgetIdle(), n.forgetIdle()))
+		}
+		require.Zero(t, n.repos.Len())
+	}
+	require.NoError(t, n.removeZones(zones, 0))
+	n.restart()
+	n.requireSound(demo)
+}

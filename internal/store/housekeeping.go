@@ -61,7 +61,10 @@ func (d notYet) Error() string { return "it must wait for " + time.Duration(d).S
 type keeper struct {
 	queues [tasks]*maintenance.Queue
 	// stuck says when cleaning last failed to empty a zone.
-	stuck     map[uint64]time.Time
+	stuck map[uint64]time.Time
+	// floors has each repository's logFloor from its last eviction. One that has written
+	// to many zones is then loaded for the first of them alone.
+	floors    map[string]uint64
 	retention maintenance.Retention
 	// purgeDue wakes the purger.
 	purgeDue chan struct{}
@@ -81,7 +84,7 @@ func (k *keeper) init() {
 	for t := range tasks {
 		k.queues[t] = maintenance.NewQueue(choresWaiting.WithLabelValues(t.String()))
 	}
-	k.stuck = map[uint64]time.Time{}
+	k.stuck, k.floors = map[uint64]time.Time{}, map[string]uint64{}
 	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*db.StoredPurge{}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,6 +73,7 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 				s.keeper.stuck[zone.Number] = time.Now()
 			}
 		}
+		maps.DeleteFunc(s.keeper.floors, func(_ string, floor uint64) bool { return floor <= round[len(round)-1].To })
 		if err := s.removeZones(emptied, grace); err != nil || len(s.keeper.purgeDue) > 0 {
 			return err
 		}
@@ -91,6 +93,9 @@ func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err erro
 	empty = true
 	pacer := maintenance.NewPacer(zone.Closed.Add(time.Since(before)))
 	for name := range owners {
+		if s.keeper.floors[name] >= zone.To {
+			continue
+		}
 		began := time.Now()
 		if s.run("evict", name, func() error { return s.evict(name, zone) }) != nil {
 			empty = false
@@ -135,6 +140,7 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 	defer r.unpin()
 	r.folding.Lock()
 	defer r.folding.Unlock()
+	defer func() { s.keeper.floors[name] = r.logFloor() }()
 	inZone := func(address uint64) bool { return address >= zone.From && address < zone.To && address != 0 }
 	r.writing.Lock() // A write in progress may be about to point into the zone.
 	h := r.head.Load()
@@ -154,4 +160,19 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 		// Those in later zones come too, or each of these would rewrite the list again.
 		return c.objectChange.MoveRecents(zone.From, func(data []byte) (uint64, error) { return s.log.Put(name, data) })
 	})
+}
+
+// logFloor returns an address before which the repository needs nothing of the log, now
+// or later: a write points only to what it adds, or to the recorded entry's packs.
+func (r *repo) logFloor() uint64 {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	h := r.head.Load()
+	floor := min(r.store.log.End(), h.objects.FirstInLog())
+	for _, address := range h.recordedPacks {
+		if address != 0 {
+			floor = min(floor, address)
+		}
+	}
+	return floor
 }

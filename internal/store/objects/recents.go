@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -223,4 +224,13 @@ func (r *recents) find(id git.ID) *Single {
 // UsesLog reports whether a recent object lies between two addresses.
 func (s *Set) UsesLog(from, to uint64) bool {
 	return slices.ContainsFunc(s.recents.objects, func(o Single) bool { return o.Address >= from && o.Address < to })
+}
+
+// FirstInLog returns the lowest address of a recent object, or the highest number if there is none.
+func (s *Set) FirstInLog() uint64 {
+	first := uint64(math.MaxUint64)
+	for i := range s.recents.objects {
+		first = min(first, s.recents.objects[i].Address)
+	}
+	return first
 }
