@@ -115,7 +115,7 @@ type reader struct {
 	// small says that work beyond smallReads ends with git.ErrLarge.
 	small        bool
 	reads, steps int
-	// writes says that Git may write to its folder, and needs are the objects that the folder must have.
+	// writes says that Git needs a folder of its own to write to, and needs are the objects that it must find.
 	writes bool
 	needs  []git.ID
 	// index and dir are set on first use.

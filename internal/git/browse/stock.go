@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -21,12 +23,9 @@ func (r *reader) git() (stock.Git, error) {
 		return stock.Git{}, git.ErrLarge
 	}
 	if r.dir == "" {
-		dir, remove, err := r.gitDir()
-		if err != nil {
+		if err := r.openDir(); err != nil {
 			return stock.Git{}, err
 		}
-		r.dir = dir
-		r.cleanup = append(r.cleanup, func() { _ = remove.Close() }) // What stays is removed at the next start.
 	}
 	return stock.Git{
 		Dir: r.dir, Env: []string{"GIT_LITERAL_PATHSPECS=1"},
@@ -35,11 +34,32 @@ func (r *reader) git() (stock.Git, error) {
 	}, nil
 }
 
-func (r *reader) gitDir() (string, io.Closer, error) {
-	if r.writes || len(r.repo.Pushed) > 0 {
-		return r.repo.GitDir()
+func (r *reader) openDir() error {
+	open := func() (string, io.Closer, error) { return r.repo.SharedGitDir(r.needs) }
+	if len(r.repo.Pushed) > 0 {
+		open = r.repo.GitDir
 	}
-	return r.repo.SharedGitDir(r.needs)
+	objects, release, err := open()
+	if err != nil {
+		return err
+	}
+	r.dir, r.cleanup = objects, append(r.cleanup, func() { _ = release.Close() }) // What stays is removed at the next start.
+	if !r.writes {
+		return nil
+	}
+	own, err := os.MkdirTemp(string(r.source.Scratch), "merge-")
+	if err != nil {
+		return err
+	}
+	r.dir, r.cleanup = own, append(r.cleanup, func() { _ = os.RemoveAll(own) })
+	objects, err = filepath.Abs(filepath.Join(objects, "objects"))
+	if err != nil {
+		return err
+	}
+	if err := stock.Init(own, r.Format(), "refs/heads/main"); err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(own, "objects", "info", "alternates"), []byte(objects+"\n"))
 }
 
 // readGit runs Git, and gives read what it prints. If read leaves some of that unread, Git is stopped.
