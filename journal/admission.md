@@ -53,6 +53,9 @@ limit as an experiment that it lifts if work piles up which the cluster could ha
 The last step came from a profile. Half of the nodes' time in a storm went to listing changes, because each reader noted its cached position
 before it queued, and a second later asked for a second's worth of changes that the gateway already had. A queue can make the work behind it dearer.
 
+A storm of API reads on a noisy machine showed one more fault. The limit sank to one turn, and the busier repositories of an ordinary fleet beside it, which
+were not quiet either, waited up to 7 s. A storm's limit now applies only to repositories with many calls in progress at once.
+
 Two tests on the model found traps before any benchmark did. After a stall, the draining backlog looked like a new overload, and the limit then stayed for a minute.
 And a running mean lags behind a sudden storm, so the capacity was underrated and a load that the cluster could serve was refused for good.
 

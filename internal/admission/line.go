@@ -13,6 +13,8 @@ const begunInARow = 4
 type account struct {
 	name    string
 	holding int
+	// exempt counts its turns that are in progress but do not count toward the limit.
+	exempt int
 	// recent counts its turns, and is halved each usageHalfLife.
 	recent float64
 
@@ -26,6 +28,8 @@ type account struct {
 }
 
 func (a *account) waiting() int { return a.begun.length + a.fresh.length }
+
+func (a *account) inProgress() int { return a.holding + a.exempt + a.waiting() }
 
 func (a *account) lineFor(w Work) *line {
 	if w.begun() {

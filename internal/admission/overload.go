@@ -54,9 +54,9 @@ type regime int
 const (
 	// unlimited serves all work at once, as a server with no admission would.
 	unlimited regime = iota
-	// storm delays the repositories that are not quiet.
+	// storm delays the repositories that make it.
 	storm
-	// overload also refuses their work at once if it would wait too long.
+	// overload delays those that make it, and refuses their work at once if it would wait too long.
 	overload
 	// broadOverload limits all repositories.
 	broadOverload
@@ -73,8 +73,8 @@ type detector struct {
 	changed, reviewed time.Time
 	// lifted counts the recent limits that were lifted because work piled up.
 	lifted int
-	// stalled says that the cluster was not working at its capacity when the regime began.
-	stalled bool
+	// stalled says that the cluster was doing less than it can when the regime began, and stormed that a few repositories made the load.
+	stalled, stormed bool
 
 	// counted is since reviewed, and rate is a second.
 	counted, rate flow
@@ -133,8 +133,9 @@ func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
 		next = d.nextWhileUnlimited
 	}
 	if regime := next(now, o); regime != d.regime {
+		d.stormed = d.regime == storm || d.storming()
 		d.regime, d.changed = regime, now
-		d.stalled = d.rate.finished < stalledShare*d.capacity
+		d.stalled = d.rate.finished < stalledShare*d.capacity || d.servable() && slowdown <= swampedFactor
 		d.capacity = max(d.capacity, finishing) // The mean lags behind a sudden storm.
 		d.stepAt, d.stepSize, d.refused = now, o.held+o.waiting, false
 		d.swamped, d.growing, d.short, d.idle, d.futile = streak{}, streak{}, streak{}, streak{}, streak{}
@@ -175,8 +176,7 @@ func (d *detector) nextWhileUnlimited(now time.Time, o occupancy) regime {
 	if !d.slow.lasted(now, stormTime) || !o.crowded() || d.draining() {
 		return unlimited
 	}
-	storming := d.rate.storming >= d.rate.arrived/2
-	broad := !storming && d.rate.quiet >= broadShare*d.rate.arrived
+	broad := !d.storming() && d.rate.quiet >= broadShare*d.rate.arrived
 	growing := d.growing.lasted(now, growthTime)
 	switch {
 	case broad && growing:
@@ -185,7 +185,7 @@ func (d *detector) nextWhileUnlimited(now time.Time, o occupancy) regime {
 		return unlimited
 	case growing, d.swamped.lasted(now, growthTime), !d.servable() && d.growing.lasted(now, growthTime/2):
 		return overload
-	case storming && d.mayRetry(now):
+	case d.storming() && d.mayRetry(now):
 		return storm
 	}
 	return unlimited
@@ -206,6 +206,8 @@ func (d *detector) nextWhileLimited(now time.Time, o occupancy) regime {
 	}
 	return d.regime
 }
+
+func (d *detector) storming() bool { return d.rate.storming >= d.rate.arrived/2 }
 
 // draining reports whether a backlog is shrinking by itself.
 func (d *detector) draining() bool { return d.rate.finished > rateError*d.rate.arrived }

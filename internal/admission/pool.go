@@ -18,6 +18,8 @@ const (
 	// A repository is quiet if it has had fewer than quietTurns of late. Beside
 	// one that has had quietFactor times as many, it is also treated as quiet.
 	quietTurns, quietFactor = 32, 3
+	// In a storm, a repository with fewer than stormTurns calls in progress is no part of it, however many it makes.
+	stormTurns = 16
 	// maxFloorRise is the most by which one reading widens a limit so as to shorten the wait.
 	maxFloorRise = 1.25
 	// reviewGap is how often a pool with waiters looks for room that no release has announced.
@@ -81,7 +83,7 @@ func (p *pool) enter(t *Turn, mayWait bool) turnState {
 		a = &account{name: strings.Clone(t.work.Repo)}
 		p.accounts[a.name] = a
 	}
-	alone := a.holding+a.waiting() == 0
+	alone := a.inProgress() == 0
 	quiet := a.waiting() == 0 && a.recent < max(quietTurns, p.busiest/quietFactor)
 	t.account, t.arrived = a, now
 	t.typical = alone && (quiet || p.held.Len()+p.waiting < crowdTurns)
@@ -89,8 +91,9 @@ func (p *pool) enter(t *Turn, mayWait bool) turnState {
 	// Whoever waits does not fit. So if t does, it holds fewer than they do, and is ahead of them.
 	slots := p.dispatch(now)
 	switch {
-	case quiet && (p.detector.regime == storm || p.detector.regime == overload):
+	case p.spares(a, quiet):
 		t.state, t.granted = exempt, now
+		a.exempt++
 		p.charge(a)
 	case p.fits(a, slots):
 		p.grant(t, now)
@@ -102,6 +105,17 @@ func (p *pool) enter(t *Turn, mayWait bool) turnState {
 		p.enqueue(t, now)
 	}
 	return t.state
+}
+
+// spares reports whether the present limit leaves a repository alone.
+func (p *pool) spares(a *account, quiet bool) bool {
+	switch d := &p.detector; {
+	case d.regime == unlimited, d.regime == broadOverload:
+		return false
+	case d.stormed:
+		return a.inProgress() < stormTurns
+	}
+	return quiet
 }
 
 func (p *pool) countArrival(a *account) {
@@ -277,6 +291,7 @@ func (p *pool) endLapsedTurns(now time.Time) {
 		}
 		p.takeBack(t)
 		t.state = exempt
+		t.account.exempt++
 	}
 }
 
@@ -302,6 +317,7 @@ func (p *pool) leave(t *Turn) {
 		t.state = ended
 	case exempt:
 		t.state = ended
+		t.account.exempt--
 		p.detector.counted.finished++
 	case held:
 		p.detector.counted.finished++
@@ -321,7 +337,7 @@ func (p *pool) forgetUsage(now time.Time) {
 		if a.recent < 0.25 {
 			a.recent = 0
 		}
-		if a.recent == 0 && a.holding+a.waiting() == 0 {
+		if a.recent == 0 && a.inProgress() == 0 {
 			delete(p.accounts, name)
 		}
 	}

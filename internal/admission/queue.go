@@ -45,7 +45,7 @@ const (
 	waiting
 	// held is in its pool's list of turns that count.
 	held
-	// exempt is in no list, and does not count: it has lapsed, or is a quiet repository's while others are limited.
+	// exempt is in no list, and does not count: it has lapsed, or the limit spares its repository.
 	exempt
 )
 

@@ -187,6 +187,21 @@ func (m *model) offer(rate int, length time.Duration, serve func(*Turn), repos .
 	return result
 }
 
+// crowd starts clients that each wait for an answer before they ask again, until end. Check sees each turn.
+func (m *model) crowd(t *testing.T, clients int, end time.Time, repoOf func(request int) string, check func(*Turn)) {
+	for client := range clients {
+		m.clients.Go(func() {
+			for i := client; time.Now().Before(end); i += clients + 1 {
+				if turn, err := m.queue.Acquire(t.Context(), Work{Class: Read, Repo: repoOf(i)}); assert.NoError(t, err) {
+					check(turn)
+					m.serve(turn)
+					turn.Release()
+				}
+			}
+		})
+	}
+}
+
 func names(prefix string, n int) (all []string) {
 	for i := range n {
 		all = append(all, fmt.Sprint(prefix, i))
@@ -252,18 +267,9 @@ func TestAStormThatTheClusterCanServeIsNotRefused(t *testing.T) {
 
 func TestAStormIsNeverRefusedForADelayThatALimitCannotCure(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
-		end := time.Now().Add(15 * time.Second)
-		for range 1500 {
-			m.clients.Go(func() {
-				for time.Now().Before(end) {
-					if turn, err := m.queue.Acquire(t.Context(), Work{Class: Read, Repo: "storm"}); assert.NoError(t, err) {
-						assert.Less(t, turn.Waited(), 2*fairWait)
-						m.serve(turn)
-						turn.Release()
-					}
-				}
-			})
-		}
+		m.crowd(t, 1500, time.Now().Add(15*time.Second), func(int) string { return "storm" }, func(turn *Turn) {
+			assert.Less(t, turn.Waited(), 2*fairWait)
+		})
 		m.route.Store(int64(7 * time.Millisecond))
 		m.offer(100, 15*time.Second, m.serve, names("quiet", 100)...)
 		m.clients.Wait()
@@ -296,6 +302,20 @@ func TestALimitThatAStallCausedIsLifted(t *testing.T) {
 	})
 }
 
+func TestABusyRepositoryDoesNotWaitBecauseAnotherStorms(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.route.Store(int64(6 * time.Millisecond)) // No limit brings the delay back to calm, so it sinks.
+		end := time.Now().Add(12 * time.Second)
+		m.crowd(t, 1000, end, func(int) string { return "storm" }, func(*Turn) {})
+		m.offer(100, 12*time.Second, m.serve, names("quiet", 100)...)
+		time.Sleep(3 * time.Second)
+		busy := m.offer(900, 9*time.Second, m.serve, names("busy", 3)...)
+		m.clients.Wait()
+		require.Zero(t, len(busy.refused))
+		require.Less(t, p99(busy.waits), 20*time.Millisecond)
+	})
+}
+
 func TestNoiseMakesNobodyWait(t *testing.T) {
 	for _, repos := range []int{1, 20, 2000} {
 		t.Run(fmt.Sprint(repos, " repositories"), func(t *testing.T) {
@@ -324,19 +344,9 @@ func TestClientsThatWaitForEachAnswerAreLimitedOnlyIfTheyShareFewRepositories(t 
 		t.Run(fmt.Sprint(repos, " repositories"), func(t *testing.T) {
 			runModel(t, func(t *testing.T, m *model) {
 				var waited atomic.Bool
-				end := time.Now().Add(8 * time.Second)
-				for client := range 1000 {
-					m.clients.Go(func() {
-						for i := client; time.Now().Before(end); i += 1001 {
-							turn, err := m.queue.Acquire(t.Context(), Work{Class: Read, Repo: fmt.Sprint("r", i%repos)})
-							if assert.NoError(t, err) {
-								waited.CompareAndSwap(false, turn.Waited() > 0)
-								m.serve(turn)
-								turn.Release()
-							}
-						}
-					})
-				}
+				m.crowd(t, 1000, time.Now().Add(8*time.Second), func(i int) string { return fmt.Sprint("r", i%repos) }, func(turn *Turn) {
+					waited.CompareAndSwap(false, turn.Waited() > 0)
+				})
 				m.offer(100, 4*time.Second, m.serve, names("early", 100)...)
 				time.Sleep(4 * time.Second)
 				quiet := m.offer(100, 4*time.Second, m.serve, names("quiet", 100)...)
