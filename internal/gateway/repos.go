@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
+	"quorate/internal/git"
 )
 
 // Repos finds the present state of repositories. It is safe for concurrent use.
@@ -38,8 +40,26 @@ func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
 	return view, err
 }
 
-// State returns a repository's current state for a Git client, and reads no references.
-func (r *Repos) State(s *Session) (*pb.State, error) {
+// MetaLease is how long a gateway goes on telling readers that a repository exists, in which object format, without asking
+// the replicas again. A write that ends that is answered only after as long, so no client can tell.
+// Safety does not rest on it: references and objects are never served under the lease.
+const MetaLease = 500 * time.Millisecond
+
+// EndsLease reports whether an accepted push may stop a repository from being served.
+func EndsLease(push *pb.Push) bool {
+	return push.Op == pb.Op_OP_DELETE || push.Op == pb.Op_OP_CONFIGURE && push.Meta.GetSettings().GetBlocked()
+}
+
+// Format returns the object format of a repository for a Git client, to whom a missing or blocked one is an error.
+func (r *Repos) Format(s *Session) (git.Format, error) {
+	state, err := r.state(s)
+	return git.Format(state.GetMeta().GetFormat()), err
+}
+
+func (r *Repos) state(s *Session) (*pb.State, error) {
+	if view := r.Refs.Recent(s.Repo, MetaLease); view != nil && s.CheckServed(view.State) == nil {
+		return view.State, nil
+	}
 	if r.Refs.Peek(s.Repo) != nil { // The question is then shared with other readers.
 		view, err := r.Open(s, nil)
 		if err != nil {

@@ -13,7 +13,6 @@ import (
 	"quorate/internal/gateway/race"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
-	"quorate/internal/git"
 	"quorate/internal/git/wire"
 )
 
@@ -57,11 +56,11 @@ func (svc *Service) Advertise(s *gateway.Session, service string) error {
 	case !s.V2:
 		return svc.advertiseFetch(s)
 	}
-	state, err := svc.repos.State(s)
+	format, err := svc.repos.Format(s)
 	if err != nil {
 		return err
 	}
-	return s.Answer(wire.AppendCommands(make([]byte, 0, 256), gateway.Agent, git.Format(state.Meta.Format).Size()))
+	return s.Answer(wire.AppendCommands(make([]byte, 0, 256), gateway.Agent, format.Size()))
 }
 
 func (svc *Service) advertisePush(s *gateway.Session) error {

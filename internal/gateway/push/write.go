@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"quorate/internal/admission"
 	"quorate/internal/auth"
@@ -71,7 +72,11 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 	defer func() { svc.record(ctx, w, answer) }()
 	w.push.Rules = svc.rules(nil)
 	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
-		return svc.Repos.Cluster.Submit(ctx, w.repo, w.push, nil)
+		answer = svc.Repos.Cluster.Submit(ctx, w.repo, w.push, nil)
+		if answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED && gateway.EndsLease(w.push) {
+			time.Sleep(gateway.MetaLease)
+		}
+		return answer
 	}
 	if rejection := svc.checkLimits(w.push); rejection != nil {
 		return decided(rejection, 0)

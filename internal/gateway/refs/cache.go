@@ -94,6 +94,21 @@ func (c *Cache) Peek(repo string) *View {
 	return nil
 }
 
+// Recent returns the cached view if it includes every push that was acknowledged more than age ago, or else nil. It may cover anything.
+func (c *Cache) Recent(repo string, age time.Duration) *View {
+	e, found := c.entries.Get(repo)
+	if !found {
+		return nil
+	}
+	if at := time.Duration(e.currentAt.Load()); at == 0 || time.Since(started)-at > age {
+		return nil
+	}
+	return e.view.Load()
+}
+
+// started is the origin of entry.currentAt, which must not follow changes of the wall clock.
+var started = time.Now()
+
 // Current returns a view that includes every push acknowledged before the call, and covers want and HEAD.
 func (c *Cache) Current(ctx context.Context, repo string, want Selection) (router.Place, *View, error) {
 	e, found := c.entries.Get(repo)
@@ -102,6 +117,7 @@ func (c *Cache) Current(ctx context.Context, repo string, want Selection) (route
 	}
 	r := &request{cache: c, ctx: ctx, entry: e, want: want}
 	var before, view *View
+	asked := time.Since(started)
 	err := c.Admit(ctx, repo, func() (err error) {
 		before = e.view.Load()
 		view, err = r.open(before)
@@ -109,6 +125,9 @@ func (c *Cache) Current(ctx context.Context, repo string, want Selection) (route
 	})
 	for view == nil && err == nil {
 		view, err = r.next()
+	}
+	if err == nil {
+		e.currentAt.Store(int64(asked))
 	}
 	if e.view.Load() != before {
 		c.keep(e)

@@ -33,6 +33,8 @@ type entry struct {
 	onWin func(repo, pusher string)
 	// view is replaced under mu.
 	view atomic.Pointer[View]
+	// currentAt is when a read that brought the view up to date began, or zero.
+	currentAt atomic.Int64
 
 	mu sync.Mutex
 	// A read of spans may be answered at a position that the view has passed by then. So while
