@@ -85,7 +85,7 @@ func (w *world) hiccup() time.Duration {
 	switch luck := w.rng.Float64(); {
 	case luck < w.roughness:
 		return w.upTo(w.roughest)
-	case luck > 0.98:
+	case luck > 0.98 && !w.quick:
 		return w.upTo(3 * time.Millisecond)
 	}
 	return w.upTo(30 * time.Microsecond)

@@ -75,7 +75,7 @@ type world struct {
 	counts  Counts
 	failure error
 	healed  bool
-	// quick has the check of a pack take no time.
+	// quick has the check of a pack take no time, and no step take long.
 	quick bool
 
 	schedule
