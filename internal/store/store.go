@@ -5,8 +5,18 @@
 // which each write replaces and never changes. So a view is a pointer, and
 // reads wait for no write.
 //
-// Package objects has the way of an object from the log to a pack, and package
-// refs the references. docs/storage.md has the layout.
+// This package ties the parts together, one change of one repository at a time:
+//
+//	wal, db      the log, and the database that follows it
+//	refs         references, read from the database as they are needed
+//	objects      the way of an object from the log to a pack
+//	staged       large packs that no repository has yet
+//	ancestry     the commits that a push advertisement names
+//	gitdir       stock Git, in throw-away repositories
+//	maintenance  when background work runs
+//	disk, space  the file system, and how full it is
+//
+// docs/storage.md has the layout.
 package store
 
 import (
