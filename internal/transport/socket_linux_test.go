@@ -14,10 +14,11 @@ func TestInAFleetASilentPeerWhoseKernelAnswersKeepsItsConnection(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	a := n.start("a", auth.Gateway)
-	n.start("b", auth.Node)
+	far := n.start("b", auth.Node)
 	k := n.linkToB()
 	for i := range fewPeers {
 		a.peer(fmt.Sprint("other", i))
+		far.peer(fmt.Sprint("other", i)) // Its own first ping may be the one that is lost.
 	}
 	a.awaitUp("b")
 	k.toNode.lost.Store(true)

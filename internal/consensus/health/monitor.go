@@ -6,7 +6,8 @@
 //   - A node is slow only relative to the median node. So a cluster with long links, or one
 //     that is busy throughout, has no slow node, and at most half of the nodes turn slow at once.
 //   - One delay, however long, makes no node slow.
-//   - A slow node stays slow until it has been quick for a while, and for longer after each relapse.
+//   - A slow node gets no work back until it has been quick for a while, and for longer after each relapse.
+//     Meanwhile it is recovering, and so still better than a node that is slow now.
 //   - Nothing here bears on safety.
 package health
 
@@ -46,6 +47,8 @@ const (
 	forgetAfter = 10 * time.Minute
 	// slowPingGap keeps a slow node measured, though it is given little work.
 	slowPingGap = time.Second
+	// lateFor covers several of those pings.
+	lateFor = 3 * slowPingGap
 )
 
 // Report is what a node says of itself with everything that it sends.
@@ -91,6 +94,8 @@ type node struct {
 	slow       protocol.Health
 	quickUntil time.Duration
 	relapses   int
+	// Its last delay over the limit counts as present until lateUntil. After that a slow node is only recovering.
+	lateUntil time.Duration
 }
 
 // Monitor is one process's view of the other nodes. It is safe for concurrent
@@ -171,6 +176,7 @@ func (m *Monitor) classify(now time.Duration, n *node, v *Verdict) {
 	for kind := range measures {
 		s, limit := &n.series[kind], m.limit(kind)
 		if s.latest() > limit {
+			n.lateUntil = max(n.lateUntil, s.latestAt()+lateFor+s.latest())
 			v.PingGap = window // A pair with little traffic would take long to show whether that lasts.
 		}
 		if s.exceeds(limit) && cause == protocol.Steady {
@@ -241,11 +247,11 @@ func (m *Monitor) Health(now time.Duration, name string) protocol.Health {
 	switch n := m.node(name); {
 	case n.liveness == Down:
 		return protocol.Down
-	case n.slow != protocol.Steady:
+	case n.slow != protocol.Steady && now < n.lateUntil:
 		return n.slow
 	case n.liveness == Overdue || m.stalled(n):
 		return protocol.Overdue
-	case n.report.Repairing || now < n.steadyAt:
+	case n.slow != protocol.Steady || n.report.Repairing || now < n.steadyAt:
 		return protocol.Recovering
 	default:
 		return protocol.Steady

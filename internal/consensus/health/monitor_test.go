@@ -94,6 +94,16 @@ func TestEachRelapseLengthensTheWaitForRecovery(t *testing.T) {
 	require.Equal(t, []time.Duration{8 * time.Second, 23 * time.Second, 83 * time.Second}, waits)
 }
 
+func TestANodeThatIsQuickAgainIsBetterThanOneThatIsSlowNow(t *testing.T) {
+	w := newWatcher(100*ms, ms, ms)
+	w.took["a"] = ms
+	w.pass(lateFor + time.Second)
+	require.Equal(t, withA(protocol.Recovering), w.all())
+	w.took["a"] = 100 * ms
+	w.pass(10 * ms)
+	require.Equal(t, withA(protocol.SlowNetwork), w.all())
+}
+
 func TestANodeThatReturnsRecoversUntilItHasRepairedItself(t *testing.T) {
 	w := newWatcher(ms, ms, ms)
 	w.SetLiveness(w.now, "a", Down)

@@ -60,3 +60,6 @@ func (s *series) latest() time.Duration {
 	}
 	return s.windows[len(s.windows)-1].delay
 }
+
+// latestAt returns when the last window began. There must be one.
+func (s *series) latestAt() time.Duration { return s.windows[len(s.windows)-1].began }

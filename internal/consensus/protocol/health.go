@@ -58,12 +58,13 @@ func HealthIn(c *pb.Config, env Env, node string) Health {
 	return health
 }
 
-// Avoids reports whether a group is better off without node as its coordinator:
-// it is down, or it is slow while a majority is not, or it is overdue while a majority answers.
+// Avoids reports whether a group is better off without node as its coordinator. It is if the
+// node is down. It is too if the node is slow, a majority answers without it, and one of those is not slow.
 func Avoids(c *pb.Config, env Env, node string) bool {
-	health, least := env.Health(node), Recovering
-	if health == Overdue {
-		least = SlowNetwork
+	if health := env.Health(node); !health.IsSlow() {
+		return health == Down
 	}
-	return health == Down || health.IsSlow() && HasMajority(c, func(m *pb.Member) bool { return env.Health(m.Node) >= least })
+	answers := func(m *pb.Member) bool { return m.Node != node && env.Health(m.Node) > Overdue }
+	isWell := func(m *pb.Member) bool { return env.Health(m.Node) >= Recovering }
+	return HasMajority(c, answers) && slices.ContainsFunc(c.Members, isWell)
 }

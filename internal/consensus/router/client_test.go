@@ -293,6 +293,6 @@ func TestASlowMemberIsBetterThanASilentCoordinator(t *testing.T) {
 	s := newStage(1)
 	s.unwell = map[string]protocol.Health{"a": protocol.Overdue, "b": protocol.SlowNetwork}
 	require.True(t, protocol.Avoids(s.cluster.Config(0), s, "a"))
-	s.unwell["a"] = protocol.SlowDisk
+	s.unwell["b"] = protocol.Overdue
 	require.False(t, protocol.Avoids(s.cluster.Config(0), s, "a"))
 }

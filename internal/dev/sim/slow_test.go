@@ -201,3 +201,31 @@ func (s *scene) every(gap time.Duration, fn func()) (stop func()) {
 	again()
 	return func() { stopped = true }
 }
+
+func TestASlowCoordinatorIsReplacedThoughAnotherMemberIsOrWasSlow(t *testing.T) {
+	for name, lasts := range map[string]bool{"is": true, "was": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSteadyScene(t, 0)
+			for range 3 { // Each relapse lengthens the wait before c is trusted again.
+				s.wait(25 * time.Second)
+				s.slowLinks(s.c, s.machines, 30*time.Millisecond)
+				s.wait(3 * time.Second)
+				s.slowLinks(s.c, s.machines, -30*time.Millisecond)
+			}
+			if lasts {
+				s.slowLinks(s.c, s.machines, 30*time.Millisecond)
+			}
+			s.wait(time.Second)
+			require.Equal(t, s.a.name, s.coordinator())
+
+			for range 100 { // By degrees, so that it is never overdue.
+				s.slowLinks(s.a, s.machines, 5*time.Millisecond)
+				s.wait(50 * time.Millisecond)
+			}
+			s.wait(5 * time.Second)
+			require.Less(t, s.p99(10*time.Second), 200*time.Millisecond)
+			require.Equal(t, s.b.name, s.coordinator())
+			s.stop()
+		})
+	}
+}
