@@ -102,7 +102,7 @@ func (b *ballot) askOthers() {
 	r := b.repo
 	if r.phase == presumed {
 		b.poll.close()
-		r.turns.again(b.pushes[0])
+		r.turns.again(b.pushes)
 		r.settle()
 		return
 	}

@@ -109,7 +109,10 @@ func (t *turns) behind(ref string) iter.Seq[*push] {
 	}
 }
 
-// again gives a push that has its turn to next once more.
-func (t *turns) again(p *push) {
-	p.stage, t.ready = queued, append(t.ready, p)
+// again takes a chain out of its ballot. Its first push has its turn, and goes to next once more. The others wait for theirs.
+func (t *turns) again(chain []*push) {
+	for _, p := range chain {
+		p.stage = queued
+	}
+	t.ready = append(t.ready, chain[0])
 }

@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// scriptedEnv keeps what is sent, and fires no timer.
+type scriptedEnv struct {
+	protocol.Env
+	now  time.Time
+	sent []*pb.Message
+}
+
+func (e *scriptedEnv) Now() time.Time               { return e.now }
+func (e *scriptedEnv) Random() uint64               { return 1 }
+func (e *scriptedEnv) After(time.Duration, func())  {}
+func (e *scriptedEnv) Send(_ string, m *pb.Message) { e.sent = append(e.sent, m) }
+func (e *scriptedEnv) UpFor(string) time.Duration   { return time.Hour }
+func (e *scriptedEnv) RoundTrip() time.Duration     { return time.Millisecond }
+func (e *scriptedEnv) last() *pb.Message            { return e.sent[len(e.sent)-1] }
+
+func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {
+	env := &scriptedEnv{now: time.Unix(1, 0)}
+	config := &pb.Config{Version: 1, Members: []*pb.Member{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
+	c := New(Options{Env: env, Self: "a", Map: protocol.NewMap(1), Log: slog.New(slog.DiscardHandler)})
+	c.Map.Learn(config)
+	term := c.begin(config)
+	term.leading = true
+	land := func(id string, timeoutMs uint32) {
+		push := &pb.Push{Id: []byte(id), Op: pb.Op_OP_LAND, Updates: []*pb.Update{{Ref: "refs/heads/main"}}}
+		submit := &pb.Submit{Push: push, TimeoutMs: timeoutMs, SeenAt: new(uint64(0))}
+		c.Receive(protocol.Peer{Node: "gateway"}, &pb.Message{Repo: "demo", Epoch: term.epoch, Body: &pb.Message_Submit{Submit: submit}})
+	}
+	answer := func(node string, asked *pb.Message, body protocol.Body) {
+		c.Receive(protocol.Peer{Node: node}, protocol.AnswerTo(asked, body))
+	}
+	settled := &pb.Message_Settled{Settled: &pb.Settled{Row: &pb.Row{}}}
+
+	land("first", 500)
+	land("second", 4000)
+	answer("a", env.last(), settled)
+	require.Len(t, env.last().GetRun().GetPushes(), 2)
+	conflict := &pb.Voted{Outcome: &pb.Outcome{Verdict: pb.Verdict_CONFLICT}}
+	answer("a", env.last(), &pb.Message_Vote{Vote: &pb.Vote{Votes: []*pb.Voted{conflict, conflict}}})
+
+	settle := env.last()
+	require.NotNil(t, settle.GetSettle())
+	env.now, env.sent = env.now.Add(time.Second), nil
+	answer("a", settle, settled)
+	answer("b", settle, settled)
+	require.True(t, slices.ContainsFunc(env.sent, func(m *pb.Message) bool {
+		return m.GetRun() != nil && string(m.GetRun().Pushes[0].Id) == "second"
+	}), "the second landing holds the branch's turn, and is never run")
+}
