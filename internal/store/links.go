@@ -70,6 +70,8 @@ func (d *donor) unlessSearched(commit func() error) error {
 type donor struct {
 	*View
 	mark uint64
+	// pruning says that a prune of it was due before it was read, so its packs may hold destroyed objects.
+	pruning bool
 }
 
 // Link gives a fork the objects of a relative, on meta's storage id, which need not be the published
@@ -83,29 +85,37 @@ func (s *Store) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte,
 		return false, nil, err
 	}
 	defer from.Close()
-	err = from.unlessSearched(func() error {
-		return s.update(repo, durably, func(c *change) error {
-			if c.storageID() == meta.StorageId && c.published().Size().Objects > 0 {
-				return nil
-			}
-			packs, err := from.linkInto(&c.objects, meta.StorageId, c.objectsOn(meta.StorageId).Packs)
-			for _, p := range packs {
-				p.BorrowedMs = time.Now().UnixMilli()
-				c.objectChange.AddPack(p)
-			}
-			if s.purgeOf(from.r.name).GetPrune() { // Its packs have yet to lose what was destroyed.
-				c.inheritPurge()
-			}
-			c.r.pruning.spoil()
-			c.ensureListed()
-			return err
-		})
-	})
-	if err != nil {
+	if err := from.giveTo(repo, meta.StorageId); err != nil {
 		return false, nil, err
 	}
 	commits, err = from.h.tips()
 	return true, append(commits, from.h.ancestors.GetIds()...), err
+}
+
+// giveTo durably lists links to the donor's objects on a storage id of a fork, unless that is published and has objects.
+func (d *donor) giveTo(repo string, storageID uint64) error {
+	// The row comes first, so that a purge finds the links that a failure or a crash leaves unlisted.
+	if err := d.s.update(repo, durably, func(c *change) error { c.ensureListed(); return nil }); err != nil {
+		return err
+	}
+	return d.unlessSearched(func() error {
+		return d.s.update(repo, durably, func(c *change) error {
+			if c.storageID() == storageID && c.published().Size().Objects > 0 {
+				return nil
+			}
+			packs, err := d.linkInto(&c.objects, storageID, c.objectsOn(storageID).Packs)
+			for _, p := range packs {
+				p.BorrowedMs = time.Now().UnixMilli()
+				c.objectChange.AddPack(p)
+			}
+			if d.pruning {
+				c.inheritPurge()
+			}
+			c.r.pruning.spoil()
+			c.ensureListed() // The node may have left the group since.
+			return err
+		})
+	})
 }
 
 // linkInto makes durable links to all of the donor's objects, but for the packs that present has.
@@ -147,7 +157,9 @@ func (s *Store) donorFor(repo string, meta *pb.Meta, suits func(*View) (bool, er
 	if name == "" {
 		return nil, err
 	}
+	// In this order: a search that the mark does not notice has made the prune due already.
 	mark := s.familyOf(repo).mark()
+	pruning := s.purgeOf(name).GetPrune()
 	v, err := s.Read(name)
 	if err != nil {
 		return nil, err
@@ -166,7 +178,7 @@ func (s *Store) donorFor(repo string, meta *pb.Meta, suits func(*View) (bool, er
 		v.Close()
 		return nil, errOvertaken
 	}
-	return &donor{v, mark}, nil
+	return &donor{v, mark, pruning}, nil
 }
 
 // findDonor tries the fork's parent, the head of its family, and then other forks that link to nobody.
@@ -237,8 +249,21 @@ func (s *Store) eachFork(family string, each func(*View) error) error {
 	return err
 }
 
-// purgeLinks has the forks that link to a repository's packs replace those links.
+// purgeLinks has the forks that link to a repository's packs replace those links. The others may have links that they do not list.
 func (s *Store) purgeLinks(origin string) error {
+	if err := s.searchLinks(origin); err != nil {
+		return err
+	}
+	// Not under the family's lock: a sweep waits for a repack, which takes that.
+	return s.eachFork(protocol.FamilyOf(origin), func(v *View) error {
+		if v.h.linksTo(origin) {
+			return nil
+		}
+		return s.sweep(v.r.name)
+	})
+}
+
+func (s *Store) searchLinks(origin string) error {
 	f := s.familyOf(origin)
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -11,6 +11,8 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/store/disk"
+	"quorate/internal/store/objects"
 )
 
 const demoFork = demo + "~fork"
@@ -99,16 +101,8 @@ func TestAPruneReachesEveryLinkToItsPacks(t *testing.T) {
 		"a fork that never came": func(n *node, prune func()) { n.proposeFork(); prune() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n, client := withBulk(t)
-			clean := client.ID("HEAD")
-			client.Commit("oops", "secret", secret)
-			n.stageHead(demo, client).commit()
-			n.run(demo, main, clean, nil).commit()
-			when(n, func() {
-				meta := n.row(demo).State.Meta.CloneVT()
-				meta.PurgedMs = 5
-				n.propose(demo, &pb.Push{Op: pb.Op_OP_PRUNE}, &pb.Outcome{Meta: meta}, nil).commit()
-			})
+			n := leakAndRewind(t, secret)
+			when(n, func() { n.orderPrune(demo) })
 			require.NotEmpty(t, n.filesWith(secret))
 			for rounds := 0; must(n.Remains(demo, n.row(demo).State, nil)).Purging; rounds++ {
 				require.Less(t, rounds, 3)
@@ -130,4 +124,94 @@ func TestAForksCheckOfAPushAsksOnlyAboutTheCommitThatItBuildsOn(t *testing.T) {
 	assumed, err := n.runHead(demoFork, client).checks[0].(*checked).Assumed()
 	require.NoError(t, err)
 	require.Equal(t, []git.ID{base}, assumed)
+}
+
+// leakAndRewind leaves a secret in demo's packs that its references do not reach.
+func leakAndRewind(t *testing.T, secret string) *node {
+	n, client := withBulk(t)
+	clean := client.ID("HEAD")
+	client.Commit("oops", "secret", secret)
+	n.stageHead(demo, client).commit()
+	n.run(demo, main, clean, nil).commit()
+	return n
+}
+
+func (n *node) orderPrune(repo string) {
+	meta := n.row(repo).State.Meta.CloneVT()
+	meta.PurgedMs = 5
+	n.propose(repo, &pb.Push{Op: pb.Op_OP_PRUNE}, &pb.Outcome{Meta: meta}, nil).commit()
+}
+
+func TestAPruneKeepsTheLinksOfAForkThatIsRecordedMeanwhile(t *testing.T) {
+	n, _ := withBulk(t)
+	n.orderPrune(demo)
+	fork := n.proposeFork()
+	r := n.view(demoFork).r
+	v, folded, err := n.beginPrune(r, true)
+	require.NoError(t, err)
+	defer v.Close()
+	require.NoError(t, fork.record())
+	require.ErrorIs(t, n.completePrune(v, n.purgeOf(demoFork), folded), errOvertaken)
+	n.endPrune(r)
+	require.NoError(t, fork.publish())
+	n.requireSound(demoFork)
+}
+
+func TestAForkTakesNoDestroyedPacksFromAnotherFork(t *testing.T) {
+	n := leakAndRewind(t, "a secret that must go")
+	n.proposeFork().commit()
+	n.orderPrune(demo)
+	require.NoError(t, n.repack(demo, n.purgeOf(demo)))
+	require.NoError(t, n.purgeLinks(demo))
+
+	from, err := n.donorFor(demo+"~second", &pb.Meta{ForkOf: demoFork}, func(*View) (bool, error) { return true, nil })
+	require.NoError(t, err)
+	defer from.Close()
+	require.NoError(t, n.repack(demoFork, n.purgeOf(demoFork)))
+	require.NoError(t, from.giveTo(demo+"~second", 8))
+	require.True(t, n.purgeOf(demo+"~second").GetPrune(), "it links to the packs that the donor had before its prune")
+}
+
+func TestAPruneReachesTheLinksThatAFailureLeftUnlisted(t *testing.T) {
+	n, client := withBulk(t)
+	client.Commit("more", "file", "in a second pack")
+	n.stageHead(demo, client).commit()
+	v := n.view(demo)
+	index := v.r.folder.Base(v.h.objects.Packs[1]) + objects.IndexExt
+	require.NoError(t, os.Rename(index, index+".away"))
+	_, _, err := n.Link(demoFork, &pb.Meta{StorageId: 7, ForkOf: demo})
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NoError(t, os.Rename(index+".away", index))
+
+	n.orderPrune(demo)
+	require.NoError(t, n.purge())
+	require.Empty(t, n.glob("packs/"+disk.NameOf(demoFork)+"/*"))
+}
+
+func TestAPruneReachesTheLinksOfAForkThatWasSetAside(t *testing.T) {
+	const secret = "a secret that must go"
+	for name, setAside := range map[string]func(*node){
+		"with its disk": (*node).quarantineDisk,
+		"alone": func(n *node) {
+			v := n.view(demoFork)
+			require.NoError(n.t, n.quarantine(v.r, v.h))
+			require.NoError(n.t, n.Drop(n.group(demo)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := leakAndRewind(t, secret)
+			n.proposeFork().commit()
+			now := map[string]*pb.State{demo: n.row(demo).State.CloneVT(), demoFork: n.row(demoFork).State}
+			setAside(n)
+			require.NoError(t, n.purge())
+			now[demo].Meta.PurgedMs = 5
+			require.True(t, must(n.Remains(demo, now[demo], nil)).Purging)
+			require.NoError(t, n.PurgeOrphans(t.Context(), func(repo string) *pb.State { return now[repo] }))
+			require.NoError(t, n.purge())
+			require.Empty(t, n.filesWith(secret))
+			remains := must(n.Remains(demo, now[demo], nil))
+			require.False(t, remains.Purging)
+			require.Empty(t, remains.Quarantined)
+		})
+	}
 }

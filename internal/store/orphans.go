@@ -18,7 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
@@ -57,7 +58,7 @@ func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *pb.
 		if isQuarantinedDisk(aside) {
 			err = errors.Join(err, s.purgeOrphansOnDisk(ctx, dir, current))
 		} else if name, unread := s.quarantinedRepo(aside); unread == nil {
-			err = errors.Join(err, s.purgeAmong(ctx, census{name: {}}, current))
+			err = errors.Join(err, s.purgeAmong(ctx, census{name: {}, protocol.FamilyOf(name): {}}, current))
 		}
 	}
 	return err
@@ -103,6 +104,42 @@ func (s *Store) purgeAmong(ctx context.Context, repos census, current func(strin
 		}
 	}
 	return nil
+}
+
+// quarantinedForks returns the forks in some families that have a copy under aside/. Nothing says whose
+// packs such a copy links to, so it goes with the destroyed objects of any relative.
+func (s *Store) quarantinedForks(families map[string]bool) (forks []string, _ error) {
+	if len(families) == 0 {
+		return nil, nil
+	}
+	asides, err := os.ReadDir(s.path(quarantineDir))
+	if err != nil {
+		return nil, err
+	}
+	for _, aside := range asides {
+		repos, err := s.heldIn(aside)
+		if isQuarantinedDisk(aside) && errors.Is(err, fs.ErrNotExist) {
+			repos, err = s.takeCensus(s.ctx, s.path(quarantineDir, aside.Name()))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for name := range repos {
+			if family := protocol.FamilyOf(name); name != family && families[family] {
+				forks = append(forks, name)
+			}
+		}
+	}
+	return forks, nil
+}
+
+// heldIn returns the repositories that a child of the quarantine is known to hold.
+func (s *Store) heldIn(aside fs.DirEntry) (census, error) {
+	if isQuarantinedDisk(aside) {
+		return readCensus(s.path(quarantineDir, aside.Name()))
+	}
+	name, err := s.quarantinedRepo(aside)
+	return census{name: {}}, err
 }
 
 func readCensus(dir string) (census, error) {

@@ -13,7 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
@@ -106,20 +107,30 @@ func (s *Store) purge() error {
 
 // purgeFiles deletes the repositories' unlisted packs, staged packs and set-aside copies.
 func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
-	doomed, destroyed := map[string]bool{}, map[string]uint64{}
+	doomed, destroyed, families := map[string]bool{}, map[string]uint64{}, map[string]bool{}
 	for name, purge := range due {
 		if !purge.Moved && !s.irreplaceable(name) {
 			doomed[disk.NameOf(name)], destroyed[name] = true, math.MaxUint64
+			if !purge.Inherited {
+				families[protocol.FamilyOf(name)] = true
+			}
 		}
 		if err := errors.Join(s.sweep(name), s.staged.Purge(name, purge.TimeMs, s.guardStaged)); err != nil {
 			return err
 		}
 	}
+	forks, err := s.quarantinedForks(families)
+	if err != nil {
+		return err
+	}
+	for _, name := range forks {
+		doomed[disk.NameOf(name)] = true
+	}
 	theirs := func(child fs.DirEntry) bool {
 		owner, _, _ := strings.Cut(child.Name(), "-")
 		return doomed[owner]
 	}
-	err := errors.Join(removeIn(s.path(quarantineDir), theirs), syncPath(s.path(stagedDir)))
+	err = errors.Join(removeIn(s.path(quarantineDir), theirs), syncPath(s.path(stagedDir)))
 	if err != nil || len(doomed) == 0 {
 		return err
 	}

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/disk"
 )
@@ -36,14 +39,19 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 	}
 	for _, child := range copies {
 		dir := filepath.Join(quarantineDir, child.Name())
-		held := strings.HasPrefix(child.Name(), disk.NameOf(repo))
+		repos, err := s.heldIn(child)
+		// A fork's copy may have links to the packs of any relative.
+		forks := slices.DeleteFunc(slices.Collect(maps.Keys(repos)), func(name string) bool { return !protocol.MayBeForkOf(name, repo) })
+		own := strings.HasPrefix(child.Name(), disk.NameOf(repo))
+		held := own || len(forks) > 0
 		if isQuarantinedDisk(child) {
-			repos, err := readCensus(s.path(dir))
 			level, listed := repos[repo]
 			r.Purging = r.Purging || orphaned && (err != nil || listed && level.doomedBy(now))
-			_, err = os.Stat(s.path(dir, packsDir, disk.NameOf(repo)))
-			held = err == nil || listed && s.irreplaceable(repo)
-		} else if held && orphaned {
+			held = listed && s.irreplaceable(repo) || slices.ContainsFunc(append(forks, repo), func(name string) bool {
+				_, err := os.Stat(s.path(dir, packsDir, disk.NameOf(name)))
+				return err == nil
+			})
+		} else if orphaned && (own || held && repo == protocol.FamilyOf(repo)) { // PurgeOrphans asks after these two.
 			r.Purging = r.Purging || purgeLevel{}.doomedBy(now)
 		}
 		if held {

@@ -139,6 +139,9 @@ func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) (er
 	}
 	if from != nil {
 		defer from.Close()
+		if from.pruning {
+			return errOvertaken
+		}
 	}
 	if err == nil && len(v.h.published().Packs) > 0 {
 		result, err = v.repacked(from)
@@ -166,7 +169,7 @@ func (s *Store) replacePacks(v *View, result []objects.Pack, purge *db.StoredPur
 				return cmp.Or(err, errOvertaken)
 			}
 		}
-		if r.pruning.spoiled || purge != nil && s.purgeOf(name) != purge {
+		if r.pruning.spoiled || c.isForking() || purge != nil && s.purgeOf(name) != purge {
 			return errOvertaken
 		}
 		if purge != nil {
@@ -174,6 +177,11 @@ func (s *Store) replacePacks(v *View, result []objects.Pack, purge *db.StoredPur
 		}
 		return c.follows(v.h)
 	})
+}
+
+// isForking reports whether the recorded entry makes a fork. Its packs are on a storage id that is not published yet, which a prune drops.
+func (h *head) isForking() bool {
+	return slices.ContainsFunc(h.row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return protocol.MakesFork(v.Push) })
 }
 
 // beginPrune starts to watch pushes, and folds what came before. It returns a
@@ -193,9 +201,7 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 		}
 	}
 	r.writing.Unlock()
-	// A recorded fork's packs are on a storage id that is not published yet.
-	forking := slices.ContainsFunc(h.row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return protocol.MakesFork(v.Push) })
-	if h.row.Diverged || forking || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowingFor() > 0 {
+	if h.row.Diverged || h.isForking() || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowingFor() > 0 {
 		return nil, 0, errOvertaken
 	}
 	packs, err := s.fold(r, &h)
