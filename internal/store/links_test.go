@@ -102,7 +102,7 @@ func TestAPruneReachesEveryLinkToItsPacks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := leakAndRewind(t, secret)
-			when(n, func() { n.orderPrune(demo) })
+			when(n, func() { n.orderPrune() })
 			require.NotEmpty(t, n.filesWith(secret))
 			for rounds := 0; must(n.Remains(demo, n.row(demo).State, nil)).Purging; rounds++ {
 				require.Less(t, rounds, 3)
@@ -136,15 +136,15 @@ func leakAndRewind(t *testing.T, secret string) *node {
 	return n
 }
 
-func (n *node) orderPrune(repo string) {
-	meta := n.row(repo).State.Meta.CloneVT()
+func (n *node) orderPrune() {
+	meta := n.row(demo).State.Meta.CloneVT()
 	meta.PurgedMs = 5
-	n.propose(repo, &pb.Push{Op: pb.Op_OP_PRUNE}, &pb.Outcome{Meta: meta}, nil).commit()
+	n.propose(demo, &pb.Push{Op: pb.Op_OP_PRUNE}, &pb.Outcome{Meta: meta}, nil).commit()
 }
 
 func TestAPruneKeepsTheLinksOfAForkThatIsRecordedMeanwhile(t *testing.T) {
 	n, _ := withBulk(t)
-	n.orderPrune(demo)
+	n.orderPrune()
 	fork := n.proposeFork()
 	r := n.view(demoFork).r
 	v, folded, err := n.beginPrune(r, true)
@@ -160,7 +160,7 @@ func TestAPruneKeepsTheLinksOfAForkThatIsRecordedMeanwhile(t *testing.T) {
 func TestAForkTakesNoDestroyedPacksFromAnotherFork(t *testing.T) {
 	n := leakAndRewind(t, "a secret that must go")
 	n.proposeFork().commit()
-	n.orderPrune(demo)
+	n.orderPrune()
 	require.NoError(t, n.repack(demo, n.purgeOf(demo)))
 	require.NoError(t, n.purgeLinks(demo))
 
@@ -183,7 +183,7 @@ func TestAPruneReachesTheLinksThatAFailureLeftUnlisted(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 	require.NoError(t, os.Rename(index+".away", index))
 
-	n.orderPrune(demo)
+	n.orderPrune()
 	require.NoError(t, n.purge())
 	require.Empty(t, n.glob("packs/"+disk.NameOf(demoFork)+"/*"))
 }
