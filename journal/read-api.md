@@ -1,0 +1,73 @@
+# Reading and writing contents without a second copy
+
+## The problem
+
+A forge could not show a file or merge a branch through Quorate, so it would have kept its own copy of every repository. The targets were 20,000 simple reads
+a second with no process started, and walks of history within 1.3 times local Git's time. One rule was harder than either: an object that no visible reference reaches must not be
+served by id, and a forge asks by id all the time.
+
+All figures are on Git's own history (82,000 commits), on a machine that others were loading. They are good as ratios. [performance.md](../docs/performance.md#the-read-api) has the current ones.
+
+## A commit graph in memory
+
+Proving that an old commit is on the default branch means walking up to 82,000 commits, which took about a second from the objects. A read had 0.8 ms.
+
+| Option | Result |
+|---|---|
+| Run `git merge-base --is-ancestor` | Not built. Any Git process took 2.6 ms or more here |
+| Remember for each commit a reference that reached it | Not built alone: the first proof still takes a second, and so do the counts ahead and behind |
+| Read Git's commit-graph file in place, add newer commits from the objects, and keep one bit set of the default branch's ancestors | Chosen. The first read of a cold repository takes 13 ms, and later proofs test one bit |
+
+The repack already wrote that file. The graph holds only facts that follow from ids, so nothing ever invalidates it, and it never decides what may be shown: each proof starts from the references of the
+request's own state. The second option survives as a hint for commits off the default branch, which is checked before it is believed.
+
+Exact generation numbers also made merge bases and counts 2 to 6 times quicker than Git's, so these need no process and no second implementation.
+
+Trees and blobs have no such index. A bare id is looked for at the default branch's tip, and then in `git rev-list --objects --use-bitmap-index`, which takes 0.35 s. Reading Git's bitmaps in
+process would cure that, and was left: a forge nearly always knows the commit and the path.
+
+## A path's log
+
+The repack now adds `--changed-paths`, which takes about 4 s here. The filters spare most reads of trees, but those that remain lie far apart on chains of deltas, and the pack reader cached only
+the end of a chain. The mean and the worst of 150 logs, in ms:
+
+| Bases cached | Mean | Worst |
+|---|---|---|
+| None (before) | 26 to 32 | 1,060 to 1,180 |
+| The whole object at the bottom | 22 to 25 | 890 to 950 |
+| Every 16th | 18 to 19 | 590 |
+| Every 4th (chosen) | 16 to 17 | 510 |
+| All | 17 to 19 | 470 |
+
+Only browsing turns this on, so a push's reads are as they were.
+
+A wrong guess: that `git log A ^B -- path` is a function of the graph. It is not. Which parent of a merge Git follows depends on which commits its walk has so far *found* to be reachable from B.
+An exact version showed a commit that Git leaves out, in a history with ordinary dates. The walk now spreads that mark exactly as Git does, and uses the exact set only to filter.
+
+## What stock Git still does
+
+Patches, renames, blame, archives and merges must equal Git's to the byte, and Git changes them between versions. The landing code's merge refuses whatever might be a rename, because replicas vote on its result. A merge through the API is computed
+once and then pushed, so it needs no such care, and `git merge-tree` gives users what they expect. A rebase gives each commit a made-up sibling, since Git 2.39 cannot be told a merge base.
+
+Each run first had a folder of its own. With no recent pushes, a commit's patches took 1.7 times local Git's time, and a folder for a repository in use must also rewrite all its recent objects. Folders are now
+shared for 20 s, with any question whose commits they hold. After 1,000 more pushes the same read took 1.4 times Git's time. What remains is about 3 ms of quorum read, stream and spool around a 6 ms command.
+
+## Not slowing a push
+
+Every question first rode on the quorum read, to save a round trip. The access log then showed `locate=19ms` for a merge base, and a repository's other requests wait for that same read, pushes included. Now only files,
+folders and the start of a log ride on it, and any walk of more than 10,000 commits goes to the queue that clones use.
+
+A run of pushes beside 10,000 reads a second also found that the gateway's overload limit could sink until unrelated repositories waited 7 s. That was fixed in `admission`.
+
+## Idempotency keys
+
+A repeated key must come with the same updates. A repeated merge makes a commit with another date, and usually finds that the branch has moved and its source has been deleted. So a computed push carries a hash of
+the request, which is compared in place of the updates, and a request that cannot be computed is still sent to the replicas as rejected, to learn its key's first answer. Fixing the date from the key was no cure, as it does
+nothing for the deleted source.
+
+## Bugs found on the way
+
+- An admin's push with a pack was taken for an import, and checked leniently. A commit through the API could have added `.git/config`.
+- A forge's yes covers one action, and `merge` is routed as a read for its dry runs, so no user of a forge could merge.
+- Go's `URL.Query` drops a malformed parameter, so `rev=v1;2` read `HEAD`.
+- For up to 200 ms after a node returned, `verify` called it down.
