@@ -24,4 +24,5 @@ It is not free. `BenchmarkRead` takes 1 µs for a view and one of 30,000 referen
 though on a less busy machine. Clones do not pay for that, as they are given only the tags.
 
 In the row `growth`, a push with its five reads took 10.5 ms of processor time at 1,000 references and 13.1 ms at 10,000.
-That part of the run also wrote 4.6 bytes for a byte, against 2.6, so repacks left from the set-up may be the cause. We did not separate the two.
+That part of the run also wrote 4.6 bytes for a byte, against 2.6, so we suspect repacks left from the set-up.
+With only those two fleets, at 400 pushes a second on a busy machine, the figures were 11.5 and 11.7 ms, and 1.6 and 1.7 bytes. Reading references was a tenth of a node's time there.
