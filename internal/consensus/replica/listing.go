@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,11 +50,9 @@ func readRefs(v View, read *pb.ReadRefs, r *pb.Reading) (err error) {
 
 // findHead returns the branch that a clone checks out, and the spans that show which one that is.
 func findHead(v View) (head string, looked []*pb.Span, err error) {
-	head = protocol.FindHead(v.Row().State.Meta, func(span *pb.Span) (name string) {
-		err = errors.Join(err, eachIn(v, span, func(ref *pb.Ref) bool {
-			name = ref.Name
-			return false
-		}))
+	head = protocol.FindHead(v.Row().State.Meta, func(span *pb.Span) string {
+		name, failed := firstIn(v, span)
+		err = errors.Join(err, failed)
 		if name != "" {
 			span = &pb.Span{Start: span.Start, End: protocol.SpanOf(name).End}
 		}
@@ -61,6 +60,21 @@ func findHead(v View) (head string, looked []*pb.Span, err error) {
 		return name
 	})
 	return head, looked, err
+}
+
+// firstIn returns the first name in a span, or "". To look up one name is cheaper than to begin a scan.
+func firstIn(v View, span *pb.Span) (name string, err error) {
+	if only := string(span.Start); bytes.Equal(span.End, protocol.SpanOf(only).End) {
+		if id, err := v.Ref(only); len(id) == 0 {
+			return "", err
+		}
+		return only, nil
+	}
+	err = eachIn(v, span, func(ref *pb.Ref) bool {
+		name = ref.Name
+		return false
+	})
+	return name, err
 }
 
 func listSpans(v View, spans []*pb.Span) (refs []*pb.Ref, large bool, err error) {
