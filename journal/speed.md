@@ -232,7 +232,15 @@ A node took 7% and 12% less time than its twin in two runs.
 | An inflater of our own | Not built. On Go's source files, libdeflate in C made 430 MB/s where our library made about 290. Even matching it would save 5% of a node, for a parser on which replicas must agree for ever. |
 | Feeding the inflater without a copy | No difference |
 | Fewer threads, on 8 cores at 1,000 pushes and 5,000 reads a second | p99 was 20, 15 and 54 ms with 4, 3 and 2 threads a process, in one run each, for the same processor time |
-| Answering protocol 2's first request from the gateway's cache | Not built. It is 5 of the 13 quorum reads behind a push and its five reads, and about a tenth of their cost by the profile. But it is the only request whose 403, 404 or 503 Git shows to the user. |
+| Holding a busy connection's writes for up to a millisecond, or until the peer answers, so that they batch | The first runs at 1,000 pushes and 5,000 reads a second showed 12% less processor time. Two clusters side by side, swapped each time, showed between 9% less and 5% more, and a higher median wait. |
+
+Protocol 2's first request was 5 of the 13 quorum reads behind a push and its five reads. A plain cache would have lost its exact 403 and 404, so it is now answered under a short lease, which a delete or a block waits out.
+
+## 19. Real Git on many packs
+
+A three-node cluster held 5,000 repositories of 260 commits and three packs each. (A build with a smaller limit on inline packs made them, as the real limit would have needed 23 GB.)
+Twelve clients then cloned one repository after another with Git 2.39, and pushed three commits to each, for five minutes, on a busy machine.
+All 25,611 pushes succeeded, and they reached every repository. No node had more than 38 mappings, 4,141 open files or 929 MB.
 
 ## What is left now
 
