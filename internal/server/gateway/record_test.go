@@ -94,7 +94,9 @@ func TestAPushsLineHasItsIdAndTheTimeOfItsAdvertisement(t *testing.T) {
 
 func TestGitShowsTheIdOfARequestThatTheClusterFailed(t *testing.T) {
 	r, work := newRig(t), gittest.New(t, git.SHA1)
+	r.mu.Lock() // The race detector sees no order through another process.
 	r.onLocate = func() error { return router.ErrNoQuorum }
+	r.mu.Unlock()
 	work.Commit("one")
 	_, err := work.Try(nil, "push", r.gitURL(), "main")
 	shown := regexp.MustCompile(`no quorum \(request (\w+)\)`).FindStringSubmatch(fmt.Sprint(err))

@@ -58,6 +58,7 @@ func TestAPushBehindASlowGoProxyIsReported(t *testing.T) {
 func TestGitDoesNotResendAPushThatMayHaveApplied(t *testing.T) {
 	eachHTTP(t, func(*config.Gateway) {}, func(t *testing.T, r *rig) {
 		var submitted atomic.Int32
+		r.mu.Lock() // The race detector sees no order through another process.
 		r.onPush = func() {
 			if submitted.Add(1) == 1 {
 				time.Sleep(100 * time.Millisecond)
@@ -65,6 +66,7 @@ func TestGitDoesNotResendAPushThatMayHaveApplied(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 		}
+		r.mu.Unlock()
 		work := gittest.New(t, git.SHA1)
 		work.Commit("one")
 		_, err := work.Try(nil, "-c", "http.sslVerify=false", "push", r.gitURL(), "main")

@@ -77,8 +77,11 @@ func (c *cluster) configure(settings *pb.Settings) {
 }
 
 func (c *cluster) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
-	if c.onLocate != nil {
-		if err := c.onLocate(); err != nil {
+	c.mu.Lock()
+	onLocate := c.onLocate
+	c.mu.Unlock()
+	if onLocate != nil {
+		if err := onLocate(); err != nil {
 			return router.Place{}, err
 		}
 	}
