@@ -3,10 +3,12 @@ package store
 import (
 	"slices"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
+	"quorate/internal/git/intake"
 )
 
 // A fork stores objects that are only its relatives': hidden there, forced away, or pushed later.
@@ -38,6 +40,24 @@ func (v *View) beyondReplaced(repo *browse.Repo, ids []git.ID, unreached reachTe
 	return unreached(&withReplaced, ids)
 }
 
+// intake returns the checker of the pushes to the view's repository.
+func (v *View) intake() intake.Repo {
+	repo := v.s.intake(v.r.name, v.h.source())
+	if protocol.IsFork(v.h.meta()) {
+		repo.Foreign = v.publishedBeyondHistory
+	}
+	return repo
+}
+
+// publishedBeyondHistory is beyondHistory for ids of which earlier pushes of the run may have brought some.
+func (v *View) publishedBeyondHistory(ids []git.ID) ([]git.ID, error) {
+	published, err := sift(v.h.source(), rawIDs(ids), true)
+	if err != nil {
+		return nil, err
+	}
+	return v.beyondHistory(parseIDs(published))
+}
+
 // Foreign implements replica.View.
 func (v *View) Foreign(one replica.Checked) ([][]byte, error) {
 	assumed, err := one.(*checked).Assumed()
@@ -53,6 +73,14 @@ func (v *View) Foreign(one replica.Checked) ([][]byte, error) {
 		assumed = slices.DeleteFunc(assumed, func(id git.ID) bool { return id == git.IDOf(value) })
 	}
 	foreign, err := v.beyondHistory(assumed)
+	if err != nil || len(foreign) == 0 {
+		return nil, err
+	}
+	// The others may have been copied out of a foreign base.
+	base, err := v.intake().Foreign.First(one.(*checked).Bases())
+	if !base.IsZero() {
+		foreign = []git.ID{base}
+	}
 	return rawIDs(foreign), err
 }
 

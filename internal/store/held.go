@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -86,21 +87,19 @@ func (v *View) checkHeld(push *pb.Push, inline []byte) (*checked, error) {
 		return nil, err
 	}
 	for _, u := range push.Updates {
-		if len(u.New) == 0 {
-			continue
-		}
-		if _, _, err := result.Target(u.New); err != nil {
-			return nil, err
+		if len(u.New) > 0 && err == nil {
+			_, _, err = result.Target(u.New)
 		}
 	}
 	if protocol.IsFork(v.h.meta()) { // Or a webhook could read what only the fork's relatives reach, by naming it in a push.
-		foreign, err := v.Foreign(result)
-		if err != nil {
-			return nil, err
-		}
+		foreign, failed := v.Foreign(result)
 		if len(foreign) > 0 {
 			return nil, &git.Missing{IDs: foreign}
 		}
+		err = cmp.Or(failed, err)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return result.(*checked), nil
 }

@@ -118,7 +118,7 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 		}
 	}
 	v.r.expectPublication()
-	result, repo := &checked{storageID: v.h.storageID(), era: v.h.era, packs: v.h.objects.Packs, updates: push.Updates}, v.s.intake(v.r.name, v.h.source())
+	result, repo := &checked{storageID: v.h.storageID(), era: v.h.era, packs: v.h.objects.Packs, updates: push.Updates}, v.intake()
 	var err error
 	var before *intake.Checked
 	if earlier != nil {

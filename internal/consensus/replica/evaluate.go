@@ -116,9 +116,7 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		return nil, err
 	}
 	outcome, err := policy.CheckTargets(e.meta.Settings, push, v.checked)
-	if err == nil {
-		err = e.confine(v.checked)
-	}
+	err = e.confine(v.checked, err)
 	if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
 		outcome.Rewound, err = e.rewound(push, v.checked)
 	}
@@ -173,11 +171,9 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 	if v.checked, err = e.view.Check(push, pack, e.earlier); err != nil {
 		return nil, err
 	}
-	if isCommit, _, err := v.checked.Target(u.New); err != nil || !isCommit {
+	isCommit, _, err := v.checked.Target(u.New)
+	if err := e.confine(v.checked, err); err != nil || !isCommit {
 		return &pb.Outcome{Verdict: pb.Verdict_INVALID, Ref: u.Ref, Reason: "only a commit can land"}, err
-	}
-	if err := e.confine(v.checked); err != nil {
-		return nil, err
 	}
 	rewinds, err := e.view.Rewinds(u.Ref)
 	if err != nil {

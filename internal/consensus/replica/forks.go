@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
+
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -48,13 +51,16 @@ func (t *trial) inherit(v verdict) bool {
 //
 // What the history reaches depends on references that the push does not queue on. So the
 // verdict is one that blames no replica, and a push that has won is not asked again.
-func (e *evaluator) confine(checked Checked) error {
-	if !protocol.IsFork(e.meta) || e.won {
-		return nil
+//
+// It returns targets, the error of looking up the push's new values, if it finds nothing else.
+// Whether such a value exists may depend on the content of a relative's object.
+func (e *evaluator) confine(checked Checked, targets error) error {
+	if !protocol.IsFork(e.meta) || e.won || targets != nil && !errors.As(targets, new(*git.Missing)) {
+		return targets
 	}
 	foreign, err := e.view.Foreign(checked)
 	if len(foreign) > 0 {
 		return &git.Missing{IDs: foreign}
 	}
-	return err
+	return cmp.Or(err, targets)
 }

@@ -40,6 +40,7 @@ type Checked struct {
 	edge    []git.ID
 	// resent is the objects of the edge that the inline pack has too.
 	resent []git.ID
+	bases  []git.ID
 	// peeled has the tags that other tags lead through, so that naming each of a chain is not quadratic.
 	peeled map[git.ID]git.ID
 
@@ -59,7 +60,7 @@ func (r Repo) begin(push *pb.Push, earlier *Checked) (*Checked, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Ahead = nil // The Checked outlives the run.
+	r.Ahead, r.Foreign = nil, nil // The Checked outlives the run.
 	c := &Checked{repo: r, push: push, limits: limits, before: *r.Source}
 	if earlier != nil {
 		c.stackOn(earlier)
@@ -142,17 +143,17 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 	return packed.Depth
 }
 
-// checkEdge returns c if each object of the edge is stored and of that kind.
-func (c *Checked) checkEdge(edge iter.Seq2[git.ID, git.Kind]) (*Checked, error) {
+// checkEdge fails unless each object of the edge is stored and of that kind.
+func (c *Checked) checkEdge(edge iter.Seq2[git.ID, git.Kind]) error {
 	var missing git.Missing
 	for id, want := range edge {
 		switch kind, err := c.before.Kind(id); {
 		case err != nil:
-			return nil, err
+			return err
 		case kind == want:
 			c.rely(id)
 		case kind != git.None:
-			return nil, wrongKind(id)
+			return wrongKind(id)
 		default:
 			missing.IDs = append(missing.IDs, id.Append(nil))
 		}
@@ -161,9 +162,9 @@ func (c *Checked) checkEdge(edge iter.Seq2[git.ID, git.Kind]) (*Checked, error) 
 		}
 	}
 	if len(missing.IDs) > 0 {
-		return nil, &missing
+		return &missing
 	}
-	return c, nil
+	return nil
 }
 
 // Objects yields the objects to store: those of an inline pack that were not

@@ -24,6 +24,8 @@ type Repo struct {
 	Graph  *graph.Cache
 	// Ahead, unless nil, may have checked the packs that Check is given.
 	Ahead *Ahead
+	// Foreign is set for a fork. Stage always asks it. Check does so only before a refusal, and otherwise leaves the Bases to its caller.
+	Foreign Foreign
 }
 
 // Check takes in a push with its inline pack, which may be empty and is kept.
@@ -47,13 +49,18 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checke
 		return nil, err
 	}
 	j.keep = func(i int32, object, from *base) error { return c.keepEntry(j, i, object, from) }
-	if err := j.run(data, c.forget); err != nil {
-		return nil, err
+	err = j.run(data, c.forget)
+	if err == nil {
+		err = j.finish(&c.all)
 	}
-	if err := j.finish(&c.all); err != nil {
-		return nil, err
+	if err == nil {
+		err = c.checkEdge(j.edge())
 	}
-	return c.checkEdge(j.edge())
+	if err != nil {
+		return nil, j.conceal(r.Foreign, err)
+	}
+	c.bases = j.bases()
+	return c, nil
 }
 
 // start scans a pack. It reads no object of the repository.

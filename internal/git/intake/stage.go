@@ -35,7 +35,7 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	if err := j.start(rules, received.Data); err != nil {
 		return err
 	}
-	if err := j.run(received.Data, func() {}); err != nil {
+	if err := j.conceal(r.Foreign, j.run(received.Data, func() {})); err != nil {
 		return err
 	}
 	if err := j.rolesPresent(); err != nil {
@@ -93,12 +93,7 @@ func (j *job) finishStaged(file *pack.File) error {
 // complete appends the borrowed bases to the pack, and writes its index.
 func (j *job) complete(path string, original origin) error {
 	var places array[pack.Place]
-	var borrowed []git.ID
-	for i := range j.slots.all {
-		if s := &j.slots.all[i]; s.borrowed {
-			borrowed = append(borrowed, s.id)
-		}
-	}
+	borrowed := j.bases()
 	if err := places.reserve(j.scratch, len(j.items.all)+len(borrowed)); err != nil {
 		return err
 	}
@@ -155,14 +150,13 @@ func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *
 		return nil, err
 	}
 	err = readEdge(file, func(_ origin, edge []byte) error {
-		_, err := c.checkEdge(func(yield func(git.ID, git.Kind) bool) {
+		return c.checkEdge(func(yield func(git.ID, git.Kind) bool) {
 			for record := range slices.Chunk(edge, 1+r.Source.ObjectFormat.Size()) {
 				if !yield(git.IDOf(record[1:]), git.Kind(record[0])) {
 					return
 				}
 			}
 		})
-		return err
 	})
 	if err != nil {
 		return nil, err
