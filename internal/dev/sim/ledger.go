@@ -132,7 +132,7 @@ func (o *op) enter(position uint64) {
 	switch {
 	case o.entered != 0:
 		o.w.failf("at most once: %s is in entries %d and %d", o.name, o.entered, position)
-	case o.answer != nil && o.answer.Status != router.Unknown && !o.void: // A survivor may have recorded what the lost history dropped.
+	case o.answer != nil && o.answer.Status != router.Unknown && !o.revivable:
 		o.w.failf("promise 5: %s is in entry %d after it was told %s", o.name, position, answerText{o.answer})
 	case o.push.Key != "" && o.keyed(o.head()) != nil:
 		o.w.failf("at most once: the key of %s was used before entry %d", o.name, position)

@@ -108,10 +108,14 @@ func (w *world) declareLost(lost []*machine) {
 // cutBackTo forgets the entries that no survivor has published.
 func (r *repo) cutBackTo(survivors []*pb.Member) {
 	r.reopenedAt = 0
+	recorded := map[string]bool{}
 	for _, m := range survivors {
 		d := r.w.named[m.Node].disk
 		d.syncTo(len(d.images) - 1)
 		r.reopenedAt = max(r.reopenedAt, d.copyOf(r.name).position())
+		for _, v := range d.copyOf(r.name).row.GetRecorded().GetEntry().GetPushes() {
+			recorded[v.Push.Pusher] = true
+		}
 	}
 	if r.reopenedAt < r.head().Position {
 		r.w.counts["reopenings that lost pushes"]++
@@ -126,6 +130,7 @@ func (r *repo) cutBackTo(survivors []*pb.Member) {
 		if o.entered > r.reopenedAt { // A survivor may yet have it recorded.
 			o.entered, o.answer = 0, nil
 		}
+		o.revivable = o.revivable || o.answer == nil || recorded[o.name]
 	}
 }
 
