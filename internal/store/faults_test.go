@@ -473,3 +473,13 @@ func TestAddedHistoryShowsOnlyOnceItsSnapshotIsInstalled(t *testing.T) {
 		})
 	}
 }
+
+func TestAFolderWithoutItsDatabaseIsDamagedAndNotFull(t *testing.T) {
+	n, _ := started(t, Options{})
+	require.NoError(t, n.Close())
+	for _, path := range n.glob("db/*") {
+		require.NoError(t, os.Remove(path))
+	}
+	_, err := DiskID(n.path())
+	require.ErrorIs(t, err, ErrDiskDamaged, "a node would wait for room for ever")
+}

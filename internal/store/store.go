@@ -147,9 +147,12 @@ func (s *Store) open() (err error) {
 	s.db, err = db.Open(db.Options{
 		FS: s.options.fs, Dir: s.path(databaseDir), Lock: s.lock, Log: s.options.Log, ReadOnly: s.options.readOnly, Damaged: s.options.Damaged,
 	})
-	if errors.Is(err, db.ErrAbsent) {
+	switch {
+	case errors.Is(err, db.ErrAbsent) && s.room() != nil:
 		return fmt.Errorf("%w: there is no database yet, and no room for one", ErrFull)
-	} else if err != nil {
+	case errors.Is(err, db.ErrAbsent): // It was asked to read only.
+		return fmt.Errorf("%w: it has no database", ErrDiskDamaged)
+	case err != nil:
 		return err
 	}
 	from, err := s.db.Point()
