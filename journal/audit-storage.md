@@ -6,8 +6,16 @@ leak, or stop a repository or a node for good. Each suspicion was shown by a fai
 ## What was read
 
 All of `internal/store`, `consensus/{replica,witness,policy}`, `git/{intake,land}` and `repair/copier`; the coordinator but for its moves, claims and handovers;
-`server/node`'s start and chores; and `git/pack`'s sources, files and assembly. Pebble's source was read for the reuse of a batch and for `AsyncFlush`.
-Not read: control and its use of etcd, the router, `git/{browse,diff,fetch}`. What is said of Git and the kernel below was not checked against their source.
+`server/node`'s start and chores; and `git/pack`'s sources, files and assembly. Of control, the planner's term and its transactions.
+Not read: control's reopening and placement, the router, `git/{diff,fetch}`, and most of `git/browse`.
+
+These assumptions were checked against the source, and hold. What the store assumes of the kernel was not checked in that way.
+
+| Of | Assumption |
+|---|---|
+| Pebble | A batch can be reset and used again after a commit, however large it was. `AsyncFlush` covers all that was committed before it |
+| Git | `--keep-pack` takes a file's base name, and leaves out an object that a kept pack has even if it was found in another. A second bitmap in a folder is ignored |
+| etcd | A transaction's nested ones may each have as many operations as it has left of 128, so 120 conditional writes fit |
 
 ## What was found
 
@@ -24,7 +32,7 @@ Not read: control and its use of etcd, the router, `git/{browse,diff,fetch}`. Wh
 Five of the seven are about forks. They share one cause: a hard link, or an object that is stored and not reached, is held outside the list that the other code trusts.
 
 Asking the fork's history about every base before using it would cost each small push a run of Git. So a small push is asked only when it is about to be refused.
-A staged pack is always asked, because whether staging succeeds would itself tell. That cost was not measured.
+A staged pack is always asked, because whether staging succeeds would itself tell. Bases at the tip of the default branch are found in process, and others take one run of Git. That cost was not measured.
 
 ## What was dropped
 
