@@ -60,16 +60,18 @@ Main moves once in the time from a winner's fetch to its commit, so nothing may 
 | Everyone, for the advertisement, oldest first | 0.5 | 2.4 s |
 | Nobody | 6.3 | 0.8 s |
 | Everyone, for the advertisement, newest first | 10.4 | 5.8 s |
-| **Subjects that have been losing, before the fetch's listing** | 38 | 0.1 s |
+| **Subjects that have been losing, before the fetch's listing** | 19 to 38 | 0.1 to 0.5 s |
 
-The first three rows were measured on the first version with another generator, and the last with `scripts/targets`, row `monorepo`. `gateway/race` has the design. Its parts each answer one problem:
+The first three rows were measured on the first version with another generator. The last is two runs of `scripts/targets`, row `monorepo`, on 8 cores for each side of a machine
+that had other load; in the worse run the generator used 6.3 of its 8. `gateway/race` has the design. Its parts each answer one problem:
 
 - **Most losses are silent.** Git sends no push if the advertisement shows that it has lost. So an advertisement that no push follows counts as a loss.
 - **Gateways exchange nothing.** Each win releases one waiter at the winner's own gateway. So there is about one client at work in the whole cluster, however many gateways there are.
 - **A long wait spoils a turn.** A bot that has waited 5 s has some 200 commits to fetch, and its turn would be slow. So in a long queue the turns go to bots that have just
   come back from a lost attempt, which have little to fetch. The rest are let go in a steady stream at the limit. They lose, but catch up, and come back as candidates.
 - **Each gateway saw only its share of a bot's wins,** so with several of them, "longest without a turn" was close to chance. A replica now names the pusher with each change of the default branch.
-  With four gateways on a busy machine, 109 of 700 bots never landed among 1,140 commits, where pure chance gives 137. Afterwards it was 128 among 780, where chance gives 230.
+  With four gateways on a busy machine, 109 of 700 bots never landed among 1,140 commits, where pure chance gives 137. Afterwards it was 128 among 780, where chance gives 230,
+  and in a calmer run 11 among 1,120. With one shared subject, a run with as many commits left 160 out.
 
 What is left: bots that share a subject cannot be told apart before their fetch, so which of them wins is chance. A strict queue would be fair to them, but at 40 commits a second
 each would wait 18 s, and then have 700 commits to fetch in its turn. And every bot must fetch every commit, so the nodes' work grows with the bots times the commits. Only [landing](landing.md) avoids both.
