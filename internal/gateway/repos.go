@@ -47,7 +47,7 @@ const MetaLease = 500 * time.Millisecond
 
 // EndsLease reports whether an accepted push may stop a repository from being served.
 func EndsLease(push *pb.Push) bool {
-	return push.Op == pb.Op_OP_DELETE || push.Op == pb.Op_OP_CONFIGURE && push.Meta.GetSettings().GetBlocked()
+	return push.Op == pb.Op_OP_DELETE || push.Op == pb.Op_OP_PURGE || push.Op == pb.Op_OP_CONFIGURE && push.Meta.GetSettings().GetBlocked()
 }
 
 // Format returns the object format of a repository for a Git client, to whom a missing or blocked one is an error.

@@ -8,11 +8,13 @@ import (
 )
 
 // A gateway opens protocol 2 without asking the replicas, if it has just asked them.
-func TestADeleteOrABlockShowsAtOnceAtAGatewayThatIsBusyWithTheRepository(t *testing.T) {
+func TestADeleteAPurgeOrABlockShowsAtOnceAtAGatewayThatIsBusyWithTheRepository(t *testing.T) {
 	t.Parallel()
 	f := newForge(t)
 	for call, status := range map[[3]string]int{
-		{"DELETE", "", ""}: http.StatusNotFound, {"PATCH", "/-/settings", `{"blocked": true}`}: http.StatusForbidden,
+		{"DELETE", "", ""}:                            http.StatusNotFound,
+		{"POST", "/-/purge", ""}:                      http.StatusNotFound,
+		{"PATCH", "/-/settings", `{"blocked": true}`}: http.StatusForbidden,
 	} {
 		s := f.stage(t, way{version: 2})
 		s.publish(1)
