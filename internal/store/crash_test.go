@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -148,12 +149,15 @@ func TestAPowerCutAtAnySyncLeavesASoundRepository(t *testing.T) {
 		durable uint64
 	}
 	var cuts []cut
+	var cutting sync.Mutex // The log's committer syncs its folder from a goroutine of its own.
 	var begun atomic.Bool
 	var durable atomic.Uint64
 	skipped := regexp.MustCompile(`/db(/|$)|\.log$`) // Other tests cut there, and Pebble syncs from its own goroutines.
 	disk.Skip = func(path string) bool {
-		if begun.Load() && !skipped.MatchString(path) {
-			cuts = append(cuts, cut{disk.PowerCut(len(cuts)%3*50, uint64(len(cuts))), durable.Load()})
+		cutting.Lock()
+		defer cutting.Unlock()
+		if position := durable.Load(); begun.Load() && !skipped.MatchString(path) {
+			cuts = append(cuts, cut{disk.PowerCut(len(cuts)%3*50, uint64(len(cuts))), position})
 			cuts[len(cuts)-1].disk.Close()
 		}
 		return false
