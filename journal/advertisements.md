@@ -73,6 +73,9 @@ that had other load; in the worse run the generator used 6.3 of its 8. `gateway/
   With four gateways on a busy machine, 109 of 700 bots never landed among 1,140 commits, where pure chance gives 137. Afterwards it was 128 among 780, where chance gives 230,
   and in a calmer run 11 among 1,120. With one shared subject, a run with as many commits left 160 out.
 
+With the generator on a machine of its own, behind a tunnel, the same bots made only 1.5 to 2.2 commits a second. A bare round trip took 280 ms during those runs, so we take it that
+the full advertisements filled that one link. If so, a fleet of bots on a slow link needs narrow advertisements.
+
 What is left: bots that share a subject cannot be told apart before their fetch, so which of them wins is chance. A strict queue would be fair to them, but at 40 commits a second
 each would wait 18 s, and then have 700 commits to fetch in its turn. And every bot must fetch every commit, so the nodes' work grows with the bots times the commits. Only [landing](landing.md) avoids both.
 

@@ -79,9 +79,13 @@ against that limit. The in-process fetch also looked each object up four times, 
 
 With the servers on 13 cores and a second cluster under load on the machine's other half, 30 s then gave 2,620 landings a second, and the same with round trips of 2 ms.
 
-**Ten minutes do not hold yet.** In that setting the row `monorepo-land-long` made 2,740 a second for 100 s and 2,210 for the next 100. Then the followers' fetches began to pass the
+On separate machines with 2 ms between them, 60 s gave 3,750 a second, with no clone beside it. That run does not count: the checker's fetches timed out after 20 s,
+so it could not confirm the later landings, and reported them as missing.
+
+**Ten minutes do not hold yet.** On the shared machine the row `monorepo-land-long` made 2,740 a second for 100 s and 2,210 for the next 100. Then the followers' fetches began to pass the
 generator's 10 s timeout. A bot does not write a file again until it has fetched its last change to it, so the bots ran out of files, and nothing landed for over three minutes.
-The run recovered by itself, averaged 1,135 a second over 685,557 commits, and broke no promise. We have no profile of it. There are two suspects. A fetch of over 250,000 objects still
+The run recovered by itself, averaged 1,135 a second over 685,557 commits, and broke no promise. We have no profile of it. There are three suspects. The first is since mended, and the ten minutes have not been run again: the checker follows main with `--filter=tree:0`, and each
+such fetch went to stock Git, and so had the newest objects repacked. A fetch of over 250,000 objects still
 goes to stock Git, and first waits for any merge of packs in progress. And followers take their turns in the same queue as the clones, of which the slowest took 160 s.
 
 ## What is left

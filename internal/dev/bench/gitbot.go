@@ -40,7 +40,7 @@ func (m *Monorepo) gitClient(r *run, number int, self identity, dir string) *git
 	if m.Narrow {
 		b.git.Config = append(b.git.Config, "http.extraHeader="+smart.NarrowHeader+": "+mainRef)
 	}
-	if authority := os.Getenv("GIT_SSL_CAINFO"); authority != "" {
+	if authority := cmp.Or(os.Getenv("GIT_SSL_CAINFO"), os.Getenv("QUORATE_CA")); authority != "" {
 		b.git.Config = append(b.git.Config, "http.sslCAInfo="+authority)
 	}
 	return b

@@ -45,6 +45,7 @@ const (
 	treeExpansion = 256
 
 	filterNoBlobs = "blob:none"
+	filterNoTrees = "tree:0"
 )
 
 // Round answers one round of a fetch. A pack that is due and over the budget is left

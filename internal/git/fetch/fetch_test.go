@@ -208,3 +208,15 @@ func TestABlobThatIsLargeOnlyOnceInflatedNeedsNoStockGit(t *testing.T) {
 	reader.Pipe(out.Bytes(), "index-pack", "--stdin", "--strict")
 	require.Equal(t, "102400", reader.Git("cat-file", "-s", text.String()+":file"))
 }
+
+func TestATreelessFetchNeedsNoStockGit(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	have, middle, want := repo.Commit("1", "a/b", "1"), repo.Commit("2", "a/b", "2"), repo.Commit("3", "c", "3")
+	request := &pb.Fetch{Wants: [][]byte{want.Bytes()}, Haves: [][]byte{have.Bytes()}, Done: true, Filter: "tree:0"}
+	fetched, err := fetch.Answer(&repo.Store("HEAD").Source, request, nil, fetch.Small)
+	require.NoError(t, err)
+	reader := gittest.New(t, git.SHA1)
+	reader.Pipe(fetched.Pack, "unpack-objects", "-q")
+	got := strings.Fields(reader.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
+	require.ElementsMatch(t, []string{middle.String(), want.String()}, got)
+}

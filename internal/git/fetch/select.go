@@ -31,6 +31,8 @@ type selector struct {
 	lastTree git.ID
 	// noBlobs leaves out the blobs that are not wanted by name.
 	noBlobs bool
+	// noTrees leaves out all that commits refer to, except their parents.
+	noTrees bool
 	// steps counts the commits walked, and treeBytes the trees read.
 	steps, treeBytes int
 }
@@ -38,7 +40,7 @@ type selector struct {
 func newSelector(source git.Source, budget Budget, request *pb.Fetch) *selector {
 	s := &selector{
 		source: source, budget: budget, walk: graph.NewWalk(source), chosen: map[git.ID]bool{}, held: map[git.ID]bool{},
-		noBlobs: request.Filter == filterNoBlobs,
+		noBlobs: request.Filter == filterNoBlobs, noTrees: request.Filter == filterNoTrees,
 	}
 	s.Former, s.Offsets = map[git.ID]git.ID{}, request.Offsets
 	if request.Thin && request.Filter == "" { // A reader who filters may lack any base.
@@ -154,7 +156,7 @@ func (s *selector) ready() bool {
 }
 
 func (s *selector) selectAll(request *pb.Fetch, refs Refs) error {
-	if request.Filter != "" && !s.noBlobs && len(s.commits)+len(s.trees) > 0 {
+	if request.Filter != "" && !s.noBlobs && (len(s.trees) > 0 || len(s.commits) > 0 && !s.noTrees) {
 		return git.ErrLarge // Stock Git knows the other filters.
 	}
 	if err := s.walkAll(); err != nil {
@@ -192,6 +194,9 @@ func (s *selector) commit(node *graph.Node) error {
 			return err
 		}
 		former = append(former, parent.Tree)
+	}
+	if s.noTrees {
+		return nil
 	}
 	if former == nil {
 		former = s.likeTrees()

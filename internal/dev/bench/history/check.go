@@ -72,7 +72,14 @@ func (r *Record) Check() Verdict {
 		}
 	}
 	_ = workers.Wait() // No worker fails.
-	slices.SortFunc(verdict.Breaches, func(a, b Breach) int { return cmp.Compare(a.String(), b.String()) })
+	// What could not be read comes first, as it makes acknowledged pushes look lost.
+	rank := func(b Breach) int {
+		if b.Kind == Unreadable {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(verdict.Breaches, func(a, b Breach) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.String(), b.String())) })
 	verdict.Breaches = verdict.Breaches[:min(len(verdict.Breaches), maxBreaches)]
 	return verdict
 }
