@@ -60,6 +60,9 @@ It now remembers the first address that each still needs. Loads for cleaning fel
 That was measured by a shorter run of `aged` on a busy machine: 7 minutes at 400 pushes a second, with the budget of 384 MiB that a cgroup of 512 MiB gives.
 Nothing failed, and no node's memory went over 378 MB. The full rows were not run again.
 
+A 4-minute run of `steady` on a busy machine then showed the nodes' time rising from 3.8 to between 4.6 and 5.3 ms in two spells. We took those for the busiest repositories' thin packs, which fill up on all three
+replicas at once. Replicas now complete them in turns, as they repack. The effect on the waits is not measured.
+
 ## What is left
 
 - **The request's own cost.** A push with its reads is many HTTP requests and messages, and those are most of the 7 ms. No change to the store can bring the cores much below 75%.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -205,4 +206,20 @@ func TestCleaningLoadsARepositoryOnceHoweverManyZonesItWroteTo(t *testing.T) {
 	require.NoError(t, n.removeZones(zones, 0))
 	n.restart()
 	n.requireSound(demo)
+}
+
+func TestAFullThinPackWaitsForThisReplicasTurn(t *testing.T) {
+	defer func(usual objects.Size) { objects.FullThinPack = usual }(objects.FullThinPack)
+	objects.FullThinPack.Objects = 1
+	index := 3 // No replica's.
+	n, client := started(t, Options{Turn: func(string) (int, int) { return index, max(index, 1) }})
+	n.grow(demo, client, 2)
+	n.foldNow(demo)
+	hasThinPack := func() bool { return slices.ContainsFunc(n.view(demo).h.objects.Packs, objects.Pack.Thin) }
+
+	require.ErrorAs(t, n.merge(demo), new(notYet))
+	require.True(t, hasThinPack())
+	index = 0
+	require.NoError(t, n.merge(demo))
+	require.False(t, hasThinPack())
 }

@@ -51,8 +51,11 @@ func (h *head) mergeable(claimed []objects.Pack) []objects.Pack {
 
 // merge completes a repository's full thin packs, and copies its small packs into one. It keeps every object.
 func (s *Store) merge(name string) error {
-	if err := s.complete(name, fullThinPack); err != nil {
-		return err
+	wait := s.checkReplicaTurn(name) // A thin pack fills up on all replicas at the same moment.
+	if wait == nil {
+		if err := s.complete(name, fullThinPack); err != nil {
+			return err
+		}
 	}
 	r, err := s.pin(name)
 	if err != nil {
@@ -64,7 +67,12 @@ func (s *Store) merge(name string) error {
 	v := r.view()
 	defer v.Close()
 	if inputs := v.h.mergeable(r.claimed); len(inputs) > 0 {
-		return v.rewrite(inputs)
+		if err := v.rewrite(inputs); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(v.h.objects.Packs, fullThinPack) {
+		return wait
 	}
 	return nil
 }

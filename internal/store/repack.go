@@ -77,10 +77,18 @@ func (p *pruning) spoil() {
 	}
 }
 
-// repackIfDue repacks a repository once it is this replica's turn, so that the others stay quick.
-func (s *Store) repackIfDue(name string, due func(*head) bool) error {
+// checkReplicaTurn returns notYet while another replica may start heavy work on a repository. A quorum then stays quick.
+func (s *Store) checkReplicaTurn(name string) error {
 	if index, replicas := s.options.Turn(name); replicas > 1 && int(time.Now().UnixNano()/int64(turnLength))%replicas != index {
 		return notYet(turnLength / checksPerTurn)
+	}
+	return nil
+}
+
+// repackIfDue repacks a repository once it is this replica's turn.
+func (s *Store) repackIfDue(name string, due func(*head) bool) error {
+	if err := s.checkReplicaTurn(name); err != nil {
+		return err
 	}
 	v, err := s.Read(name)
 	if err != nil {
