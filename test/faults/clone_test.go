@@ -45,11 +45,11 @@ func TestACloneOutlivesTheNodeThatServesIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTrial(t)
 			c.pushNoise("app")
-			// The first pack stops halfway, for as long as the folder is there.
+			// The first pack stops halfway, for as long as that file is there. The folder stays, so that no later pack stops.
 			held := filepath.Join(t.TempDir(), "held")
 			halfway := filepath.Join(held, "halfway")
 			c.wrapGit(fmt.Sprintf(`case $* in *pack-objects*--stdout*) if mkdir '%s' 2>/dev/null; then
-				"$git" "$@" | { head -c 2000000; touch '%s'; while [ -e '%[1]s' ]; do sleep 0.1; done; }; exit 1; fi;; esac`, held, halfway))
+				"$git" "$@" | { head -c 2000000; touch '%s'; while [ -e '%[2]s' ]; do sleep 0.1; done; }; exit 1; fi;; esac`, held, halfway))
 
 			var clones errgroup.Group
 			for gateway := range gateways {
@@ -69,7 +69,7 @@ func TestACloneOutlivesTheNodeThatServesIt(t *testing.T) {
 			require.NotEmpty(t, serving)
 			fault(c, serving[0])
 			if len(serving) > 1 { // On a busy machine a node was slow to take up a clone, and the held pack may be another's.
-				require.NoError(t, os.RemoveAll(held))
+				require.NoError(t, os.Remove(halfway))
 			}
 			require.NoError(t, clones.Wait())
 			if name == "paused" {
