@@ -63,3 +63,6 @@ A staged pack is always asked, because whether staging succeeds would itself tel
 | `AReplacedDiskIsFilled` starts its empty disk with control up | Right. An empty disk now waits for control by rule 16, and the assertions are the same |
 | The simulator unmounts no disk while a group is short of members | It hides no fault. With that undone, 1 of 112,000 seeds failed, and gave no wrong answer: the group had moved onto two stand-in folders and lost both at once. That is the loss of a majority. [placement.md](../docs/placement.md#when-most-copies-are-gone) now warns of it |
 | A reopening may revive a refused push | True, and unavoidable: a survivor cannot tell a recorded entry that was refused from one that was acknowledged. But the check excused every push ever made to that repository. It now excuses only those that a survivor had recorded, or that had no answer yet. 112,000 seeds pass |
+
+Two of the store's tests failed now and then under the race detector on a busy machine. `APowerCutAtAnySync` shared a list between two goroutines.
+`HousekeepingKeepsUpBesidePushes` gave the scrub 25 s to come round, though it rests twenty times as long as its last visit took. It now has the scrub rest only as long, with the same limit and assertions.

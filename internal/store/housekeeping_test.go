@@ -358,7 +358,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 
 func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
 	unsound := make(chan struct{}, 1)
-	n, client := started(t, Options{ScrubEvery: time.Millisecond, Unsound: func(string) { wake.Signal(unsound) }})
+	n, client := started(t, Options{ScrubEvery: time.Millisecond, scrubRest: 1, Unsound: func(string) { wake.Signal(unsound) }})
 	for i := range 2 * maxLoosePacks {
 		commitMany(client, fmt.Sprint("round", i), int(foldSize.Objects/2))
 		n.runHead(demo, client).commit()

@@ -58,6 +58,8 @@ type Options struct {
 	fs         vfs.FS
 	zoneBytes  uint64
 	cacheBytes int64
+	// scrubRest is how many times the length of a visit the scrub rests, at least.
+	scrubRest int
 	// still turns background work off.
 	still bool
 	// readOnly leaves the log and the database as they are. Open sets it on a full disk.
@@ -68,6 +70,7 @@ func (o Options) withDefaults() Options {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.History = max(cmp.Or(o.History, 14*24*time.Hour), minHistory)
 	o.ScrubEvery = cmp.Or(o.ScrubEvery, 7*24*time.Hour)
+	o.scrubRest = cmp.Or(o.scrubRest, 20)
 	o.fs = cmp.Or(o.fs, vfs.Default)
 	o.zoneBytes = cmp.Or(o.zoneBytes, 32<<20)
 	o.cacheBytes = cmp.Or(o.cacheBytes, memory.Repositories.Bytes())

@@ -10,9 +10,6 @@ import (
 	"quorate/internal/store/db"
 )
 
-// scrubRest is how many times the length of a visit the scrub rests, at least.
-const scrubRest = 20
-
 // scrubLoop visits every repository in turn. Its place is stored, so that restarts starve none.
 func (s *Store) scrubLoop() {
 	var place db.StoredScrub
@@ -27,7 +24,7 @@ func (s *Store) scrubLoop() {
 			if s.sleep(min(pause, 10*time.Second)) != nil {
 				return
 			}
-			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), scrubRest*took, 10*time.Millisecond) - time.Since(began)
+			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), time.Duration(s.options.scrubRest)*took, 10*time.Millisecond) - time.Since(began)
 		}
 		_ = s.inTurn("", func(string) error { // The next round goes on, or finds the store closed.
 			began = time.Now()
