@@ -17,7 +17,7 @@ type folderFlag struct {
 type fixedFlags struct {
 	Port     int    `placeholder:"7400" help:"The first gateway's port, from which the others are counted."`
 	Groups   uint32 `placeholder:"16384" help:"How many groups the repositories are spread over. Fixed for good."`
-	Replicas int    `placeholder:"3" help:"Copies of each repository. Fixed for good."`
+	Replicas int    `placeholder:"3" help:"Copies of each repository: 3 or 5. 'control set' changes it later."`
 }
 
 type initCommand struct {
