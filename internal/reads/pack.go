@@ -137,6 +137,11 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 				return err
 			}
 		}
+		if len(rest.Haves) == 0 { // A clone reads about as much anyway. For a fetch the check could cost far more than its pack.
+			if err := view.VerifyPacks(); err != nil {
+				return err
+			}
+		}
 		dir, err = view.GitDirOfTags()
 		return err
 	})

@@ -27,6 +27,18 @@ func (v *View) Verify(ctx context.Context) error {
 	return v.verifyReachable(ctx)
 }
 
+// VerifyPacks checks each Git pack's checksum, once while the repository is loaded. Stock Git copies
+// packs to a reader unchecked, and damaged bytes that have been sent cannot be taken back.
+func (v *View) VerifyPacks() error {
+	source := v.h.source()
+	for _, file := range source.Files {
+		if err := file.Verify(); err != nil {
+			return source.Explain(err)
+		}
+	}
+	return nil
+}
+
 // verifyReachable is verifyObjects for what the references reach.
 func (v *View) verifyReachable(ctx context.Context) error {
 	tips, err := v.h.tips()

@@ -51,6 +51,8 @@ type File struct {
 	// filter is made after enough misses.
 	filter atomic.Pointer[Filter]
 	misses atomic.Int64
+	// verified says that Verify has passed.
+	verified atomic.Bool
 }
 
 var serials atomic.Uint64
@@ -168,6 +170,23 @@ func (f *File) Checksum() ([]byte, error) {
 		return nil, err
 	}
 	return x.packChecksum, nil
+}
+
+// Verify checks the whole pack against its checksum, unless it has done so before.
+func (f *File) Verify() error {
+	end, err := f.end()
+	if err != nil || f.verified.Load() {
+		return err
+	}
+	sum := f.format.Checksum()
+	if _, err := io.CopyN(sum, io.NewSectionReader(f.data, 0, int64(end)), int64(end)); err != nil {
+		return AsDamage(err)
+	}
+	if !bytes.Equal(sum.Sum(nil), f.index.Load().packChecksum) {
+		return f.damaged(errors.New("pack does not match its checksum"))
+	}
+	f.verified.Store(true)
+	return nil
 }
 
 // ReadAt implements io.ReaderAt over the whole pack.
