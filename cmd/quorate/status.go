@@ -40,7 +40,8 @@ func (c *statusCommand) Run(s *session) error {
 type tally struct{ up, all int }
 
 func (t tally) with(up bool) tally {
-	if t.all++; up {
+	t.all++
+	if up {
 		t.up++
 	}
 	return t

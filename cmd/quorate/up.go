@@ -34,7 +34,8 @@ func (c *upCommand) Run(ctx context.Context) (err error) {
 			*to = *flag
 		}
 	}
-	if o.Binary, err = os.Executable(); err != nil {
+	o.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	self := shellWord(os.Args[0])

@@ -97,7 +97,8 @@ func (a *Access) Verify(secret string) (*Token, error) {
 	t, ok := a.verified.Get(secret)
 	if !ok {
 		var err error
-		if t, err = a.parse(secret); err != nil {
+		t, err = a.parse(secret)
+		if err != nil {
 			return nil, foreign{fmt.Errorf("%w: %w", ErrUnauthenticated, err)}
 		}
 		a.verified.Add(strings.Clone(secret), t)

@@ -125,7 +125,8 @@ func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _
 	root := protocol.FamilyOf(e.Repo)
 	live, liveErr := t.list(ctx, root+"~", false)
 	relatives, err := t.list(ctx, root+"~", true)
-	if err = cmp.Or(liveErr, err); client.Status(err) == http.StatusForbidden {
+	err = cmp.Or(liveErr, err)
+	if client.Status(err) == http.StatusForbidden {
 		return []Copy{{root + "~*", "this token may not look in forks"}}, nil
 	} else if err != nil {
 		return nil, err

@@ -67,10 +67,12 @@ type folder struct {
 
 // openFolder takes a lock of a kind, so that no backup runs beside another, or beside a restore.
 func openFolder(dir string, kind int) (f folder, err error) {
-	if f.Root, err = os.OpenRoot(dir); err != nil {
+	f.Root, err = os.OpenRoot(dir)
+	if err != nil {
 		return f, err
 	}
-	if f.lock, err = f.Open("."); err == nil && errors.Is(syscall.Flock(int(f.lock.Fd()), kind|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+	f.lock, err = f.Open(".")
+	if err == nil && errors.Is(syscall.Flock(int(f.lock.Fd()), kind|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		err = fmt.Errorf("another backup or restore is using %s", dir)
 	}
 	if err != nil {
@@ -153,7 +155,8 @@ func (f folder) put(repo string, write func(io.Writer) (string, error)) error {
 	}
 	buffered := bufio.NewWriterSize(file, 64<<10)
 	name, err := write(buffered)
-	if err = errors.Join(err, buffered.Flush(), file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, buffered.Flush(), file.Sync(), file.Close())
+	if err == nil {
 		err = f.Rename(partial, fileOf(repo, name))
 	}
 	if err != nil {

@@ -22,7 +22,8 @@ import (
 func (t *Transfer) Import(ctx context.Context, name, source string) (Report, error) {
 	sources := map[string]string{name: source}
 	if info, err := os.Stat(source); err == nil && info.IsDir() && gitDir(source) == "" {
-		if sources, err = findRepos(name, source); err != nil {
+		sources, err = findRepos(name, source)
+		if err != nil {
 			return Report{}, err
 		}
 	} else if name == "" {
@@ -84,7 +85,8 @@ func (i *importer) run(ctx context.Context, source string) error {
 		if err := i.adopt(there.Summary); err != nil {
 			return err
 		}
-		if i.present, err = i.refs(ctx); err != nil {
+		i.present, err = i.refs(ctx)
+		if err != nil {
 			return err
 		}
 	case !absent(err):

@@ -38,7 +38,8 @@ func (o origin) withNews(ctx context.Context, copied remote, present refs, liste
 			return use(scratch, goal)
 		}
 		err := scratch.seed(ctx, copied, known.ids(""), "deepen "+recentCommits, "filter blob:none")
-		if err = cmp.Or(err, scratch.setRefs(known)); err != nil {
+		err = cmp.Or(err, scratch.setRefs(known))
+		if err != nil {
 			return err
 		}
 		if err := o.fetchThin(ctx, scratch, copied, refspecs); err != nil {

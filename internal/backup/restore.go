@@ -105,7 +105,8 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 	if absent(err) {
 		return r.restoreAbsent(ctx, tombstone, goal)
 	}
-	if err = cmp.Or(err, r.checkFormat(there.Summary)); err != nil {
+	err = cmp.Or(err, r.checkFormat(there.Summary))
+	if err != nil {
 		return false, err
 	}
 	present, err := r.to.refs(ctx)

@@ -33,7 +33,8 @@ type sender struct {
 // send makes updates in the cluster, where the references are present.
 func send(ctx context.Context, from local, to remote, present refs, updates []update) (err error) {
 	s := sender{from: from, to: to, limit: to.SliceBytes}
-	if s.haves, err = from.holds(ctx, present.ids("")); err != nil {
+	s.haves, err = from.holds(ctx, present.ids(""))
+	if err != nil {
 		return err
 	}
 	var others []update
@@ -45,8 +46,10 @@ func send(ctx context.Context, from local, to remote, present refs, updates []up
 		}
 	}
 	for some := range slices.Chunk(others, maxUpdates) {
-		if _, err = s.push(ctx, some, s.limit); errors.Is(err, errOverLimit) {
-			if err = s.sendHistory(ctx, newValues(some)); err == nil {
+		_, err = s.push(ctx, some, s.limit)
+		if errors.Is(err, errOverLimit) {
+			err = s.sendHistory(ctx, newValues(some))
+			if err == nil {
 				_, err = s.push(ctx, some, math.MaxInt64)
 			}
 		}
@@ -76,7 +79,8 @@ func (s *sender) push(ctx context.Context, updates []update, limit int64) (int64
 	if err := s.from.pack(ctx, wants, s.haves, pack); err != nil {
 		return 0, err
 	}
-	switch err = s.to.push(ctx, updates, io.NewSectionReader(pack.file, 0, pack.size)); {
+	err = s.to.push(ctx, updates, io.NewSectionReader(pack.file, 0, pack.size))
+	switch {
 	case errors.Is(err, errOverLimit):
 		s.limit = min(s.limit, pack.size/2) // The cluster's limit is lower than ours.
 	case err == nil:

@@ -177,7 +177,8 @@ func (c *checker) path(key string, path *string) {
 }
 
 func (c *checker) readable(key string, path *string) {
-	if c.path(key, path); *path != "" {
+	c.path(key, path)
+	if *path != "" {
 		_, err := os.ReadFile(*path)
 		c.require(err == nil, key, fmt.Sprint(err))
 	}

@@ -157,7 +157,8 @@ func SendListing(listing *refs.Listing, send func([]byte) error) error {
 	for piece := range listing.Pieces() {
 		for piece != "" {
 			n := copy(buf[used:], piece)
-			if piece, used = piece[n:], (used+n)%WriteBytes; used == 0 {
+			piece, used = piece[n:], (used+n)%WriteBytes
+			if used == 0 {
 				if err := send(buf[:]); err != nil {
 					return err
 				}

@@ -19,11 +19,13 @@ type CommitHeader struct {
 // ParseCommit reads a commit's tree and parents.
 func (f Format) ParseCommit(data []byte) (c CommitHeader, ok bool) {
 	c.format = f
-	if c.Tree, c.parents, ok = f.cutID(data, "tree "); !ok {
+	c.Tree, c.parents, ok = f.cutID(data, "tree ")
+	if !ok {
 		return CommitHeader{}, false
 	}
 	for c.Rest = c.parents; bytes.HasPrefix(c.Rest, []byte("parent ")); {
-		if _, c.Rest, ok = f.cutID(c.Rest, "parent "); !ok {
+		_, c.Rest, ok = f.cutID(c.Rest, "parent ")
+		if !ok {
 			return CommitHeader{}, false
 		}
 	}
@@ -41,7 +43,8 @@ func (c CommitHeader) Parents() iter.Seq[ID] {
 	return func(yield func(ID) bool) {
 		for rest := c.parents; len(rest) > 0; {
 			var id ID
-			if id, rest, _ = c.format.cutID(rest, "parent "); !yield(id) {
+			id, rest, _ = c.format.cutID(rest, "parent ")
+			if !yield(id) {
 				return
 			}
 		}

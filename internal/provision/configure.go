@@ -37,7 +37,8 @@ func (f *Folder) configure(p Process) error {
 
 	common := cfg.Common()
 	common.Name, common.State = p.Name, f.Plan.stored("state", p.Name)
-	if common.Metrics = fmt.Sprint("127.0.0.1:", p.MetricsPort); config.Loopback(p.Host) {
+	common.Metrics = fmt.Sprint("127.0.0.1:", p.MetricsPort)
+	if config.Loopback(p.Host) {
 		common.Metrics = p.listen(p.MetricsPort)
 	}
 	common.TLS = config.TLS{CA: trusted, Cert: "tls.crt", Key: "tls.key"}

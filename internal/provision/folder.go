@@ -40,13 +40,16 @@ func Open(dir string) (*Folder, error) {
 
 func open(dir string) (f *Folder, err error) {
 	f = &Folder{}
-	if f.Dir, err = filepath.Abs(dir); err != nil {
+	f.Dir, err = filepath.Abs(dir)
+	if err != nil {
 		return nil, err
 	}
-	if f.lock, err = os.Open(dir); err != nil {
+	f.lock, err = os.Open(dir)
+	if err != nil {
 		return nil, err
 	}
-	if err = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX); err == nil {
+	err = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX)
+	if err == nil {
 		err = readJSON(f.path("plan.json"), &f.Plan)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -83,13 +83,15 @@ func (f *Folder) certifyOne(ca *auth.Authority, p Process) error {
 		shared = append(shared, tokenKey, hostKey)
 	}
 	if p.Role == auth.Gateway && f.Plan.https() {
-		if pair, err = ca.IssueHTTPS(p.Host); err != nil {
+		pair, err = ca.IssueHTTPS(p.Host)
+		if err != nil {
 			return err
 		}
 		files["https.crt"], files["https.key"] = pair.Cert, pair.Key
 	}
 	for _, name := range shared {
-		if files[name], err = os.ReadFile(f.keyFile(name)); err != nil {
+		files[name], err = os.ReadFile(f.keyFile(name))
+		if err != nil {
 			return err
 		}
 	}

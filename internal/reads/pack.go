@@ -133,7 +133,8 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 		// Replicas prune at different times, and Git stops at a commit that it cannot find.
 		meta := view.Row().State.Meta
 		for _, ids := range []*[][]byte{&rest.Haves, &rest.Shallows} {
-			if *ids, err = s.Views.Store.Holds(request.At.Repo, meta.StorageId, meta.Format, *ids); err != nil {
+			*ids, err = s.Views.Store.Holds(request.At.Repo, meta.StorageId, meta.Format, *ids)
+			if err != nil {
 				return err
 			}
 		}

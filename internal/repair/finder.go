@@ -122,7 +122,8 @@ func (f *Finder) MapChanged() { f.shared = nil }
 // Changed tells the finder that a node came up or went down. Either side of a
 // broken connection may have missed entries.
 func (f *Finder) Changed(node string, up bool) {
-	if f.calls.Changed(node, up); up && slices.Contains(f.Peers(), node) {
+	f.calls.Changed(node, up)
+	if up && slices.Contains(f.Peers(), node) {
 		f.compare(node, nil)
 	}
 }
@@ -155,7 +156,8 @@ func (f *Finder) compare(peer string, done func(*comparison)) {
 		done = func(*comparison) {}
 	}
 	next, busy := f.comparing[peer]
-	if f.comparing[peer] = append(next, done); !busy {
+	f.comparing[peer] = append(next, done)
+	if !busy {
 		f.begin(peer)
 	}
 }
@@ -286,13 +288,15 @@ func (f *Finder) list(theirs *pb.Compare, answer func(protocol.Body)) {
 				return
 			}
 			var repos []*pb.Summary
-			if repos, err = f.Disk.List(group); err != nil {
+			repos, err = f.Disk.List(group)
+			if err != nil {
 				return
 			}
 			listed.Repos = append(listed.Repos, repos...)
 		}
 	}, func() {
-		if f.listing--; err != nil {
+		f.listing--
+		if err != nil {
 			answer(protocol.Refuse(pb.Why_ABSTAIN, err.Error()))
 		} else {
 			answer(&pb.Message_Listed{Listed: listed})

@@ -75,7 +75,8 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 				f.Env.After(retryGap, func() { f.compare(peer, compared) })
 				return
 			}
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				end()
 			}
 		}

@@ -106,11 +106,13 @@ func tally(ctx context.Context, config *pb.Config, results <-chan result) error 
 		case r.err != nil:
 			failures = append(failures, r.err)
 		case r.staged.Verdict == pb.Verdict_VERDICT_NONE:
-			if staged = append(staged, peer); protocol.IsQuorum(config, staged) {
+			staged = append(staged, peer)
+			if protocol.IsQuorum(config, staged) {
 				return nil
 			}
 		default:
-			if rejected = append(rejected, peer); protocol.IsQuorum(config, rejected) {
+			rejected = append(rejected, peer)
+			if protocol.IsQuorum(config, rejected) {
 				return &git.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
 			}
 		}
@@ -123,7 +125,8 @@ func sendPack(ctx context.Context, stub stagingpb.StagingClient, first *stagingp
 	if err != nil {
 		return nil, err
 	}
-	if err = stream.Send(first); err == nil {
+	err = stream.Send(first)
+	if err == nil {
 		send := streams.ChunkWriter(func(data []byte) error { return stream.Send(&stagingpb.StageRequest{Data: data}) })
 		err = send.CopyFrom(io.NewSectionReader(pack, 0, int64(first.Push.GetPack().GetSize())))
 	}

@@ -51,7 +51,8 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	c := s.begin(r, b)
 	defer c.tableChange.Cancel()
 	var end uint64
-	if err = build(c); err == nil {
+	err = build(c)
+	if err == nil {
 		c.planPacking()
 		end, err = c.submitChange(how)
 	}

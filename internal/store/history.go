@@ -29,7 +29,8 @@ func (v *View) kept(after uint64, each func(*db.StoredEntry) bool) error {
 			if err := v.s.db.Decode(value, &stored); err != nil {
 				return err
 			}
-			if more = each(&stored); !more {
+			more = each(&stored)
+			if !more {
 				return db.ErrStop
 			}
 			return nil

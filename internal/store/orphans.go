@@ -74,7 +74,8 @@ func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func
 	if err != nil {
 		return err
 	}
-	if err = s.purgeAmong(ctx, repos, current); len(repos) != saved {
+	err = s.purgeAmong(ctx, repos, current)
+	if len(repos) != saved {
 		err = errors.Join(err, repos.save(dir))
 	}
 	return err
@@ -84,7 +85,8 @@ func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func
 func (s *Store) purgeAmong(ctx context.Context, repos census, current func(string) *pb.State) error {
 	for name, copied := range repos {
 		row, err := s.Row(name)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
 			return err
 		}
 		if row.State.Position > 0 || s.irreplaceable(name) || !copied.doomedBy(current(name)) {

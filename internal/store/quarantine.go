@@ -87,7 +87,8 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 	if err != nil {
 		return err
 	}
-	if tips, err = sift(v.h.source(), tips, true); err == nil {
+	tips, err = sift(v.h.source(), tips, true)
+	if err == nil {
 		err = v.verifyObjects(ctx, tips)
 	}
 	for _, p := range v.h.objects.Packs {

@@ -253,7 +253,8 @@ func (v *View) writeReachable(base string) error {
 		flags = []string{"--write-bitmap-index"}
 	}
 	var name string
-	if err = v.searchMerged(dir); err == nil {
+	err = v.searchMerged(dir)
+	if err == nil {
 		name, err = v.packReachable(dir, filepath.Join(dir.Path, "new"), flags)
 	}
 	if err != nil {

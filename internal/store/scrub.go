@@ -43,7 +43,8 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 	if err != nil {
 		return err
 	}
-	if place.After = next; next == "" {
+	place.After = next
+	if next == "" {
 		return s.expireQuarantine(time.Now().Add(-s.options.History))
 	}
 	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.

@@ -131,7 +131,8 @@ func (s *Store) open() (err error) {
 	if err := s.checkStamp(); err != nil {
 		return err
 	}
-	if s.lock, err = db.Lock(s.options.fs, s.path(databaseDir)); err != nil {
+	s.lock, err = db.Lock(s.options.fs, s.path(databaseDir))
+	if err != nil {
 		return err
 	}
 	if err := cmp.Or(s.makeFolders(), s.measureSpace()); err != nil {

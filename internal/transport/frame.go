@@ -197,7 +197,8 @@ func readMessage(r *bufio.Reader) (*pb.Message, error) {
 	}
 	size := lengthBytes + int(length)
 	if size <= r.Size() {
-		if b, err = r.Peek(size); err == nil {
+		b, err = r.Peek(size)
+		if err == nil {
 			_, err = r.Discard(size)
 		}
 	} else {

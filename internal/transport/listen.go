@@ -43,7 +43,8 @@ func (t *Transport) accept(raw net.Conn, config *tls.Config, streams *handover) 
 		if c.tls.ConnectionState().NegotiatedProtocol != alpn {
 			return streams.give(c.tls)
 		}
-		if c.peer = t.peer(who.Name); c.peer == t.self {
+		c.peer = t.peer(who.Name)
+		if c.peer == t.self {
 			return errors.New("another process has this one's name")
 		}
 		return c.greet()

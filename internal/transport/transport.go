@@ -175,7 +175,8 @@ func (t *Transport) Close() {
 func (t *Transport) peer(name string) *peer {
 	p, ok := t.peers.Load(name)
 	if !ok {
-		if p, ok = t.peers.LoadOrStore(name, newPeer(t, name)); !ok {
+		p, ok = t.peers.LoadOrStore(name, newPeer(t, name))
+		if !ok {
 			t.count.Add(1)
 		}
 	}

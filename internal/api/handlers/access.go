@@ -24,7 +24,8 @@ func (s *Server) createToken(c *call) error {
 	}
 	var ttl time.Duration
 	if request.TTL != "" {
-		if ttl, err = time.ParseDuration(request.TTL); err != nil || ttl <= 0 {
+		ttl, err = time.ParseDuration(request.TTL)
+		if err != nil || ttl <= 0 {
 			return invalid(`ttl must be a positive duration, such as "90m" or "24h"`)
 		}
 	}
@@ -96,7 +97,8 @@ func (s *Server) addSSHKey(c *call) error {
 	if err != nil {
 		return err
 	}
-	if key, err = s.Access.AddSSHKey(c.Context(), c.token, key); err != nil {
+	key, err = s.Access.AddSSHKey(c.Context(), c.token, key)
+	if err != nil {
 		return err
 	}
 	c.audit("SSH key added", "fingerprint", key.Fingerprint, "subject", key.Subject, "repo", key.Repo, "scope", key.Scope, "also", key.Also)

@@ -56,10 +56,12 @@ func (s *Server) updateRefs(c *call) error {
 		return err
 	}
 	push := &pb.Push{Op: c.pushOp()}
-	if push.Updates, err = parseUpdates(request.Updates); err != nil {
+	push.Updates, err = parseUpdates(request.Updates)
+	if err != nil {
 		return err
 	}
-	if push.Key, err = c.idempotencyKey(); err != nil {
+	push.Key, err = c.idempotencyKey()
+	if err != nil {
 		return err
 	}
 	var written types.Written

@@ -63,7 +63,8 @@ func (s *Server) createRepo(c *call) error {
 		return err
 	}
 	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing, Blocked: request.Blocked}}
-	if meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main")); err != nil {
+	meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main"))
+	if err != nil {
 		return err
 	}
 	switch request.ObjectFormat {

@@ -148,7 +148,8 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 	s := change.Settings
 	if patch.DefaultBranch != nil {
-		if change.Head, err = c.head(*patch.DefaultBranch); err != nil {
+		change.Head, err = c.head(*patch.DefaultBranch)
+		if err != nil {
 			return err
 		}
 	}

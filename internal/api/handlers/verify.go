@@ -115,7 +115,8 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 // begin finds what is committed, and lists the replicas. They have no state yet: a node that is busy
 // is slow to answer a message, so only its own stream, which has keep-alives, can show that it is down.
 func (s *Server) begin(ctx context.Context, a *audit) (err error) {
-	if a.committed, a.place, err = s.state(ctx, a.Name); err != nil {
+	a.committed, a.place, err = s.state(ctx, a.Name)
+	if err != nil {
 		return err
 	}
 	if a.committed.GetPosition() == 0 {

@@ -35,7 +35,8 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 	}
 	if push.Generation == 0 {
 		var err error
-		if push.Generation, err = c.generation(); err != nil {
+		push.Generation, err = c.generation()
+		if err != nil {
 			return router.Answer{}, err
 		}
 	}

@@ -111,7 +111,8 @@ func (l *Loop) serve(j job) {
 	for more := true; more; l.idle.Add(-1) {
 		j.work()
 		l.Do(j.done)
-		if more = l.idle.Add(1) <= maxIdleWorkers; more {
+		more = l.idle.Add(1) <= maxIdleWorkers
+		if more {
 			j, more = <-l.jobs
 		}
 	}

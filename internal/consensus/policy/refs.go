@@ -119,7 +119,8 @@ func CheckTargets(settings *pb.Settings, push *pb.Push, objects Objects) (*pb.Ou
 		// As in Git, any change of a tag takes force.
 		forward := isCommit && !strings.HasPrefix(u.Ref, "refs/tags/")
 		if forward {
-			if forward, err = objects.Reaches(u.New, u.Old); err != nil {
+			forward, err = objects.Reaches(u.New, u.Old)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -56,10 +56,12 @@ func Glob(pattern, name string) bool {
 		return ok && name == ""
 	}
 	for {
-		if literal, pattern, wild = strings.Cut(pattern, "*"); !wild {
+		literal, pattern, wild = strings.Cut(pattern, "*")
+		if !wild {
 			return strings.HasSuffix(name, literal)
 		}
-		if _, name, ok = strings.Cut(name, literal); !ok {
+		_, name, ok = strings.Cut(name, literal)
+		if !ok {
 			return false
 		}
 	}

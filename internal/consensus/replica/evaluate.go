@@ -112,7 +112,8 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		return e.land(push, pack, v)
 	}
 	var err error
-	if v.checked, err = e.view.Check(push, pack, nil); err != nil {
+	v.checked, err = e.view.Check(push, pack, nil)
+	if err != nil {
 		return nil, err
 	}
 	outcome, err := policy.CheckTargets(e.meta.Settings, push, v.checked)
@@ -161,14 +162,16 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 	u := push.Updates[0]
 	tip, chained := e.landed[u.Ref]
 	if !chained {
-		if tip, err = e.view.Ref(u.Ref); err != nil {
+		tip, err = e.view.Ref(u.Ref)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if tip == nil {
 		return &pb.Outcome{Verdict: pb.Verdict_CONFLICT, Ref: u.Ref, Reason: "there is no such branch to land on"}, nil
 	}
-	if v.checked, err = e.view.Check(push, pack, e.earlier); err != nil {
+	v.checked, err = e.view.Check(push, pack, e.earlier)
+	if err != nil {
 		return nil, err
 	}
 	isCommit, _, err := v.checked.Target(u.New)

@@ -81,7 +81,8 @@ func (g *group) proceed() {
 
 // promiseAgain ends the pause after a promise that could not be written.
 func (g *group) promiseAgain() {
-	if g.promising = false; len(g.waiting) > 0 || g.leaving {
+	g.promising = false
+	if len(g.waiting) > 0 || g.leaving {
 		g.proceed()
 	}
 }

@@ -84,7 +84,8 @@ func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
 	}
 	p.replica.reads++
 	look(p, func(v View) (*pb.Reading, error) { return serveFrom(v, read) }, func(reading *pb.Reading, err error) {
-		switch p.replica.reads--; {
+		p.replica.reads--
+		switch {
 		case errors.Is(err, ErrTrimmed):
 			done(nil, pb.Why_TRIMMED)
 		case err != nil || p.row.Diverged:

@@ -47,7 +47,8 @@ type repairState struct {
 }
 
 func (p *repo) want() {
-	if p.repair.wantedAt = p.env.Now(); p.repair.wantedSince.IsZero() {
+	p.repair.wantedAt = p.env.Now()
+	if p.repair.wantedSince.IsZero() {
 		p.repair.wantedSince = p.repair.wantedAt
 	}
 }
@@ -69,7 +70,8 @@ func (p *repo) stale() bool {
 // and holds its place there until what was fetched has been applied.
 func (p *repo) review() {
 	if next := p.repair.nextPage; next != nil && p.published() >= next.due {
-		if p.repair.nextPage = nil; !p.repair.pulling && !p.row.Diverged && p.published() < next.after {
+		p.repair.nextPage = nil
+		if !p.repair.pulling && !p.row.Diverged && p.published() < next.after {
 			p.pull(next.source, next.after, maxPageBytes, 1)
 		}
 	}
@@ -162,7 +164,8 @@ func (p *repo) fruitless(source string, sources int) {
 	if p.env.Now().Sub(p.knownAt) > seekFor {
 		p.known = nil
 	}
-	if p.repair.attempts++; p.repair.attempts%sources == 0 {
+	p.repair.attempts++
+	if p.repair.attempts%sources == 0 {
 		p.pause(min(time.Duration(p.repair.attempts/sources)*retryPause, 2*time.Second))
 	}
 }
@@ -225,7 +228,8 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 			if source == first {
 				refusal = answer
 			}
-			switch awaited--; {
+			awaited--
+			switch {
 			case awaited < 0:
 			case len(answer.GetPulled().GetParcels()) > 0:
 				awaited = 0
@@ -250,7 +254,8 @@ func tooFarBehind(pulled *pb.Pulled) bool {
 	var pushes, landings, last uint64
 	for _, parcel := range pulled.Parcels {
 		for _, v := range parcel.Entry.Pushes {
-			if pushes++; v.Push.Op == pb.Op_OP_LAND {
+			pushes++
+			if v.Push.Op == pb.Op_OP_LAND {
 				landings++
 			}
 		}
@@ -271,7 +276,8 @@ func (p *repo) snapshot(source string, sources int) {
 		if err != nil {
 			return err
 		}
-		if state = snapshot.State; !protocol.IsSealed(state) || !protocol.MatchesSnapshot(snapshot) || state.GetPosition() < mine.State.GetPosition() {
+		state = snapshot.State
+		if !protocol.IsSealed(state) || !protocol.MatchesSnapshot(snapshot) || state.GetPosition() < mine.State.GetPosition() {
 			return errUnsound
 		}
 		if contradicts(snapshot, mine.State) {
@@ -279,7 +285,8 @@ func (p *repo) snapshot(source string, sources int) {
 		}
 		return p.replica.Store.Install(p.name, snapshot)
 	}, func(err error) {
-		if p.repair.needSnapshot = false; err != nil {
+		p.repair.needSnapshot = false
+		if err != nil {
 			p.replica.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
 			p.fruitless(source, sources)
 			if errors.Is(err, errForked) {

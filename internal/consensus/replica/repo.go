@@ -274,7 +274,8 @@ func (p *repo) evict() {
 	}
 	p.replica.recent.Remove(p.place)
 	p.place = nil
-	if delete(p.group.loaded, p.name); len(p.group.loaded) == 0 {
+	delete(p.group.loaded, p.name)
+	if len(p.group.loaded) == 0 {
 		p.group.loaded = nil // An idle group costs no memory.
 	}
 	delete(p.replica.repos, p.name)

@@ -235,7 +235,8 @@ func (p *repo) record(o *offer) {
 	recorded := &pb.Recorded{Epoch: o.asker.Epoch, Entry: o.Entry}
 	p.group.recording++
 	p.exclusively(func() (err error) {
-		if next, err = follow(state, next, recorded.Entry); err != nil {
+		next, err = follow(state, next, recorded.Entry)
+		if err != nil {
 			return err
 		}
 		return p.replica.Store.Record(p.name, recorded, checked)
@@ -257,7 +258,8 @@ func (p *repo) record(o *offer) {
 func (p *repo) publish(o *offer) {
 	state, next, checked, e := p.row.State, o.next, o.checked, o.Entry
 	p.exclusively(func() (err error) {
-		if next, err = follow(state, next, e); err != nil {
+		next, err = follow(state, next, e)
+		if err != nil {
 			return err
 		}
 		return p.replica.Store.Publish(p.name, next, e, checked)

@@ -99,7 +99,8 @@ func packsOf(v View, e *pb.Entry, have [][]byte) ([][]byte, error) {
 	for i, voted := range e.Pushes {
 		if len(packs[i]) == 0 && protocol.IsInline(voted.Push.Pack) && voted.Outcome.Verdict == pb.Verdict_ACCEPTED {
 			var err error
-			if packs[i], err = v.Pack(e.Position, voted.Push); err != nil {
+			packs[i], err = v.Pack(e.Position, voted.Push)
+			if err != nil {
 				return nil, err
 			}
 		}

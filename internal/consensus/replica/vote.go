@@ -77,7 +77,8 @@ func (p *repo) start(n *run) {
 		defer p.advance()
 		if err != nil {
 			p.dropRun(n)
-			if p.trialFailed(err); errors.Is(err, ErrNoPack) {
+			p.trialFailed(err)
+			if errors.Is(err, ErrNoPack) {
 				p.replica.refuse(n.asker, pb.Why_NEED_PACKS)
 			} else {
 				p.replica.abstain(n.asker)

@@ -72,7 +72,8 @@ type savedFile struct {
 // save makes view durable, given the rows in which it differs from the last one saved.
 func (s *savedFile) save(view *View, changed []*Row) (err error) {
 	room := s.room
-	if s.room = 0; room > 0 {
+	s.room = 0
+	if room > 0 {
 		if data := frame(changed); len(data) < room && writeFile(s.path, os.O_APPEND, data) == nil {
 			s.room = room - len(data)
 			return nil
@@ -89,7 +90,8 @@ func (s *savedFile) save(view *View, changed []*Row) (err error) {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(dir.Sync(), dir.Close()); err == nil {
+	err = errors.Join(dir.Sync(), dir.Close())
+	if err == nil {
 		s.room = len(data)
 	}
 	return err

@@ -81,7 +81,8 @@ func (l *Link) drop(conn *grpc.ClientConn) {
 func (l *Link) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed = true; l.conn != nil {
+	l.closed = true
+	if l.conn != nil {
 		_ = l.conn.Close()
 	}
 }
@@ -94,7 +95,8 @@ func kv(conn *grpc.ClientConn) etcd.KV {
 func (l *Link) Txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (reply *etcd.TxnResponse, err error) {
 	for range len(l.endpoints) {
 		var conn *grpc.ClientConn
-		if conn, err = l.current(); err != nil {
+		conn, err = l.current()
+		if err != nil {
 			return nil, err
 		}
 		began, timeout := time.Now(), AttemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds)
@@ -164,7 +166,8 @@ func (l *Link) Watch(ctx context.Context, prefix string, after int64, fn func(En
 	}})
 	for err == nil {
 		var reply *etcdserverpb.WatchResponse
-		if reply, err = stream.Recv(); err != nil {
+		reply, err = stream.Recv()
+		if err != nil {
 			break
 		}
 		if reply.Canceled {

@@ -85,7 +85,8 @@ func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
 		return stored{}, err
 	}
 	s := stored{report: new(Report), term: at.Term}
-	if s.row, err = parseRow(found[0]); err != nil {
+	s.row, err = parseRow(found[0])
+	if err != nil {
 		return s, err
 	}
 	if s.row.GetVersion() < c.View().rows[NodeRows+name].GetVersion() {
@@ -134,7 +135,8 @@ func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark
 		view := c.View()
 		if old := s.row.GetNode(); slices.Contains(old.GetDead(), watermark.Disk) {
 			// Whether a disk may return depends on every reopening.
-			if view, err = c.Fresh(ctx); err != nil {
+			view, err = c.Fresh(ctx)
+			if err != nil {
 				return err
 			}
 		}

@@ -74,7 +74,8 @@ func (c *Client) RollCall(ctx context.Context, timeout time.Duration) (map[strin
 	wait, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(timeout, cancel).Stop()
-	if err = note(reply.Responses[1].GetResponseRange()); err == nil {
+	err = note(reply.Responses[1].GetResponseRange())
+	if err == nil {
 		err = c.link.Watch(wait, ProcessKeys, reply.Header.Revision, note)
 	}
 	if errors.Is(err, errAllUp) || wait.Err() != nil {

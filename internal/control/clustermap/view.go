@@ -199,7 +199,8 @@ func (v *View) EditNodes(names []string, change func(*Node)) (rows []*Row, err e
 		}
 		row := Revise(old.Key, old)
 		row.Node = old.Node.CloneVT()
-		if change(row.Node); !row.Node.EqualVT(old.Node) {
+		change(row.Node)
+		if !row.Node.EqualVT(old.Node) {
 			rows = append(rows, row)
 		}
 	}

@@ -55,7 +55,8 @@ func join(ctx context.Context, cfg *config.Control, dir string) (state string, e
 
 	j := joiner{cfg, both, &http.Client{Transport: &http.Transport{TLSClientConfig: both, DisableKeepAlives: true}, Timeout: askTimeout}}
 	for wait, warnAt := 20*time.Millisecond, time.Now().Add(3*time.Second); ; wait = min(wait*5/4, time.Second) {
-		if state, err = j.try(ctx); err == nil {
+		state, err = j.try(ctx)
+		if err == nil {
 			return state, nil
 		}
 		if time.Now().After(warnAt) {

@@ -108,7 +108,8 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 
 	for {
 		var err error
-		if e.ClusterState, err = join(ctx, cfg, e.Dir); err != nil {
+		e.ClusterState, err = join(ctx, cfg, e.Dir)
+		if err != nil {
 			return nil, err
 		}
 		server, err := embed.StartEtcd(e)

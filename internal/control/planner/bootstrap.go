@@ -45,7 +45,8 @@ func (p *planner) bootstrap(ctx context.Context) error {
 		GraceSeconds: uint32(defaultGrace.Seconds()), MovesPerNode: defaultMovesPerNode,
 	}
 	for {
-		if at, err = p.Link().Load(ctx); err != nil || at.View.Cluster() != nil || at.View.Recovery() != nil || at.Term != p.term {
+		at, err = p.Link().Load(ctx)
+		if err != nil || at.View.Cluster() != nil || at.View.Recovery() != nil || at.Term != p.term {
 			return err
 		}
 		view, _ := at.View.With([]*clustermap.Row{row})

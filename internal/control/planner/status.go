@@ -81,7 +81,8 @@ func (a *Admin) learn(ctx context.Context, k *knowledge) error {
 	}
 	term, _ := clustermap.First(found[1])
 	k.view, k.term = view, string(term)
-	if k.reports, err = clustermap.ParseReports(found[2]); err != nil {
+	k.reports, err = clustermap.ParseReports(found[2])
+	if err != nil {
 		return err
 	}
 	plan, _ := clustermap.First(found[0])

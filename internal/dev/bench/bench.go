@@ -213,7 +213,8 @@ func (r *run) now() time.Duration { return time.Since(r.zero) }
 // explain counts the failure of something that began at a time of the run.
 func (r *run) explain(text string, began time.Duration) {
 	text = particulars.ReplaceAllString(text, "N")
-	if r.samples.Explain(text); r.failed != nil {
+	r.samples.Explain(text)
+	if r.failed != nil {
 		r.failed(text, r.zero.Add(began), time.Now())
 	}
 }

@@ -23,7 +23,8 @@ func (c *Contend) Validate() error {
 }
 
 func (c *Contend) setUp(ctx context.Context, r *run) (name, repos string, err error) {
-	if c.repo, err = r.createOwn(ctx, "contend", "{}", smallShape); err == nil {
+	c.repo, err = r.createOwn(ctx, "contend", "{}", smallShape)
+	if err == nil {
 		err = r.addRefs(ctx, c.repo, c.Refs)
 	}
 	c.repo.mainStays = true

@@ -114,7 +114,8 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 	var sum float64
 	for rank := range f.Repos {
 		weight := math.Pow(float64(rank+1), -f.Zipf)
-		if f.total += weight; rank == f.Part.rank(len(f.shares)) {
+		f.total += weight
+		if rank == f.Part.rank(len(f.shares)) {
 			sum += weight
 			f.shares = append(f.shares, sum)
 		}

@@ -52,7 +52,8 @@ func (m *Monorepo) Validate() error {
 	const maxWidth, maxFiles = 10_000, 5_000_000
 	files := 1
 	for _, width := range m.Shape {
-		if files *= width; width < 1 || width > maxWidth || files > maxFiles {
+		files *= width
+		if width < 1 || width > maxWidth || files > maxFiles {
 			return fmt.Errorf("--shape takes widths from 1 to %d, for at most %d files", maxWidth, maxFiles)
 		}
 	}
@@ -79,7 +80,8 @@ func (m *Monorepo) setUp(ctx context.Context, r *run) (name, repos string, err e
 	if r.baseline && (m.Land || m.Narrow) {
 		return "", "", errors.New("stock Git has neither landing nor narrow advertisements")
 	}
-	if m.repo, err = r.createOwn(ctx, "monorepo", fmt.Sprintf(`{"landing": %t}`, m.Land), m.Shape); err == nil {
+	m.repo, err = r.createOwn(ctx, "monorepo", fmt.Sprintf(`{"landing": %t}`, m.Land), m.Shape)
+	if err == nil {
 		err = r.addRefs(ctx, m.repo, m.Refs)
 	}
 	if err == nil && m.Land {
@@ -105,10 +107,12 @@ func (m *Monorepo) setUpRace(ctx context.Context, r *run) (err error) {
 	if err != nil {
 		return err
 	}
-	if m.bots, err = m.identities(ctx, r, "bots", m.Bots, m.Tokens == "each"); err != nil {
+	m.bots, err = m.identities(ctx, r, "bots", m.Bots, m.Tokens == "each")
+	if err != nil {
 		return err
 	}
-	if m.engineers, err = m.identities(ctx, r, "engineers", m.Engineers, true); err != nil || !m.Git {
+	m.engineers, err = m.identities(ctx, r, "engineers", m.Engineers, true)
+	if err != nil || !m.Git {
 		return err
 	}
 	dir, err := os.MkdirTemp("", "quorate-bots-")

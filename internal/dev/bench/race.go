@@ -52,7 +52,8 @@ func (race *Race) drive(ctx context.Context, r *run) {
 				return err
 			}
 			repo.all.Listed(history.Span{Call: call, Return: r.now()}, listing)
-			if olds = []smart.Update{{Ref: mainRef, Old: listing.Value(mainRef)}}; race.Pair {
+			olds = []smart.Update{{Ref: mainRef, Old: listing.Value(mainRef)}}
+			if race.Pair {
 				olds = append(olds, smart.Update{Ref: releaseRef, Old: listing.Value(releaseRef)})
 			}
 			return nil

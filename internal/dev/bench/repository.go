@@ -180,7 +180,8 @@ func (repo *repository) fetch(s *smart.Session, change *content.Change) error {
 			return err
 		}
 		var objects content.Objects
-		if objects, breach = content.ReadPack(pack, known); breach == nil {
+		objects, breach = content.ReadPack(pack, known)
+		if breach == nil {
 			breach = objects.Hold(change)
 		}
 		if !errors.Is(breach, content.ErrThin) {

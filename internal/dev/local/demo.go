@@ -61,7 +61,8 @@ func Demo(ctx context.Context, binary string, out io.Writer) (err error) {
 			cancel()
 			err = errors.Join(err, Down(cut, d.options.Dir))
 		}
-		if err = errors.Join(err, os.RemoveAll(dir)); err == nil {
+		err = errors.Join(err, os.RemoveAll(dir))
+		if err == nil {
 			fmt.Fprintln(out, "Stopped and removed the cluster. For one that stays: quorate up")
 		}
 	}()
@@ -91,7 +92,8 @@ func since(began time.Time) time.Duration { return time.Since(began).Round(time.
 func (d *demo) up() error {
 	began := time.Now()
 	cluster, err := Up(d.ctx, d.options)
-	if d.cluster = cmp.Or(cluster, d.cluster); err != nil {
+	d.cluster = cmp.Or(cluster, d.cluster)
+	if err != nil {
 		return err
 	}
 	d.api = client.New(cluster.URLs, cluster.Token, nil)
@@ -218,7 +220,8 @@ func (d *demo) kill() error {
 			return err
 		}
 	}
-	if repo, err = d.api.Show(d.ctx, demoRepo); err == nil {
+	repo, err = d.api.Show(d.ctx, demoRepo)
+	if err == nil {
 		d.describe(repo)
 	}
 	return err

@@ -79,7 +79,8 @@ func (l *launch) startAll(ctx context.Context) error {
 func (l *launch) ensure(ctx context.Context, m *member) error {
 	var unknown error
 	if err := poll(ctx, lockTimeout, func() error {
-		if m.pid, unknown = process.Holder(l.folder.StateDir(m.Process)); m.pid != 0 && process.Dying(m.pid) {
+		m.pid, unknown = process.Holder(l.folder.StateDir(m.Process))
+		if m.pid != 0 && process.Dying(m.pid) {
 			return errors.New("it was killed but has not ended: is its disk frozen?")
 		}
 		return nil
@@ -101,7 +102,8 @@ func (l *launch) start(m *member) error {
 		return err
 	}
 	defer log.Close()
-	if m.logStart, err = log.Seek(0, io.SeekEnd); err != nil {
+	m.logStart, err = log.Seek(0, io.SeekEnd)
+	if err != nil {
 		return err
 	}
 	sharers := len(l.folder.Plan.Processes) - len(l.folder.Plan.Of(auth.Control))

@@ -204,7 +204,8 @@ func (c *Cluster) Push(ref string, on ...*Node) {
 	if peeled := c.Work.ID(ref + "^{}"); peeled != id {
 		outcome.Tags = []*pb.Ref{{Name: ref, Id: id.Bytes(), Peeled: peeled.Bytes()}}
 	}
-	if push.Pack.Staged = len(pack) > protocol.MaxInlinePackBytes; push.Pack.Staged {
+	push.Pack.Staged = len(pack) > protocol.MaxInlinePackBytes
+	if push.Pack.Staged {
 		for _, n := range on {
 			require.NoError(c.T, n.Store.Stage(c.T.Context(), Repo, push, bytes.NewReader(pack)))
 		}

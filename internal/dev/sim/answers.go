@@ -37,7 +37,8 @@ func (o *op) checkAnswer(a router.Answer) {
 }
 
 func (o *op) succeeded(what string) {
-	if o.w.counts[what]++; !o.excused && !o.w.calm && o.w.struck > 0 {
+	o.w.counts[what]++
+	if !o.excused && !o.w.calm && o.w.struck > 0 {
 		o.w.counts["ops that had to succeed after a fault"]++
 		if o.w.now-o.began > time.Second {
 			o.w.counts["ops that had to succeed, and took over 1 s"]++
@@ -46,7 +47,8 @@ func (o *op) succeeded(what string) {
 }
 
 func (o *op) failed(what, reason string) {
-	if o.w.counts[what]++; !o.excused {
+	o.w.counts[what]++
+	if !o.excused {
 		o.w.failf("promise 6: %s failed although a quorum was there: %s", o.name, reason)
 	}
 }
@@ -144,7 +146,8 @@ func (o *op) checkReading(read *pb.Read, reading *pb.Reading, err error) {
 			return bytes.Equal(e.Id, want.Id)
 		})
 	}
-	if o.succeeded("reads"); !right {
+	o.succeeded("reads")
+	if !right {
 		o.w.failf("promise 4: %s read what %s did not hold at position %d: %v", o.name, o.repo.name, v.Position, reading)
 	}
 }

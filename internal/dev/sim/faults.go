@@ -122,7 +122,8 @@ func (w *world) during(d time.Duration, end func(), counters ...*int) {
 	}
 	add(1)
 	w.after(d, func() {
-		if w.tracef("sim", "a fault ends after %v", d); end != nil {
+		w.tracef("sim", "a fault ends after %v", d)
+		if end != nil {
 			end()
 		}
 		add(-1)
@@ -228,7 +229,8 @@ func (b blow) split() {
 	both := b.chance(0.5)
 	others := slices.DeleteFunc(slices.Clone(b.nodes), func(m *machine) bool { return m == b.machine })
 	for _, other := range others {
-		if links = append(links, traffic{from: other, to: b.machine}); both {
+		links = append(links, traffic{from: other, to: b.machine})
+		if both {
 			links = append(links, traffic{from: b.machine, to: other})
 		}
 	}
@@ -294,7 +296,8 @@ func (b blow) mayLoseDisk() bool {
 
 // rollBack crashes a node and puts back its disk, mostly by only a write or two.
 func (b blow) rollBack() {
-	if b = b.onNode(); !b.mayLoseDisk() || b.process.dead {
+	b = b.onNode()
+	if !b.mayLoseDisk() || b.process.dead {
 		return
 	}
 	b.crash()
@@ -302,7 +305,8 @@ func (b blow) rollBack() {
 }
 
 func (b blow) wipe() {
-	if b = b.onNode(); b.mayLoseDisk() {
+	b = b.onNode()
+	if b.mayLoseDisk() {
 		b.crash()
 		b.disk.erase()
 	}
@@ -322,7 +326,8 @@ func (b blow) inStore(edit func(*repo, *stored)) {
 
 // damage alters a reference or loses an object.
 func (b blow) damage() {
-	if b = b.onNode(); !b.mayLoseDisk() {
+	b = b.onNode()
+	if !b.mayLoseDisk() {
 		return
 	}
 	b.inStore(func(r *repo, s *stored) {

@@ -16,7 +16,8 @@ const healTimeout = 2 * time.Minute
 // heal lets the faults end. The cluster must then converge with no client's
 // help, take a push and a read on every repository, and come to rest.
 func (w *world) heal() {
-	if w.calm = true; w.roughness > 0 {
+	w.calm = true
+	if w.roughness > 0 {
 		w.roughness = 0
 		w.turmoil--
 		w.unsettle(w.roughest)
@@ -27,7 +28,8 @@ func (w *world) heal() {
 			left := len(w.repos)
 			for _, r := range w.repos {
 				r.progress(func() {
-					if left--; left == 0 {
+					left--
+					if left == 0 {
 						w.await(w.restless, w.finish)
 					}
 				})

@@ -172,7 +172,8 @@ func (r *repo) checkLandings(last *version) {
 					copies++
 				}
 			}
-			if r.w.counts["landings"]++; copies != 1 {
+			r.w.counts["landings"]++
+			if copies != 1 {
 				r.w.failf("landing: %s of %s is on main %d times", pushed, voted.Push.Pusher, copies)
 			}
 		}

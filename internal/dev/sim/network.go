@@ -195,7 +195,8 @@ func (w *world) changed() {
 
 func (p *process) notice(node *machine) {
 	b, truth := &p.beliefs[node.index], p.sees(node)
-	if b.checking = false; b.up == truth {
+	b.checking = false
+	if b.up == truth {
 		return
 	}
 	if b.up != nil { // Even a quick restart shows as a break.

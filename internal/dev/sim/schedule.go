@@ -114,7 +114,8 @@ func (w *world) newTask() *task {
 // sleep blocks the running task. If its process dies meanwhile, it never returns.
 func (s *schedule) sleep(d time.Duration) {
 	t := s.running
-	if t.process.after(d, t.wake); !t.yield(struct{}{}) {
+	t.process.after(d, t.wake)
+	if !t.yield(struct{}{}) {
 		panic(errEnded)
 	}
 }

@@ -177,7 +177,8 @@ func (v view) Check(push *pb.Push, pack []byte, earlier replica.Checked) (_ repl
 		v.w.sleep(v.w.between(50*time.Microsecond, 5*time.Millisecond))
 	}
 	if push.Pack.GetStaged() {
-		if pack, err = v.pack(0, push.Pack); err != nil {
+		pack, err = v.pack(0, push.Pack)
+		if err != nil {
 			return nil, err
 		}
 	}

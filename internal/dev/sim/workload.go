@@ -52,7 +52,8 @@ func (w *world) offerLoad(ops int) {
 			w.after(w.between(time.Millisecond, 300*time.Millisecond), burst)
 			return
 		}
-		if ops--; len(w.ops) >= ops { // A burst counts too, or a run with no gateway would never end.
+		ops--
+		if len(w.ops) >= ops { // A burst counts too, or a run with no gateway would never end.
 			w.after(w.upTo(longestGap), w.heal)
 			return
 		}
@@ -207,7 +208,8 @@ func (r *repo) submit(push *pb.Push, commits ...*commit) {
 	w := r.w
 	var pack []byte
 	if len(commits) > 0 {
-		if pack = packOf(commits); push.Key == "" && w.chance(0.02) {
+		pack = packOf(commits)
+		if push.Key == "" && w.chance(0.02) {
 			pack = []byte(badPack)
 		}
 		push.Pack = protocol.InlinePack(pack)

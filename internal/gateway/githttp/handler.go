@@ -136,7 +136,8 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, grant *auth.Grant, rep
 	}
 	if service == gateway.ReceivePack {
 		s.Writable = grant.Writable(repo)
-		if s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...); err != nil {
+		s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...)
+		if err != nil {
 			return err
 		}
 	}

@@ -63,7 +63,8 @@ func newChart(title, unit string, samples []activity.Sample, all ...series) char
 		tip := clock(sample.Start) + " UTC"
 		for _, s := range all {
 			x := s.of(sample)
-			if tip += "\n" + s.name + ": " + figure(x); x > most {
+			tip += "\n" + s.name + ": " + figure(x)
+			if x > most {
 				most = x
 			}
 		}

@@ -116,7 +116,8 @@ func normalURL(url string) bool {
 		switch strings.ReplaceAll(strings.ToLower(segment), "%2e", ".") {
 		case ".":
 		case "..":
-			if depth--; depth < 0 {
+			depth--
+			if depth < 0 {
 				return false
 			}
 		default:

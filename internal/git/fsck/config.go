@@ -37,7 +37,8 @@ type configParser struct {
 
 // next returns a newline for CRLF, and at the end.
 func (p *configParser) next() byte {
-	if p.ended = len(p.rest) == 0; p.ended {
+	p.ended = len(p.rest) == 0
+	if p.ended {
 		return '\n'
 	}
 	if bytes.HasPrefix(p.rest, []byte("\r\n")) {

@@ -133,7 +133,8 @@ func (l *Line) follow(tip git.ID) error {
 	height, joins := l.heights[next]
 	for !joins && (len(gap) == 0 || len(l.stops) > 0 && len(gap) < maxGapCommits && !next.IsZero()) {
 		var err error
-		if header, err = git.ReadCommit(l.source, next); err != nil {
+		header, err = git.ReadCommit(l.source, next)
+		if err != nil {
 			return err
 		}
 		gap, next = append(gap, Stop{ID: next, merges: mergeCount(header)}), header.FirstParent()

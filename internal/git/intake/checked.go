@@ -225,7 +225,8 @@ func (c *Checked) peel(tag git.ID) (git.ID, error) {
 	var way []git.ID
 	var known git.ID
 	end, _, err := git.Peel(&c.all, tag, git.Tag, func(id git.ID) error {
-		if known = c.peeled[id]; !known.IsZero() {
+		known = c.peeled[id]
+		if !known.IsZero() {
 			return errPeeled
 		}
 		way = append(way, id)

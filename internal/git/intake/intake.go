@@ -66,7 +66,8 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checke
 // start scans a pack. It reads no object of the repository.
 func (j *job) start(rules *pb.Rules, data []byte) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
-	if j.limits, err = limitsOf(rules, len(data)); err != nil {
+	j.limits, err = limitsOf(rules, len(data))
+	if err != nil {
 		return err
 	}
 	j.format = j.source.ObjectFormat

@@ -114,7 +114,8 @@ func (w *worker) whole(i int32) (err error) {
 		if _, err := pack.InflateTo(hasher, e.Size, stream); err != nil {
 			return err
 		}
-		if object.id, err = hasher.Finish(); err != nil {
+		object.id, err = hasher.Finish()
+		if err != nil {
 			return err
 		}
 		if err := w.admit(i, &object, nil); err != nil || object.byOffset|object.byID == 0 {
@@ -210,7 +211,8 @@ func (w *worker) patch(i int32, result, from *base) error {
 
 // check hashes and checks the object of an item, which is a delta to from unless that is nil.
 func (w *worker) check(i int32, object, from *base) (err error) {
-	if object.id, err = w.format.Hash(object.kind, object.Data); err != nil {
+	object.id, err = w.format.Hash(object.kind, object.Data)
+	if err != nil {
 		return err
 	}
 	var sound []byte

@@ -190,7 +190,8 @@ func (s *scanner) expand(size uint64) error {
 	if size > s.limits.objectBytes {
 		return overLimit("the size of an object", s.limits.objectBytes, "max_object_bytes")
 	}
-	if s.expandedBytes += size; s.expandedBytes > s.limits.expandedBytes {
+	s.expandedBytes += size
+	if s.expandedBytes > s.limits.expandedBytes {
 		return overLimit("the size of the pack once expanded", s.limits.expandedBytes, "max_expanded_bytes")
 	}
 	return nil
@@ -199,7 +200,8 @@ func (s *scanner) expand(size uint64) error {
 // inflate returns at least the start of an entry's content, and the length of its stream.
 func (s *scanner) inflate(e pack.Entry) (head []byte, length int, err error) {
 	const overheadBytes = 32
-	if s.keptBytes += e.Size + overheadBytes; s.keptBytes <= maxKeptBytes {
+	s.keptBytes += e.Size + overheadBytes
+	if s.keptBytes <= maxKeptBytes {
 		if e.Size <= uint64(len(s.room)) {
 			head, s.room = s.room[:e.Size:e.Size], s.room[e.Size:]
 		} else {

@@ -108,7 +108,8 @@ func (j *job) complete(path string, original origin) error {
 	defer file.Close()
 	checksum := original.checksum
 	if len(borrowed) > 0 {
-		if places.all, checksum, err = j.appendBases(file, places.all, borrowed); err != nil {
+		places.all, checksum, err = j.appendBases(file, places.all, borrowed)
+		if err != nil {
 			return err
 		}
 	}
@@ -128,7 +129,8 @@ func (j *job) appendBases(file *os.File, places []pack.Place, bases []git.ID) (_
 		w.Object(id, object.Kind, object.Data)
 		object.Free()
 	}
-	if checksum, err = w.Close(); err != nil {
+	checksum, err = w.Close()
+	if err != nil {
 		return nil, nil, err
 	}
 	_, err = file.WriteAt(pack.AppendHeader(nil, len(w.Places())), 0)
@@ -146,7 +148,8 @@ func writeFile(path string, write func(io.Writer) error) error {
 // CheckStaged is Check for a pack that Stage has accepted, and that the caller
 // keeps open while it uses the result's methods.
 func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
-	if c, err = r.begin(push, earlier); err != nil {
+	c, err = r.begin(push, earlier)
+	if err != nil {
 		return nil, err
 	}
 	err = readEdge(file, func(_ origin, edge []byte) error {

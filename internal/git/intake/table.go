@@ -29,7 +29,8 @@ func (a *array[T]) reserve(scratch pack.Scratch, n int) error {
 		all = make([]T, count)
 	} else {
 		var err error
-		if buffer, err = scratch.Spill(size); err != nil {
+		buffer, err = scratch.Spill(size)
+		if err != nil {
 			return err
 		}
 		all = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(buffer.Data))), count)

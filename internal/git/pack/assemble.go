@@ -167,7 +167,8 @@ func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) 
 	}
 	var base []byte
 	if depth > 0 {
-		if base, err = git.ReadAs(a.source, former, packed.Kind); err != nil {
+		base, err = git.ReadAs(a.source, former, packed.Kind)
+		if err != nil {
 			return 0, err
 		}
 	}

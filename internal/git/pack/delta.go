@@ -42,7 +42,8 @@ func Patch(out, base, delta []byte) error {
 	}
 	for len(ops) > 0 {
 		var piece []byte
-		if piece, ops = nextPiece(base, ops); len(piece) == 0 || len(piece) > len(out) {
+		piece, ops = nextPiece(base, ops)
+		if len(piece) == 0 || len(piece) > len(out) {
 			return errDelta
 		}
 		out = out[copy(out, piece):]
@@ -61,7 +62,8 @@ func patchTo(out io.Writer, base, delta []byte) error {
 	}
 	for len(ops) > 0 {
 		var piece []byte
-		if piece, ops = nextPiece(base, ops); len(piece) == 0 || uint64(len(piece)) > left {
+		piece, ops = nextPiece(base, ops)
+		if len(piece) == 0 || uint64(len(piece)) > left {
 			return errDelta
 		}
 		if _, err := out.Write(piece); err != nil {

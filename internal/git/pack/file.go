@@ -231,7 +231,8 @@ func (f *File) find(id git.ID) (offset int, found bool, err error) {
 		return offset, found, err
 	}
 	made := NewFilter(x.count)
-	if err = x.eachID(made.Add); err == nil {
+	err = x.eachID(made.Add)
+	if err == nil {
 		f.filter.Store(&made)
 	}
 	return 0, false, err
@@ -260,7 +261,8 @@ func (f *File) ordered() ([]uint64, error) {
 
 // span returns the number and the end of the entry at an offset.
 func (f *File) span(order []uint64, offset int) (number, end int, err error) {
-	if end, err = f.end(); err != nil {
+	end, err = f.end()
+	if err != nil {
 		return 0, 0, err
 	}
 	at, _ := slices.BinarySearch(order, uint64(offset)<<numberBits)

@@ -90,7 +90,8 @@ func readIndex(file Reader, format git.Format) (*index, error) {
 	if size <= maxKeptIndexBytes {
 		kept = max(kept, int(size))
 	}
-	if x.start, err = ReadFull(file, 0, kept); err != nil {
+	x.start, err = ReadFull(file, 0, kept)
+	if err != nil {
 		return nil, err
 	}
 	if !bytes.HasPrefix(x.start, []byte(indexSignature)) {

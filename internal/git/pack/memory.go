@@ -101,7 +101,8 @@ func (s Scratch) mapped(access int, fill func(io.Writer) error) (Buffer, error) 
 	}
 	var buffer Buffer
 	size, err := file.Seek(0, io.SeekCurrent)
-	if err = cmp.Or(removing, writing, err); err == nil {
+	err = cmp.Or(removing, writing, err)
+	if err == nil {
 		buffer, err = mapFile(file, int(size), access)
 	}
 	if err != nil {

@@ -214,7 +214,8 @@ func (s *Source) kind(l link) (kind git.Kind, err error) {
 		if object, found := s.Cache.get(l.key, git.None); found {
 			return object.Kind, nil
 		}
-		if err = l.readHeader(); err == nil && !l.whole() {
+		err = l.readHeader()
+		if err == nil && !l.whole() {
 			l, err = s.base(&l, depth)
 		}
 		if err != nil {
@@ -321,7 +322,8 @@ func (s *Source) descend(l link) (deltas []link, bottom Loaded, shared bool, err
 			return deltas, Loaded{Kind: l.Kind, Buffer: content}, false, err
 		}
 		deltas = append(deltas, l)
-		if l, err = s.base(&l, len(deltas)); err != nil {
+		l, err = s.base(&l, len(deltas))
+		if err != nil {
 			return nil, Loaded{}, false, err
 		}
 	}
@@ -345,7 +347,8 @@ func (s *Source) allow(l *link, size uint64) error {
 // open makes the stream of an entry ready to inflate.
 func (s *Source) open(l *link) (err error) {
 	if l.Deflated == nil {
-		if l.Deflated, err = l.extent.Read(); err != nil {
+		l.Deflated, err = l.extent.Read()
+		if err != nil {
 			return fmt.Errorf("object %s: %w", l.key.id, err)
 		}
 	}
@@ -428,11 +431,13 @@ func (s *Source) packed(id git.ID) (git.Packed, error) {
 		return git.Packed{}, err
 	}
 	packed := l.Packed
-	if packed.Deflated, err = s.wholeStream(&l, order); err != nil {
+	packed.Deflated, err = s.wholeStream(&l, order)
+	if err != nil {
 		return git.Packed{}, err
 	}
 	if l.baseOffset != 0 {
-		if packed.Base, err = s.baseID(&l, order); err != nil {
+		packed.Base, err = s.baseID(&l, order)
+		if err != nil {
 			return git.Packed{}, err
 		}
 	}

@@ -50,7 +50,8 @@ func (s *stream) Read(p []byte) (n int, err error) {
 		return 0, io.EOF
 	default:
 		want := min(len(p), s.end-s.next, int(min(max(s.guess, minReadBytes), math.MaxInt32)))
-		if n, err = s.file.ReadAt(p[:want], int64(s.next)); n < want {
+		n, err = s.file.ReadAt(p[:want], int64(s.next))
+		if n < want {
 			s.failure = AsDamage(err)
 			return 0, err
 		}

@@ -93,7 +93,8 @@ func ReadCommand(r *Reader) (*Request, error) {
 	if q.Command == CommandList {
 		argument = q.listArgument
 	}
-	if end, err = r.Section(argument); err == nil && (end != Flush || q.Command == "") {
+	end, err = r.Section(argument)
+	if err == nil && (end != Flush || q.Command == "") {
 		err = Error("protocol error: expected a command, its arguments and a flush")
 	}
 	// With no haves there is nothing to negotiate.

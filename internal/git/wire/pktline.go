@@ -79,7 +79,8 @@ func (r *Reader) Next() (Kind, []byte, error) {
 	if size <= int(Delim) {
 		return Kind(size), nil, nil
 	}
-	if size -= headerBytes; size < 0 || size > MaxPayloadBytes {
+	size -= headerBytes
+	if size < 0 || size > MaxPayloadBytes {
 		return Flush, nil, malformed("bad packet length", header)
 	}
 	r.buf = slices.Grow(r.buf[:0], size)

@@ -49,11 +49,13 @@ func ReadPush(r *Reader, admit func(*Push, *pb.Update) error) (*Push, error) {
 		p.Updates = append(p.Updates, u)
 		return admit(p, u)
 	})
-	if err = requested(len(p.Updates) > 0, err); err != nil || !p.hasOptions {
+	err = requested(len(p.Updates) > 0, err)
+	if err != nil || !p.hasOptions {
 		return p, err
 	}
 	_, err = r.Section(func(line []byte) error {
-		if p.OptionBytes += optionOverheadBytes + len(line); p.OptionBytes > maxOptionBytes {
+		p.OptionBytes += optionOverheadBytes + len(line)
+		if p.OptionBytes > maxOptionBytes {
 			return Error(fmt.Sprintf("push options are over the limit of %d bytes", maxOptionBytes))
 		}
 		p.Options = append(p.Options, string(line))
@@ -90,7 +92,8 @@ func (p *Push) parseUpdate(line []byte) (*pb.Update, error) {
 	}
 	u := &pb.Update{Ref: string(name)}
 	var err error
-	if u.Old, err = parseValue(from); err == nil {
+	u.Old, err = parseValue(from)
+	if err == nil {
 		u.New, err = parseValue(to)
 	}
 	return u, err

@@ -90,14 +90,16 @@ func (c *copying) copyEarlier(ctx context.Context, latest []*pb.Entry, tips git.
 func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 	request := &copierpb.ObjectsRequest{Repo: c.repo, StorageId: c.storageID}
 	var err error
-	if request.Wants, err = c.lacks(wants); err != nil || len(request.Wants) == 0 {
+	request.Wants, err = c.lacks(wants)
+	if err != nil || len(request.Wants) == 0 {
 		return err
 	}
 	known, err := c.tips()
 	if err != nil {
 		return err
 	}
-	if request.Haves, err = c.holds(slices.Concat(known, c.linked, wants)); err != nil {
+	request.Haves, err = c.holds(slices.Concat(known, c.linked, wants))
+	if err != nil {
 		return err
 	}
 	plan, err := c.stub.Plan(ctx, request)
@@ -109,7 +111,8 @@ func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 	}
 	rest := request.Wants
 	for _, slice := range cut(plan.Items, c.sliceBytes) {
-		if request.Wants, err = c.lacks(slice); err == nil {
+		request.Wants, err = c.lacks(slice)
+		if err == nil {
 			err = c.fetch(ctx, request)
 		}
 		if err != nil {
@@ -117,7 +120,8 @@ func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 		}
 		request.Haves = append(request.Haves, slice...)
 	}
-	if request.Wants, err = c.lacks(rest); err != nil {
+	request.Wants, err = c.lacks(rest)
+	if err != nil {
 		return err
 	}
 	return c.fetch(ctx, request)
@@ -129,7 +133,8 @@ func cut(milestones []*copierpb.Milestone, sliceBytes uint64) (all [][][]byte) {
 	var size uint64
 	for _, m := range milestones {
 		slice = append(slice, m.Id)
-		if size += m.Bytes; size >= sliceBytes {
+		size += m.Bytes
+		if size >= sliceBytes {
 			all, slice, size = append(all, slice), nil, 0
 		}
 	}

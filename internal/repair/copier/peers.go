@@ -78,7 +78,8 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 			return err
 		}
 		add := func(entries []*pb.Entry) error { return p.store.AddHistory(repo, entries) }
-		if snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes}); err != nil {
+		snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes})
+		if err != nil {
 			return err
 		}
 		if !whole(snapshot) {

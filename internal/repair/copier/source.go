@@ -119,7 +119,8 @@ func (s *Service) withObjects(ctx context.Context, request *copierpb.ObjectsRequ
 		if err != nil || len(wants) == 0 {
 			return err
 		}
-		if err = use(view, wants, haves); err != nil && ctx.Err() == nil && !errors.Is(err, git.ErrLarge) {
+		err = use(view, wants, haves)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, git.ErrLarge) {
 			s.Views.Suspect(request.Repo, err)
 		}
 		return err

@@ -53,7 +53,8 @@ func (c *copying) copySteps(ctx context.Context, entries []*pb.Entry) error {
 
 func (c *copying) copyStep(ctx context.Context, step *copierpb.ObjectsRequest, earlier <-chan bool, stored chan<- bool) (err error) {
 	var plan *copierpb.Milestones
-	if step.Wants, err = c.lacks(step.Wants); err == nil && len(step.Wants) > 0 {
+	step.Wants, err = c.lacks(step.Wants)
+	if err == nil && len(step.Wants) > 0 {
 		plan, err = c.stub.Plan(ctx, step)
 	}
 	if !<-earlier || err != nil {
@@ -99,7 +100,8 @@ func (c *copying) steps(entries []*pb.Entry, tips [][]byte) (steps []*copierpb.O
 				wants.Add(update.New)
 				reached.Add(update.New)
 			}
-			if packBytes += voted.Push.Pack.GetSize(); len(wants) >= stepUpdates || packBytes >= stepBytes {
+			packBytes += voted.Push.Pack.GetSize()
+			if len(wants) >= stepUpdates || packBytes >= stepBytes {
 				cut()
 			}
 		}

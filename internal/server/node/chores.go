@@ -56,7 +56,8 @@ func (n *node) purgeOrphans(ctx context.Context, cluster router.Cluster) {
 		if view := n.control.View(); err == nil && !slices.ContainsFunc(view.Configs(), view.Closed) {
 			err = n.store.ExpireDisks(ctx, current)
 		}
-		if gap = min(orphanGap+orphanRest*time.Since(began), expireGap); err != nil && ctx.Err() == nil {
+		gap = min(orphanGap+orphanRest*time.Since(began), expireGap)
+		if err != nil && ctx.Err() == nil {
 			n.log.Warn("could not check set-aside copies for purges", "error", err)
 		}
 	}
@@ -155,7 +156,8 @@ func newBatch[T any]() *batch[T] { return &batch[T]{ready: make(chan struct{}, 1
 func (b *batch[T]) add(items ...T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.items = append(b.items, items...); len(b.items) > 0 {
+	b.items = append(b.items, items...)
+	if len(b.items) > 0 {
 		wake.Signal(b.ready)
 	}
 }

@@ -42,7 +42,8 @@ func (p *process) join(ctx context.Context) error {
 		attempt, cancel := context.WithTimeout(ctx, controlTimeout)
 		_, err := p.control.Recorded(attempt, p.cfg.Name)
 		if err == nil && p.control.View().Cluster() == nil {
-			if err = p.control.Report(attempt, p.info(), &pb.Watermark{Disk: disk}, &clustermap.Usage{}); err == nil {
+			err = p.control.Report(attempt, p.info(), &pb.Watermark{Disk: disk}, &clustermap.Usage{})
+			if err == nil {
 				p.firstDisk = disk
 			}
 		}

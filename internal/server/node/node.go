@@ -107,17 +107,20 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	}
 	defer flushTraces()
 	p.tracer = tracer
-	if p.tls, err = auth.TLS(&cfg.Process); err != nil {
+	p.tls, err = auth.TLS(&cfg.Process)
+	if err != nil {
 		return err
 	}
-	if p.control, err = clustermap.Connect(&cfg.Process, types.Process{}); err != nil {
+	p.control, err = clustermap.Connect(&cfg.Process, types.Process{})
+	if err != nil {
 		return err
 	}
 	defer p.control.Close()
 	p.control.OnChange(func(change clustermap.Change) { p.mapChanged.add(change.Groups...) })
 
 	for err = p.join(ctx); err == nil && ctx.Err() == nil; {
-		switch err = p.run(ctx); {
+		err = p.run(ctx)
+		switch {
 		case errors.Is(err, store.ErrDiskDamaged), errors.Is(err, errLost):
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
 			err = store.Quarantine(cfg.Data)

@@ -243,7 +243,8 @@ func (d *DB) Between(lower, upper []byte, each func(key, value []byte) error) er
 	}
 	for it.First(); it.Valid() && err == nil; it.Next() {
 		var value []byte
-		if value, err = it.ValueAndErr(); err == nil {
+		value, err = it.ValueAndErr()
+		if err == nil {
 			err = each(it.Key(), value)
 		}
 	}

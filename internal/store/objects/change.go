@@ -164,7 +164,8 @@ func (c *Change) DropRecents() { c.dropRecents(math.MaxUint64) }
 // dropRecents removes the lists of recent objects before one.
 func (c *Change) dropRecents(before uint64) {
 	r := c.set.recents
-	if before = min(before, r.next); r.first >= before {
+	before = min(before, r.next)
+	if r.first >= before {
 		return
 	}
 	// A range deletion would slow every read of the database until it is flushed.

@@ -128,7 +128,8 @@ func parseRecents(objects []Single, b []byte) (_ []Single, ok bool) {
 		var numbers [5]uint64
 		for i := range numbers {
 			var width int
-			if numbers[i], width = binary.Uvarint(b); width <= 0 {
+			numbers[i], width = binary.Uvarint(b)
+			if width <= 0 {
 				return nil, false
 			}
 			b = b[width:]

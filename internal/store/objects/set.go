@@ -75,7 +75,8 @@ func (f *Folder) Release(version uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	i := slices.IndexFunc(f.readers, func(r readers) bool { return r.version == version })
-	if f.readers[i].count--; f.readers[i].count == 0 {
+	f.readers[i].count--
+	if f.readers[i].count == 0 {
 		f.readers = slices.Delete(f.readers, i, i+1)
 	}
 }

@@ -173,7 +173,8 @@ func (s *Set) undone(wanted func(name string) bool) (map[string]*pb.Ref, error) 
 // Each calls each, in order of name and until it returns false, for the
 // references that start with prefix and do not sort before from.
 func (s *Set) Each(prefix, from string, each func(*pb.Ref) bool) error {
-	if from = max(from, prefix); !strings.HasPrefix(from, prefix) {
+	from = max(from, prefix)
+	if !strings.HasPrefix(from, prefix) {
 		return nil
 	}
 	if s.since == nil {

@@ -74,7 +74,8 @@ func eachSegment(system vfs.FS, dir string, pace func() error, use func(s *segme
 		if err := pace(); err != nil {
 			return err
 		}
-		if all, err = s.load(system, s.start, all.data); err != nil {
+		all, err = s.load(system, s.start, all.data)
+		if err != nil {
 			return err
 		}
 		end := all.end()

@@ -124,7 +124,8 @@ func (l *Log) replay() (err error) {
 	if err := l.Disk.FS.MkdirAll(l.Dir, 0o700); err != nil {
 		return err
 	}
-	if l.segments, err = listSegments(l.Disk.FS, l.Dir); err != nil {
+	l.segments, err = listSegments(l.Disk.FS, l.Dir)
+	if err != nil {
 		return err
 	}
 	first := slices.Index(l.segments, l.segmentAt(l.Applied().Address))
@@ -140,7 +141,8 @@ func (l *Log) replay() (err error) {
 		if s.start > l.Applied().Address {
 			return fmt.Errorf("%w before %s", ErrDamaged, s.path)
 		}
-		if rest, err = s.load(l.Disk.FS, l.Applied().Address, rest.data); err != nil {
+		rest, err = s.load(l.Disk.FS, l.Applied().Address, rest.data)
+		if err != nil {
 			return err
 		}
 		if i+1 < len(l.segments) {

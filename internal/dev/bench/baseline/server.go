@@ -93,7 +93,8 @@ func (s *Server) serveGit(w http.ResponseWriter, r *http.Request, dir, service s
 	in := r.Body
 	if r.Header.Get("Content-Encoding") == "gzip" {
 		var err error
-		if in, err = gzip.NewReader(in); err != nil {
+		in, err = gzip.NewReader(in)
+		if err != nil {
 			return err
 		}
 	}

@@ -128,7 +128,8 @@ func (u update) node(old *node, id ID) (*node, error) {
 	folder := &node{id: id, entries: bytes.Clone(object.Data), children: make([]*node, len(old.children))}
 	for i, child := range old.children {
 		var err error
-		if folder.children[i], err = u.node(child, ID(folder.entries[old.idOffset(i):])); err != nil {
+		folder.children[i], err = u.node(child, ID(folder.entries[old.idOffset(i):]))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -109,7 +109,8 @@ func (c *Commit) Edit(rng *rand.Rand, file, packBytes int, label string) *Change
 	short, blocks := sharedCorpus().cut(rng, max(packBytes-overheadBytes, 32))
 	// Most small edits add to the file. Others, and all large ones, replace it.
 	head, tail := short, blocks
-	if change.delta = len(kept.plain) > 0 && len(blocks.plain) == 0 && rng.IntN(4) > 0; change.delta {
+	change.delta = len(kept.plain) > 0 && len(blocks.plain) == 0 && rng.IntN(4) > 0
+	if change.delta {
 		head, tail = kept, short
 	}
 	edited := newFile(head, tail, label)

@@ -72,7 +72,8 @@ func (o Objects) resolve(entries []packEntry, held func(ID) (git.Object, bool)) 
 					waiting = append(waiting, e)
 					continue
 				}
-				if e.Data, err = packfile.PatchDelta(base.Data, e.Data); err != nil {
+				e.Data, err = packfile.PatchDelta(base.Data, e.Data)
+				if err != nil {
 					return 0, fmt.Errorf("delta at %d: %w", e.offset, err)
 				}
 				e.Kind = base.Kind
@@ -142,7 +143,8 @@ func (e *packEntry) read(r *bytes.Reader, inflater io.Reader) error {
 	// The first byte of this number has the kind in bits 4 to 6.
 	header, err := binary.ReadUvarint(r)
 	size := header>>7<<4 | header&15
-	switch e.Kind = git.Kind(header >> 4 & 7); {
+	e.Kind = git.Kind(header >> 4 & 7)
+	switch {
 	case err != nil:
 	case size > maxObjectBytes:
 		err = errors.New("larger than anything that was pushed")

@@ -94,7 +94,8 @@ func (d *deflater) deflate(parts ...text) []byte {
 	d.flate.Reset(&d.out)
 	sum := adler32.New()
 	for _, part := range parts {
-		if _, _ = sum.Write(part.plain); part.deflated == nil {
+		_, _ = sum.Write(part.plain)
+		if part.deflated == nil {
 			_, _ = d.flate.Write(part.plain)
 			continue
 		}

@@ -140,7 +140,8 @@ func (v *View) Listed(span Span, listing smart.Listing) {
 	for _, u := range changes {
 		v.set(u.Ref, u.New)
 	}
-	if v.changes = changes; len(changes)*bytesPerChange > len(listing) {
+	v.changes = changes
+	if len(changes)*bytesPerChange > len(listing) {
 		listing := slices.Clone(listing)
 		v.base.Store(&listing)
 		v.changes = nil

@@ -41,7 +41,8 @@ func (h *Histogram) merge(other Histogram) {
 func (h Histogram) Quantile(share float64) float64 {
 	left := share * float64(h.Count)
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
-		if left -= float64(h.Buckets[bucket]); left <= 0 {
+		left -= float64(h.Buckets[bucket])
+		if left <= 0 {
 			return min(math.Pow(growth, float64(bucket)), h.Max)
 		}
 	}

@@ -159,7 +159,8 @@ func MergeFiles(paths []string) (*Report, error) {
 			return nil, err
 		}
 		next := &Report{}
-		switch err = json.Unmarshal(data, next); {
+		err = json.Unmarshal(data, next)
+		switch {
 		case err != nil:
 		case len(next.Rows) == 0:
 			err = errors.New("not a report")

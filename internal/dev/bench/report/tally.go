@@ -17,7 +17,8 @@ type Window struct{ From, To time.Duration }
 // UnmarshalText reads a window such as 10s-12s.
 func (w *Window) UnmarshalText(text []byte) (err error) {
 	from, to, _ := strings.Cut(string(text), "-")
-	if w.From, err = time.ParseDuration(from); err == nil {
+	w.From, err = time.ParseDuration(from)
+	if err == nil {
 		w.To, err = time.ParseDuration(to)
 	}
 	if err != nil || w.From >= w.To {

@@ -99,7 +99,8 @@ func (c *Client) Close() {
 func (c *Client) next() (g *gateway) {
 	now, first := time.Now().UnixNano(), int(c.turn.Add(1)&math.MaxInt32)
 	for i := range c.gateways {
-		if g = c.gateways[(first+i)%len(c.gateways)]; g.deadUntil.Load() < now {
+		g = c.gateways[(first+i)%len(c.gateways)]
+		if g.deadUntil.Load() < now {
 			return g
 		}
 	}
@@ -230,7 +231,8 @@ var errUnsent = errors.New("not sent")
 func (s *Session) repeatable(r request, into *bytes.Buffer) (err error) {
 	for range len(s.client.gateways) + 1 {
 		var answered *StatusError
-		if err = s.once(r, into); err == nil || errors.As(err, &answered) {
+		err = s.once(r, into)
+		if err == nil || errors.As(err, &answered) {
 			break
 		}
 	}
@@ -242,7 +244,8 @@ func (s *Session) once(r request, into *bytes.Buffer) (err error) {
 		return fmt.Errorf("%w: timed out", errUnsent)
 	}
 	if s.conn == nil {
-		if s.conn, err = s.client.next().connect(s.deadline, s.anew); err != nil {
+		s.conn, err = s.client.next().connect(s.deadline, s.anew)
+		if err != nil {
 			return fmt.Errorf("%w: %w", errUnsent, err)
 		}
 	}

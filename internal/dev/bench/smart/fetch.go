@@ -49,7 +49,8 @@ func (s *Session) Fetch(repo string, want content.ID, haves []content.ID, argume
 	}
 	asked := len(s.body)
 	for _, done := range [...]bool{len(haves) == 0, true} {
-		if s.body = s.body[:asked]; done {
+		s.body = s.body[:asked]
+		if done {
 			s.body = wire.Append(s.body, "done\n")
 		}
 		s.body = append(s.body, wire.FlushPacket...)
@@ -75,7 +76,8 @@ func joinBand(packets []byte) ([]byte, error) {
 	data := packets[:0]
 	for string(packets) != wire.FlushPacket {
 		var payload []byte
-		switch payload, packets = cutPacket(packets); {
+		payload, packets = cutPacket(packets)
+		switch {
 		case len(payload) == 0:
 			return nil, errors.New("the answer is cut off")
 		case wire.Band(payload[0]) == wire.BandData:

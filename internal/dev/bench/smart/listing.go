@@ -117,7 +117,8 @@ func (l Listing) Since(before Listing) (updates []Update) {
 	removed := map[string]content.ID{}
 	for {
 		same := bytes.LastIndexByte(l[:commonPrefix(l, before)], '\n') + 1
-		if l, before = l[same:], before[same:]; len(l) == 0 && len(before) == 0 {
+		l, before = l[same:], before[same:]
+		if len(l) == 0 && len(before) == 0 {
 			break
 		}
 		newLine, newRest := cutPacket(l)
