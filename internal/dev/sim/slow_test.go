@@ -206,6 +206,10 @@ func TestASlowCoordinatorIsReplacedThoughAnotherMemberIsOrWasSlow(t *testing.T) 
 	for name, lasts := range map[string]bool{"is": true, "was": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newSteadyScene(t, 0)
+			stopPings := s.every(100*time.Millisecond, func() { // As other groups' traffic would.
+				s.b.process.ping(s.c)
+				s.c.process.ping(s.b)
+			})
 			for range 3 { // Each relapse lengthens the wait before c is trusted again.
 				s.wait(25 * time.Second)
 				s.slowLinks(s.c, s.machines, 30*time.Millisecond)
@@ -225,6 +229,7 @@ func TestASlowCoordinatorIsReplacedThoughAnotherMemberIsOrWasSlow(t *testing.T) 
 			s.wait(5 * time.Second)
 			require.Less(t, s.p99(10*time.Second), 200*time.Millisecond)
 			require.Equal(t, s.b.name, s.coordinator())
+			stopPings()
 			s.stop()
 		})
 	}
