@@ -1,6 +1,6 @@
 # What gave at fleet size
 
-The figures are in [docs/fleet.md](../docs/fleet.md). This is what had to change to get them.
+The figures are in [docs/fleet.md](../docs/fleet.md). This is what had to change to get them. [fleet-first-figures.md](fleet-first-figures.md) has the earlier ones, and [slow-nodes.md](slow-nodes.md) the later changes.
 
 ## Heartbeats cost more than the work
 

@@ -20,5 +20,7 @@ The merge was a find of its own. `pack-objects --stdin-packs` walks trees to nam
 hold, so each step fell back to stock Git. But those pushes are independent, so an entry of them is now replayed in eight lanes while the next page
 is fetched. With 64 clients the replica is current 4 s after its return. With 700, on cores that the storm saturates, it only keeps pace.
 
-**Not built:** having the coordinator slow a storm while a member catches up. It would end the remaining case, but it lets the third replica set
-the pace, which is what the design is there to avoid.
+**Slowing the storm.** We first left that case, as having the coordinator slow a storm lets the third replica set the pace, which the design is there to avoid.
+But a repository in a storm is the last one that should lack a spare copy. So it is built, and bounded: a quarter of the rate, for 20 s at most, and
+only at the request of a replica that is applying entries, is not slow, and would need over 6 s more. On five cores that `contend` saturated,
+the replica was current after 6.6 and 7.7 s, and the storm fell to 35 to 50% of its rate for a few seconds. Under landing bots it took 9.7 and 10.1 s.

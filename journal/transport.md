@@ -40,7 +40,30 @@ Two guesses were wrong. CPU for an exchange with 256 in flight, three alternated
 
 Neither showed above the noise, at any depth, so neither was kept.
 
+## A fleet batches nothing
+
+A node of the fleet handles 180 messages a second, each after a sleep. A profile put 19% of its time in `futex` and 24% in other system calls.
+`perf` showed what Go's profile cannot: 22% in the runtime's monitor thread. Any announced system call in an idle process wakes it, and it then polls every 20 µs.
+
+120 nodes on six machines, at the fleet's load for each node. The figures are the nodes' totals for a push and its five reads, one run each. The same build varied by 15% with the host.
+
+| Build | Processor time | Writes | Threads woken |
+|---|---|---|---|
+| `6df6f7f` | 13.3 ms | 62 | 437 |
+| With pings only on doubt, and one-round pushes | 9.4 ms | 48 | 328 |
+| With the three changes below | 8.8 ms | 36 | 253 |
+| That, with `GOMAXPROCS=1` | 9.7 ms | 37 | 211 |
+
+- **The sender writes a lone message itself,** once its event has released the loop's lock. It never waits: what the kernel does not take is left for the writer. A pair with over 5,000 messages a second still goes to the writer, where batches form.
+- **Reads and writes of sockets are not announced** to the scheduler, as they cannot block.
+- **A bare majority is asked unless the last probe met an entry in flight.** The old test was whether the repository had just been located. A real fetch is three requests in a row, so each made its own repository look busy.
+
+We expected far more from the first two. They took a third of the `futex` time away, but the monitor thread is woken as surely by each read of the log, each
+save of the peers' watermarks and each fsync. What remains is spread thin. One thread for each node saved wake-ups and no time.
+
 ## Telling who is up
+
+This section describes the first design. [slow-nodes.md](slow-nodes.md) says what replaced its fixed times.
 
 Each batch says how much its sender has heard from the receiver. When that count rises, both
 directions work, so ordinary traffic is its own heartbeat and a one-way cut takes both sides down.

@@ -1,0 +1,50 @@
+# Slow nodes
+
+**Problem.** A node was up or down, by a fixed 160 ms of silence. With 100 ms added to one node of three, p99 was 770 ms. With 500 ms it flapped, kept
+taking its groups back, and hundreds of requests failed. A dead node cost less than a slow one.
+
+## Measuring against the peers
+
+| Option | Verdict |
+|---|---|
+| A longer fixed time | No one time suits both a rack and zones 30 ms apart |
+| Accrual detection, from a node's own past | Not built. It learns that a lastingly slow node is normal |
+| Comparison with the median node | Chosen. It needs no setting for distance, and blames nobody when the observer itself is slow |
+
+A delay counts once in each 100 ms, however many messages it held up. A mean hid a node that was paused for 80 ms in 100, and a count of messages made one pause look lasting.
+The monitor reads no clock, so the simulator runs it, with ten faults at two distances between zones.
+
+## What real machines showed, and the simulator had not
+
+The simulator's scene had one group, on three nodes that all talk. Each of these came from a run on separate machines.
+
+| Seen | Cause | Change | Afterwards |
+|---|---|---|---|
+| In the fleet, 10 s after a machine got 100 ms, its repositories' p99 was 321 ms | A pair of nodes exchanges a message in ten seconds or more. The gateways knew, but the members, who decide, did not | A gateway alerts the members, who then measure for themselves | 50 and 63 ms |
+| After a machine's death their p99 was 583 ms | The same. Also 4% of the links counted as slow, and a silent coordinator stayed until it was down unless both other members were well | That, and one well member is enough | 94 and 100 ms |
+| A few reads took 500 ms for as long as a node was cut off | Packs were spread over all replicas by hash, the dead one too | Unwell nodes come last | None in the next run |
+| On three nodes, 500 ms on one node failed 177 pushes. The same fault had failed none in an earlier run | It came 20 s after another node's fault. That node was waiting out its recovery, and counted as slow, so the slow coordinator stayed | A node that has been quick for 3 s is only recovering. A slow coordinator goes if one member is well | See [docs/slow-nodes.md](../docs/slow-nodes.md) |
+
+For the first, we weighed having the slow node give up its groups. It learns of its own slowness from the same rare messages, so it would have been no sooner.
+Taking the gateway's word would let one gateway with a bad link depose sound coordinators.
+
+The simulator's test of the last case passed at first without the fix, twice. A sudden delay made the coordinator overdue, which deposed it by another rule.
+Then the two other members never spoke, so neither found the other slow.
+
+## How many repairs at once
+
+Repairs ran two for each processor, less as the median live request slowed. The median does not show a queue that is there a tenth of the time.
+The row `return`, with all servers on five cores at 250 pushes a second:
+
+| At once | Current in, s | Live p99 over calm |
+|---|---|---|
+| 10 | 1.7 to 2.3 | 2.1, 2.6, 6.7, 7.0 |
+| 2 | 1.9 to 3.0 | 1.7, 2.4, 8.3, 8.8 |
+| 1 | 2.2 to 2.5 | 1.7, 2.1, 2.3 |
+
+The time hardly changes, so the ten bought nothing. Replays now get half of the processors at most. Snapshots, which mostly wait, keep the old number.
+That did not remove the high figures, which were 3.6 to 12 on a later build. They lie in the two seconds after the start, and reads are as slow as pushes.
+We suspected the row's own `status`, but they stay without it. The node's start and its repair share the five cores with the gateways, which may be all; we did not profile it.
+
+On separate machines, at 500 pushes a second and before that change, a node that had been away for four minutes was current within 17 s, and p99 was 2.3 times calm
+for the first five. Nearly half of its processor time went to checking the objects of snapshots.
