@@ -62,6 +62,10 @@ func (r *Record) Check() Verdict {
 		for _, view := range repo.Views {
 			verdict.Listings += len(view.Listings)
 		}
+		if repo.hasUnreadLandings() { // The run fails for that. Each landing that was not read would seem lost, and hide the cause.
+			found(repo.Breaches)
+			continue
+		}
 		pushes, breaches := repo.resolveLandings()
 		found(append(breaches, repo.Breaches...))
 		for _, b := range repo.bundles(pushes, r.Baseline) {

@@ -186,6 +186,15 @@ func TestLandings(t *testing.T) {
 	}
 }
 
+func TestLandingsBeyondWhatCouldBeReadAreNotCalledLost(t *testing.T) {
+	record := recordOf([]event{
+		{Push: Push{Span{2, 3}, smart.Acknowledged, []smart.Update{update(0, 0, 10)}, true, content.ID{2}}},
+		{Push: Push{Span: Span{6, 7}}, seen: state{2}},
+	})
+	record.Repos[0].Breached(Unreadable, "following main: timed out")
+	require.Equal(t, record.Repos[0].Breaches, record.Check().Breaches)
+}
+
 func TestALargeListingIsRecordedByItsChanges(t *testing.T) {
 	var others []byte
 	for i := range 1000 {

@@ -7,10 +7,18 @@ import (
 	"quorate/internal/dev/bench/smart"
 )
 
+func (r *Repo) hasLandings() bool {
+	return len(r.Landed) > 0 || slices.ContainsFunc(r.Pushes, func(p Push) bool { return p.Landing })
+}
+
+func (r *Repo) hasUnreadLandings() bool {
+	return r.hasLandings() && slices.ContainsFunc(r.Breaches, func(b Breach) bool { return b.Kind == Unreadable })
+}
+
 // resolveLandings returns the pushes with each landing turned into the
 // compare-and-swap that the branch's chain shows it to have been.
 func (r *Repo) resolveLandings() (pushes []Push, breaches []Breach) {
-	if len(r.Landed) == 0 && !slices.ContainsFunc(r.Pushes, func(p Push) bool { return p.Landing }) {
+	if !r.hasLandings() {
 		return r.Pushes, nil
 	}
 	breach := func(format string, args ...any) { breaches = append(breaches, r.breach(BadLanding, format, args...)) }
