@@ -11,7 +11,7 @@ taking its groups back, and hundreds of requests failed. A dead node cost less t
 | Accrual detection, from a node's own past | Not built. It learns that a lastingly slow node is normal |
 | Comparison with the median node | Chosen. It needs no setting for distance, and blames nobody when the observer itself is slow |
 
-A delay counts once in each 100 ms, however many messages it held up. A mean hid a node that was paused for 80 ms in 100, and a count of messages made one pause look lasting.
+A delay counts once in each 100 ms, however many messages it held up. Otherwise one pause would look lasting, and a node that pauses often would hide behind its bursts of quick answers.
 The monitor reads no clock, so the simulator runs it, with ten faults at two distances between zones.
 
 ## What real machines showed, and the simulator had not
@@ -20,7 +20,7 @@ The simulator's scene had one group, on three nodes that all talk. Each of these
 
 | Seen | Cause | Change | Afterwards |
 |---|---|---|---|
-| In the fleet, 10 s after a machine got 100 ms, its repositories' p99 was 321 ms | A pair of nodes exchanges a message in ten seconds or more. The gateways knew, but the members, who decide, did not | A gateway alerts the members, who then measure for themselves | 50 and 63 ms |
+| In the fleet, 10 s after a machine got 100 ms, its repositories' p99 was 321 ms | Most pairs of nodes exchange nothing for seconds at a time. The gateways knew, but the members, who decide, did not | A gateway alerts the members, who then measure for themselves | 50 and 63 ms |
 | After a machine's death their p99 was 583 ms | The same. Also 4% of the links counted as slow, and a silent coordinator stayed until it was down unless both other members were well | That, and one well member is enough | 94 and 100 ms |
 | A few reads took 500 ms for as long as a node was cut off | Packs were spread over all replicas by hash, the dead one too | Unwell nodes come last | None in the next run |
 | On three nodes, 500 ms on one node failed 177 pushes. The same fault had failed none in an earlier run | It came 20 s after another node's fault. That node was waiting out its recovery, and counted as slow, so the slow coordinator stayed | A node that has been quick for 3 s is only recovering. A slow coordinator goes if one member is well | See [docs/slow-nodes.md](../docs/slow-nodes.md) |

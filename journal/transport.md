@@ -45,7 +45,8 @@ Neither showed above the noise, at any depth, so neither was kept.
 A node of the fleet handles 180 messages a second, each after a sleep. A profile put 19% of its time in `futex` and 24% in other system calls.
 `perf` showed what Go's profile cannot: 22% in the runtime's monitor thread. Any announced system call in an idle process wakes it, and it then polls every 20 µs.
 
-120 nodes on six machines, at the fleet's load for each node. The figures are the nodes' totals for a push and its five reads, one run each. The same build varied by 15% with the host.
+120 nodes on six machines, at the fleet's load for each node. The figures are the nodes' totals for a push and its five reads, one run each. The hosts matter more than the last three rows differ: an hour later the same
+machines took 70% more time for the first row.
 
 | Build | Processor time | Writes | Threads woken |
 |---|---|---|---|
@@ -58,7 +59,7 @@ A node of the fleet handles 180 messages a second, each after a sleep. A profile
 - **Reads and writes of sockets are not announced** to the scheduler, as they cannot block.
 - **A bare majority is asked unless the last probe met an entry in flight.** The old test was whether the repository had just been located. A real fetch is three requests in a row, so each made its own repository look busy.
 
-We expected far more from the first two. They took a third of the `futex` time away, but the monitor thread is woken as surely by each read of the log, each
+We expected far more from the first two. They took two fifths of the `futex` time away, but the monitor thread is woken as surely by each read of the log, each
 save of the peers' watermarks and each fsync. What remains is spread thin. One thread for each node saved wake-ups and no time.
 
 ## Telling who is up
