@@ -174,9 +174,12 @@ func (c *conn) read() error {
 			return err
 		}
 		c.batches.Add(1)
-		if !c.toNode {
+		if c.toNode {
+			from.Disk = h.disk
+		} else {
 			h.serving = 0
-		} else if from.Disk = h.disk; opts.Heard != nil {
+		}
+		if c.toNode && opts.Heard != nil {
 			if watermark == nil || watermark.Writes != h.writes || watermark.Starts != h.starts || watermark.Disk != h.disk {
 				watermark = &pb.Watermark{Disk: h.disk, Starts: h.starts, Writes: h.writes}
 			}

@@ -153,7 +153,11 @@ func (l *Link) Load(ctx context.Context) (Loaded, error) {
 	checkpoint, written := First(found[1])
 	if written > 0 && written >= headOf(found[2]).revision {
 		view, err = parseSnapshot(checkpoint)
-	} else if found, revision, err = l.Get(ctx, etcd.OpGet(TermKey), etcd.OpGet(RowKeys, etcd.WithPrefix()), etcd.OpGet(HeadKey)); err == nil {
+	} else {
+		found, revision, err = l.Get(ctx, etcd.OpGet(TermKey), etcd.OpGet(RowKeys, etcd.WithPrefix()), etcd.OpGet(HeadKey))
+		if err != nil {
+			return Loaded{}, err
+		}
 		var rows []*Row
 		rows, err = parseRows(found[1])
 		view = viewOf(rows)

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 
 	"quorate/internal/git"
@@ -105,11 +106,11 @@ func (a *assembler) write(id git.ID) error {
 	}
 	if depth > 0 || packed.Base.IsZero() && !a.worthDiffing(id, packed) {
 		a.out.Packed(id, packed)
-	} else if depth, err = a.encode(id, packed); err != nil {
-		return err
+	} else {
+		depth, err = a.encode(id, packed)
 	}
 	a.depths[id] = depth
-	return a.out.out.err
+	return cmp.Or(err, a.out.out.err)
 }
 
 func (a *assembler) worthDiffing(id git.ID, whole git.Packed) bool {
