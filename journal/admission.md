@@ -6,7 +6,6 @@ The goal was that a quiet repository's p99 stays within twice calm beside any tr
 was never to fail or delay a request that a server with no admission would have served well.
 
 Figures here come from `scripts/targets` on a shared 32-core AMD EPYC virtual machine under heavy other load, one run each, so take them as sizes.
-The published ones are in [performance.md](../docs/performance.md).
 
 ## What did not change through the rounds
 
@@ -59,6 +58,20 @@ were not quiet either, waited up to 7 s. A storm's limit now applies only to rep
 Two tests on the model found traps before any benchmark did. After a stall, the draining backlog looked like a new overload, and the limit then stayed for a minute.
 And a running mean lags behind a sudden storm, so the capacity was underrated and a load that the cluster could serve was refused for good.
 
+## On a quiet machine
+
+One run each of 8 s, with the servers on 8 cores, at commit `d69abdb`. The cells are the quiet repositories' p99 beside the trouble. None of their requests failed.
+
+| Row | `6df6f7f` | `d69abdb` |
+|---|---|---|
+| `storms` | 433 ms, 49 times calm | 11.8 ms, 1.7 times. The storms got 1,993 pushes/s in place of 4,958 |
+| `lost-quorum` | not run | 7.5 ms, 0.9 times |
+| `overload` | 719 ms, 115 times; p50 279 ms | 619 and 373 ms, 67 and 41 times; p50 10 and 7 ms |
+
+`overload` misses its target. That commit took an overload for a passing stall whenever no more was arriving than the cluster had served, and so tried
+lifting the limit. But a saturated gateway reads requests only as fast as it serves them, so a true overload looks just like that. The rule is gone.
+Without it, four runs on the shared machine gave 3.6 to 16 times calm, and the row has not been run again on a quiet one.
+
 ## Options that lost on paper
 
 - **A limit for each repository only.** A hundred busy repositories with one call each still fill a small cluster.
@@ -84,4 +97,6 @@ The generator speaks HTTP/1.1, but real Git asks for HTTP/2, and got it. With Gi
 | HTTP/1.1 | 2.8 and 2.9 ms | 2.7 and 2.5 ms |
 
 So the gateway now prefers HTTP/1.1. Turning off session tickets and small first records showed no gain above the noise; we kept tickets, which long-lived clients use.
-A third of a reader's calls to the cluster are for protocol 2's list of capabilities. They stay, as that request must give 404 for a repository that was just deleted.
+
+With the generator on a quiet machine, a push and its five reads cost the gateways 5.4 ms on kept connections and 8.7 ms on new ones. For `6df6f7f`,
+which had a hand-written HTTP parser and logged no reads, the figures were 4.5 and 8.1 ms.

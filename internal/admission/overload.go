@@ -135,7 +135,7 @@ func (d *detector) review(now time.Time, slowdown float64, o occupancy) {
 	if regime := next(now, o); regime != d.regime {
 		d.stormed = d.regime == storm || d.storming()
 		d.regime, d.changed = regime, now
-		d.stalled = d.rate.finished < stalledShare*d.capacity || d.servable() && slowdown <= swampedFactor
+		d.stalled = d.rate.finished < stalledShare*d.capacity
 		d.capacity = max(d.capacity, finishing) // The mean lags behind a sudden storm.
 		d.stepAt, d.stepSize, d.refused = now, o.held+o.waiting, false
 		d.swamped, d.growing, d.short, d.idle, d.futile = streak{}, streak{}, streak{}, streak{}, streak{}
