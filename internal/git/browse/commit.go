@@ -11,6 +11,12 @@ import (
 	"quorate/internal/git"
 )
 
+// What one commit may open, and so hold in memory. A small request can name a great many folders, or one large folder many times.
+const (
+	MaxEditedFolders = 100_000
+	MaxEditedEntries = 1_000_000
+)
+
 func (r *reader) commit(revs []object, q *pb.Browse_Commit) error {
 	root := &node{version: folder(git.ID{})}
 	var parents []git.ID
@@ -24,16 +30,17 @@ func (r *reader) commit(revs []object, q *pb.Browse_Commit) error {
 		}
 		root.version, parents = tree, []git.ID{revs[0].id}
 	}
-	if err := r.open(root); err != nil {
+	e := &editor{reader: r}
+	if err := e.open(root); err != nil {
 		return err
 	}
 	for _, change := range q.Changes {
-		if err := r.apply(root, change); err != nil {
+		if err := e.apply(root, change); err != nil {
 			return err
 		}
 	}
 	m := r.newMade()
-	if err := m.write(root); err != nil {
+	if err := m.write(root, 0); err != nil {
 		return err
 	}
 	id, err := m.add(git.Commit, commitText(root.id, authored(q.Authorship), parents...))
@@ -51,26 +58,28 @@ type node struct {
 	content  []byte
 }
 
-func (r *reader) open(n *node) error {
+// editor applies the changes of one commit. No folder that it has opened is ever left empty, but for the root.
+type editor struct {
+	*reader
+	// folders counts those that have been opened or made, and entries what they held.
+	folders, entries int
+}
+
+func (e *editor) open(n *node) error {
 	if n.children != nil {
 		return nil
 	}
-	data, err := git.ReadAs(r, n.id, git.Tree)
-	n.children = map[string]*node{}
-	for c := r.Format().Entries(data); c.Exists(); c.Next() {
+	data, err := git.ReadAs(e, n.id, git.Tree)
+	e.folders, n.children = e.folders+1, map[string]*node{}
+	for c := e.Format().Entries(data); c.Exists() && err == nil && e.entries <= MaxEditedEntries; c.Next() {
 		n.children[string(c.Name())] = &node{version: versionOf(c.Entry)}
+		e.entries++
+		err = e.step()
 	}
-	return err
-}
-
-// isEmpty reports whether n is a folder from which all files have gone.
-func (n *node) isEmpty() bool {
-	for _, child := range n.children {
-		if !child.isEmpty() {
-			return false
-		}
+	if e.folders > MaxEditedFolders || e.entries > MaxEditedEntries {
+		return overLimit("the changes are in more than %d folders, or in folders with more than %d entries: make smaller commits", MaxEditedFolders, MaxEditedEntries)
 	}
-	return n.children != nil
+	return cmp.Or(err, e.spend())
 }
 
 // place is a name in an open folder.
@@ -80,70 +89,72 @@ type place struct {
 }
 
 // get returns what is at the place, or nil.
-func (p place) get() *node {
-	if n := p.in.children[p.name]; n != nil && !n.isEmpty() {
-		return n
-	}
-	return nil
-}
+func (p place) get() *node { return p.in.children[p.name] }
 
-// placeOf opens the folders on the way to a path, and makes those that are missing.
-func (r *reader) placeOf(root *node, text []byte) (place, error) {
+// wayTo returns the place of each name in a path. It opens the folders on the way, and makes those that are missing.
+func (e *editor) wayTo(root *node, text []byte) (way []place, _ error) {
 	p, err := splitPath(text)
 	if err != nil {
-		return place{}, err
+		return nil, err
 	}
 	if len(p) == 0 {
-		return place{}, invalid("each change needs a path")
+		return nil, invalid("each change needs a path")
 	}
 	at := root
 	for i, name := range p[:len(p)-1] {
+		way = append(way, place{at, string(name)})
 		next := at.children[string(name)]
 		if next == nil {
 			next = &node{version: folder(git.ID{})}
 			at.children[string(name)] = next
 		}
 		if next.kind != git.Tree {
-			return place{}, conflict("%.200q is not a folder", p[:i+1].bytes())
+			return nil, conflict("%.200q is not a folder", p[:i+1].bytes())
 		}
-		if err := r.open(next); err != nil {
-			return place{}, err
+		if err := e.open(next); err != nil {
+			return nil, err
 		}
 		at = next
 	}
-	return place{at, string(p[len(p)-1])}, nil
+	return append(way, place{at, string(p[len(p)-1])}), nil
 }
 
-// take removes what is at a path, and returns it.
-func (r *reader) take(root *node, text []byte) (*node, error) {
-	at, err := r.placeOf(root, text)
+// take removes what is at a path, with the folders that this empties, and returns it.
+func (e *editor) take(root *node, text []byte) (*node, error) {
+	way, err := e.wayTo(root, text)
 	if err != nil {
 		return nil, err
 	}
-	n := at.get()
+	n := way[len(way)-1].get()
 	if n == nil {
 		return nil, conflict("%.200q does not exist", text)
 	}
-	delete(at.in.children, at.name)
+	for _, at := range slices.Backward(way) {
+		delete(at.in.children, at.name)
+		if len(at.in.children) > 0 {
+			break
+		}
+	}
 	return n, nil
 }
 
-func (r *reader) apply(root *node, change *pb.Browse_Change) (err error) {
+func (e *editor) apply(root *node, change *pb.Browse_Change) (err error) {
 	if change.Delete {
-		_, err := r.take(root, change.Path)
+		_, err := e.take(root, change.Path)
 		return err
 	}
 	var n *node
 	if len(change.From) > 0 {
-		n, err = r.take(root, change.From)
+		n, err = e.take(root, change.From)
 		if err != nil {
 			return err
 		}
 	}
-	at, err := r.placeOf(root, change.Path)
+	way, err := e.wayTo(root, change.Path)
 	if err != nil {
 		return err
 	}
+	at := way[len(way)-1]
 	if n != nil && at.get() != nil {
 		return conflict("%.200q exists already", change.Path)
 	}
@@ -153,7 +164,7 @@ func (r *reader) apply(root *node, change *pb.Browse_Change) (err error) {
 	}
 	n = cmp.Or(n, &node{version: version{mode: git.ModeFile}})
 	at.in.children[at.name] = n
-	return r.edit(n, change)
+	return e.edit(n, change)
 }
 
 // edit gives a file the content and the mode that a change has.
@@ -181,7 +192,10 @@ func (r *reader) edit(n *node, change *pb.Browse_Change) error {
 }
 
 // write adds the objects of a node that has been edited, and sets its id.
-func (m *made) write(n *node) (err error) {
+func (m *made) write(n *node, depth int) (err error) {
+	if depth > MaxPathBytes/2 { // Moves can nest what no one path names.
+		return overLimit("the changes would put a file more than %d folders deep", MaxPathBytes/2)
+	}
 	if n.content != nil {
 		n.id, err = m.add(git.Blob, n.content)
 	}
@@ -190,18 +204,16 @@ func (m *made) write(n *node) (err error) {
 	}
 	keys := map[string]string{} // In a tree, a folder sorts as if its name ended with a slash.
 	for name, child := range n.children {
-		switch {
-		case child.isEmpty():
-		case child.kind == git.Tree:
+		if child.kind == git.Tree {
 			keys[name+"/"] = name
-		default:
+		} else {
 			keys[name] = name
 		}
 	}
 	var data []byte
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		child := n.children[keys[key]]
-		if err := m.write(child); err != nil {
+		if err := m.write(child, depth+1); err != nil {
 			return err
 		}
 		data = child.id.Append(append(data, strings.TrimPrefix(child.mode, "0")+" "+keys[key]+"\x00"...))

@@ -170,3 +170,35 @@ func TestALongWalkIsNoSmallQuestion(t *testing.T) {
 		f.ask(q)
 	}
 }
+
+func TestACommitOpensABoundedNumberOfFolders(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.Commit("base", "a", "a")
+	var files, folders strings.Builder
+	blob := f.ID("main:a")
+	for i := range 20_000 {
+		fmt.Fprintf(&files, "100644 blob %s\t%d\n", blob, i)
+	}
+	wide := strings.TrimSpace(string(f.Pipe([]byte(files.String()), "mktree")))
+	var inEach, deep, nesting []*pb.Browse_Change
+	below := strings.Repeat("/d", MaxPathBytes/2-2)
+	for i := range 100 {
+		fmt.Fprintf(&folders, "040000 tree %s\t%d\n", wide, i)
+		inEach = append(inEach, &pb.Browse_Change{Path: fmt.Appendf(nil, "%d/0", i), Delete: true})
+		deep = append(deep, &pb.Browse_Change{Path: fmt.Append(nil, i, below), Content: []byte("x")})
+	}
+	for _, move := range []string{"ab", "ba"} { // Each puts all that there is at the end of a long path.
+		nesting = append(nesting, &pb.Browse_Change{From: []byte(move[:1]), Path: []byte(move[1:] + below)})
+	}
+	f.Git("branch", "wide", f.Git("commit-tree", "-m", "wide", strings.TrimSpace(string(f.Pipe([]byte(folders.String()), "mktree")))))
+	f.refresh()
+	f.fails(commitQuestion("main", nesting...), pb.Browsed_OVER_LIMIT, "folders deep")
+	f.fails(commitQuestion("main", deep...), pb.Browsed_OVER_LIMIT, "smaller commits")
+	f.fails(commitQuestion("wide", inEach...), pb.Browsed_OVER_LIMIT, "smaller commits")
+	f.ask(commitQuestion("wide", inEach[:3]...))
+	for _, q := range []*pb.Browse{commitQuestion("main", deep[0]), commitQuestion("wide", inEach[0])} {
+		_, err := f.repo.Small(q)
+		require.ErrorIs(t, err, git.ErrLarge)
+	}
+}
