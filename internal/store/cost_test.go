@@ -212,8 +212,10 @@ func TestAFullThinPackWaitsForThisReplicasTurn(t *testing.T) {
 	defer func(usual objects.Size) { objects.FullThinPack = usual }(objects.FullThinPack)
 	objects.FullThinPack.Objects = 1
 	index := 3 // No replica's.
-	n, client := started(t, Options{Turn: func(string) (int, int) { return index, max(index, 1) }})
-	n.grow(demo, client, 2)
+	// It changes a variable, so it may not run beside other tests.
+	n, client := newNode(t, Options{Turn: func(string) (int, int) { return index, max(index, 1) }}), gittest.New(t, git.SHA1)
+	n.create(demo, git.SHA1)
+	n.grow(demo, client, 3)
 	n.foldNow(demo)
 	hasThinPack := func() bool { return slices.ContainsFunc(n.view(demo).h.objects.Packs, objects.Pack.Thin) }
 

@@ -28,10 +28,9 @@ func TestBadInputLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
 	f := newForge(t)
 	for name, test := range map[string]func(*forge, *stage){
-		"empty, cut-off and corrupt packs":      pushBadPacks,
-		"a small pack that expands to 1 TB":     pushBomb,
-		"clients that vanish at every stage":    vanish,
-		"trees stacked far past max_tree_depth": stackTrees,
+		"empty, cut-off and corrupt packs":   pushBadPacks,
+		"a small pack that expands to 1 TB":  pushBomb,
+		"clients that vanish at every stage": vanish,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := f.stage(t, way{version: 2})
@@ -120,7 +119,11 @@ func vanish(_ *forge, s *stage) {
 }
 
 // stackTrees nests folders more deeply than Git walks, and than its usual stack allows.
-func stackTrees(_ *forge, s *stage) {
+// This has a cluster of its own, as the fetch earns the repository a repack, whose folder is in use for minutes.
+func TestTreesStackedFarPastTheLimitAreKeptAndServed(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	s := f.stage(t, way{version: 2})
 	objects := []git.Object{gittest.Blob("at the bottom")}
 	entry := gittest.Entry("100644 f", gittest.Hash(s.format, objects[0]))
 	for push := range 40 {
@@ -133,6 +136,7 @@ func stackTrees(_ *forge, s *stage) {
 		require.Contains(s, s.post(fmt.Sprint("refs/tags/", 99-push), top, gittest.Pack(s.format, objects...)), "ok ")
 		objects = nil
 	}
+	f.requireSound(s)
 	s.work.Git("fetch", "--no-tags", "origin", "refs/tags/96")
 }
 

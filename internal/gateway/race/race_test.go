@@ -46,6 +46,8 @@ func TestOnlyLosersWaitAndOnlyForAWhile(t *testing.T) {
 		turns.Lost(loser)
 		time.Sleep(lossLifetime + time.Second)
 		assert.Zero(t, waited(t, turns, loser)+waited(t, turns, loser))
+		turns.mu.Lock()
+		defer turns.mu.Unlock()
 		assert.Empty(t, turns.queues)
 	})
 }
