@@ -436,7 +436,7 @@ func BenchmarkFromScratch(b *testing.B) {
 	b.Run("gzip", func(b *testing.B) {
 		for b.Loop() {
 			render(b)
-			b.ReportMetric(float64(len(segment(plain)))/float64(len(plain)), "ratio")
+			b.ReportMetric(float64(len(newSegment(string(plain)).data))/float64(len(plain)), "ratio")
 		}
 	})
 }

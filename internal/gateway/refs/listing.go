@@ -1,13 +1,8 @@
 package refs
 
 import (
-	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"iter"
-	"sync"
-
-	"github.com/klauspost/compress/flate"
 
 	"quorate/internal/git/wire"
 )
@@ -113,33 +108,20 @@ func (l *Listing) Gzip() *Listing {
 	packed := &Listing{pieces: make([]piece, 0, len(l.pieces)+2)}
 	packed.Add(gzipHeader)
 	var sum uint32
-	var plain []byte
 	for _, p := range l.pieces {
-		plain = append(plain[:0], p.text...)
-		sum = crc32.Update(sum, crc32.IEEETable, plain)
-		if p.chunk == nil {
-			packed.Add(segment(plain))
-			continue
-		}
-		p.chunk.compress.Do(func() { p.chunk.deflated = segment(plain) })
-		packed.Add(p.chunk.deflated)
+		s := p.deflated()
+		packed.Add(s.data)
+		sum = s.extend(sum)
 	}
 	trailer := binary.LittleEndian.AppendUint32([]byte(lastBlock), sum)
 	packed.Add(string(binary.LittleEndian.AppendUint32(trailer, uint32(l.Size()))))
 	return packed
 }
 
-var compressors = sync.Pool{New: func() any {
-	w, _ := flate.NewWriter(nil, flate.BestSpeed) // Only a bad level fails.
-	return w
-}}
-
-func segment(plain []byte) string {
-	w := compressors.Get().(*flate.Writer)
-	defer compressors.Put(w)
-	var out bytes.Buffer // Never fails.
-	w.Reset(&out)
-	_, _ = w.Write(plain)
-	_ = w.Flush()
-	return out.String()
+func (p piece) deflated() segment {
+	if p.chunk == nil {
+		return newSegment(p.text)
+	}
+	p.chunk.compress.Do(func() { p.chunk.deflated = newSegment(p.text) })
+	return p.chunk.deflated
 }

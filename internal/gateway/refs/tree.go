@@ -48,7 +48,7 @@ type node struct {
 	peeled []string
 
 	compress sync.Once
-	deflated string
+	deflated segment
 }
 
 // cutLine splits off the first packet of lines. No name contains a space or a newline.
