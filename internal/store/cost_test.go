@@ -46,6 +46,25 @@ func TestAFoldCopiesWhatWasPushedAndMergesOnlyIndexes(t *testing.T) {
 	})
 }
 
+func TestAFullThinPackHasOneIndex(t *testing.T) {
+	const commits, objectsPerCommit = 4, 3
+	defer func(usual objects.Size) { objects.FullThinPack = usual }(objects.FullThinPack)
+	objects.FullThinPack.Objects = commits*objectsPerCommit - 1
+	n := newNode(t, Options{Turn: func(string) (int, int) { return 3, 3 }}) // No turn to complete it.
+	client := gittest.New(t, git.SHA1)
+	n.create(demo, git.SHA1)
+	var indexes []int
+	for i := range commits {
+		client.Commit("more", "file", fmt.Sprint(i))
+		n.runHead(demo, client).commit()
+		n.foldNow(demo)
+		indexes = append(indexes, len(n.view(demo).h.objects.Packs[0].Indexes))
+	}
+	require.Equal(t, []int{1, 2, 3, 1}, indexes)
+	n.restart()
+	n.requireSound(demo)
+}
+
 func TestStockGitGetsALargeThinPackCompletedOnce(t *testing.T) {
 	n, client := started(t, Options{})
 	commitMany(client, "many", int(maxTemporaryPack.Objects))

@@ -230,12 +230,20 @@ func (f *File) find(id git.ID) (offset int, found bool, err error) {
 	if err != nil || found || filter != nil || x.count > maxFilteredObjects || int(f.misses.Add(1)) != x.count/objectsPerMiss+1 {
 		return offset, found, err
 	}
+	if x.count <= maxAwaitedObjects {
+		return 0, false, f.makeFilter(x)
+	}
+	go func() { _ = f.makeFilter(x) }() // Without it searches read the index, and report any damage.
+	return 0, false, nil
+}
+
+func (f *File) makeFilter(x *index) error {
 	made := NewFilter(x.count)
-	err = x.eachID(made.Add)
+	err := x.eachID(made.Add)
 	if err == nil {
 		f.filter.Store(&made)
 	}
-	return 0, false, err
+	return err
 }
 
 // ordered returns the order of the entries, or nil while that is not worth making.

@@ -8,8 +8,10 @@ import (
 const (
 	// filterIDsPerWord lets about one absent id in a hundred through.
 	filterIDsPerWord = 5
-	// maxFilteredObjects bounds the memory of a File's filter, and the pause in which it is made.
-	maxFilteredObjects = 1 << 20
+	// maxFilteredObjects bounds the memory of a File's filter.
+	maxFilteredObjects = 1 << 23
+	// maxAwaitedObjects bounds the pause in which a search makes the filter. A larger one is made in the background.
+	maxAwaitedObjects = 1 << 18
 	// A File's filter is made once searches in vain have cost about as much: one for this many objects.
 	objectsPerMiss = 128
 )

@@ -210,9 +210,13 @@ func writeIndex(out io.Writer, records [][]byte) (summary, error) {
 	return s, err
 }
 
-// indexesThatStay returns how many of a pack's indexes a new one of that many objects does not take in.
-func (p Pack) indexesThatStay(objects uint64) int {
-	stay := len(p.indexes)
+// indexesThatStay returns how many of a pack's indexes a new one for the added objects does not take in.
+func (p Pack) indexesThatStay(added Size) int {
+	// A busy repository has many full thin packs, and each new object is looked for in every index.
+	if (Size{p.Objects + added.Objects, p.Bytes + added.Bytes}).Exceeds(FullThinPack) {
+		return 0
+	}
+	stay, objects := len(p.indexes), added.Objects
 	if stay < maxIndexes {
 		return stay
 	}
@@ -249,7 +253,7 @@ func (s *Set) appendTo(p Pack) (Pack, error) {
 		}
 	}
 	recent := s.recents.objects
-	stay := p.indexesThatStay(uint64(len(recent)))
+	stay := p.indexesThatStay(s.RecentSize())
 	records, err := recordsOf(p.indexes[stay:])
 	if err != nil {
 		return Pack{}, err
