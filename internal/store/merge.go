@@ -121,7 +121,11 @@ func (v *View) rewrite(inputs []objects.Pack) error {
 		}
 		source := set.Source(v.h.format())
 		if inputs[0].Thin() { // Its bases may be anywhere.
-			source = v.h.published().Preferring(inputs[0]).Source(v.h.format())
+			all, err := v.h.published().ForReading(inputs[0])
+			if err != nil {
+				return err
+			}
+			source = all.Source(v.h.format())
 		}
 		source.Cache = pack.NewCache(privateCacheBytes)
 		return set.WritePack(base, source)

@@ -131,12 +131,6 @@ func (s Set) Only(packs ...Pack) Set {
 	return s
 }
 
-// Preferring returns the set in which a search tries that pack before the others of its form.
-func (s Set) Preferring(first Pack) Set {
-	s.Packs = append(slices.DeleteFunc(slices.Clone(s.Packs), Among([]Pack{first})), first)
-	return s
-}
-
 // Since returns the set without those of packs that have not grown. It has all that was stored after they were listed.
 func (s Set) Since(packs []Pack) Set {
 	same := 0

@@ -45,6 +45,8 @@ type thinIndex struct {
 	format git.Format
 	// summary is read on first need.
 	summary atomic.Pointer[summary]
+	// table, unless nil, is all the records, checked. Only a reader of the whole pack has it.
+	table []byte
 }
 
 type summary []byte
@@ -136,9 +138,8 @@ func (x *thinIndex) find(id git.ID) (o Single, found bool, err error) {
 	if err != nil || !s.filter(x.Objects).MayHave(raw) {
 		return Single{}, false, err
 	}
-	bucket, size := bucketOf(raw, x.Objects), recordBytes(x.format)
-	records, err := x.read(size*s.end(bucket-1), size*(s.end(bucket)-s.end(bucket-1)), s.sum(bucket))
-	for record := range slices.Chunk(records, size) {
+	records, err := x.readBucket(s, bucketOf(raw, x.Objects))
+	for record := range slices.Chunk(records, recordBytes(x.format)) {
 		if bytes.Equal(record[:x.format.Size()], raw) {
 			return parseRecord(record), true, nil
 		}
@@ -146,8 +147,17 @@ func (x *thinIndex) find(id git.ID) (o Single, found bool, err error) {
 	return Single{}, false, err
 }
 
-// records returns all of them, checked.
-func (x *thinIndex) records() ([][]byte, error) {
+func (x *thinIndex) readBucket(s summary, bucket int) ([]byte, error) {
+	size := recordBytes(x.format)
+	from, to := size*s.end(bucket-1), size*s.end(bucket)
+	if x.table != nil {
+		return x.table[from:to], nil
+	}
+	return x.read(from, to-from, s.sum(bucket))
+}
+
+// readTable returns all the records, checked.
+func (x *thinIndex) readTable() ([]byte, error) {
 	s, err := x.readSummary()
 	if err != nil {
 		return nil, err
@@ -162,18 +172,33 @@ func (x *thinIndex) records() ([][]byte, error) {
 			return nil, fmt.Errorf("%w: an index of a thin pack does not match its checksum", git.ErrDamaged)
 		}
 	}
-	return slices.Collect(slices.Chunk(data, size)), nil
+	return data, nil
 }
 
 func recordsOf(indexes []*thinIndex) (all [][]byte, err error) {
 	for _, x := range indexes {
-		records, err := x.records()
+		table, err := x.readTable()
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, records...)
+		all = slices.AppendSeq(all, slices.Chunk(table, recordBytes(x.format)))
 	}
 	return all, nil
+}
+
+// ForReading returns the set for a reader of every object of one of its thin
+// packs. A search tries that pack before the others, and has its indexes in memory.
+func (s Set) ForReading(thin Pack) (Set, error) {
+	loaded := Pack{StoredPack: thin.StoredPack}
+	for _, x := range thin.indexes {
+		table, err := x.readTable()
+		if err != nil {
+			return Set{}, (&pack.Source{Singles: &s}).Explain(err)
+		}
+		loaded.indexes = append(loaded.indexes, &thinIndex{StoredIndex: x.StoredIndex, file: x.file, format: x.format, table: table})
+	}
+	s.Packs = append(slices.DeleteFunc(slices.Clone(s.Packs), Among([]Pack{thin})), loaded)
+	return s, nil
 }
 
 func (p Pack) thinIDs() ([]git.ID, error) {
