@@ -224,7 +224,7 @@ func (p *page) deliver() {
 		}
 		if h.lostThrough > h.delivered && len(p.events) < p.limit {
 			h.delivered = h.lostThrough
-			p.events = append(p.events, h.gap())
+			p.events = append(p.events, gapEvent(h.name, protocol.PositionIn(h.config.GetLineage(), h.lostThrough)))
 		}
 		for len(h.entries) > 0 && h.entries[0].Position <= change.To && len(p.events) < p.limit {
 			p.events = append(p.events, types.FeedEventsOf(h.name, h.entries[0], h.config.GetLineage())...)
@@ -239,10 +239,9 @@ func (p *page) deliver() {
 	}
 }
 
-// gap returns the event which says that those before it are lost.
-func (h *history) gap() types.FeedEvent {
-	position := uint64(protocol.PositionIn(h.config.GetLineage(), h.lostThrough))
-	return types.FeedEvent{Repository: h.name, Event: types.Event{Op: types.Gap, Position: position, Time: time.Now().UTC(), Updates: []types.Update{}}}
+// gapEvent says that a repository's events up to a position are lost.
+func gapEvent(repo string, through protocol.Position) types.FeedEvent {
+	return types.FeedEvent{Repository: repo, Event: types.Event{Op: types.Gap, Position: uint64(through), Time: time.Now().UTC(), Updates: []types.Update{}}}
 }
 
 // more reports whether another page would get further without waiting.

@@ -250,3 +250,67 @@ func TestTheClustersWebhooksHearOfEveryRepository(t *testing.T) {
 		c.Up()
 	}
 }
+
+func TestACallThatKeepsFailingHoldsUpOnlyItsRepository(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	listeners := map[string]*listener{}
+	for _, repo := range []string{"failing", "sound"} {
+		l := &listener{T: t, c: &harness.Cluster{API: c.API}, work: c.NewRepo(repo)}
+		l.work.Git("push", "origin", l.work.Commit("before the webhook").String()+":refs/heads/main")
+		c.Converge(repo)
+		listeners[repo] = l
+	}
+	post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var delivery feed.Delivery
+		if json.Unmarshal(body, &delivery) == nil {
+			r.Body = io.NopCloser(strings.NewReader(string(body)))
+			listeners[delivery.Repository].ServeHTTP(w, r)
+		}
+	}))
+	defer post.Close()
+	admin, failing, sound := c.REST(c.Token, 0), listeners["failing"], listeners["sound"]
+	admin.Call("PATCH webhooks", fmt.Sprintf(`{"post_receive": {"url": %q, "secret": %q}}`, post.URL, hookSecret)).Is(http.StatusOK)
+	fail := func() {
+		failing.down.Store(true)
+		refused := failing.refused.Load()
+		failing.push(1)
+		require.Eventually(t, func() bool { return failing.refused.Load() > refused }, harness.Timeout, harness.Timeout/10000)
+	}
+
+	fail()
+	for range 2 {
+		failing.push(2)
+		sound.push(2)
+		sound.awaitAll()
+		time.Sleep(1500 * time.Millisecond) // The cursor is saved past the events that were not taken.
+		c.Kill("gateway1", "gateway2")
+		c.Up()
+	}
+	failing.down.Store(false)
+	failing.awaitAll()
+}
+
+func TestTheClustersWebhookIsTurnedOffWhileItIsBeingCalled(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1")
+	work, admin := c.NewRepo("app"), c.REST(c.Token, 0)
+	called, answer := make(chan struct{}, 100), make(chan struct{})
+	post := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		called <- struct{}{}
+		<-answer
+	}))
+	defer post.Close()
+	admin.Call("PATCH webhooks", fmt.Sprintf(`{"post_receive": {"url": %q, "secret": "x"}}`, post.URL)).Is(http.StatusOK)
+	work.Commit("first")
+	work.Git("push", "origin", "main")
+	<-called
+	work.Git("push", "origin", "main:next")
+	admin.Call("PATCH webhooks", `{"post_receive": {"url": ""}}`).Is(http.StatusOK)
+	close(answer)
+	time.Sleep(1500 * time.Millisecond) // The gateway notices within a second that it has no more to do.
+	admin.Call("GET webhooks", "").Is(http.StatusOK)
+}
