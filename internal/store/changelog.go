@@ -163,6 +163,7 @@ func (s *Store) PositionAt(repo string, sequence uint64) (uint64, error) {
 
 // trimChanges removes the changes that were made before a time.
 func (s *Store) trimChanges(before time.Time) error {
+	e := newExpiry(before)
 	for {
 		after, err := s.trimmedChanges()
 		if err != nil {
@@ -170,12 +171,9 @@ func (s *Store) trimChanges(before time.Time) error {
 		}
 		var old []*feedpb.Change
 		err = s.eachChange(after, 1<<64-2, func(change *feedpb.Change) bool {
-			if change.TimeMs >= before.UnixMilli() {
-				return false
-			}
-			old = append(old, change)
-			return len(old) < trimBatch
+			return gather(e, &old, change, change.Sequence, change.TimeMs)
 		})
+		old = slices.DeleteFunc(old, func(change *feedpb.Change) bool { return change.Sequence > e.through })
 		if err != nil || len(old) == 0 {
 			return err
 		}

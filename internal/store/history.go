@@ -128,9 +128,9 @@ func (v *View) Pack(position uint64, push *pb.Push) ([]byte, error) {
 
 // trim removes the entries that are older than the history that is kept.
 func (s *Store) trim(name string) error {
-	cutoff := time.Now().Add(-s.options.History).UnixMilli()
+	e := newExpiry(time.Now().Add(-s.options.History))
 	// Each trim is a range deletion, which slows the database for a while. So it waits until it has much to do.
-	overdue := cutoff - s.options.History.Milliseconds()/64
+	overdue := e.cutoffMs - s.options.History.Milliseconds()/64
 	for {
 		v, err := s.Read(name)
 		if err != nil {
@@ -138,15 +138,15 @@ func (s *Store) trim(name string) error {
 		}
 		var old []*pb.Entry
 		err = v.kept(0, func(stored *db.StoredEntry) bool {
-			if policy.KeptFromMs(stored.Entry) >= cutoff {
-				return false
-			}
-			old = append(old, stored.Entry)
-			return len(old) < trimBatch
+			return gather(e, &old, stored.Entry, stored.Entry.Position, policy.KeptFromMs(stored.Entry))
 		})
 		v.Close()
-		if err != nil || len(old) == 0 || policy.KeptFromMs(old[0]) >= overdue {
+		old = slices.DeleteFunc(old, func(entry *pb.Entry) bool { return entry.Position > e.through })
+		if err != nil || len(old) == 0 {
 			return err
+		}
+		if first := policy.KeptFromMs(old[0]); first >= overdue && first <= e.nowMs {
+			return nil
 		}
 		if err := s.update(name, lazily, func(c *change) error { return c.trim(old) }); err != nil || len(old) < trimBatch {
 			return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -370,4 +371,42 @@ func TestOpenRefusesANewerFormatAndAnotherCluster(t *testing.T) {
 	_, err = Open(n.options)
 	require.ErrorContains(t, err, "run a newer one")
 	require.NotErrorIs(t, err, ErrDiskDamaged)
+}
+
+func TestAnEntryFromTheFutureHoldsUpNoTrim(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, Options{History: time.Hour})
+	const old, future = -2 * minHistory, 1000 * minHistory
+	for _, fromNow := range []time.Duration{future, old, future, old, future, 0, old} {
+		n.now = time.Now().Add(fromNow)
+		n.alter(demo, func(m *pb.Meta) { m.Delivered++ })
+	}
+	require.NoError(t, n.trim(demo))
+	n.restart()
+	require.ErrorIs(t, n.view(demo).Entries(3, nil), replica.ErrTrimmed)
+	require.Equal(t, []uint64{5, 6, 7}, positions(t, n.view(demo), 4), "a clock that is behind must end nothing that is younger")
+}
+
+func TestARunFromTheFutureThatIsLongerThanABatchIsTrimmed(t *testing.T) {
+	t.Parallel()
+	e, trimmed := expiry{cutoffMs: 10, nowMs: 20}, uint64(0)
+	const lastOld = 2*trimBatch + 5
+	for count := trimBatch; count == trimBatch; {
+		var batch []uint64
+		for number := trimmed + 1; ; number++ {
+			timeMs := int64(30)
+			switch number {
+			case lastOld:
+				timeMs = 5
+			case lastOld + 3:
+				timeMs = 15
+			}
+			if !gather(&e, &batch, number, number, timeMs) {
+				break
+			}
+		}
+		count = len(slices.DeleteFunc(batch, func(number uint64) bool { return number > e.through }))
+		trimmed += uint64(count)
+	}
+	require.EqualValues(t, lastOld, trimmed)
 }
