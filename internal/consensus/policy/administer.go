@@ -25,6 +25,10 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	case len(push.Updates) > 0 && !startsFork(push):
 		return reject(pb.Verdict_INVALID, "", "only a fork starts with references, each of which is new and named once")
 	case op == pb.Op_OP_CREATE:
+		// A fork that fails leaves links on its storage id. Forks' ids are odd, so no other repository inherits those.
+		if odd := nextGeneration%2 == 1; odd != protocol.IsFork(asked) && !Version1(push) {
+			nextGeneration++
+		}
 		meta = &pb.Meta{
 			Generation: nextGeneration, StorageId: nextGeneration,
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),

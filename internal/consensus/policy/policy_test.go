@@ -206,3 +206,19 @@ func TestACreateSparesADeletedRepository(t *testing.T) {
 	require.Equal(t, pb.Verdict_ACCEPTED, create(purged, 2))
 	require.Equal(t, pb.Verdict_ACCEPTED, create(deleted, 1), "stored entries must run as they did")
 }
+
+// A fork that fails leaves its links on the storage id that it would have had.
+func TestAForkAndAPlainRepositoryNeverShareAStorageID(t *testing.T) {
+	for _, last := range []uint64{0, 1, 1 << 50, 1<<50 + 1} {
+		for _, timeMs := range []int64{1000, 1001} {
+			create := func(forkOf string) uint64 {
+				push := pushOf(pb.Op_OP_CREATE, 2)
+				push.TimeMs, push.Meta = timeMs, &pb.Meta{ForkOf: forkOf}
+				meta := policy.Administer(&pb.State{Position: 2, Meta: &pb.Meta{Generation: last, DeletedMs: 1}}, push).Meta
+				require.Greater(t, meta.Generation, last)
+				return meta.StorageId
+			}
+			require.NotEqual(t, create(""), create("app"))
+		}
+	}
+}
