@@ -57,6 +57,10 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 	if err != nil {
 		return nil, err
 	}
+	// No replica names a pack from before the prune any more, so those that gateways keep find no new reader.
+	if err := wake.After(ctx, types.GatewayPackIdle+erasePoll); err != nil {
+		return nil, err
+	}
 	copies, err := t.inRelatives(ctx, e)
 	for _, n := range remains.Nodes {
 		copies = append(copies, onNode(n)...)

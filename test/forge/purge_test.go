@@ -211,3 +211,17 @@ func TestEraseEndsWhenTheSecretIsGoneAndNamesEachCopy(t *testing.T) {
 	require.Empty(t, l.traces(c), "the command ended before the secret was gone")
 	require.Zero(t, l.fetches(t, c))
 }
+
+func TestEraseOutlastsThePackThatAGatewayKeeps(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	work.Commit("clean", "a", "1")
+	l := leak{text: noise(1000)}
+	l.commit, l.blob = work.Commit("oops", "secret", l.text, "a", noise(600<<10), "z", noise(600<<10)).String(), work.ID("HEAD:secret").String()
+	work.Git("push", "origin", "main")
+	gittest.New(t, git.SHA1).Git("fetch", c.Remote(0, "app"), "main")
+	work.Git("push", "--force", "origin", "main~:main")
+	c.Quorate("repo", "erase", "app", l.blob, "--yes")
+	require.Empty(t, l.traces(c))
+}

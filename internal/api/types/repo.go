@@ -1,6 +1,9 @@
 package types
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Converged reports whether every replica is current, and all are alike.
 func (r Repo) Converged() bool {
@@ -16,6 +19,9 @@ const (
 	Down    = "down"
 	Damaged = "damaged"
 )
+
+// GatewayPackIdle is how long a gateway keeps a pack that nobody reads. An erasure has to wait that out.
+const GatewayPackIdle = 2 * time.Second
 
 // The states of a NodeRemains, besides Stale and Down.
 const (

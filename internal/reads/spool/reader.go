@@ -76,9 +76,13 @@ func (r *Reader) Close() {
 	s.uses++
 	a.lastUse = s.uses
 	a.changed.Broadcast()
-	if len(a.readers) == 0 && (!a.ended || s.shared[a.key] != a) {
+	switch {
+	case len(a.readers) > 0:
+	case !a.ended || s.shared[a.key] != a:
 		a.cancel()
 		a.unshare()
+	case s.IdleFor > 0:
+		a.idle = a.unshareAfter(s.IdleFor)
 	}
 }
 

@@ -32,6 +32,9 @@ type Key [sha256.Size]byte
 
 // Spool is a set of answers. It is safe for concurrent use.
 type Spool struct {
+	// IdleFor, unless zero, ends an answer that has had no reader for so long. Set it before the first Open.
+	IdleFor time.Duration
+
 	dir     string
 	keepFor time.Duration
 	room    func() int64
@@ -65,7 +68,7 @@ type answer struct {
 	err               error
 	readers           map[*Reader]struct{}
 	lastUse           uint64
-	expiry            *time.Timer
+	expiry, idle      *time.Timer
 }
 
 // New returns a spool in dir. It keeps a whole answer for keepFor, and room says how many bytes its files may have now.
@@ -90,6 +93,7 @@ func (s *Spool) Open(repo string, key Key) (*Reader, *Writer) {
 	}
 	r := &Reader{answer: a}
 	a.readers[r] = struct{}{}
+	stop(a.idle)
 	return r, w
 }
 
@@ -131,14 +135,28 @@ func (a *answer) unshare() {
 	if !a.ended || len(a.readers) > 0 {
 		return
 	}
-	if a.expiry != nil {
-		a.expiry.Stop()
-	}
+	stop(a.expiry)
+	stop(a.idle)
 	if a.file != nil {
 		go a.file.Close() // Freeing a large file takes a while.
 	}
 	a.spool.bytes -= a.fileBytes
 	a.head, a.file, a.fileBytes = nil, nil, 0
+}
+
+// unshareAfter returns a timer that calls unshare.
+func (a *answer) unshareAfter(wait time.Duration) *time.Timer {
+	return time.AfterFunc(wait, func() {
+		a.spool.mu.Lock()
+		defer a.spool.mu.Unlock()
+		a.unshare()
+	})
+}
+
+func stop(timer *time.Timer) {
+	if timer != nil {
+		timer.Stop()
+	}
 }
 
 // wait waits until ready, which is called with mu held, or until ctx ends. It needs mu.

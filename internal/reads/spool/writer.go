@@ -3,7 +3,6 @@ package spool
 import (
 	"context"
 	"os"
-	"time"
 )
 
 // Writer produces an answer. It is for one goroutine.
@@ -45,11 +44,7 @@ func (w *Writer) End(err error) {
 		a.unshare()
 		return
 	}
-	a.expiry = time.AfterFunc(s.keepFor, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		a.unshare()
-	})
+	a.expiry = a.unshareAfter(s.keepFor)
 	s.evictWhile(func(idle int) bool { return idle > maxIdle })
 }
 

@@ -104,6 +104,7 @@ func assemble(o options) *parts {
 		Spool: g.spool, Rules: o.Rules, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, limits.SpoolBytes)
+	packs.IdleFor = types.GatewayPackIdle
 	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs}
 	g.Transfers = gateway.Transfers{Repos: repos, Streams: o.Reads, Packs: packs}
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Packs: packs, Limits: limits}
