@@ -16,14 +16,14 @@ func (s *Server) Admin() *planner.Admin {
 }
 
 // heldBy returns the names on one node, or as many as it lists before ctx ends.
-func (s *Server) heldBy(ctx context.Context, node string) (names []string) {
+func (s *Server) heldBy(ctx context.Context, node string) (names []string, _ error) {
 	for listing := (inspect.Listing{Limit: types.MaxPage}); ; {
 		page, err := s.Inspect.ListRepos(ctx, node, listing)
 		for _, listed := range page.Repos {
 			names, listing.After = append(names, listed.Repo), listed.Repo
 		}
 		if err != nil || len(page.Repos) < listing.Limit {
-			return names
+			return names, err
 		}
 	}
 }

@@ -23,8 +23,8 @@ type Admin struct {
 	*clustermap.Client
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
-	// List returns the repositories that a node holds, or as many as it can.
-	List func(ctx context.Context, node string) []string
+	// List returns the repositories that a node holds or, with an error, as many as it can.
+	List func(ctx context.Context, node string) ([]string, error)
 }
 
 // supposing returns the fleet as it would be with rows written and every node up.

@@ -256,7 +256,7 @@ func (tc *testCluster) admin() *Admin {
 			}
 			return router.Survey{Disk: n.watermark.Disk}, nil
 		},
-		List: func(context.Context, string) []string { return []string{"repo"} },
+		List: func(context.Context, string) ([]string, error) { return []string{"repo"}, nil },
 	}
 }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"context"
 	"crypto/x509"
 	"fmt"
 	"net/url"
@@ -362,3 +363,31 @@ func TestControlCanUseTheOperatorsOwnEtcd(t *testing.T) {
 }
 
 func https(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }
+
+func TestAGroupWithNoSurvivorIsNotGivenAwayWhileACopyIsUnlisted(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	ctx, a := tc.context(), tc.admin()
+	for _, n := range tc.nodes {
+		old := n.watermark.Disk
+		n.newDisk()
+		tc.eventually("new disk", func() bool { return a.View().Node(n.info.Name).Disk == old+1 })
+	}
+	silence := context.DeadlineExceeded
+	a.List = func(_ context.Context, node string) ([]string, error) {
+		switch {
+		case node != "node2":
+			return nil, nil
+		case silence != nil:
+			return nil, silence
+		}
+		return []string{"repo"}, nil
+	}
+	_, err := a.Reopen(ctx, nil, true)
+	require.ErrorContains(t, err, "did not list their repositories: node2")
+
+	silence = nil
+	_, err = a.Reopen(ctx, nil, true)
+	require.NoError(t, err)
+	require.Equal(t, "node2", a.View().Configs()[a.Map().Group("repo")].Members[0].Node)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
@@ -12,6 +13,9 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
 )
+
+// holdingsTimeout is long enough for a full node to list its repositories.
+const holdingsTimeout = time.Minute
 
 // premature reports whether a move adds a node that may still hold the group
 // in an earlier lineage. That copy could be ahead of the survivor's, and would be believed.
@@ -42,7 +46,8 @@ func (f *fleet) successors(c *pb.Config) (members []*pb.Member) {
 
 // describeClosed says who would get each group: its survivors or, if it has
 // none, the successor that holds most of its repositories, if one holds any.
-func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config) []types.ClosedGroup {
+// Unlisted names the nodes without whose full listing that choice is a guess.
+func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Config, timeout time.Duration) (_ []types.ClosedGroup, unlisted []string) {
 	closed, candidates := make([]types.ClosedGroup, len(configs)), make([][]*pb.Member, len(configs))
 	for i, c := range configs {
 		survivors := f.survivors(c.Members)
@@ -53,12 +58,17 @@ func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Conf
 			candidates[i] = f.successors(c)
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	held := a.holdings(ctx, slices.Concat(candidates...))
 	for i := range closed {
 		group := &closed[i]
 		orphaned := len(group.Survivors) == 0
 		for _, m := range candidates[i] {
-			if repos := held[m.Node][group.Group]; len(repos) > len(group.Repos) {
+			if len(candidates[i]) > 1 && held[m.Node].err != nil && !slices.Contains(unlisted, m.Node) {
+				unlisted = append(unlisted, m.Node)
+			}
+			if repos := held[m.Node].byGroup[group.Group]; len(repos) > len(group.Repos) {
 				group.Repos = repos
 				if orphaned {
 					group.Survivors = []string{m.Node}
@@ -68,25 +78,31 @@ func (a *Admin) describeClosed(ctx context.Context, f *fleet, configs []*pb.Conf
 	}
 	// In a small cluster most groups are empty, and those that are not matter more.
 	slices.SortStableFunc(closed, func(a, b types.ClosedGroup) int { return min(len(b.Repos), 1) - min(len(a.Repos), 1) })
-	return closed
+	return closed, unlisted
 }
 
-// holdings asks each member's node once for its repositories, and returns them by node and group.
-func (a *Admin) holdings(ctx context.Context, members []*pb.Member) map[string]map[uint32][]string {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	held := map[string]map[uint32][]string{}
+// holding is one node's repositories, which are not all of them if there is an error.
+type holding struct {
+	byGroup map[uint32][]string
+	err     error
+}
+
+// holdings asks each member's node once for its repositories.
+func (a *Admin) holdings(ctx context.Context, members []*pb.Member) map[string]*holding {
+	held := map[string]*holding{}
 	var asking sync.WaitGroup
 	for _, m := range members {
 		if held[m.Node] != nil {
 			continue
 		}
-		byGroup := map[uint32][]string{}
-		held[m.Node] = byGroup
+		h := &holding{byGroup: map[uint32][]string{}}
+		held[m.Node] = h
 		asking.Go(func() {
-			for _, repo := range a.List(ctx, m.Node) {
+			var repos []string
+			repos, h.err = a.List(ctx, m.Node)
+			for _, repo := range repos {
 				group := a.Map().Group(repo)
-				byGroup[group] = append(byGroup[group], repo)
+				h.byGroup[group] = append(h.byGroup[group], repo)
 			}
 		})
 	}
@@ -149,7 +165,12 @@ func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*types.
 	if len(closed) == 0 {
 		return nil, fmt.Errorf("%w: every group would still have a majority; name all the nodes that are gone, or use `quorate nodes remove`", clustermap.ErrRefused)
 	}
-	r := &types.Reopening{Groups: len(closed), Closed: a.describeClosed(ctx, f, closed), Returnable: f.returnable(closed)}
+	described, unlisted := a.describeClosed(ctx, f, closed, holdingsTimeout)
+	if len(unlisted) > 0 {
+		return nil, fmt.Errorf("%w: these nodes may have the best copy of a group with no survivor, but did not list their repositories: %s; start them, or name them as lost",
+			clustermap.ErrUnavailable, report.Few(unlisted))
+	}
+	r := &types.Reopening{Groups: len(closed), Closed: described, Returnable: f.returnable(closed)}
 	for _, row := range rows {
 		r.Lost = append(r.Lost, row.Node.Info.Name)
 	}

@@ -52,7 +52,7 @@ func (a *Admin) Status(ctx context.Context) *types.Status {
 			s.Removed = append(s.Removed, n.Info.Name)
 		}
 	}
-	s.Closed = a.describeClosed(ctx, f, f.closedGroups())
+	s.Closed, _ = a.describeClosed(ctx, f, f.closedGroups(), surveyTimeout)
 	if s.ControlUp {
 		s.Repositories, s.Busiest = f.countRepositories(), busiest(s.Processes)
 	}
