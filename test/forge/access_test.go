@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -104,4 +105,26 @@ func TestAPrivateKeyNeverLeavesTheMachine(t *testing.T) {
 			"ssh-key", "add", writeFile(t, text), "--subject=ada", "--repo=*", "--scope=read").Fails(t, "private key")
 	}
 	require.Zero(t, requests.Load())
+}
+
+func TestAListingIsNeverOfOnlySomeOfATokensGlobs(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	c.Quorate("repo", "create", "a/one")
+	c.Quorate("repo", "create", "b/two")
+	tokenFor := func(first, second string) harness.REST {
+		return c.REST(strings.TrimSpace(c.Quorate("token", "create", "--scope=read", "--repo", first, "--repo", second)), 0)
+	}
+	apart := tokenFor("a/*", "b/*")
+	apart.Call("GET repos", "").Is(http.StatusBadRequest, "a/*", "b/*")
+	apart.Call("GET repos?prefix=b/", "").Is(http.StatusOK, "b/two")
+	tokenFor("a/*", "*").Call("GET repos", "").Is(http.StatusOK, "a/one", "b/two")
+}
+
+func TestHEADIsNoNameForANewBranch(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	c.Quorate("repo", "create", "app")
+	body := `{"branch": "HEAD", "old": "` + strings.Repeat("0", 40) + `", "message": "m", "changes": []}`
+	c.REST(c.Token, 0).Call("POST repos/app/-/commits", body).Is(http.StatusBadRequest, "such as main")
 }

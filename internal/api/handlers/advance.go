@@ -22,7 +22,7 @@ func parseBranch(branch string, old *string) (*pb.Update, error) {
 		update.Ref = "refs/heads/" + update.Ref
 	}
 	switch {
-	case !git.ValidRefName(update.Ref):
+	case !git.ValidRefName(update.Ref) || branch == "HEAD":
 		return nil, invalid("branch must be a branch's name, such as main, or a reference's full name")
 	case old == nil:
 		return nil, invalid("old is missing: give the branch's expected value, or all zeros for a new branch")

@@ -35,7 +35,10 @@ func (s *Server) listRepos(c *call) error {
 	if err := cmp.Or(flagErr, err); err != nil {
 		return err
 	}
-	prefix := cmp.Or(c.query("prefix"), strings.TrimSuffix(c.token.Repo, "*"))
+	prefix, err := c.listedPrefix()
+	if err != nil {
+		return err
+	}
 	if strings.Contains(prefix, "*") || len(prefix) > protocol.MaxRepoNameBytes || len(c.query("after")) > protocol.MaxRepoNameBytes {
 		return invalid("prefix and after must each be the start of a name, with no *")
 	}
@@ -63,6 +66,28 @@ func (s *Server) listRepos(c *call) error {
 		}
 	}
 	return reply(c, http.StatusOK, page)
+}
+
+// listedPrefix returns the query's prefix, or else the one that covers all that the caller may read.
+func (c *call) listedPrefix() (string, error) {
+	if prefix := c.query("prefix"); prefix != "" {
+		return prefix, nil
+	}
+	var globs []string
+	for _, p := range c.token.Permissions() {
+		if c.token.Allows(p.Repo, auth.Read) {
+			globs = append(globs, p.Repo)
+		}
+	}
+	for _, glob := range globs {
+		if !slices.ContainsFunc(globs, func(other string) bool { return !protocol.Glob(glob, other) }) {
+			return strings.TrimSuffix(glob, "*"), nil
+		}
+	}
+	if len(globs) > 1 {
+		return "", invalid("this token may read %s, and a listing has one prefix: ask for each in turn", strings.Join(globs, " and "))
+	}
+	return "", nil
 }
 
 // listings has the page of each node that answered.

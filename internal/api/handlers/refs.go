@@ -17,7 +17,7 @@ func (c *call) readable(state *pb.State) error {
 	switch {
 	case !protocol.Exists(state):
 		return errNoRepo
-	case state.Meta.GetSettings().GetBlocked() && !c.admin():
+	case state.Meta.GetSettings().GetBlocked() && !c.admin() && !c.token.InspectsPush: // A restore pushes to a blocked repository.
 		return problem(http.StatusForbidden, "the repository is blocked")
 	}
 	return nil
