@@ -17,6 +17,9 @@ import (
 // ErrGeneration says that the repository was deleted or made anew.
 var ErrGeneration = streams.Typed(errors.New("repository was deleted or made anew"))
 
+// ErrGitStopped says that stock Git gave up on a question. From a Client, it did so on a second replica too.
+var ErrGitStopped = streams.Typed(errors.New("git stops at these contents, perhaps for a line in .gitattributes or a file of over 1 GiB; the nodes' logs have its words"))
+
 var retries = promauto.NewCounter(streams.Metric("read_retries_total", "Long reads that this gateway started again at another replica."))
 
 // Source says where a read may be served.

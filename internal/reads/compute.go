@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"quorate/internal/git/stock"
 	"quorate/internal/reads/readspb"
 	"quorate/internal/reads/spool"
 	"quorate/internal/store"
@@ -61,7 +62,12 @@ func (s *Service) compute(request *readspb.ComputeRequest, w *spool.Writer) erro
 			return err
 		}
 		buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
-		if err := s.Answer(w.Context(), view, request.Question, buffered); err != nil {
+		err := s.Answer(w.Context(), view, request.Question, buffered)
+		if stock.GaveUp(err) {
+			s.Views.Log.Warn("Git gave up on a question of the API", "repo", request.At.Repo, "error", err)
+			return ErrGitStopped
+		}
+		if err != nil {
 			return err
 		}
 		return buffered.Flush()

@@ -91,6 +91,7 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 	var failures []error
 	for pass, takenUp := 0, 0; pass < maxPasses && takenUp < maxTakenUp; pass++ {
 		failures = nil
+		stopped := 0
 		for _, node := range nodes {
 			taken, err := c.try(ctx, node, pass == 0, read)
 			switch {
@@ -100,6 +101,12 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 				return ErrGeneration
 			case taken:
 				takenUp++
+			}
+			if errors.Is(err, ErrGitStopped) {
+				stopped++
+			}
+			if stopped == min(2, len(nodes)) { // On one alone, the cause may be that replica's.
+				return ErrGitStopped
 			}
 			retries.Inc()
 			failures = append(failures, err)

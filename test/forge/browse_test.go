@@ -320,3 +320,20 @@ func oneRacingCommitWins(t *testing.T, c *harness.Cluster) {
 	require.Contains(t, strings.Join(wins[:], " "), winner+" "+winner)
 	require.Equal(t, winner+winner, strings.Join(wins[:], ""))
 }
+
+func TestContentsThatStopGitAreNotBlamedOnTheQuorum(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work, api := c.NewRepo("app"), c.REST(c.Token, 0)
+	work.Commit("base", "file", "base\n")
+	work.Git("checkout", "-qb", "topic")
+	work.Commit("theirs", "file", "theirs\n")
+	work.Git("checkout", "-q", "main")
+	work.Commit("ours", "file", "ours\n", ".gitattributes", "file conflict-marker-size=500000000\n")
+	work.Git("push", "origin", "main", "topic")
+	api.Call("POST repos/app/-/commits", `{"branch": "odd", "old": "", "message": "m", "changes": [{"path": ".gitattributes", "content": "* working-tree-encoding"}]}`).Is(http.StatusOK)
+
+	api.Call("GET repos/app/-/archive?rev=odd", "").Is(http.StatusUnprocessableEntity, ".gitattributes")
+	// The markers of this conflict would take 1.5 GB.
+	api.Call("POST repos/app/-/merge", `{"branch": "main", "source": "topic", "dry_run": true}`).Is(http.StatusUnprocessableEntity, ".gitattributes")
+}

@@ -28,7 +28,8 @@ func (r *reader) git() (stock.Git, error) {
 		}
 	}
 	return stock.Git{
-		Dir: r.dir, Env: []string{"GIT_LITERAL_PATHSPECS=1"},
+		// One line of .gitattributes can have Git make gigabytes of a small file.
+		Dir: r.dir, Env: []string{"GIT_LITERAL_PATHSPECS=1", "GIT_ALLOC_LIMIT=1g"},
 		// A larger file is streamed, and is binary to a diff.
 		Config: []string{"core.fsync=none", "core.bigFileThreshold=32m"},
 	}, nil

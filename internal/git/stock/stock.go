@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -102,6 +104,15 @@ func run(cmd *exec.Cmd, nice bool) error {
 		return fmt.Errorf("%s: %w: %s", strings.Join(cmd.Args, " "), err, bytes.TrimSpace(stderr))
 	}
 	return nil
+}
+
+// GaveUp reports whether err is of a Git that died of its own accord, and not for what its machine lacks.
+func GaveUp(err error) bool {
+	const died = 128
+	exit, exited := errors.AsType[*exec.ExitError](err)
+	lacks := func(text string) bool { return strings.Contains(err.Error(), text) }
+	return exited && exit.ExitCode() == died &&
+		!slices.ContainsFunc([]string{"No space left", "quota exceeded", "Out of memory", "Cannot allocate", "Too many open files", "Input/output error"}, lacks)
 }
 
 // Output runs Git on input and returns what it printed.
