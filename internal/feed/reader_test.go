@@ -309,3 +309,31 @@ func TestForeignAndDamagedCursorsAreRefused(t *testing.T) {
 		require.ErrorIs(t, err, ErrBadCursor)
 	}
 }
+
+func TestALagThatCannotBeReadAgainIsAnnounced(t *testing.T) {
+	f := newFleet(1)
+	for range 9 {
+		f.push("app")
+	}
+	reread := func(l lag) (ops []string, through protocol.Position) {
+		events, through, err := f.reader().reread(t.Context(), "app", l)
+		require.NoError(t, err)
+		for _, e := range events {
+			ops = append(ops, fmt.Sprint(e.Op, " ", e.Position))
+		}
+		return ops, through
+	}
+	ops, through := reread(lag{After: 2, Through: 4})
+	require.Equal(t, []string{"push 3", "push 4"}, ops)
+	require.EqualValues(t, 4, through)
+
+	f.trimmed["app"] = 6
+	ops, through = reread(lag{After: 2, Through: 8})
+	require.Equal(t, []string{"gap 6"}, ops)
+	require.EqualValues(t, 6, through)
+
+	other := protocol.PositionIn(1, 7) // Of another lineage.
+	ops, through = reread(lag{After: other, Through: other + 1})
+	require.Equal(t, []string{fmt.Sprint("gap ", uint64(other+1))}, ops)
+	require.Equal(t, other+1, through)
+}
