@@ -1,8 +1,10 @@
 package forge_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -336,4 +338,22 @@ func TestContentsThatStopGitAreNotBlamedOnTheQuorum(t *testing.T) {
 	api.Call("GET repos/app/-/archive?rev=odd", "").Is(http.StatusUnprocessableEntity, ".gitattributes")
 	// The markers of this conflict would take 1.5 GB.
 	api.Call("POST repos/app/-/merge", `{"branch": "main", "source": "topic", "dry_run": true}`).Is(http.StatusUnprocessableEntity, ".gitattributes")
+}
+
+// Many clients read nothing until they have sent all, and would take a reset for an unknown outcome.
+func TestALargeRequestThatIsRefusedUnreadStillGetsItsAnswer(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	reader := strings.TrimSpace(c.Quorate("token", "create", "--scope=read", "--repo=app"))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.URLs[0]+types.Prefix+"repos/app/-/commits", strings.NewReader(strings.Repeat(" ", 30<<20)))
+	require.NoError(t, err)
+	request.SetBasicAuth("", reader)
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", request.URL.Host)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, request.Write(conn))
+	answer, err := http.ReadResponse(bufio.NewReader(conn), request)
+	require.NoError(t, err)
+	defer answer.Body.Close()
+	require.Equal(t, http.StatusForbidden, answer.StatusCode)
 }

@@ -103,6 +103,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	c := &call{Request: r, w: w}
 	if err := s.serve(c); err != nil {
+		c.discardBody()
 		c.fail(err)
 	}
 }

@@ -82,6 +82,18 @@ func (c *call) fail(err error) {
 	_ = reply(c, e.Status, e)
 }
 
+// discardBody lets a known client finish sending. Many read no answer before that, and would see only a broken connection.
+func (c *call) discardBody() {
+	if c.token == nil || c.ContentLength == 0 || c.body != nil || c.Header.Get("Expect") != "" {
+		return
+	}
+	deadlines := http.NewResponseController(c.w)
+	_ = deadlines.SetReadDeadline(time.Now().Add(gateway.DrainTime))
+	if _, err := io.Copy(io.Discard, c.Body); err == nil { // Otherwise the connection is closed after the answer.
+		_ = deadlines.SetReadDeadline(time.Time{})
+	}
+}
+
 func outcomeOf(status int, err error) request.Outcome {
 	switch status {
 	case http.StatusUnauthorized:
