@@ -8,12 +8,12 @@ answers, leaks, crashes on bad input, and memory, disk or processes without a bo
 All of `api/handlers`, `git/{browse,fetch}`, `auth`, `feed`, `reads` and `gateway/{refs,fetch,advertise}`; the gateway's stale reads, leases, transfers and
 API writes; the router's pushes, probes and reads; and control's reopening. Not read: the router's choice of a coordinator, `git/{graph,diff}`, control's placement, and the transports.
 
-By use: about 150 requests with odd paths, names, cursors, attributes, object formats and sizes, and a forge's users against a small stand-in for the forge.
+By use: over 150 requests with odd paths, names, cursors, attributes, object formats and sizes, and a forge's users against a small stand-in for the forge.
 Stale reads and failover were read, and left to their own tests. The largest history that was browsed was this project's.
 
 ## What was found
 
-Each test failed before its fix, except that of the reopening, whose fix changed the function that the test stands in for.
+Each test failed before its fix, except those of the reopening and of `verify`, which call functions that the fixes changed or added.
 
 | Fault | Kind | Test |
 |---|---|---|
@@ -28,6 +28,7 @@ Each test failed before its fix, except that of the reopening, whose fix changed
 | A gateway kept a clone's pack for 30 s after `erase` had ended | A secret outlived `erase` | `EraseOutlastsThePackThatAGatewayKeeps` |
 | One entry from a clock far ahead kept all later history. So did one change in a node's log for the feed | Disk | `AnEntryFromTheFutureHoldsUpNoTrim` |
 | A failed fork and a later plain repository could share a storage id | A leak of the parent's objects | `AForkAndAPlainRepositoryNeverShareAStorageID` |
+| `verify` called a replica damaged if a repack replaced its packs meanwhile. A test of the store had failed for the same reason under the race detector | A false alarm | `AVerificationThatARepackOvertakesStartsAgain` |
 | A commit to the branch `HEAD` made `refs/heads/HEAD` | A wrong answer | `HEADIsNoNameForANewBranch` |
 
 ## The choices

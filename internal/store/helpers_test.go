@@ -239,13 +239,20 @@ func (n *node) packNow(repo string) {
 // requireSound has both the store and stock Git check a repository.
 func (n *node) requireSound(repo string) {
 	n.t.Helper()
-	v := n.view(repo)
-	defer v.Close()
-	require.NoError(n.t, v.Verify(n.t.Context()))
-	dir, err := v.GitDir()
-	require.NoError(n.t, err)
-	defer dir.Close()
-	requireFsck(n.t, dir.Path)
+	require.NoError(n.t, UnlessOvertaken(func() error {
+		v := n.view(repo)
+		defer v.Close()
+		if err := v.Verify(n.t.Context()); err != nil {
+			return err
+		}
+		dir, err := v.GitDir()
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		requireFsck(n.t, dir.Path)
+		return nil
+	}))
 }
 
 func requireFsck(t testing.TB, dir string) {

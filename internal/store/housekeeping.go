@@ -196,6 +196,16 @@ func overtaken(err error) bool {
 	return errors.Is(err, errOvertaken) || errors.Is(err, pack.ErrOutdated) || errors.Is(err, refs.ErrReplaced)
 }
 
+// UnlessOvertaken calls read, which takes a view of its own, again if housekeeping replaced what that view held.
+func UnlessOvertaken(read func() error) error {
+	const attempts = 5
+	err := read()
+	for i := 1; i < attempts && overtaken(err); i++ {
+		err = read()
+	}
+	return err
+}
+
 // run does a chore, and reports how it failed.
 func (s *Store) run(chore, repo string, work func() error) error {
 	began := time.Now()

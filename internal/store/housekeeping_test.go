@@ -429,3 +429,20 @@ func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
 	require.Equal(t, tips[now], n.ref(demo, main))
 	n.requireSound(demo)
 }
+
+func TestAVerificationThatARepackOvertakesStartsAgain(t *testing.T) {
+	n, _ := withBulk(t)
+	var results []error
+	require.NoError(t, UnlessOvertaken(func() error {
+		v := n.view(demo)
+		defer v.Close()
+		if results == nil {
+			old := v.r.folder.Base(v.h.objects.Packs[0])
+			require.NoError(t, n.repack(demo, nil))
+			_ = os.Remove(old + ".pack") // As happens once the repack is durable.
+		}
+		results = append(results, v.Verify(t.Context()))
+		return results[len(results)-1]
+	}))
+	require.Len(t, results, 2)
+}

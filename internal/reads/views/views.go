@@ -87,12 +87,14 @@ func (o *Opener) With(at *streamspb.At, use func(*store.View) error) error {
 
 // Verify checks all of one repository.
 func (o *Opener) Verify(ctx context.Context, repo string) (state *pb.State, err error) {
-	err = o.open(repo, func(view *store.View) error {
-		state = view.Row().GetState()
-		if err := trusted(view.Row()); err != nil {
-			return err
-		}
-		return view.Verify(ctx)
+	err = store.UnlessOvertaken(func() error {
+		return o.open(repo, func(view *store.View) error {
+			state = view.Row().GetState()
+			if err := trusted(view.Row()); err != nil {
+				return err
+			}
+			return view.Verify(ctx)
+		})
 	})
 	return state, err
 }
