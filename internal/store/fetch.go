@@ -128,6 +128,23 @@ func (v *View) TagsOf(peeled git.ID, each func(tag git.ID)) error {
 // AllTags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
 func (v *View) AllTags(each func(tag, peeled git.ID)) error { return v.h.tables.AllTags(each) }
 
+// OnStorage returns a view of the objects on a storage id: the published one, or that of a fork whose creation is only
+// recorded. A replica that lacks those may be needed to commit the entry, and the parent may have lost them since.
+func (v *View) OnStorage(storageID uint64) (_ *View, found bool) {
+	if storageID == 0 || storageID == v.h.storageID() {
+		return v, storageID != 0
+	}
+	for _, voted := range v.h.row.Recorded.GetEntry().GetPushes() {
+		if meta := voted.Outcome.GetMeta(); meta.GetStorageId() == storageID && protocol.IsFork(meta) {
+			h, state := *v.h, v.h.row.State.CloneVT()
+			state.Meta = meta
+			h.row, h.objects = &pb.Row{State: state}, v.h.objectsOn(storageID)
+			return v.of(&h), true
+		}
+	}
+	return nil, false
+}
+
 // Holds returns, once each, those of ids that are on a storage id.
 func (s *Store) Holds(repo string, storageID uint64, format pb.ObjectFormat, ids [][]byte) ([][]byte, error) {
 	set := git.SetOf(ids)

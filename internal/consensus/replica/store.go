@@ -123,7 +123,7 @@ type Peers interface {
 	// CopyObjects stores those objects that node has published, with all that they refer to.
 	CopyObjects(node, repo string, storageID uint64, ids [][]byte) error
 	// Inherit stores what ids reach for a fork that is about to be created with meta. It takes
-	// the objects from a relative in this store, and copies the rest from nodes that have published the fork.
+	// the objects from a relative in this store, and copies the rest from nodes that have recorded or published the fork.
 	Inherit(nodes []string, repo string, meta *pb.Meta, ids [][]byte) error
 	// Snapshot returns node's state, if that is sound and not behind mine, with
 	// the entries past my position. Every object that it reaches is then here,

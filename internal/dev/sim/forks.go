@@ -95,7 +95,9 @@ func (p peers) Inherit(nodes []string, name string, meta *pb.Meta, ids [][]byte)
 	}
 	err = errNoRelative
 	for i := 0; i < len(nodes) && err != nil; i++ {
-		if source := p.named[nodes[i]].disk.copyOf(name); source.storageID() == meta.StorageId {
+		source := p.named[nodes[i]].disk.copyOf(name)
+		creates := func(v *pb.Voted) bool { return v.Outcome.GetMeta().GetStorageId() == meta.StorageId }
+		if source.storageID() == meta.StorageId || slices.ContainsFunc(source.row.Recorded.GetEntry().GetPushes(), creates) {
 			err = p.CopyObjects(nodes[i], name, meta.StorageId, ids)
 		}
 	}

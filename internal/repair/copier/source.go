@@ -105,11 +105,12 @@ func chunksAt(offset uint64, send func(*streamspb.Chunk) error) streams.ChunkWri
 
 // withObjects calls use with those of the request's ids that are here, if any want is.
 func (s *Service) withObjects(ctx context.Context, request *copierpb.ObjectsRequest, use func(view *store.View, wants, haves [][]byte) error) error {
-	return s.Views.With(&streamspb.At{Repo: request.Repo}, func(view *store.View) error {
-		meta := view.Row().GetState().GetMeta()
-		if meta.GetStorageId() != request.StorageId || request.StorageId == 0 {
+	return s.Views.With(&streamspb.At{Repo: request.Repo}, func(published *store.View) error {
+		view, found := published.OnStorage(request.StorageId)
+		if !found {
 			return fmt.Errorf("the replica does not have storage id %d", request.StorageId)
 		}
+		meta := view.Row().State.Meta
 		wants, err1 := s.Views.Store.Holds(request.Repo, meta.StorageId, meta.Format, request.Wants)
 		haves, err2 := s.Views.Store.Holds(request.Repo, meta.StorageId, meta.Format, request.Haves)
 		err := errors.Join(err1, err2)
