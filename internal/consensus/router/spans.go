@@ -10,19 +10,19 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// confirmTimeout is how long two replicas get to agree on some references.
+// confirmTimeout is how long the replicas get to agree on some references.
 const confirmTimeout = 500 * time.Millisecond
 
-// ErrUnconfirmed says that no two replicas showed the same references. One alone can still prove a full listing.
-var ErrUnconfirmed = errors.New("no two replicas agree on those references")
+// ErrUnconfirmed says that no majority showed the same references. One alone can still prove a full listing.
+var ErrUnconfirmed = errors.New("no majority of the replicas agrees on those references")
 
-// Confirmed is a reading of spans that two replicas agree on. Nothing says that it is current.
+// Confirmed is a reading of spans that a majority agrees on, so that not only damaged replicas do. Nothing says that it is current.
 type Confirmed struct {
 	Reading *pb.Reading
 	Lineage uint64
 }
 
-// ReadSpans puts a read of spans to all replicas that reach read.Have, and returns the later of the first two answers that agree.
+// ReadSpans puts a read of spans to all replicas that reach read.Have, and returns the latest of the first majority of answers that agree.
 func (c *Client) ReadSpans(repo string, read *pb.ReadRefs, done func(Confirmed, error)) {
 	group := c.cluster.Group(repo)
 	lineage, nodes := c.cluster.Config(group).GetLineage(), protocol.NodesOf(c.cluster.Config(group))
@@ -40,11 +40,15 @@ func (c *Client) ReadSpans(repo string, read *pb.ReadRefs, done func(Confirmed, 
 		}
 		unheard = slices.Delete(unheard, i, i+1)
 		if reading != nil && config.GetLineage() == lineage && protocol.Believes(config, from, m.Epoch) {
+			latest, agreeing := reading, 1
 			for _, other := range readings {
 				if protocol.SpansAgree(reading, other) {
-					end(later(reading, other), nil)
-					return
+					latest, agreeing = later(latest, other), agreeing+1
 				}
+			}
+			if agreeing > max(len(config.Members), len(config.Next))/2 {
+				end(latest, nil)
+				return
 			}
 			readings = append(readings, reading)
 		}

@@ -33,7 +33,7 @@ func (s StaleReads) Read(ctx context.Context, place Place, read *pb.Read) (*pb.R
 	return s.Cluster.Read(ctx, place, read)
 }
 
-// ReadSpans always fails, as it needs two replicas.
+// ReadSpans always fails, as it needs a majority.
 func (StaleReads) ReadSpans(context.Context, string, *pb.ReadRefs) (Confirmed, error) {
 	return Confirmed{}, ErrUnconfirmed
 }

@@ -24,7 +24,7 @@ type Cluster interface {
 	// Read asks one of the place's replicas, or another if that is slow or
 	// fails. It sets read.Min. With no read.What it returns the state alone.
 	Read(ctx context.Context, place Place, read *pb.Read) (*pb.Reading, error)
-	// ReadSpans returns some of a repository's references, as two replicas show them, or ErrUnconfirmed.
+	// ReadSpans returns some of a repository's references, as a majority shows them, or ErrUnconfirmed.
 	ReadSpans(ctx context.Context, repo string, read *pb.ReadRefs) (Confirmed, error)
 	// Inspect asks every replica of a repository for its state.
 	Inspect(ctx context.Context, repo string) (Inspection, error)

@@ -50,7 +50,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 12 trusts an early reading", "consensus/router/types.go", " && early.Reading.State.GetPosition() >= place.Position", ""},
 	{"rule 12 serves an old map", "consensus/replica/read.go", "probe.MapVersion < p.group.promised.GetVersion()", "false"},
 	{"rule 12 does not check the digest", "consensus/replica/listing.go", "!protocol.MatchesDigest(r.State, r.Refs)", "false"},
-	{"rule 12 takes spans on one replica's word", "consensus/router/spans.go", "for _, other := range readings {", "for _, other := range append(readings, reading) {"},
+	{"rule 12 takes spans on one replica's word", "consensus/router/spans.go", "latest, agreeing := reading, 1", "latest, agreeing := reading, 5"},
 	{"rule 13 leaves a recorded entry for ever", "consensus/replica/repo.go", "p.replica.Advance(p.name, p.published()+1)", ""},
 	{"rule 13 takes no snapshot when behind", "consensus/replica/repair.go", "p.repair.needSnapshot = p.published() == after", "p.fruitless(source, sources)"},
 	{"rule 5 ignores names of two parts", "consensus/protocol/conflict.go", "slashes > 1", "slashes > 2"},

@@ -3,7 +3,7 @@
 // Invariants:
 //   - A view holds, of the names that it covers, exactly the references at its position.
 //   - Nothing enters a view on one replica's word. All references together, and
-//     each run of changes, must match the digest. A part must be shown alike by two replicas.
+//     each run of changes, must match the digest. A part must be shown alike by a majority.
 //   - A read costs as much as what changed since the last one, and what it asks for
 //     that the view does not cover. It goes out with the question of how far the replicas are.
 package refs
