@@ -107,6 +107,22 @@ func TestOneChangeToAWideTreeIsASmallAnswer(t *testing.T) {
 	require.Less(t, int(store.Lookups.Load()), 20)
 }
 
+func TestALineOfCachedHavesCostsOneSearch(t *testing.T) {
+	store := gittest.NewStore(t, git.SHA1)
+	tree, lost := store.Add(gittest.Tree()), gittest.Hash(git.SHA1, gittest.Blob("never stored"))
+	line := []git.ID{lost} // Newest first.
+	for i := range 17 {
+		line = append([]git.ID{store.Add(gittest.Commit(tree, i, "more", line[0]))}, line...)
+	}
+	request := &pb.Fetch{Wants: raw(line[0]), Haves: raw(line[1:]...), Thin: true}
+	answer(t, store, request) // Fills the cache.
+	store.Lookups.Store(0)
+	fetched := answer(t, store, request)
+	require.Equal(t, raw(line[1:17]...), fetched.Common)
+	require.Equal(t, 1, count(t, git.SHA1, fetched.Pack))
+	require.Less(t, int(store.Lookups.Load()), 8)
+}
+
 func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
 	store, _, after := wide(t)
 	stranger := gittest.Hash(git.SHA1, gittest.Blob("elsewhere"))

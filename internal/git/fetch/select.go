@@ -99,6 +99,11 @@ func (s *selector) want(id git.ID) (known bool, err error) {
 }
 
 func (s *selector) have(id git.ID) (known bool, err error) {
+	// Git names a line of commits, newest first. A stored commit's parent needs no search if it is in the cache.
+	if s.isParentOfLastCommon(id) && s.walk.Add(id, true) == nil {
+		s.common = append(s.common, id)
+		return true, nil
+	}
 	kind, err := kindOf(s.source, id)
 	switch kind {
 	case git.Commit:
@@ -108,6 +113,10 @@ func (s *selector) have(id git.ID) (known bool, err error) {
 		s.held[id] = true
 	}
 	return kind != git.None, err
+}
+
+func (s *selector) isParentOfLastCommon(id git.ID) bool {
+	return len(s.common) > 0 && !id.IsZero() && s.walk.Node(s.common[len(s.common)-1]).FirstParent() == id
 }
 
 func kindOf(source git.Source, id git.ID) (git.Kind, error) {
