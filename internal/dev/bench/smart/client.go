@@ -21,13 +21,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 )
 
 const (
 	// deadFor is how long a gateway that failed is passed over.
 	deadFor     = time.Second
 	dialTimeout = 2 * time.Second
-	agent       = "git/quorate-bench"
+	// maxGrowBytes bounds the memory that is taken on the word of a Content-Length.
+	maxGrowBytes = 64 << 20
+	agent        = "git/quorate-bench"
 )
 
 // Client spreads sessions over gateways. It is safe for concurrent use.
@@ -200,8 +204,6 @@ func (s *Session) End() {
 		g.mu.Unlock()
 	}
 	s.conn = nil
-	release(&s.listing)
-	release(&s.answer)
 	s.client.sessions.Put(s)
 }
 
@@ -292,8 +294,29 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 		return status{}, err
 	}
 	defer response.Body.Close()
+	into.Reset()
+	// A buffer that grew by itself would double, and 700 bots each hold megabytes.
+	if size := int(min(response.ContentLength, maxGrowBytes)) + bytes.MinRead; size > into.Cap() {
+		*into = *bytes.NewBuffer(make([]byte, 0, size+size/16))
+	}
 	err = readBody(response, into)
 	return status{response.StatusCode, response.Close || writeErr != nil}, err
+}
+
+var inflaters = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+func readBody(response *http.Response, into *bytes.Buffer) error {
+	if response.Header.Get("Content-Encoding") != "gzip" {
+		_, err := into.ReadFrom(response.Body)
+		return err
+	}
+	inflater := inflaters.Get().(*gzip.Reader)
+	defer inflaters.Put(inflater)
+	if err := inflater.Reset(response.Body); err != nil {
+		return err
+	}
+	_, err := into.ReadFrom(inflater)
+	return err
 }
 
 // discover makes the GET with which a Git command begins.
