@@ -10,12 +10,14 @@ as sizes. The small ones come from `go test -bench . ./internal/gateway/refs`.
 |---|---|---|---|
 | Rendered for each request | 6 to 9 ms | 23 ms | 36.5% |
 | Kept as chunks | 0.023 ms | 0.2 ms | 37.3% |
+| The same, with each chunk's CRC kept | | 0.065 ms | 37.3% |
 
 The gateway holds a repository as an immutable B-tree whose leaves are the advertisement's own packets.
 A delta from a replica rewrites one leaf and its path, and moves the digest by the same changes, so a
 missed change is caught at once. An update takes 5 µs at a thousand references and at a million. The
 same leaves answer `ls-refs`, lookups and narrow advertisements, so there is no second index to keep
-in step. A leaf is deflated at most once; the gzip time that is left is mostly the CRC.
+in step. A leaf is deflated and summed at most once, and a listing's CRC is combined from its leaves'.
+Summing the text anew looked cheap in the small benchmark, but in the row `monorepo` it was 22% of a gateway's time, nearly all of it in reading the text from memory.
 
 | Leaf | Update | Narrow listing | Full listing | Gzip's size |
 |---|---|---|---|---|
@@ -78,6 +80,26 @@ the full advertisements filled that one link. If so, a fleet of bots on a slow l
 
 What is left: bots that share a subject cannot be told apart before their fetch, so which of them wins is chance. A strict queue would be fair to them, but at 40 commits a second
 each would wait 18 s, and then have 700 commits to fetch in its turn. And every bot must fetch every commit, so the nodes' work grows with the bots times the commits. Only [landing](landing.md) avoids both.
+
+## Where an engineer's time goes
+
+One run of the row `monorepo` gave 18.6 commits a second, and an engineer's push a p99 of 450 ms. We looked for the cause in the servers, and found it in the generator.
+It needs 5 cores: about three fifths to inflate some 430 full listings a second, and a quarter to unpack what the bots fetch. Real clients do that on 4,700 machines.
+The gateways need 2 cores and the nodes 4, mostly for the bots' fetches. When other work takes the generator's processors, everything waits inside it: in one such run
+a gateway sent an advertisement in 7 ms, and the push followed 250 ms later. The bare round trip shows when this has happened. These runs of 15 to 50 s shared 16 cores with other work:
+
+| Bare round trip, p99 | Runs | Commits/s | An engineer's own branch, p99 |
+|---|---|---|---|
+| 11 to 16 ms | 5 | 18.1 to 23.1 | 74 to 93 ms |
+| 20 to 54 ms | 2 | 16.1, 19.1 | 110, 205 ms |
+| 79 ms or more | 5 | 6.4 to 16.1 | 0.5 to 13 s |
+
+The runs are from before and after the change to the CRC, which made no difference that this noise would let us see. Two guesses were wrong. The generator grows to 12 GB, and we suspected
+its page faults. But neither sharing its large buffers nor `GOMEMLIMIT=3GiB` helped, so both were dropped. And losing bots receive only a third of the full listings.
+The engineers' pushes and reads are the rest. At 0.8 MB each, the listings come to about 2.8 Gbit/s, so even with narrow advertisements for the bots a slow link would fill.
+
+With a shared subject, the number of bots that never land is what chance gives: 166 of 700 among about 1,035 commits, where 700 × e^(−1035/700) is 160.
+A gateway learns what a bot has only after the listing, which is too late to make it wait.
 
 ## Keeping the pack small
 

@@ -88,6 +88,29 @@ The run recovered by itself, averaged 1,135 a second over 685,557 commits, and b
 such fetch went to stock Git, and so had the newest objects repacked. A fetch of over 250,000 objects still
 goes to stock Git, and first waits for any merge of packs in progress. And followers take their turns in the same queue as the clones, of which the slowest took 160 s.
 
+## Searching the indexes
+
+With those stalls gone, three minutes gave 2,370 landings a second, and 44% of the nodes' time went to finding objects. Each landing brings about
+nine objects, so a thin pack fills in five seconds, and a replica waits up to two minutes for its turn to complete them. Each pushed object is looked for in all of them.
+
+| Cause | Change |
+|---|---|
+| A full thin pack kept up to six indexes, each with its own filter | The fold that fills it merges them into one |
+| A pack of over a million objects had no filter, so each miss read its index: 13% of a node | Packs of up to eight million get one, made in the background |
+| Completing the oldest thin pack looked for each of its objects in all the newer ones first | It looks in that pack first, whose index it holds in memory |
+
+We ran two alternating pairs of 48 s at 3,300 due a second, with the servers on 12 cores of a busy machine, and profiled each node near the end:
+
+| | Before | After |
+|---|---|---|
+| Share of the nodes' time in `Source.locate` | 38%, 39% | 28%, 31% |
+| The nodes' processor time for a landing | 2.41, 2.34 ms | 2.24, 2.26 ms |
+| Landings a second | 3,112, 3,126 | 3,069, 3,220 |
+| Bytes written for a byte pushed | 9.0, 9.3 | 10.7, 10.0 |
+
+The rate did not change beyond the noise, and the merged index is written once more. Runs this short have few thin packs and hardly any large pack, so they do not show
+whether ten minutes now hold. A search still costs one probe for each full thin pack. One filter for all of them would end that.
+
 ## What is left
 
 `BenchmarkLanding` chains runs of 500 landings, each adding a file:

@@ -130,6 +130,11 @@ Rounds 9 and 10 together, on a host that was busy during the first pair:
 Reading a fold's objects from the log in windows: built, and nine tenths of the bytes missed the window, as rewritten objects lie later in the log than their packs.
 Inflating only the part of a base that a delta copies: it would suit the generator's deltas and few real ones.
 
+**Since then.** The lane of round 9 and the sharing of small packs were removed, as they served the generator more than real clients. On 8 cores of a busy machine, with the same generator,
+a push of `contend` and its five reads now cost the gateways 1.5 to 1.9 ms, against 1.1 ms at `6df6f7f`. The profile has no single cause: `net/http` outside the handler
+and its write is about a fifth, and the access log with its counts 6%. On the nodes, a tenth went to looking up each of a fetch's 16 haves in the indexes. A have that is the parent of the last one
+is now taken from the cache. Two runs gave the nodes 1.75 and 1.42 ms, against 1.71 and 1.62 before, which is within the noise.
+
 ## 11. Huge pages, and yielding before a write
 
 **How we knew.** The flat profile's top lines were single loads: a map's control word, a list's link, a span's class. The machine gives huge pages only on request, and Go does not ask.
