@@ -111,6 +111,9 @@ We ran two alternating pairs of 48 s at 3,300 due a second, with the servers on 
 The rate did not change beyond the noise, and the merged index is written once more. Runs this short have few thin packs and hardly any large pack, so they do not show
 whether ten minutes now hold. A search still costs one probe for each full thin pack. One filter for all of them would end that.
 
+The profiles showed one more waste. A clone by stock Git first has every thin pack completed, and then gets temporary copies of those that filled meanwhile, though it needs
+hardly any of their objects. That took three quarters of a core on the serving node. The copies now use the faster search too, which we have not timed, but they are still made.
+
 ## What is left
 
 `BenchmarkLanding` chains runs of 500 landings, each adding a file:

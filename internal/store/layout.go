@@ -91,7 +91,7 @@ func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, t
 	for _, p := range published.Packs {
 		base := filepath.Join(packs, p.Name)
 		if p.Thin() {
-			errs = append(errs, published.Only(p).WritePack(base, source))
+			errs = append(errs, published.WriteCompleted(base, p, source.Cache))
 			continue
 		}
 		errs = append(errs, pack.AsDamage(objects.Link(v.r.folder.Base(p), base, place)), p.Probe())

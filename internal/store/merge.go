@@ -116,17 +116,13 @@ func (v *View) rewrite(inputs []objects.Pack) error {
 		return err
 	}
 	made, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
-		if !inputs[0].Thin() && set.Size().Exceeds(maxOwnMerge) {
+		if inputs[0].Thin() {
+			return v.h.published().WriteCompleted(base, inputs[0], pack.NewCache(privateCacheBytes))
+		}
+		if set.Size().Exceeds(maxOwnMerge) {
 			return v.mergeByGit(base, set)
 		}
 		source := set.Source(v.h.format())
-		if inputs[0].Thin() { // Its bases may be anywhere.
-			all, err := v.h.published().ForReading(inputs[0])
-			if err != nil {
-				return err
-			}
-			source = all.Source(v.h.format())
-		}
 		source.Cache = pack.NewCache(privateCacheBytes)
 		return set.WritePack(base, source)
 	})

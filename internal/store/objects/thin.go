@@ -186,19 +186,21 @@ func recordsOf(indexes []*thinIndex) (all [][]byte, err error) {
 	return all, nil
 }
 
-// ForReading returns the set for a reader of every object of one of its thin
-// packs. A search tries that pack before the others, and has its indexes in memory.
-func (s Set) ForReading(thin Pack) (Set, error) {
+// WriteCompleted is WritePack for one of the set's thin packs, whose bases may be anywhere in the set.
+func (s Set) WriteCompleted(base string, thin Pack, cache *pack.Cache) error {
+	// Most searches are for its own objects, so it is tried first, with its indexes in memory.
 	loaded := Pack{StoredPack: thin.StoredPack}
 	for _, x := range thin.indexes {
 		table, err := x.readTable()
 		if err != nil {
-			return Set{}, (&pack.Source{Singles: &s}).Explain(err)
+			return (&pack.Source{Singles: &s}).Explain(err)
 		}
 		loaded.indexes = append(loaded.indexes, &thinIndex{StoredIndex: x.StoredIndex, file: x.file, format: x.format, table: table})
 	}
 	s.Packs = append(slices.DeleteFunc(slices.Clone(s.Packs), Among([]Pack{thin})), loaded)
-	return s, nil
+	source := s.Source(git.Format(thin.Format))
+	source.Cache = cache
+	return s.Only(thin).WritePack(base, source)
 }
 
 func (p Pack) thinIDs() ([]git.ID, error) {
