@@ -90,8 +90,8 @@ type detector struct {
 }
 
 // flow counts calls. Those of quiet and of storming repositories are also among the
-// arrived. Dequeued ones have had their turn after a wait.
-type flow struct{ arrived, quiet, storming, dequeued, finished float64 }
+// arrived. Spared ones were let past a limit, and dequeued ones have had their turn after a wait.
+type flow struct{ arrived, quiet, storming, spared, dequeued, finished float64 }
 
 // streak is how long a condition has held.
 type streak struct{ since time.Time }
@@ -151,6 +151,7 @@ func (d *detector) updateRates(now time.Time) (finishing float64) {
 	follow(&d.rate.arrived, d.counted.arrived)
 	follow(&d.rate.quiet, d.counted.quiet)
 	follow(&d.rate.storming, d.counted.storming)
+	follow(&d.rate.spared, d.counted.spared)
 	follow(&d.rate.dequeued, d.counted.dequeued)
 	follow(&d.rate.finished, d.counted.finished)
 	finishing = d.counted.finished / elapsed

@@ -60,6 +60,8 @@ type pool struct {
 	recent, busiest float64
 	// halved is when past turns were last discounted.
 	halved time.Time
+	// widenedAt is when the limit was last widened, which lasts for the policy's MaxWait.
+	widenedAt time.Time
 	// reviewing says that a call of review is due.
 	reviewing bool
 }
@@ -94,12 +96,13 @@ func (p *pool) enter(t *Turn, mayWait bool) turnState {
 	case p.spares(a, quiet):
 		t.state, t.granted = exempt, now
 		a.exempt++
+		p.detector.counted.spared++
 		p.charge(a)
 	case p.fits(a, slots):
 		p.grant(t, now)
 	case !mayWait:
 		t.state = ended
-	case p.hopeless(t, now):
+	case p.hopeless(t, now) && !p.widen(now):
 		t.refuse(errLongWait)
 	default:
 		p.enqueue(t, now)
@@ -147,6 +150,18 @@ func (p *pool) hopeless(t *Turn, now time.Time) bool {
 	// At a steady pace, recent is the turns of one half-life and of the time since it was halved.
 	span := min(usageHalfLife+now.Sub(p.halved), now.Sub(oldest))
 	return float64(ahead)*span.Seconds() > max(t.account.recent, 1)*p.policy.MaxWait.Seconds()
+}
+
+// widen is for work that risks a refusal. A limit that has sunk to almost nothing, or that covers under half
+// of the work, is not what keeps the cluster quick, and may leave it idle. So it is set to crowdTurns for a while.
+// Widen reports whether a refusal must wait until the new pace shows.
+func (p *pool) widen(now time.Time) (tooEarly bool) {
+	d := &p.detector
+	needless := int(p.limit.slots) <= 2*p.policy.Least || d.rate.spared > d.rate.finished/2
+	if needless && now.Sub(d.changed) >= futileTime && now.Sub(p.widenedAt) > p.policy.MaxWait {
+		p.widenedAt = now
+	}
+	return now.Sub(p.widenedAt) < usageHalfLife
 }
 
 func (p *pool) enqueue(t *Turn, now time.Time) {
@@ -233,6 +248,9 @@ func (p *pool) dispatch(now time.Time) (slots int) {
 		t := p.backlog[0].next()
 		p.dequeue(t)
 		p.detector.counted.dequeued++
+		if p.policy.MaxWait > 0 && now.Sub(t.arrived) > p.policy.MaxWait/2 {
+			p.widen(now)
+		}
 		p.grant(t, now)
 		close(t.decided)
 	}
@@ -253,7 +271,11 @@ func (p *pool) slots(now time.Time) int {
 	if p.detector.regime == unlimited {
 		return p.policy.Most
 	}
-	return p.limit.Slots(now, p.held.Len())
+	slots := p.limit.Slots(now, p.held.Len())
+	if now.Before(p.widenedAt.Add(p.policy.MaxWait)) {
+		return max(slots, crowdTurns)
+	}
+	return slots
 }
 
 // detect shows the detector a reading.

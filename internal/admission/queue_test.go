@@ -316,6 +316,26 @@ func TestABusyRepositoryDoesNotWaitBecauseAnotherStorms(t *testing.T) {
 	})
 }
 
+// A backlog from an outage has been taken for an overload. A few bots, who are spared, keep the cluster too slow for the limit to rise.
+func TestALimitThatSinksToNothingRefusesNobody(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		for range modelCores - 6 {
+			m.cores <- struct{}{}
+		}
+		m.crowd(t, stormTurns-4, time.Now().Add(30*time.Second), func(int) string { return "bots" }, func(*Turn) {})
+		busy := m.offer(250, 30*time.Second, m.serve, "busy")
+		time.Sleep(time.Second)
+		live := m.queue.pools[Read]
+		live.mu.Lock()
+		live.detector.regime, live.detector.changed, live.detector.stormed = overload, time.Now(), true
+		live.limit.startAt(time.Now(), 1)
+		live.mu.Unlock()
+		m.offer(1000, time.Second, m.serve, "busy")
+		m.clients.Wait()
+		require.Zero(t, len(busy.refused))
+	})
+}
+
 func TestNoiseMakesNobodyWait(t *testing.T) {
 	for _, repos := range []int{1, 20, 2000} {
 		t.Run(fmt.Sprint(repos, " repositories"), func(t *testing.T) {
