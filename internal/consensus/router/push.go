@@ -99,9 +99,17 @@ func (p *pendingPush) later(fn func()) {
 	}
 }
 
+// reopened reports whether the group has been reopened since the push began. The proof
+// that a submission will never apply may then be gone, while a survivor has it recorded.
+func (p *pendingPush) reopened() bool {
+	return p.client.cluster.Config(p.group.id).GetLineage() != p.lineage
+}
+
 func (p *pendingPush) attempt() {
 	p.group.lead(func(r *route) {
 		switch left := p.deadline.Sub(p.client.now()); {
+		case p.last != nil && p.reopened():
+			p.last.unknown(errReopened)
 		case left <= 0:
 			p.refuse(errNoMajority)
 		case r == nil:

@@ -53,9 +53,8 @@ func (s *submission) resolve() {
 
 // find looks for the submission, which has applied by position if it ever will.
 func (s *submission) find(position uint64) {
-	config := s.client.cluster.Config(s.push.group.id)
-	if config.Lineage != s.push.lineage {
-		s.unknown(noQuorum("the repository was reopened from a survivor while the push was in flight"))
+	if s.push.reopened() {
+		s.unknown(errReopened)
 		return
 	}
 	if position <= s.push.since {

@@ -127,6 +127,7 @@ var (
 	// ErrNoQuorum is in every failure for want of a majority of a repository's replicas.
 	ErrNoQuorum   = errors.New("no quorum")
 	errNoMajority = noQuorum("a majority of this repository's replicas is not answering; try again later")
+	errReopened   = noQuorum("the repository was reopened from a survivor while the push was in flight")
 	// ErrUnsupported says that every replica that is up runs a version that is too old for the read.
 	ErrUnsupported = errors.New("unsupported: the repository's nodes must be upgraded first")
 	// ErrTrimmed says that no replica has the entries asked for any more.
