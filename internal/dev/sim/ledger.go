@@ -27,6 +27,8 @@ type repo struct {
 	tallies []*tally
 	// reopenedAt is the position from which the survivors went on.
 	reopenedAt uint64
+	// salvaged is the next entry, if it had been committed and a survivor had recorded it. It needs no second commit.
+	salvaged *pb.Entry
 	// trimmed is set once some replica has let go of history.
 	trimmed bool
 }
@@ -182,6 +184,9 @@ func (r *repo) checkLandings(last *version) {
 
 // checkPublished demands that a replica shows only committed states, and those whole.
 func (r *repo) checkPublished(node string, s *stored) {
+	if e := r.salvaged; e != nil && e.Position == r.head().Position+1 && bytes.Equal(e.Id, s.row.State.GetId()) {
+		r.apply(e)
+	}
 	if s.position() > r.head().Position || !bytes.Equal(s.row.State.GetId(), r.versions[s.position()].Id) {
 		r.w.failf("promise 2: %s publishes an entry %d of %s that is not committed", node, s.position(), r.name)
 	} else if want := r.versions[s.position()].refs; !s.damaged && s.refs != want {

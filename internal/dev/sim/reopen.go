@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -109,15 +110,23 @@ func (w *world) declareLost(lost []*machine) {
 func (r *repo) cutBackTo(survivors []*pb.Member) {
 	r.reopenedAt = 0
 	recorded := map[string]bool{}
+	var entries []*pb.Entry
 	for _, m := range survivors {
 		d := r.w.named[m.Node].disk
 		d.syncTo(len(d.images) - 1)
 		r.reopenedAt = max(r.reopenedAt, d.copyOf(r.name).position())
-		for _, v := range d.copyOf(r.name).row.GetRecorded().GetEntry().GetPushes() {
+		entry := d.copyOf(r.name).row.GetRecorded().GetEntry()
+		entries = append(entries, entry)
+		for _, v := range entry.GetPushes() {
 			recorded[v.Push.Pusher] = true
 		}
 	}
+	r.salvaged = nil
 	if r.reopenedAt < r.head().Position {
+		next := r.versions[r.reopenedAt+1].entry
+		if slices.ContainsFunc(entries, func(e *pb.Entry) bool { return bytes.Equal(e.GetId(), next.Id) }) {
+			r.salvaged = next
+		}
 		r.w.counts["reopenings that lost pushes"]++
 	}
 	r.w.tracef("ledger", "REOPEN %s at %d of %d", r.name, r.reopenedAt, r.head().Position)
