@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/test/faults/trial"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +19,7 @@ import (
 )
 
 func TestKeyedRetriesApplyOnceAndAreInTheEventsOnce(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("keyed")
 	tip := work.Commit("first").String()
 	work.Git("push", "origin", "main")
@@ -48,7 +50,7 @@ func TestKeyedRetriesApplyOnceAndAreInTheEventsOnce(t *testing.T) {
 			}
 		})
 	}
-	for _, victims := range [][]string{gateways, nodes, {"node1", "gateway1"}, {"node2", "node3"}, everyone, nil} {
+	for _, victims := range [][]string{trial.Gateways, trial.Nodes, {"node1", "gateway1"}, {"node2", "node3"}, trial.Everyone, nil} {
 		from := answers.Load()
 		require.Eventually(t, func() bool { return answers.Load() > from+50 || t.Failed() }, harness.Timeout, time.Millisecond)
 		c.Kill(victims...)
@@ -70,11 +72,11 @@ func TestKeyedRetriesApplyOnceAndAreInTheEventsOnce(t *testing.T) {
 	for ref := range told.Range {
 		require.Fail(t, "an acknowledged update has no event", ref)
 	}
-	c.requireIdenticalDisks("keyed")
+	c.RequireIdenticalDisks("keyed")
 }
 
 func TestDeletedRepositoryDoesNotReturnWithAStaleReplica(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("gone")
 	c.NewRepo("again")
 	secret := work.Commit("earlier generation").String()
@@ -92,7 +94,7 @@ func TestDeletedRepositoryDoesNotReturnWithAStaleReplica(t *testing.T) {
 	// The stale replica is one of the only two.
 	c.Pause("node2")
 	c.Up()
-	for gateway := range gateways {
+	for gateway := range trial.Gateways {
 		_, err := again.Try(nil, "ls-remote", c.Remote(gateway, "gone"))
 		require.ErrorContains(t, err, "not found")
 		require.NotContains(t, again.Git("ls-remote", c.Remote(gateway, "again")), secret)
@@ -100,5 +102,5 @@ func TestDeletedRepositoryDoesNotReturnWithAStaleReplica(t *testing.T) {
 		require.ErrorContains(t, err, "not our ref")
 	}
 	c.Resume("node2")
-	c.requireIdenticalDisks("again")
+	c.RequireIdenticalDisks("again")
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/test/faults/trial"
+
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
@@ -15,9 +17,9 @@ import (
 )
 
 func TestForksOfABusyRepositorySurviveTheLossOfEachNode(t *testing.T) {
-	c := newTrial(t)
-	l := c.startLoad("fleet/", fleet())
-	parent := l.repos[0]
+	c := trial.New(t)
+	l := c.StartLoad("fleet/", trial.Fleet())
+	parent := l.Repos[0]
 
 	ctx, stop := context.WithCancel(t.Context())
 	var forks []string
@@ -37,17 +39,17 @@ func TestForksOfABusyRepositorySurviveTheLossOfEachNode(t *testing.T) {
 		from := made.Load()
 		require.Eventually(t, func() bool { return made.Load() >= min(from+2, 1<<30) }, harness.Timeout, 10*time.Millisecond)
 	}
-	for _, node := range nodes {
+	for _, node := range trial.Nodes {
 		awaitForks()
 		c.Kill(node)
 		awaitForks()
 		c.Up()
-		c.awaitHealth()
+		c.AwaitHealth()
 	}
 	stop()
 	forking.Wait()
 	require.NoError(t, failure)
-	l.finish()
+	l.Finish()
 	c.Quorate("verify")
-	c.requireIdenticalDisks(forks[0], forks[len(forks)/2], forks[len(forks)-1], parent)
+	c.RequireIdenticalDisks(forks[0], forks[len(forks)/2], forks[len(forks)-1], parent)
 }

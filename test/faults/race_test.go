@@ -3,6 +3,8 @@ package faults_test
 import (
 	"testing"
 
+	"quorate/test/faults/trial"
+
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
@@ -12,40 +14,40 @@ import (
 
 func TestRacersGetOneWinnerAndCauseNoRepair(t *testing.T) {
 	const racers, rounds = 300, 5
-	c := newTrial(t)
-	c.awaitHealth()
+	c := trial.New(t)
+	c.AwaitHealth()
 	for _, pair := range []bool{false, true} {
 		options := bench.Options{Duration: harness.Timeout, Timeout: harness.Timeout, Reads: 1, Prefix: "race/"}
-		result, err := bench.Run(t.Context(), bench.Target{URLs: c.URLs, Token: c.Token, Failed: c.failures.add}, options, &bench.Race{Racers: racers, Rounds: rounds, Pair: pair})
-		requireKept(c, result, err)
+		result, err := bench.Run(t.Context(), bench.Target{URLs: c.URLs, Token: c.Token, Failed: c.Failures.Add}, options, &bench.Race{Racers: racers, Rounds: rounds, Pair: pair})
+		trial.RequireKept(c, result, err)
 		require.Equal(t, rounds, result.Rows[0].Pushes.OK)
 		require.Equal(t, rounds*(racers-1), result.Rows[0].Pushes.Lost)
 	}
 	for _, metric := range []string{"quorate_coordinator_outvoted_total", "quorate_replica_wrong_total", "quorate_replica_repairs_total"} {
-		require.Zero(t, c.count(metric, nodes...), metric)
+		require.Zero(t, c.Count(metric, trial.Nodes...), metric)
 	}
-	c.requireIdenticalDisks(c.repos("race/")...)
+	c.RequireIdenticalDisks(c.Repos("race/")...)
 }
 
 func TestReplicaRejoinsWhileTheStormGoesOn(t *testing.T) {
 	for name, land := range map[string]bool{"racing": false, "landing": true} {
 		t.Run(name, func(t *testing.T) {
-			c := newTrial(t)
-			l := c.startLoad("storm/", storm(land))
-			for _, node := range nodes {
+			c := trial.New(t)
+			l := c.StartLoad("storm/", trial.Storm(land))
+			for _, node := range trial.Nodes {
 				c.Kill(node)
-				l.awaitProgress()
+				l.AwaitProgress()
 				c.Up()
-				c.awaitReplica(l.repos[0], node, types.Current)
+				c.AwaitReplica(l.Repos[0], node, types.Current)
 			}
-			for _, node := range nodes {
+			for _, node := range trial.Nodes {
 				c.Pause(node)
-				l.awaitProgress()
+				l.AwaitProgress()
 				c.Resume(node)
-				c.awaitReplica(l.repos[0], node, types.Current)
+				c.AwaitReplica(l.Repos[0], node, types.Current)
 			}
-			l.finish()
-			c.requireIdenticalDisks(l.repos...)
+			l.Finish()
+			c.RequireIdenticalDisks(l.Repos...)
 		})
 	}
 }

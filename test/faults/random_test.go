@@ -1,26 +1,22 @@
 package faults_test
 
 import (
-	"flag"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-)
 
-var (
-	seed   = flag.Uint64("seed", 1, "fixes the traffic, and the faults of TestRandomFaults")
-	length = flag.Duration("length", 8*time.Second, "how long TestRandomFaults goes on drawing faults")
+	"quorate/test/faults/trial"
 )
 
 // Faults come one to three at a time, so the quorum is often lost. Only then, or while a gateway is dead, may a request fail.
 func TestRandomFaults(t *testing.T) {
-	c := newTrial(t)
-	n := c.interpose()
-	loads := []*load{c.startLoad("fleet/", fleet()), c.startLoad("storm/", storm(true))}
-	rng := rand.New(rand.NewPCG(*seed, 0))
-	processes, cuts := slices.Concat(nodes, everyone, []string{"control1"}), slices.Sorted(maps.Keys(partitions))
+	c := trial.New(t)
+	n := c.Interpose()
+	loads := []*trial.Load{c.StartLoad("fleet/", trial.Fleet()), c.StartLoad("storm/", trial.Storm(true))}
+	rng := rand.New(rand.NewPCG(*trial.Seed, 0))
+	processes, cuts := slices.Concat(trial.Nodes, trial.Everyone, []string{"control1"}), slices.Sorted(maps.Keys(trial.Partitions))
 
 	// Only one node ever loses its disk, because losing two may lose data.
 	const unlucky = "node3"
@@ -29,7 +25,7 @@ func TestRandomFaults(t *testing.T) {
 	// A node is hurt from its fault until the whole cluster is seen to be healthy.
 	hurt, quorumBack := map[string]bool{}, func() {}
 
-	for end := time.Now().Add(*length); time.Now().Before(end); {
+	for end := time.Now().Add(*trial.Length); time.Now().Before(end); {
 		var hit, paused []string
 		var gatewaysBack []func()
 		for range 1 + rng.IntN(3) {
@@ -38,9 +34,9 @@ func TestRandomFaults(t *testing.T) {
 				continue
 			}
 			hit = append(hit, name)
-			if slices.Contains(nodes, name) && !hurt[name] {
+			if slices.Contains(trial.Nodes, name) && !hurt[name] {
 				if hurt[name] = true; len(hurt) == 2 {
-					quorumBack = c.failures.excuse(noQuorum)
+					quorumBack = c.Failures.Excuse(trial.NoQuorum)
 				}
 			}
 			switch kind := rng.IntN(6); {
@@ -48,26 +44,26 @@ func TestRandomFaults(t *testing.T) {
 				t.Log("pause", name)
 				c.Pause(name)
 				paused = append(paused, name)
-			case kind <= 2 && slices.Contains(nodes, name):
+			case kind <= 2 && slices.Contains(trial.Nodes, name):
 				cut := cuts[rng.IntN(len(cuts))]
 				t.Log("cut off", name, cut)
-				partitions[cut](n, []string{name})
+				trial.Partitions[cut](n, []string{name})
 			case kind == 3 && name == unlucky:
 				t.Log("an old or empty disk for", name)
 				c.Kill(name)
 				earlier := disks[rng.IntN(len(disks))]
-				disks = []string{disks[0], c.copyDisk(name)}
-				c.replaceDisk(name, earlier)
+				disks = []string{disks[0], c.CopyDisk(name)}
+				c.ReplaceDisk(name, earlier)
 			default:
 				t.Log("kill", name)
-				if slices.Contains(gateways, name) {
-					gatewaysBack = append(gatewaysBack, c.failures.excuse(gatewayGone))
+				if slices.Contains(trial.Gateways, name) {
+					gatewaysBack = append(gatewaysBack, c.Failures.Excuse(trial.GatewayGone))
 				}
 				c.Kill(name)
 			}
 			time.Sleep(time.Duration(rng.Int64N(int64(time.Second))))
 		}
-		n.heal()
+		n.Heal()
 		c.Resume(paused...)
 		c.Up()
 		for _, back := range gatewaysBack {
@@ -78,10 +74,10 @@ func TestRandomFaults(t *testing.T) {
 			hurt, quorumBack = map[string]bool{}, func() {}
 		}
 	}
-	c.awaitHealth()
+	c.AwaitHealth()
 	quorumBack()
 	for _, l := range loads {
-		l.finish()
+		l.Finish()
 	}
-	c.requireIdenticalDisks(c.repos("")...)
+	c.RequireIdenticalDisks(c.Repos("")...)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/test/faults/trial"
+
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -24,27 +26,27 @@ type nextGateway struct {
 	lastID  uint64
 }
 
-func (c *trial) upgradeGateway(name string) *nextGateway {
+func upgradeGateway(c *trial.Trial, name string) *nextGateway {
 	c.Stop(name)
 	file := func(name string) string { return filepath.Join(c.Dir, "config", name, "config.toml") }
 	gateway := config.DefaultGateway()
-	require.NoError(c.t, config.Load(file(name), gateway))
+	require.NoError(c.T, config.Load(file(name), gateway))
 	keys, err := auth.TLS(gateway.Common())
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	addresses := map[string]string{}
-	for _, name := range nodes {
+	for _, name := range trial.Nodes {
 		node := config.DefaultNode()
-		require.NoError(c.t, config.Load(file(name), node))
+		require.NoError(c.T, config.Load(file(name), node))
 		addresses[name] = node.Advertise
 	}
 
-	g, versions := &nextGateway{T: c.t, answers: make(chan *pb.Message, 100)}, protocol.WireVersions()
+	g, versions := &nextGateway{T: c.T, answers: make(chan *pb.Message, 100)}, protocol.WireVersions()
 	versions.Newest++
 	g.network = transport.New(transport.Options{
 		Name: name, TLS: keys, Versions: versions, Address: func(node string) string { return addresses[node] },
 		Receive: func(_ protocol.Peer, m *pb.Message) { g.answers <- m },
 	})
-	c.t.Cleanup(g.network.Close)
+	c.T.Cleanup(g.network.Close)
 	return g
 }
 
@@ -64,12 +66,12 @@ func (g *nextGateway) ask(node string, m *pb.Message) *pb.Message {
 }
 
 func TestTwoVersionsRunSideBySide(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("mixed")
 	work.Commit("first")
 	work.Git("push", "origin", "main")
 	c.Converge("mixed")
-	next := c.upgradeGateway("gateway2")
+	next := upgradeGateway(c, "gateway2")
 
 	newKind := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), nil)
 	newRead := &pb.Read{}
@@ -77,7 +79,7 @@ func TestTwoVersionsRunSideBySide(t *testing.T) {
 	toReplica := func(body protocol.Body) *pb.Message {
 		return &pb.Message{To: pb.Role_REPLICA, Repo: "mixed", Body: body}
 	}
-	for _, node := range nodes {
+	for _, node := range trial.Nodes {
 		for _, role := range []pb.Role{pb.Role_REPLICA, pb.Role_COORDINATOR, pb.Role_REPAIR, pb.Role_WITNESS} {
 			m := &pb.Message{To: role, Repo: "mixed"}
 			require.NoError(t, m.UnmarshalVT(newKind))

@@ -1,4 +1,4 @@
-package faults_test
+package disks_test
 
 import (
 	"fmt"
@@ -8,29 +8,31 @@ import (
 	"sync"
 	"testing"
 
+	"quorate/test/faults/trial"
+
 	"github.com/stretchr/testify/require"
 )
 
 func TestGitFailingOnEveryNodeDuringAVerifyStopsNothingForGood(t *testing.T) {
-	c := newTrial(t)
-	c.pushNoise("app")
+	c := trial.New(t)
+	pushNoise(c, "app")
 	broken := filepath.Join(t.TempDir(), "broken")
-	c.wrapGit(fmt.Sprintf("case $* in *rev-list*|*index-pack*) [ -e '%s' ] && exit 128;; esac", broken))
+	wrapGit(c, fmt.Sprintf("case $* in *rev-list*|*index-pack*) [ -e '%s' ] && exit 128;; esac", broken))
 
 	require.NoError(t, os.WriteFile(broken, nil, 0o600))
 	require.NotZero(t, c.Try("verify", "app").Code)
-	require.GreaterOrEqual(t, c.count("quorate_replica_wrong_total", nodes...), len(nodes))
+	require.GreaterOrEqual(t, c.Count("quorate_replica_wrong_total", trial.Nodes...), len(trial.Nodes))
 	require.NoError(t, os.Remove(broken))
 
-	c.awaitHealth()
-	c.git.Commit("after", "file", "text")
-	c.git.Git("push", c.Remote(0, "app"), "main:side")
+	c.AwaitHealth()
+	c.Git.Commit("after", "file", "text")
+	c.Git.Git("push", c.Remote(0, "app"), "main:side")
 	c.Quorate("verify", "app")
-	c.requireIdenticalDisks("app")
+	c.RequireIdenticalDisks("app")
 }
 
 func TestANameOfTwoPartsIsNeverAcceptedBesideOneBelowIt(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("app")
 	work.Commit("first", "file", "text")
 	work.Git("push", "origin", "main")
@@ -49,7 +51,7 @@ func TestANameOfTwoPartsIsNeverAcceptedBesideOneBelowIt(t *testing.T) {
 		racers.Wait()
 		require.NotEqual(t, folder == http.StatusOK, below == http.StatusOK, "exactly one wins, not %d and %d", folder, below)
 	}
-	c.Kill(nodes...)
+	c.Kill(trial.Nodes...)
 	c.Up()
-	c.requireIdenticalDisks("app")
+	c.RequireIdenticalDisks("app")
 }

@@ -1,4 +1,4 @@
-package faults_test
+package disks_test
 
 import (
 	"crypto/rand"
@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"quorate/test/faults/trial"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,10 +20,10 @@ import (
 
 // Every node is altered in turn, and so once the coordinator's.
 func TestAlteredReplicaIsOutvotedServesNothingAndIsRepaired(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("altered")
 	old := work.Commit("old")
-	for _, node := range nodes {
+	for _, node := range trial.Nodes {
 		for _, readFirst := range []bool{false, true} {
 			next := work.Commit("next").String()
 			tip := work.Commit("tip").String()
@@ -29,11 +31,11 @@ func TestAlteredReplicaIsOutvotedServesNothingAndIsRepaired(t *testing.T) {
 			c.Converge("altered")
 
 			// With all stopped, no gateway has the references cached and no node has taken over.
-			c.Stop(slices.Concat(gateways, nodes)...)
+			c.Stop(slices.Concat(trial.Gateways, trial.Nodes)...)
 			require.NoError(t, storetest.SetRef(c.Process(node).Data, "altered", "refs/heads/main", old.Bytes()))
 			c.Up()
-			c.awaitReplica("altered", node, types.Current)
-			for gateway := 0; readFirst && gateway < len(gateways); gateway++ {
+			c.AwaitReplica("altered", node, types.Current)
+			for gateway := 0; readFirst && gateway < len(trial.Gateways); gateway++ {
 				// This reads main alone, which the digest cannot prove.
 				work.Git("fetch", "--no-tags", c.Remote(gateway, "altered"), "refs/heads/main")
 				require.Equal(t, tip, work.Git("rev-parse", "FETCH_HEAD"))
@@ -51,18 +53,18 @@ func TestAlteredReplicaIsOutvotedServesNothingAndIsRepaired(t *testing.T) {
 			require.NoError(t, err)
 
 			c.Converge("altered")
-			require.Positive(t, c.count("quorate_replica_wrong_total", node))
-			require.Equal(t, c.count("quorate_replica_wrong_total", node), c.count("quorate_replica_wrong_total", nodes...), "a sound replica was blamed")
+			require.Positive(t, c.Count("quorate_replica_wrong_total", node))
+			require.Equal(t, c.Count("quorate_replica_wrong_total", node), c.Count("quorate_replica_wrong_total", trial.Nodes...), "a sound replica was blamed")
 			c.Quorate("verify")
 		}
 	}
-	c.requireIdenticalDisks("altered")
+	c.RequireIdenticalDisks("altered")
 }
 
 func TestBadPackIsNeverServedAndIsRepaired(t *testing.T) {
 	for name, damage := range map[string]func(path string) error{"missing": os.Remove, "damaged": flipMiddleByte} {
 		t.Run(name, func(t *testing.T) {
-			c := newTrial(t)
+			c := trial.New(t)
 			packsOn := func(node string) []string {
 				packs, err := filepath.Glob(filepath.Join(c.Process(node).Data, "packs", "*", "*.pack"))
 				require.NoError(t, err)
@@ -70,7 +72,7 @@ func TestBadPackIsNeverServedAndIsRepaired(t *testing.T) {
 			}
 			// Each node spoils a repository of its own, whose push is too large for anything but a pack.
 			var spoiled []string
-			for _, node := range nodes {
+			for _, node := range trial.Nodes {
 				others := packsOn(node)
 				work, noise := c.NewRepo(node), make([]byte, 2<<20)
 				_, _ = rand.Read(noise)
@@ -81,15 +83,15 @@ func TestBadPackIsNeverServedAndIsRepaired(t *testing.T) {
 				require.NotEmpty(t, own)
 				spoiled = append(spoiled, own...)
 			}
-			c.Stop(nodes...)
+			c.Stop(trial.Nodes...)
 			for _, pack := range spoiled {
 				require.NoError(t, damage(pack))
 			}
 			c.Up()
 
-			for _, repo := range nodes {
-				for gateway := range gateways {
-					c.git.Git("clone", "--bare", c.Remote(gateway, repo), filepath.Join(t.TempDir(), "clone"))
+			for _, repo := range trial.Nodes {
+				for gateway := range trial.Gateways {
+					c.Git.Git("clone", "--bare", c.Remote(gateway, repo), filepath.Join(t.TempDir(), "clone"))
 				}
 			}
 			harness.Eventually(t, func() error {
@@ -98,7 +100,7 @@ func TestBadPackIsNeverServedAndIsRepaired(t *testing.T) {
 				}
 				return nil
 			})
-			c.requireIdenticalDisks(nodes...)
+			c.RequireIdenticalDisks(trial.Nodes...)
 		})
 	}
 }
@@ -116,25 +118,25 @@ func flipMiddleByte(path string) error {
 }
 
 func TestOldDiskCannotHelpToForgetAPush(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("quiet")
 	work.Commit("first")
 	work.Git("push", "origin", "main")
 	c.Converge("quiet")
-	l := c.startLoad("fleet/", fleet())
+	l := c.StartLoad("fleet/", trial.Fleet())
 	c.Kill("node1")
-	old := c.copyDisk("node1")
+	old := c.CopyDisk("node1")
 	c.Up()
-	c.awaitHealth()
+	c.AwaitHealth()
 
 	// Only node1 and node2 get this push. Then node1's old disk and node3 are a majority that never saw it.
 	c.Kill("node3")
 	tip := work.Commit("second").String()
 	work.Git("push", "origin", "main")
-	over := c.failures.excuse(noQuorum)
+	over := c.Failures.Excuse(trial.NoQuorum)
 	c.Pause("node2")
 	c.Kill("node1")
-	c.replaceDisk("node1", old)
+	c.ReplaceDisk("node1", old)
 	c.TryUp("--timeout=1ms")
 	if listing, err := work.Try(nil, "ls-remote", "origin"); err == nil {
 		require.Contains(t, string(listing), tip)
@@ -143,27 +145,27 @@ func TestOldDiskCannotHelpToForgetAPush(t *testing.T) {
 	}
 
 	c.Resume("node2")
-	c.awaitHealth()
+	c.AwaitHealth()
 	over()
-	l.finish()
+	l.Finish()
 	require.Contains(t, work.Git("ls-remote", "origin"), tip)
-	c.requireIdenticalDisks(append(l.repos, "quiet")...)
-	require.Equal(t, 1, c.rejoins("node1"))
+	c.RequireIdenticalDisks(append(l.Repos, "quiet")...)
+	require.Equal(t, 1, c.Rejoins("node1"))
 }
 
 func TestEmptyDiskIsRefilledUnderLoad(t *testing.T) {
-	c := newTrial(t)
-	l := c.startLoad("fleet/", &bench.Fleet{Repos: 2000, Rate: 100, Clients: 1, Zipf: 1.5, Writers: 64})
+	c := trial.New(t)
+	l := c.StartLoad("fleet/", &bench.Fleet{Repos: 2000, Rate: 100, Clients: 1, Zipf: 1.5, Writers: 64})
 	c.Kill("node2")
-	c.replaceDisk("node2", t.TempDir())
+	c.ReplaceDisk("node2", t.TempDir())
 	c.Up()
-	c.awaitHealth()
+	c.AwaitHealth()
 	// From here on every push needs the refilled disk.
 	c.Kill("node1")
-	l.finish()
+	l.Finish()
 	c.Up()
-	c.awaitHealth()
+	c.AwaitHealth()
 	c.Quorate("verify")
-	c.requireIdenticalDisks("fleet/r0", "fleet/r1", "fleet/r1999")
-	require.Equal(t, 1, c.rejoins("node2"))
+	c.RequireIdenticalDisks("fleet/r0", "fleet/r1", "fleet/r1999")
+	require.Equal(t, 1, c.Rejoins("node2"))
 }

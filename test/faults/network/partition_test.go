@@ -1,36 +1,38 @@
-package faults_test
+package network_test
 
 import (
 	"testing"
+
+	"quorate/test/faults/trial"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestCuttingOffTheCoordinatorFailsNothing(t *testing.T) {
-	for name, cut := range partitions {
+	for name, cut := range trial.Partitions {
 		t.Run(name, func(t *testing.T) {
-			c := newTrial(t)
-			n := c.interpose()
-			l := c.startLoad("fleet/", fleet())
-			cut(n, []string{l.coordinator()})
-			l.awaitProgress()
-			n.heal()
-			l.finish()
-			c.requireIdenticalDisks(l.repos...)
+			c := trial.New(t)
+			n := c.Interpose()
+			l := c.StartLoad("fleet/", trial.Fleet())
+			cut(n, []string{l.Coordinator()})
+			l.AwaitProgress()
+			n.Heal()
+			l.Finish()
+			c.RequireIdenticalDisks(l.Repos...)
 		})
 	}
 }
 
 func TestMinoritySideNeitherAcceptsNorServes(t *testing.T) {
-	c := newTrial(t)
-	n := c.interpose()
+	c := trial.New(t)
+	n := c.Interpose()
 	work := c.NewRepo("split")
 	work.Commit("first")
 	work.Git("push", "origin", "main")
 	work.Git("ls-remote", c.Remote(1, "split"))
 	deposed := c.Converge("split").Coordinator
 
-	n.split([]string{deposed, "gateway2"}, append(except(nodes, deposed), "gateway1"))
+	n.Split([]string{deposed, "gateway2"}, append(trial.Except(trial.Nodes, deposed), "gateway1"))
 	tip := work.Commit("second").String()
 	work.Git("push", "origin", "main")
 	for _, command := range []string{"ls-remote", "push"} {
@@ -38,8 +40,8 @@ func TestMinoritySideNeitherAcceptsNorServes(t *testing.T) {
 		require.ErrorContains(t, err, "no quorum")
 	}
 
-	n.heal()
-	c.awaitHealth()
+	n.Heal()
+	c.AwaitHealth()
 	require.Equal(t, tip+"\trefs/heads/main", work.Git("ls-remote", "--refs", c.Remote(1, "split")))
-	c.requireIdenticalDisks("split")
+	c.RequireIdenticalDisks("split")
 }

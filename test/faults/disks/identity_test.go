@@ -1,4 +1,4 @@
-package faults_test
+package disks_test
 
 import (
 	"fmt"
@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/test/faults/trial"
+
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git/gittest"
@@ -15,9 +17,9 @@ import (
 )
 
 // awaitLog waits until a process's log has one of the texts, and returns that one.
-func (c *trial) awaitLog(name string, texts ...string) (found string) {
-	c.t.Helper()
-	harness.Eventually(c.t, func() error {
+func awaitLog(c *trial.Trial, name string, texts ...string) (found string) {
+	c.T.Helper()
+	harness.Eventually(c.T, func() error {
 		log, err := os.ReadFile(c.Process(name).Log)
 		for _, found = range texts {
 			if strings.Contains(string(log), found) {
@@ -30,110 +32,110 @@ func (c *trial) awaitLog(name string, texts ...string) (found string) {
 }
 
 // restart starts only these processes, each with an empty log.
-func (c *trial) restart(names ...string) {
+func restart(c *trial.Trial, names ...string) {
 	for _, name := range names {
-		require.NoError(c.t, os.Truncate(c.Process(name).Log, 0))
+		require.NoError(c.T, os.Truncate(c.Process(name).Log, 0))
 	}
 	c.Start(names...)
 }
 
 // rollBackBehindAPush leaves everything killed, with a push on node2 and node3 alone, and node2's disk put back to before it.
-func (c *trial) rollBackBehindAPush() (work *gittest.Repo, tip string) {
+func rollBackBehindAPush(c *trial.Trial) (work *gittest.Repo, tip string) {
 	work = c.NewRepo("repo")
 	work.Commit("A")
 	work.Git("push", "origin", "main")
 	c.Converge("repo")
 	c.Kill("node2")
-	old := c.copyDisk("node2")
+	old := c.CopyDisk("node2")
 	c.Up()
-	c.awaitHealth()
+	c.AwaitHealth()
 	c.Kill("node1")
 	tip = work.Commit("B").String()
 	work.Git("push", "origin", "main")
 	c.Kill("control1", "node2", "node3", "gateway1", "gateway2")
-	c.replaceDisk("node2", old)
+	c.ReplaceDisk("node2", old)
 	return work, tip
 }
 
 func TestOldDiskIsNotTrustedWhileControlIsDown(t *testing.T) {
 	for name, scenario := range map[string]struct{ up, forgetful []string }{
 		"its witness is down too":       {up: []string{"node1", "node2"}},
-		"its witness has restarted":     {up: nodes},
-		"its peers have lost all marks": {up: nodes, forgetful: []string{"node1", "node3"}},
+		"its witness has restarted":     {up: trial.Nodes},
+		"its peers have lost all marks": {up: trial.Nodes, forgetful: []string{"node1", "node3"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTrial(t)
-			work, tip := c.rollBackBehindAPush()
+			c := trial.New(t)
+			work, tip := rollBackBehindAPush(c)
 			for _, node := range scenario.forgetful {
 				require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "state", node, "watermarks")))
 			}
-			c.restart(append([]string{"gateway1"}, scenario.up...)...)
-			require.Equal(t, "msg=\"waiting", c.awaitLog("node2", "msg=serving", "msg=\"waiting"))
+			restart(c, append([]string{"gateway1"}, scenario.up...)...)
+			require.Equal(t, "msg=\"waiting", awaitLog(c, "node2", "msg=serving", "msg=\"waiting"))
 			if listing, err := work.Try(nil, "ls-remote", "origin"); err == nil {
 				require.Contains(t, string(listing), tip)
 			}
 
 			c.Up()
-			c.awaitHealth()
+			c.AwaitHealth()
 			require.Contains(t, work.Git("ls-remote", "origin"), tip)
-			require.Equal(t, 1, c.rejoins("node2"))
-			c.requireIdenticalDisks("repo")
+			require.Equal(t, 1, c.Rejoins("node2"))
+			c.RequireIdenticalDisks("repo")
 		})
 	}
 }
 
 func TestSoundDisksRestartWithoutControl(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("repo")
 	work.Commit("A")
 	work.Git("push", "origin", "main")
-	c.awaitHealth()
+	c.AwaitHealth()
 	c.Kill("control1", "node1", "node2", "node3")
-	c.restart(nodes...)
+	restart(c, trial.Nodes...)
 	work.Commit("B")
 	harness.Eventually(t, func() error {
 		_, err := work.Try(nil, "push", "origin", "main")
 		return err
 	})
 	c.Up()
-	c.requireIdenticalDisks("repo")
-	for _, node := range nodes {
-		require.Zero(t, c.rejoins(node))
+	c.RequireIdenticalDisks("repo")
+	for _, node := range trial.Nodes {
+		require.Zero(t, c.Rejoins(node))
 	}
 }
 
 // The peers' state is as old as the disk, so they vouch for it. Only control knows better.
 func TestControlsProofOfAnOldDiskCountsThoughItComesLate(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	c.NewRepo("repo")
-	c.awaitHealth()
-	c.Stop(nodes...)
-	old, marks := c.copyDisk("node2"), map[string][]byte{}
-	for _, node := range nodes {
+	c.AwaitHealth()
+	c.Stop(trial.Nodes...)
+	old, marks := c.CopyDisk("node2"), map[string][]byte{}
+	for _, node := range trial.Nodes {
 		path := filepath.Join(c.Dir, "state", node, "watermarks")
 		marks[path], _ = os.ReadFile(path)
 	}
 	c.Up()
-	c.awaitHealth()
-	c.Stop(nodes...)
+	c.AwaitHealth()
+	c.Stop(trial.Nodes...)
 	c.Stop("control1")
-	c.replaceDisk("node2", old)
+	c.ReplaceDisk("node2", old)
 	for path, saved := range marks {
 		require.NoError(t, os.WriteFile(path, saved, 0o600))
 	}
 	// By restarting, the disk's counts overtake those in control's record.
 	for range 3 {
-		c.restart(nodes...)
-		for _, node := range nodes {
-			c.awaitLog(node, "msg=serving")
+		restart(c, trial.Nodes...)
+		for _, node := range trial.Nodes {
+			awaitLog(c, node, "msg=serving")
 		}
-		c.Stop(nodes...)
+		c.Stop(trial.Nodes...)
 	}
-	c.restart(nodes...)
-	c.awaitLog("node2", "msg=serving")
+	restart(c, trial.Nodes...)
+	awaitLog(c, "node2", "msg=serving")
 	c.Up()
-	c.awaitLog("node2", "as a new member")
-	c.requireIdenticalDisks("repo")
+	awaitLog(c, "node2", "as a new member")
+	c.RequireIdenticalDisks("repo")
 }
 
 // contents describes every file in a folder, apart from the lock that even a reader takes.
@@ -151,27 +153,27 @@ func contents(t *testing.T, dir string) map[string]string {
 }
 
 func TestAFolderOfAnotherClusterOrNodeIsRefusedUntouched(t *testing.T) {
-	c := newTrial(t)
-	other := &trial{Cluster: harness.Start(t), t: t}
+	c := trial.New(t)
+	other := &trial.Trial{Cluster: harness.Start(t), T: t}
 	theirs := other.NewRepo("repo")
 	for range 3 {
 		theirs.Commit("theirs")
 		theirs.Git("push", "origin", "main")
 	}
-	other.Stop(nodes...)
+	other.Stop(trial.Nodes...)
 	work := c.NewRepo("repo")
 	tip := work.Commit("ours").String()
 	work.Git("push", "origin", "main")
 	c.Converge("repo")
 	c.Stop("node1")
-	swapped := c.copyDisk("node1")
+	swapped := c.CopyDisk("node1")
 	c.Up()
 	c.Stop("node2")
-	own, data := c.copyDisk("node2"), c.Process("node2").Data
+	own, data := c.CopyDisk("node2"), c.Process("node2").Data
 
 	for _, folder := range []string{other.Process("node2").Data, swapped} {
 		for _, labelled := range []bool{true, false} {
-			c.replaceDisk("node2", folder)
+			c.ReplaceDisk("node2", folder)
 			if !labelled { // As the first release wrote it.
 				require.NoError(t, os.RemoveAll(filepath.Join(data, "OWNER")))
 			}
@@ -180,31 +182,31 @@ func TestAFolderOfAnotherClusterOrNodeIsRefusedUntouched(t *testing.T) {
 			require.Equal(t, before, contents(t, data))
 		}
 	}
-	c.replaceDisk("node2", own)
+	c.ReplaceDisk("node2", own)
 	require.NoError(t, os.Remove(filepath.Join(data, "OWNER")))
 	c.Up()
 	require.FileExists(t, filepath.Join(data, "OWNER"))
 	require.Contains(t, work.Git("ls-remote", "origin"), tip)
-	require.Zero(t, c.rejoins("node2"))
-	c.requireIdenticalDisks("repo")
+	require.Zero(t, c.Rejoins("node2"))
+	c.RequireIdenticalDisks("repo")
 }
 
 // unmount hides stopped nodes' data behind empty folders.
-func (c *trial) unmount(names ...string) (mount func()) {
+func unmount(c *trial.Trial, names ...string) (mount func()) {
 	for _, name := range names {
-		require.NoError(c.t, os.Rename(c.Process(name).Data, c.Process(name).Data+".volume"))
+		require.NoError(c.T, os.Rename(c.Process(name).Data, c.Process(name).Data+".volume"))
 	}
 	return func() {
 		for _, name := range names {
-			require.NoError(c.t, os.RemoveAll(c.Process(name).Data))
-			require.NoError(c.t, os.Rename(c.Process(name).Data+".volume", c.Process(name).Data))
+			require.NoError(c.T, os.RemoveAll(c.Process(name).Data))
+			require.NoError(c.T, os.Rename(c.Process(name).Data+".volume", c.Process(name).Data))
 		}
 	}
 }
 
 // awaitProblem waits until status says something.
-func (c *trial) awaitProblem(text string) (status string) {
-	harness.Eventually(c.t, func() error {
+func awaitProblem(c *trial.Trial, text string) (status string) {
+	harness.Eventually(c.T, func() error {
 		if status = c.Try("status").Stdout; !strings.Contains(status, text) {
 			return fmt.Errorf("status is still %s", status)
 		}
@@ -217,7 +219,7 @@ func TestNodesThatStartedBeforeTheirVolumesRecoverWhenThoseReturn(t *testing.T) 
 	six := []string{"node1", "node2", "node3", "node4", "node5", "node6"}
 	for name, unmounted := range map[string][]string{"all": six, "half": six[:3]} {
 		t.Run(name, func(t *testing.T) {
-			c := newTrial(t, "--nodes=6")
+			c := trial.New(t, "--nodes=6")
 			tips := map[string]string{}
 			for i := range 20 {
 				repo := fmt.Sprint("repo", i)
@@ -226,18 +228,18 @@ func TestNodesThatStartedBeforeTheirVolumesRecoverWhenThoseReturn(t *testing.T) 
 				work.Git("push", "origin", "main")
 			}
 			c.Stop(unmounted...)
-			mount := c.unmount(unmounted...)
-			c.restart(unmounted...)
-			status := c.awaitProblem(strings.Join(unmounted, ", ") + "\n  If their volumes")
+			mount := unmount(c, unmounted...)
+			restart(c, unmounted...)
+			status := awaitProblem(c, strings.Join(unmounted, ", ")+"\n  If their volumes")
 			require.Contains(t, status, "closed groups")
 
 			c.Stop(unmounted...)
 			mount()
 			c.Up()
-			c.awaitHealth()
+			c.AwaitHealth()
 			c.Quorate("verify")
 			for repo, tip := range tips {
-				require.Contains(t, c.git.Git("ls-remote", c.Remote(0, repo)), tip)
+				require.Contains(t, c.Git.Git("ls-remote", c.Remote(0, repo)), tip)
 			}
 		})
 	}
@@ -245,54 +247,54 @@ func TestNodesThatStartedBeforeTheirVolumesRecoverWhenThoseReturn(t *testing.T) 
 
 // Node1 was only unmounted, so with node3 it is the majority that has the last push.
 func TestADiskThatReturnsCountsThoughAnotherWasLostMeanwhile(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	work := c.NewRepo("repo")
 	c.Converge("repo")
 	c.Kill("node3")
 	tip := work.Commit("on two").String()
 	work.Git("push", "origin", "main")
 	c.Stop("node1", "node2")
-	mount := c.unmount("node1")
-	c.replaceDisk("node2", t.TempDir())
-	c.restart(nodes...)
-	c.awaitProblem("closed groups")
+	mount := unmount(c, "node1")
+	c.ReplaceDisk("node2", t.TempDir())
+	restart(c, trial.Nodes...)
+	awaitProblem(c, "closed groups")
 	c.Stop("node1")
 	mount()
 	c.Up()
-	c.awaitHealth()
+	c.AwaitHealth()
 	require.Contains(t, work.Git("ls-remote", "origin"), tip)
-	c.requireIdenticalDisks("repo")
+	c.RequireIdenticalDisks("repo")
 }
 
 func TestANodeStopsWhenItsFolderIsExchangedUnderIt(t *testing.T) {
-	c := newTrial(t)
+	c := trial.New(t)
 	data := c.Process("node1").Data
 	require.NoError(t, os.Rename(data, data+".hidden"))
 	require.NoError(t, os.Mkdir(data, 0o700))
-	c.awaitLog("node1", "was exchanged")
+	awaitLog(c, "node1", "was exchanged")
 	require.Eventually(t, func() bool { return c.PID("node1") == 0 }, harness.Timeout, harness.Timeout/10000)
 }
 
 func TestReopeningUsesOldDisksWhereThereIsNoSurvivor(t *testing.T) {
 	six := []string{"node1", "node2", "node3", "node4", "node5", "node6"}
-	c := newTrial(t, "--nodes=6")
+	c := trial.New(t, "--nodes=6")
 	for i := range 20 {
 		c.NewRepo(fmt.Sprint("repo", i))
 	}
-	c.awaitHealth()
+	c.AwaitHealth()
 	c.Stop(six...)
 	old := map[string]string{}
 	for _, node := range six {
-		old[node] = c.copyDisk(node)
+		old[node] = c.CopyDisk(node)
 	}
 	c.Up()
 	c.Stop(six...)
 	for _, node := range six {
-		c.replaceDisk(node, old[node])
+		c.ReplaceDisk(node, old[node])
 	}
-	c.restart(six...)
-	c.awaitProblem(strings.Join(six, ", ") + "\n  If their volumes")
+	restart(c, six...)
+	awaitProblem(c, strings.Join(six, ", ")+"\n  If their volumes")
 	c.Quorate("control", "reopen", "--accept-loss")
-	c.awaitHealth()
-	require.Len(t, c.repos("repo"), 20)
+	c.AwaitHealth()
+	require.Len(t, c.Repos("repo"), 20)
 }

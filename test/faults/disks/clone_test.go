@@ -1,4 +1,4 @@
-package faults_test
+package disks_test
 
 import (
 	"crypto/rand"
@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/test/faults/trial"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -20,19 +22,19 @@ import (
 const packsBegun = "quorate_bulk_upload_packs_total"
 
 // wrapGit restarts the nodes with a shell script in place of Git, in which $git is the real one.
-func (c *trial) wrapGit(script string) {
+func wrapGit(c *trial.Trial, script string) {
 	stock, err := exec.LookPath("git")
-	require.NoError(c.t, err)
-	bin := c.t.TempDir()
-	require.NoError(c.t, os.WriteFile(filepath.Join(bin, "git"), fmt.Appendf(nil, "#!/bin/sh\ngit='%s'\n%s\nexec \"$git\" \"$@\"\n", stock, script), 0o700))
-	c.Stop(nodes...)
-	harness.Run(c.t, []string{"PATH=" + bin + ":" + os.Getenv("PATH")}, "up", "--detach", "--dir", c.Dir, "--port", strconv.Itoa(c.Port)).OK(c.t)
+	require.NoError(c.T, err)
+	bin := c.T.TempDir()
+	require.NoError(c.T, os.WriteFile(filepath.Join(bin, "git"), fmt.Appendf(nil, "#!/bin/sh\ngit='%s'\n%s\nexec \"$git\" \"$@\"\n", stock, script), 0o700))
+	c.Stop(trial.Nodes...)
+	harness.Run(c.T, []string{"PATH=" + bin + ":" + os.Getenv("PATH")}, "up", "--detach", "--dir", c.Dir, "--port", strconv.Itoa(c.Port)).OK(c.T)
 	c.Up()
-	c.awaitHealth()
+	c.AwaitHealth()
 }
 
 // pushNoise makes a repository whose pack is too large for a message.
-func (c *trial) pushNoise(repo string) {
+func pushNoise(c *trial.Trial, repo string) {
 	work, noise := c.NewRepo(repo), make([]byte, 4<<20)
 	_, _ = rand.Read(noise)
 	work.Commit("large", "noise", string(noise))
@@ -41,28 +43,28 @@ func (c *trial) pushNoise(repo string) {
 }
 
 func TestACloneOutlivesTheNodeThatServesIt(t *testing.T) {
-	for name, fault := range map[string]func(*trial, ...string){"killed": (*trial).Kill, "paused": (*trial).Pause, "stopped": (*trial).Stop} {
+	for name, fault := range map[string]func(*trial.Trial, ...string){"killed": (*trial.Trial).Kill, "paused": (*trial.Trial).Pause, "stopped": (*trial.Trial).Stop} {
 		t.Run(name, func(t *testing.T) {
-			c := newTrial(t)
-			c.pushNoise("app")
+			c := trial.New(t)
+			pushNoise(c, "app")
 			// The first pack stops halfway, for as long as that file is there. The folder stays, so that no later pack stops.
 			held := filepath.Join(t.TempDir(), "held")
 			halfway := filepath.Join(held, "halfway")
-			c.wrapGit(fmt.Sprintf(`case $* in *pack-objects*--stdout*) if mkdir '%s' 2>/dev/null; then
+			wrapGit(c, fmt.Sprintf(`case $* in *pack-objects*--stdout*) if mkdir '%s' 2>/dev/null; then
 				"$git" "$@" | { head -c 2000000; touch '%s'; while [ -e '%[2]s' ]; do sleep 0.1; done; }; exit 1; fi;; esac`, held, halfway))
 
 			var clones errgroup.Group
-			for gateway := range gateways {
+			for gateway := range trial.Gateways {
 				dir := filepath.Join(t.TempDir(), "clone")
 				clones.Go(func() error {
-					_, err := c.git.Try(nil, "-c", "transfer.fsckObjects", "clone", "--bare", c.Remote(gateway, "app"), dir)
+					_, err := c.Git.Try(nil, "-c", "transfer.fsckObjects", "clone", "--bare", c.Remote(gateway, "app"), dir)
 					return err
 				})
 			}
 			require.Eventually(t, func() bool { _, err := os.Stat(halfway); return err == nil }, harness.Timeout, 10*time.Millisecond)
 			var serving []string
-			for _, node := range nodes {
-				if c.count(packsBegun, node) > 0 {
+			for _, node := range trial.Nodes {
+				if c.Count(packsBegun, node) > 0 {
 					serving = append(serving, node)
 				}
 			}
@@ -80,17 +82,17 @@ func TestACloneOutlivesTheNodeThatServesIt(t *testing.T) {
 }
 
 func TestAShallowCloneOfATipStartsNoProcess(t *testing.T) {
-	c := newTrial(t)
-	c.pushNoise("app")
+	c := trial.New(t)
+	pushNoise(c, "app")
 	ran := filepath.Join(t.TempDir(), "ran")
-	c.wrapGit(fmt.Sprintf(`case $* in *--stdout*|*upload-pack*) echo "$@" >>'%s';; esac`, ran))
+	wrapGit(c, fmt.Sprintf(`case $* in *--stdout*|*upload-pack*) echo "$@" >>'%s';; esac`, ran))
 	for _, flags := range []string{"--depth=1", "--depth=1 --filter=blob:none"} {
 		dir := filepath.Join(t.TempDir(), "clone")
-		c.git.Env = []string{"GIT_NO_LAZY_FETCH=0"}
-		c.git.Git(append([]string{"clone", c.Remote(0, "app"), dir}, strings.Fields(flags)...)...)
+		c.Git.Env = []string{"GIT_NO_LAZY_FETCH=0"}
+		c.Git.Git(append([]string{"clone", c.Remote(0, "app"), dir}, strings.Fields(flags)...)...)
 		require.FileExists(t, filepath.Join(dir, "noise"))
 	}
 	require.NoFileExists(t, ran)
-	c.git.Git("clone", "--bare", c.Remote(0, "app"), filepath.Join(t.TempDir(), "whole"))
+	c.Git.Git("clone", "--bare", c.Remote(0, "app"), filepath.Join(t.TempDir(), "whole"))
 	require.FileExists(t, ran)
 }

@@ -1,4 +1,4 @@
-package faults_test
+package trial
 
 import (
 	"crypto/tls"
@@ -18,24 +18,24 @@ import (
 	"quorate/internal/config"
 )
 
-// network is a proxy at each node's advertised address. It ends TLS with the
+// Network is a proxy at each node's advertised address. It ends TLS with the
 // cluster's own keys, because only the caller's certificate says who is calling.
-type network struct {
+type Network struct {
 	keys map[string]*tls.Config
 
 	mu      sync.Mutex
 	changed *sync.Cond
 	cut     map[link]bool
-	slow    map[link]slowness
+	slow    map[link]Slowness
 }
 
-// slowness is what is wrong with a link that still carries everything.
-type slowness struct {
-	delay time.Duration
-	// bytesPerSecond is unlimited if zero.
-	bytesPerSecond int
-	// loss is the share of writes that wait for TCP to send them again, with all that follows.
-	loss float64
+// Slowness is what is wrong with a link that still carries everything.
+type Slowness struct {
+	Delay time.Duration
+	// BytesPerSecond is unlimited if zero.
+	BytesPerSecond int
+	// Loss is the share of writes that wait for TCP to send them again, with all that follows.
+	Loss float64
 }
 
 // retransmitAfter is Linux's least timeout.
@@ -43,50 +43,50 @@ const retransmitAfter = 200 * time.Millisecond
 
 type link struct{ from, to string }
 
-// interpose restarts the nodes behind proxies.
-func (c *trial) interpose() *network {
-	c.t.Helper()
-	n := &network{keys: map[string]*tls.Config{}, cut: map[link]bool{}, slow: map[link]slowness{}}
+// Interpose restarts the nodes behind proxies.
+func (c *Trial) Interpose() *Network {
+	c.T.Helper()
+	n := &Network{keys: map[string]*tls.Config{}, cut: map[link]bool{}, slow: map[link]Slowness{}}
 	n.changed = sync.NewCond(&n.mu)
-	c.t.Cleanup(n.heal)
+	c.T.Cleanup(n.Heal)
 	file := func(name string) string { return filepath.Join(c.Dir, "config", name, "config.toml") }
 	load := func(name string, cfg config.File) {
-		require.NoError(c.t, config.Load(file(name), cfg))
+		require.NoError(c.T, config.Load(file(name), cfg))
 		keys, err := auth.TLS(cfg.Common())
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 		n.keys[name] = keys
 	}
-	for _, gateway := range gateways {
+	for _, gateway := range Gateways {
 		load(gateway, config.DefaultGateway())
 	}
-	for _, node := range nodes {
+	for _, node := range Nodes {
 		load(node, config.DefaultNode())
 	}
 
-	c.Stop(nodes...)
-	for i, node := range nodes {
+	c.Stop(Nodes...)
+	for i, node := range Nodes {
 		// The node leaves its port too, or whoever remembers that would go round the proxy.
 		address := fmt.Sprint("127.0.0.1:", c.Port+90+i)
 		listener, err := tls.Listen("tcp", "127.0.0.1:0", n.keys[node])
-		require.NoError(c.t, err)
-		c.t.Cleanup(func() { _ = listener.Close() })
+		require.NoError(c.T, err)
+		c.T.Cleanup(func() { _ = listener.Close() })
 		go func() {
 			for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
 				go n.connect(caller.(*tls.Conn), node, address)
 			}
 		}()
 		text, err := os.ReadFile(file(node))
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 		settings := fmt.Appendf(nil, "listen = '%s'\nadvertise = '%s'", address, listener.Addr())
 		text = regexp.MustCompile(`(?m)^listen = .*\nadvertise = .*$`).ReplaceAll(text, settings)
-		require.NoError(c.t, os.WriteFile(file(node), text, 0o600))
+		require.NoError(c.T, os.WriteFile(file(node), text, 0o600))
 	}
 	c.Up()
-	c.awaitHealth()
+	c.AwaitHealth()
 	return n
 }
 
-func (n *network) connect(caller *tls.Conn, node, address string) {
+func (n *Network) connect(caller *tls.Conn, node, address string) {
 	defer caller.Close()
 	if caller.Handshake() != nil {
 		return
@@ -106,7 +106,7 @@ func (n *network) connect(caller *tls.Conn, node, address string) {
 }
 
 // carry holds back what a cut link is sent, its closing too, and delivers it late, as TCP would.
-func (n *network) carry(l link, from, to net.Conn) {
+func (n *Network) carry(l link, from, to net.Conn) {
 	defer to.Close()
 	inFlight := make(chan piece, 1024)
 	go n.takeIn(l, from, inFlight)
@@ -127,7 +127,7 @@ type piece struct {
 }
 
 // takeIn reads what a link is sent, no faster than it carries it.
-func (n *network) takeIn(l link, from net.Conn, inFlight chan<- piece) {
+func (n *Network) takeIn(l link, from net.Conn, inFlight chan<- piece) {
 	defer close(inFlight)
 	buffer := make([]byte, 32<<10)
 	for free := time.Now(); ; {
@@ -138,12 +138,12 @@ func (n *network) takeIn(l link, from net.Conn, inFlight chan<- piece) {
 		if now := time.Now(); free.Before(now) {
 			free = now
 		}
-		if slow.bytesPerSecond > 0 {
-			free = free.Add(time.Duration(size) * time.Second / time.Duration(slow.bytesPerSecond))
+		if slow.BytesPerSecond > 0 {
+			free = free.Add(time.Duration(size) * time.Second / time.Duration(slow.BytesPerSecond))
 		}
 		time.Sleep(time.Until(free))
-		due := free.Add(slow.delay)
-		if rand.Float64() < slow.loss {
+		due := free.Add(slow.Delay)
+		if rand.Float64() < slow.Loss {
 			due = due.Add(retransmitAfter)
 		}
 		inFlight <- piece{slices.Clone(buffer[:size]), due}
@@ -153,8 +153,8 @@ func (n *network) takeIn(l link, from net.Conn, inFlight chan<- piece) {
 	}
 }
 
-// slowDown sets the slowness of the links between two sets of processes, both ways.
-func (n *network) slowDown(a, b []string, slow slowness) {
+// SlowDown sets the slowness of the links between two sets of processes, both ways.
+func (n *Network) SlowDown(a, b []string, slow Slowness) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, from := range a {
@@ -165,7 +165,7 @@ func (n *network) slowDown(a, b []string, slow slowness) {
 }
 
 // block stops what the first processes send to the second.
-func (n *network) block(senders, receivers []string) {
+func (n *Network) block(senders, receivers []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, from := range senders {
@@ -175,12 +175,14 @@ func (n *network) block(senders, receivers []string) {
 	}
 }
 
-func (n *network) split(a, b []string) {
+// Split cuts every link between two sets of processes.
+func (n *Network) Split(a, b []string) {
 	n.block(a, b)
 	n.block(b, a)
 }
 
-func (n *network) heal() {
+// Heal ends every cut.
+func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.cut)
@@ -188,18 +190,20 @@ func (n *network) heal() {
 	n.changed.Broadcast()
 }
 
-var everyone = slices.Concat(nodes, gateways)
+// Everyone is the nodes and the gateways.
+var Everyone = slices.Concat(Nodes, Gateways)
 
-// partitions are the ways to cut one node off.
-var partitions = map[string]func(n *network, node []string){
-	"from all":          func(n *network, node []string) { n.split(node, everyone) },
-	"from its peers":    func(n *network, node []string) { n.split(node, nodes) },
-	"from the gateways": func(n *network, node []string) { n.split(node, gateways) },
-	"from one peer":     func(n *network, node []string) { n.split(node, except(nodes, node[0])[:1]) },
-	"mute":              func(n *network, node []string) { n.block(node, everyone) },
-	"deaf":              func(n *network, node []string) { n.block(everyone, node) },
+// Partitions are the ways to cut one node off.
+var Partitions = map[string]func(n *Network, node []string){
+	"from all":          func(n *Network, node []string) { n.Split(node, Everyone) },
+	"from its peers":    func(n *Network, node []string) { n.Split(node, Nodes) },
+	"from the gateways": func(n *Network, node []string) { n.Split(node, Gateways) },
+	"from one peer":     func(n *Network, node []string) { n.Split(node, Except(Nodes, node[0])[:1]) },
+	"mute":              func(n *Network, node []string) { n.block(node, Everyone) },
+	"deaf":              func(n *Network, node []string) { n.block(Everyone, node) },
 }
 
-func except(names []string, name string) []string {
+// Except returns names without one.
+func Except(names []string, name string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
 }
