@@ -78,6 +78,15 @@ Without it, four runs on the shared machine gave 3.6 to 16 times calm, and the r
 - **Priorities instead of a limit.** A quiet call waits in Go's and the kernel's run queues, which have no priorities that we can set for one request.
 - **Refusing by rate.** No rate is right for two machines, and Git does not retry.
 
+## A limit of one
+
+On two cores `TestRandomFaults` sometimes ended with `busy`, after waits of 10 s, on a cluster that had recovered. A trace of the detector showed why.
+One repository's backlog from the outage was taken for an overload. Other work, which the limit spares, kept the cluster about twice as slow as calm. That is too slow for the limit
+to rise and too quick for it to look futile, so it sank to one call at a time. The shortfall was a tenth of all calls, too little to lift it.
+
+Widening the limit whenever work risks a refusal broke the quiet repositories' bound in a true overload. So it is widened only if it has sunk to almost nothing, or if
+most of the work passes it by. We could not make the model wander into that state, so its test starts there.
+
 ## What it costs
 
 The protected state is wasteful. In `overload` the busy repositories get a quarter to a half of what the cluster could serve them.

@@ -89,3 +89,14 @@ witness of rule 9, and others for objects, wrong replicas, `since`, prefixes, vo
 - Where every witness of an old disk is away or has restarted, the run gives the disk a new id, as an operator would have to.
 - Damage strikes only references and reachable objects. If the one copy of an entry that was recorded but never committed were damaged,
   each new coordinator could adopt it in vain.
+
+## What a million seeds found once forks and reopening were in
+
+Six seeds of a million failed, and none of the first 360,000.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| Two | A fork was recorded but not committed, and a replica that was needed for the majority no longer had the parent's objects. Only a published fork gave its objects, so the group's move never ended | A recorded fork gives them too |
+| One | Two of five replicas had the same damage, and confirmed each other's part of a listing | A majority must agree |
+| One | A reopening revived a push's first submission, and the second was told that it had lost | Such a push is unknown |
+| Two | The model forgot, at a reopening, a committed entry that the survivor had recorded and then published | The model keeps that one entry |

@@ -181,7 +181,7 @@ func (n *Network) Split(a, b []string) {
 	n.block(b, a)
 }
 
-// Heal ends every cut.
+// Heal ends every cut and every slowness.
 func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
