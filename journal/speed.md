@@ -261,3 +261,28 @@ The profile is flat, and much of it is cache misses. A saturated node's time goe
 | The protocol's decisions, messages and the store's bookkeeping | The rest, with no function over 2% |
 
 The gateways take a quarter of the total. That is about twice what they took with the hand-written HTTP parser, without the access log, and with one write fewer for each push.
+
+## The table, beside the first version
+
+Both builds ran in turn on a quiet machine, under the newer one's generator, by the method of [performance.md](../docs/performance.md). The newer is `310300e`; later commits were not measured.
+Where there is one figure for `6df6f7f`, it ran once. It did not run the twelve-minute rows or `return-late`.
+
+| Row | `310300e` | `6df6f7f` |
+|---|---|---|
+| Saturated, pushes/s (stock Git: 808, 730, 792) | 7,426, 8,267, 7,804 | 8,855, 7,965, 8,908 |
+| One repository, pushes/s | 4,699, 4,404, 4,251 | 5,205, 5,011, 5,170 |
+| Racers' p99, ms (stock Git: 473, 502, 502) | 20.4, 17.4, 19.4 | 13.2, 13.3, 14.8 |
+| Monorepo, commits/s | 26.4, 25.1, 25.1 | 4.8 |
+| Its engineers' p99, ms | 46, 49, 47 | 549 |
+| Landings/s | 3,535, 3,648, 3,538 | 2,944, with 3,843 failures |
+| Round trips, warm; after a restart | 3.1 to 3.2 for both | 5.4; 10.8 |
+| First push over the second | 1.63, 1.91, 1.66 | 36 |
+| Among 120 wide repositories over among 12 | 1.03, 1.01, 0.99 | 15 |
+| Stalled disk, p99 over calm | 1.52, 0.94, 0.86 | 0.8 |
+| Slow node, p99 over calm | 1.0, 1.1, 1.15 | 10.7 |
+| Killed node, slowest push, ms | 71, 77, 57 | 16 |
+| Silent node, slowest push, ms | 84, 129, 148 | 255 |
+| Return, s | 2.55, 2.50, 2.26 | 2.04 |
+
+So the saturated row is 12% below the first version, at 9 to 11 times stock Git where 20 was wanted. The hand-written HTTP parser, huge pages and Adler-32 are gone, and the access log,
+the fair queue and the cluster's feed are new; their shares were not measured apart. A calm push's median also rose, from 3.6 ms to 5.0.
