@@ -28,8 +28,6 @@ const (
 	// is then waiting for something, such as a lost quorum or a stalled disk, and not computing.
 	lapseFactor = 8
 	minLapse    = 25 * time.Millisecond
-	// A wait is predicted only for a line that has stood this long, which shows its pace.
-	standingTime = 200 * time.Millisecond
 	// A full queue compares this many repositories, picked at random, to find a long line.
 	evictionSample = 8
 )
@@ -144,7 +142,7 @@ func (p *pool) hopeless(t *Turn, now time.Time) bool {
 		return false
 	}
 	ahead, oldest := t.account.fresh.ahead(t.work.Subject)
-	if ahead == 0 || now.Sub(oldest) < standingTime {
+	if ahead == 0 || now.Sub(oldest) < p.policy.MaxWait/2 { // The pace of a younger line may be that of a passing stall.
 		return false
 	}
 	// At a steady pace, recent is the turns of one half-life and of the time since it was halved.
