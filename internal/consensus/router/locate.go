@@ -23,6 +23,8 @@ const (
 	widenAfter = 2 * time.Millisecond
 	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
 	advanceAfter = 25 * time.Millisecond
+	// failoverGrace is added to the wait for a recorded entry while a majority answers. On a slow network, finding the coordinator gone takes seconds.
+	failoverGrace = 5 * time.Second
 	// maxStranded bounds the calls that wait for a majority to come up. In a wide
 	// outage they would fill the gateway, and leave no room for sound repositories.
 	maxStranded = 2048
@@ -227,7 +229,11 @@ func (p *probe) late() {
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
 	p.strand(!reachable)
 	hopeless := (g.lost || p.client.stranded > maxStranded) && !reachable && !p.quorate && p.client.now().Sub(p.began) >= probeGap
-	for ; len(p.waiting) > 0 && (hopeless || p.client.now().After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
+	now := p.client.now()
+	if p.quorate && reachable {
+		now = now.Add(-failoverGrace)
+	}
+	for ; len(p.waiting) > 0 && (hopeless || now.After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
 		g.lost = !reachable
 		p.waiting[0].done(Place{}, errNoMajority)
 	}
