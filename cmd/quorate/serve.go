@@ -81,9 +81,11 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 	if role != auth.Control {
 		memory.GuideCollector()
 	}
-	if err := telemetry.Start(cfg.Common(), string(role)); err != nil {
+	stopTelemetry, err := telemetry.Start(cfg.Common(), string(role))
+	if err != nil {
 		return err
 	}
+	defer stopTelemetry() // Whoever finds the lock free expects the ports to be free too.
 	return run(ctx, cfg)
 }
 

@@ -33,8 +33,8 @@ func Version() string {
 	return "(devel)"
 }
 
-// Start sets slog's default logger, and serves metrics and profiles for the life of the process.
-func Start(p *config.Process, role string) error {
+// Start sets slog's default logger, and serves metrics and profiles until stop is called.
+func Start(p *config.Process, role string) (stop func(), _ error) {
 	slog.SetDefault(newLogger(p, os.Stderr))
 	buildInfo.WithLabelValues(p.Name, role, Version()).Set(1)
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{
@@ -47,15 +47,15 @@ func Start(p *config.Process, role string) error {
 		return float64(pair.Leaf.NotAfter.Unix())
 	})
 	if p.Metrics == "" {
-		return nil
+		return func() {}, nil
 	}
 	listener, err := net.Listen("tcp", p.Metrics)
 	if err != nil {
-		return fmt.Errorf("metrics: %w", err)
+		return nil, fmt.Errorf("metrics: %w", err)
 	}
 	server := &http.Server{Handler: routes(), ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }()
-	return nil
+	return func() { listener.Close() }, nil
 }
 
 func newLogger(p *config.Process, to io.Writer) *slog.Logger {
