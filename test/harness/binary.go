@@ -7,7 +7,6 @@ package harness
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -32,11 +31,22 @@ const Timeout = 2 * time.Minute
 var Binary string
 
 // Main builds the command, runs the tests and cleans up.
-func Main(m *testing.M) {
+func Main(m *testing.M) { run(m, runtime.GOMAXPROCS(0) < coresToShare) }
+
+// MainInTurn is Main for a package whose clusters are under load. Such packages run one after another on any machine.
+func MainInTurn(m *testing.M) { run(m, true) }
+
+// coresToShare is the least number with which packages run their clusters at the same time.
+const coresToShare = 4
+
+func run(m *testing.M, inTurn bool) {
 	dir, err := os.MkdirTemp("", "quorate-test-")
 	if err == nil {
 		Binary = filepath.Join(dir, "quorate")
-		err = errors.Join(awaitTurn(), build())
+		err = build()
+	}
+	if err == nil && inTurn {
+		err = awaitTurn()
 	}
 	code := 1
 	if err != nil {
@@ -48,19 +58,14 @@ func Main(m *testing.M) {
 	os.Exit(code)
 }
 
-// awaitTurn has the packages of one `go test` run their clusters one after another
-// on a small machine. To its peers, a node that gets no processor is cut off.
+// awaitTurn has packages of one `go test` run their clusters one after another. To its peers, a node that gets no processor is cut off.
 func awaitTurn() error {
-	const coresToShare = 4
-	if runtime.GOMAXPROCS(0) >= coresToShare {
-		return nil
-	}
 	// Each package's binary is in a folder of its own, within the run's. The lock ends with this process.
-	run, err := syscall.Open(filepath.Dir(filepath.Dir(os.Args[0])), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	folder, err := syscall.Open(filepath.Dir(filepath.Dir(os.Args[0])), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("opening the folder of this test run: %w", err)
 	}
-	return syscall.Flock(run, syscall.LOCK_EX)
+	return syscall.Flock(folder, syscall.LOCK_EX)
 }
 
 func build() error {
