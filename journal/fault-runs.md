@@ -1,12 +1,89 @@
 # Fault runs
 
 The question: do the promises hold on real processes and real disks, judged only by what clients are told and
-by what the replicas' disks hold afterwards? The last check was made without reading the implementation, from the
-promises and the user docs. It ran on one machine. [Earlier runs](#earlier-runs-on-separate-machines) used thirteen.
+by what the replicas' disks hold afterwards? Each check was made from the promises and the user docs, without reading the implementation.
+[The latest](#the-latest-check) ran on 25 machines. [The one before](#the-promises-and-how-each-was-judged) ran on one, and [the first](#earlier-runs-on-separate-machines) on thirteen.
+
+## The latest check
+
+It covers the changes since `6df6f7f`. It found no lost, split or stale answer about references or objects.
+
+### Method
+
+A client that shares no code with Quorate recorded each request and answer, with its times. It speaks Git's protocol itself, runs Git 2.39, and calls the API.
+Each of its writes moves `main` to a child of the old value, so the final history is the one order that every answer must fit.
+`quorate bench`, with its own checker, made the background load.
+
+| Promise | Judged by |
+|---|---|
+| An acknowledged push is kept, and a refused one never applies | The final history. It covers pushes, updates, commits, merges, squashes and rebases through the API |
+| A reference is a linearizable compare-and-swap | Acknowledgements, losses and the values that losers are told must fit that history in real time |
+| A push is whole or absent | A tag moves with the branch, and must equal it in every listing, fetch and fork |
+| Reads are current | Advertisements, listings, fetches, clones, new forks, `raw`, `commits` and a repository's feed all count as reads |
+| A stale read is served only if it was asked for | Some readers ask, and half of the racers' repositories allow it |
+| A landing applies once, and a keyed retry gets the first answer | Both are sent again after they have been answered |
+| The feeds have every change, in order | They must equal the history. The cluster's has three readers: one live, one that pauses for seconds, and one that reads only at the end |
+| Deletes, blocks and purges hold at once, and relatives survive them | Names are deleted, undeleted, blocked, purged and used again. In families of four, two members are pruned or purged, and the survivors cloned |
+| An erased secret is gone | It cannot be fetched by id, and a search of every data folder does not find its bytes |
+| Replicas converge | `status` and `verify`. Then about 50 repositories are exported from each stopped member, pass `git fsck --strict`, and equal what was served |
+
+After each run the checker was given ten doctored records, such as a lost push, a stale read and a missing event. It caught all ten every time.
+
+The virtual machines were ten nodes and five gateways of 8 cores, three controls of one, and six or seven for the load. They were set up from the Debian package
+and `quorate init`, with HTTPS, as [operations.md](../docs/operations.md) says, but without SSH and systemd. Their network is tunnelled and their processors differ, so the waits are
+not performance figures. The load was `fleet` on 4,000 repositories, 200 of them aged, with five reads for each push. Beside it ran 300 landings a second and rounds of 100 racers.
+A run lasted 120 to 160 s.
+
+### Results on separate machines
+
+| Run | Commit | Pushes a second | Faults | Pushes checked | Listings checked | Wrong answers | Failed requests |
+|---|---|---|---|---|---|---|---|
+| One fault at a time | 2539d80 | 3,500 | 7 | 656,602 | 3,498,989 | 0 | **0.** The slowest push took 1.5 s |
+| Overlapping faults, on the same data | 2539d80 | 3,500 | 82 | 520,551 | 2,919,233 | 0 | 18% of the fleet's |
+| One fault at a time | 836c575 | 5,000 | 4 | 722,983 | 4,032,307 | 0 | **0.** 7.6 s |
+| Overlapping faults, five replicas | 836c575 | 2,500 | 66 | 323,026 | 1,654,023 | 0 | 13% |
+| Three single faults, then overlapping ones | 2968d01 | 5,000 | 32 | 649,742 | 3,776,028 | 0 | **0** and 2.2 s during the single faults; 7% in all |
+
+Those counts are the generator's. The second client added 60,699 writes and 122,395 reads. `verify` passed and the exports were equal each time.
+
+The single faults were power loss of a node and of all control, two-way and one-way partitions, a pause, throttled disks, a slow and lossy link, an old disk and an empty one.
+The overlapping runs added power loss of every node at once and of a gateway, split networks, old and unmounted disks while control was down, a drain and an added node.
+Each machine also killed, stopped, paused or slowed its own process at random. Those runs often lose the quorum, so they show safety only.
+
+### Results on one machine
+
+These ran at 30 or 40 background pushes a second, over HTTP. None gave a wrong answer other than the first finding below.
+The checks of deletes, families and the slower feed readers were added partway through. One run of each of the first two kinds was on 2968d01.
+
+| Runs | What happened |
+|---|---|
+| Five with one fault at a time, or two with five replicas | 102 faults, among them old, empty, foreign and unmounted disks, drains and an added node. No request failed |
+| Six with overlapping faults, one of them with five replicas | 361 faults |
+| Two upgrades from `6df6f7f` | Every process was killed under load, with one node behind, and started as the new build. One history spans both builds. 56 faults followed |
+| Six in which the only holder of the latest pushes was down, and control came late | The other holder returned with an old, empty or unmounted disk. In three, control's data was empty or old too. The groups refused until a good disk returned, or they were reopened |
+| 36 clones of 150 MB | All ended whole through the kill, pause, stop or emptying of a node, a gateway's stop, or a prune |
+| A reopening | It gave the survivor's state, the lost disks brought nothing back, the repository's feed answered 410, and the cluster's showed the jump in position |
+
+### Findings
+
+1. **A purged repository still opened protocol 2 for half a second.** A delete waited out the gateways' lease, but a purge did not. No reference or object was served. It is fixed.
+2. **A replica is shown as current up to 200 ms before what it caught up on is on its disk.** This is why `TestBundlesOfPushesThatAReopeningLostStay` stops its survivor and does not kill it.
+   With a kill it failed 12 times in 15, and with a kill 300 ms later, never in 15. The test also destroys both other disks, so no promise was broken. It is now among [the limits](../docs/guarantees.md#limits).
+3. **Some pushes and reads waited up to 7.6 s just after a disk was emptied** at 5,000 pushes a second. No gateway logged a push of over 3 s, and the cause was not found.
+4. `init --help` said that the number of replicas is fixed for good. It is corrected.
+
+### What it left out
+
+- SSH, SHA-256, webhooks, backups, full disks and clock jumps. The check below had them, on older code.
+- Runs of more than four minutes, and so the scrub and the expiry of history.
+- The systemd units, and the runbooks other than adding, draining, replacing a disk, reopening and erasing.
+- The loss of a gateway among the single faults, since there was no load balancer.
+- An upgrade or a reopening on separate machines.
+- The search for a secret finds only bytes that are stored uncompressed, as the client sent them.
 
 ## The promises, and how each was judged
 
-Two clients ran at once. One was `quorate bench --record`, with its checker. The other was written for this check and shares no code
+This section and the next four describe the check before, on one machine. Two clients ran at once. One was `quorate bench --record`, with its checker. The other was written for this check and shares no code
 with Quorate. It drives Git 2.39 and 2.56 over HTTPS and SSH, on SHA-1 and SHA-256, and calls the API. Its racers move a branch and
 a tag together, each to a child of the old value, so the final history is the one order that every answer must fit. In each
 run its checker must also catch a planted lost push and a planted stale read.
