@@ -264,7 +264,7 @@ The gateways take a quarter of the total. That is about twice what they took wit
 
 ## The table, beside the first version
 
-Both builds ran in turn on a quiet machine, under the newer one's generator, by the method of [performance.md](../docs/performance.md). The newer is `310300e`; later commits were not measured.
+Both builds ran in turn on a quiet machine, under the newer one's generator, by the method of [performance.md](../docs/performance.md). The newer is `310300e`; of later commits only `963a8cf` was measured, on `overload`.
 Where there is one figure for `6df6f7f`, it ran once. It did not run the twelve-minute rows or `return-late`.
 
 | Row | `310300e` | `6df6f7f` |
