@@ -53,12 +53,12 @@ Each machine also killed, stopped, paused or slowed its own process at random. T
 ### Results on one machine
 
 These ran at 30 or 40 background pushes a second, over HTTP. None gave a wrong answer other than the first finding below.
-The checks of deletes, families and the slower feed readers were added partway through. One run of each of the first two kinds was on 2968d01.
+The checks of deletes, families and the slower feed readers were added partway through. One run of each of the first two kinds was on 2968d01, and one on ef30f64.
 
 | Runs | What happened |
 |---|---|
-| Five with one fault at a time, or two with five replicas | 102 faults, among them old, empty, foreign and unmounted disks, drains and an added node. No request failed |
-| Six with overlapping faults, one of them with five replicas | 361 faults |
+| Six with one fault at a time, or two with five replicas | 111 faults, among them old, empty, foreign and unmounted disks, drains and an added node. No request failed |
+| Seven with overlapping faults, one of them with five replicas | 401 faults |
 | Two upgrades from `6df6f7f` | Every process was killed under load, with one node behind, and started as the new build. One history spans both builds. 56 faults followed |
 | Six in which the only holder of the latest pushes was down, and control came late | The other holder returned with an old, empty or unmounted disk. In three, control's data was empty or old too. The groups refused until a good disk returned, or they were reopened |
 | 36 clones of 150 MB | All ended whole through the kill, pause, stop or emptying of a node, a gateway's stop, or a prune |
