@@ -40,12 +40,17 @@ func TestBadInputLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-// requireSound requires that a push still gets its turn, that all replicas are sound, and that no scratch file is left.
-func (f *forge) requireSound(s *stage) {
+// requireWorking requires that a push still gets its turn, and that all replicas are sound.
+func (f *forge) requireWorking(s *stage) {
 	s.work.Commit("afterwards")
 	s.work.Git("push", "--force", "origin", "main")
 	f.For(s).Converge(s.name)
 	f.For(s).Quorate("verify", s.name)
+}
+
+// requireSound also requires that no scratch file is left.
+func (f *forge) requireSound(s *stage) {
+	f.requireWorking(s)
 	harness.Eventually(s, func() error {
 		if left, _ := fs.Glob(os.DirFS(f.Dir), "node*/tmp/*"); len(left) > 0 {
 			return fmt.Errorf("left behind: %q", left)
@@ -138,6 +143,7 @@ func TestTreesStackedFarPastTheLimitAreKeptAndServed(t *testing.T) {
 	}
 	f.requireSound(s)
 	s.work.Git("fetch", "--no-tags", "origin", "refs/tags/96")
+	f.requireWorking(s)
 }
 
 func TestEachLimitIsSetAtTheGatewayAndNamedToTheClient(t *testing.T) {
