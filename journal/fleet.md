@@ -89,3 +89,5 @@ would be two million requests on the fleet. A page may now hold 20,000, and the 
 | `status` and `repo list` | One gateway asks every node | Ask through one node a zone or machine |
 
 A node's own work does not grow: it has about 90 peers and 5,000 repositories at either size.
+
+The figures in docs/fleet.md are of `132812a`, and its comparison of processor time is of `6df6f7f` and `aab623d`.

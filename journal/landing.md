@@ -131,3 +131,5 @@ A directory of 5,000 entries on every changed path misses the aim of 3,000 a sec
 
 Landings in a run share one index of their objects. Asking each earlier landing in turn would make the
 cost of a run grow as the square of its length.
+
+At `bbeb66f`, alone on a quiet machine, the same row held 3,300 a second for 500 s, and then fell to 1,930 as a node's processor time for a landing rose from 3.1 to 5.2 ms. We have no profile of that either.

@@ -48,3 +48,20 @@ We suspected the row's own `status`, but they stay without it. The node's start 
 
 On separate machines, at 500 pushes a second and before that change, a node that had been away for four minutes was current within 17 s, and p99 was 2.3 times calm
 for the first five. Nearly half of its processor time went to checking the objects of snapshots.
+
+## The rows on five processors
+
+The rows of [`scripts/targets`](../docs/bench.md#measuring-on-one-machine) ran on one machine of 8 vCPUs, with `SERVER_CPUS=0-4 LOAD_CPUS=5-7 RATE=250`.
+That is a third of the processors for which the targets are set, at a quarter to half of the rate.
+
+| Row | Target | Three runs, on three machines |
+|---|---|---|
+| `slow` | p99 at most 2× calm | 1.0×, 1.2×, 1.3× |
+| `stall` | p99 at most 2× calm | 0.8×, 1.2×, 1.5× |
+| `kill` | Slowest push 500 ms; p99 100 ms | 47, 53 and 80 ms; 24 to 48 ms |
+| `silent` | Slowest push 500 ms | 81, 116 and 151 ms |
+| `return` | Current in 10 s; p99 at most 2× calm | 2.7, 2.7 and 5.7 s; 3.6×, 6.8×, 11× (**missed**) |
+| `return-late` (one run, of `132812a`) | The same | 27 s; 19× (**missed**) |
+| `rejoin`; `rejoin-land` (one run each) | Current in 20 s | 8.7 s; 10.2 s |
+
+In those rows the returning node shares its five processors with all the other servers, and repair slows them too.
