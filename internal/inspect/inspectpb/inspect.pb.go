@@ -441,6 +441,112 @@ func (x *Remnants) GetQuarantined() []string {
 	return nil
 }
 
+type RowsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node refuses if it has another disk.
+	Disk          uint64   `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowsRequest) Reset() {
+	*x = RowsRequest{}
+	mi := &file_internal_inspect_inspectpb_inspect_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowsRequest) ProtoMessage() {}
+
+func (x *RowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_inspect_inspectpb_inspect_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
+func (*RowsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RowsRequest) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *RowsRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// NamedRow has nothing of the published state but its position.
+type NamedRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Row           *pb.Row                `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedRow) Reset() {
+	*x = NamedRow{}
+	mi := &file_internal_inspect_inspectpb_inspect_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedRow) ProtoMessage() {}
+
+func (x *NamedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_inspect_inspectpb_inspect_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedRow.ProtoReflect.Descriptor instead.
+func (*NamedRow) Descriptor() ([]byte, []int) {
+	return file_internal_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NamedRow) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *NamedRow) GetRow() *pb.Row {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
 var File_internal_inspect_inspectpb_inspect_proto protoreflect.FileDescriptor
 
 const file_internal_inspect_inspectpb_inspect_proto_rawDesc = "" +
@@ -472,12 +578,19 @@ const file_internal_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x18\n" +
 	"\apurging\x18\x02 \x01(\bR\apurging\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\fR\aobjects\x12 \n" +
-	"\vquarantined\x18\x04 \x03(\tR\vquarantined2\x96\x02\n" +
+	"\vquarantined\x18\x04 \x03(\tR\vquarantined\"9\n" +
+	"\vRowsRequest\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"G\n" +
+	"\bNamedRow\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12'\n" +
+	"\x03row\x18\x02 \x01(\v2\x15.quorate.protocol.RowR\x03row2\xd9\x02\n" +
 	"\aInspect\x12B\n" +
 	"\x06Verify\x12\x1e.quorate.inspect.VerifyRequest\x1a\x16.quorate.inspect.Repos0\x01\x12<\n" +
 	"\x04List\x12\x1c.quorate.inspect.ListRequest\x1a\x16.quorate.inspect.Repos\x12B\n" +
 	"\x06Tables\x12\x1e.quorate.inspect.TablesRequest\x1a\x16.quorate.streams.Chunk0\x01\x12E\n" +
-	"\aRemains\x12\x1f.quorate.inspect.RemainsRequest\x1a\x19.quorate.inspect.RemnantsB$Z\"quorate/internal/inspect/inspectpbb\x06proto3"
+	"\aRemains\x12\x1f.quorate.inspect.RemainsRequest\x1a\x19.quorate.inspect.Remnants\x12A\n" +
+	"\x04Rows\x12\x1c.quorate.inspect.RowsRequest\x1a\x19.quorate.inspect.NamedRow0\x01B$Z\"quorate/internal/inspect/inspectpbb\x06proto3"
 
 var (
 	file_internal_inspect_inspectpb_inspect_proto_rawDescOnce sync.Once
@@ -491,7 +604,7 @@ func file_internal_inspect_inspectpb_inspect_proto_rawDescGZIP() []byte {
 	return file_internal_inspect_inspectpb_inspect_proto_rawDescData
 }
 
-var file_internal_inspect_inspectpb_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_inspect_inspectpb_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_inspect_inspectpb_inspect_proto_goTypes = []any{
 	(*VerifyRequest)(nil),   // 0: quorate.inspect.VerifyRequest
 	(*ListRequest)(nil),     // 1: quorate.inspect.ListRequest
@@ -500,29 +613,35 @@ var file_internal_inspect_inspectpb_inspect_proto_goTypes = []any{
 	(*TablesRequest)(nil),   // 4: quorate.inspect.TablesRequest
 	(*RemainsRequest)(nil),  // 5: quorate.inspect.RemainsRequest
 	(*Remnants)(nil),        // 6: quorate.inspect.Remnants
-	(*streamspb.At)(nil),    // 7: quorate.streams.At
-	(*pb.State)(nil),        // 8: quorate.protocol.State
-	(*streamspb.Chunk)(nil), // 9: quorate.streams.Chunk
+	(*RowsRequest)(nil),     // 7: quorate.inspect.RowsRequest
+	(*NamedRow)(nil),        // 8: quorate.inspect.NamedRow
+	(*streamspb.At)(nil),    // 9: quorate.streams.At
+	(*pb.State)(nil),        // 10: quorate.protocol.State
+	(*pb.Row)(nil),          // 11: quorate.protocol.Row
+	(*streamspb.Chunk)(nil), // 12: quorate.streams.Chunk
 }
 var file_internal_inspect_inspectpb_inspect_proto_depIdxs = []int32{
-	7, // 0: quorate.inspect.VerifyRequest.repos:type_name -> quorate.streams.At
-	8, // 1: quorate.inspect.Repo.state:type_name -> quorate.protocol.State
-	2, // 2: quorate.inspect.Repos.items:type_name -> quorate.inspect.Repo
-	8, // 3: quorate.inspect.RemainsRequest.now:type_name -> quorate.protocol.State
-	8, // 4: quorate.inspect.Remnants.state:type_name -> quorate.protocol.State
-	0, // 5: quorate.inspect.Inspect.Verify:input_type -> quorate.inspect.VerifyRequest
-	1, // 6: quorate.inspect.Inspect.List:input_type -> quorate.inspect.ListRequest
-	4, // 7: quorate.inspect.Inspect.Tables:input_type -> quorate.inspect.TablesRequest
-	5, // 8: quorate.inspect.Inspect.Remains:input_type -> quorate.inspect.RemainsRequest
-	3, // 9: quorate.inspect.Inspect.Verify:output_type -> quorate.inspect.Repos
-	3, // 10: quorate.inspect.Inspect.List:output_type -> quorate.inspect.Repos
-	9, // 11: quorate.inspect.Inspect.Tables:output_type -> quorate.streams.Chunk
-	6, // 12: quorate.inspect.Inspect.Remains:output_type -> quorate.inspect.Remnants
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9,  // 0: quorate.inspect.VerifyRequest.repos:type_name -> quorate.streams.At
+	10, // 1: quorate.inspect.Repo.state:type_name -> quorate.protocol.State
+	2,  // 2: quorate.inspect.Repos.items:type_name -> quorate.inspect.Repo
+	10, // 3: quorate.inspect.RemainsRequest.now:type_name -> quorate.protocol.State
+	10, // 4: quorate.inspect.Remnants.state:type_name -> quorate.protocol.State
+	11, // 5: quorate.inspect.NamedRow.row:type_name -> quorate.protocol.Row
+	0,  // 6: quorate.inspect.Inspect.Verify:input_type -> quorate.inspect.VerifyRequest
+	1,  // 7: quorate.inspect.Inspect.List:input_type -> quorate.inspect.ListRequest
+	4,  // 8: quorate.inspect.Inspect.Tables:input_type -> quorate.inspect.TablesRequest
+	5,  // 9: quorate.inspect.Inspect.Remains:input_type -> quorate.inspect.RemainsRequest
+	7,  // 10: quorate.inspect.Inspect.Rows:input_type -> quorate.inspect.RowsRequest
+	3,  // 11: quorate.inspect.Inspect.Verify:output_type -> quorate.inspect.Repos
+	3,  // 12: quorate.inspect.Inspect.List:output_type -> quorate.inspect.Repos
+	12, // 13: quorate.inspect.Inspect.Tables:output_type -> quorate.streams.Chunk
+	6,  // 14: quorate.inspect.Inspect.Remains:output_type -> quorate.inspect.Remnants
+	8,  // 15: quorate.inspect.Inspect.Rows:output_type -> quorate.inspect.NamedRow
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_inspect_inspectpb_inspect_proto_init() }
@@ -536,7 +655,7 @@ func file_internal_inspect_inspectpb_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_inspect_inspectpb_inspect_proto_rawDesc), len(file_internal_inspect_inspectpb_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Inspect_List_FullMethodName    = "/quorate.inspect.Inspect/List"
 	Inspect_Tables_FullMethodName  = "/quorate.inspect.Inspect/Tables"
 	Inspect_Remains_FullMethodName = "/quorate.inspect.Inspect/Remains"
+	Inspect_Rows_FullMethodName    = "/quorate.inspect.Inspect/Rows"
 )
 
 // InspectClient is the client API for Inspect service.
@@ -38,6 +39,8 @@ type InspectClient interface {
 	Tables(ctx context.Context, in *TablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[streamspb.Chunk], error)
 	// Remains says what a node still has of something that was ordered destroyed.
 	Remains(ctx context.Context, in *RemainsRequest, opts ...grpc.CallOption) (*Remnants, error)
+	// Rows sends the row of each repository in some groups, for an operator who reopens them.
+	Rows(ctx context.Context, in *RowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[NamedRow], error)
 }
 
 type inspectClient struct {
@@ -106,6 +109,25 @@ func (c *inspectClient) Remains(ctx context.Context, in *RemainsRequest, opts ..
 	return out, nil
 }
 
+func (c *inspectClient) Rows(ctx context.Context, in *RowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[NamedRow], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Inspect_ServiceDesc.Streams[2], Inspect_Rows_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RowsRequest, NamedRow]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Inspect_RowsClient = grpc.ServerStreamingClient[NamedRow]
+
 // InspectServer is the server API for Inspect service.
 // All implementations must embed UnimplementedInspectServer
 // for forward compatibility.
@@ -116,6 +138,8 @@ type InspectServer interface {
 	Tables(*TablesRequest, grpc.ServerStreamingServer[streamspb.Chunk]) error
 	// Remains says what a node still has of something that was ordered destroyed.
 	Remains(context.Context, *RemainsRequest) (*Remnants, error)
+	// Rows sends the row of each repository in some groups, for an operator who reopens them.
+	Rows(*RowsRequest, grpc.ServerStreamingServer[NamedRow]) error
 	mustEmbedUnimplementedInspectServer()
 }
 
@@ -137,6 +161,9 @@ func (UnimplementedInspectServer) Tables(*TablesRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedInspectServer) Remains(context.Context, *RemainsRequest) (*Remnants, error) {
 	return nil, status.Error(codes.Unimplemented, "method Remains not implemented")
+}
+func (UnimplementedInspectServer) Rows(*RowsRequest, grpc.ServerStreamingServer[NamedRow]) error {
+	return status.Error(codes.Unimplemented, "method Rows not implemented")
 }
 func (UnimplementedInspectServer) mustEmbedUnimplementedInspectServer() {}
 func (UnimplementedInspectServer) testEmbeddedByValue()                 {}
@@ -217,6 +244,17 @@ func _Inspect_Remains_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Inspect_Rows_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(RowsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(InspectServer).Rows(m, &grpc.GenericServerStream[RowsRequest, NamedRow]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Inspect_RowsServer = grpc.ServerStreamingServer[NamedRow]
+
 // Inspect_ServiceDesc is the grpc.ServiceDesc for Inspect service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -242,6 +280,11 @@ var Inspect_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Tables",
 			Handler:       _Inspect_Tables_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Rows",
+			Handler:       _Inspect_Rows_Handler,
 			ServerStreams: true,
 		},
 	},

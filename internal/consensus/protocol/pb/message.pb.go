@@ -215,6 +215,7 @@ type Message struct {
 	//	*Message_Survey
 	//	*Message_Surveyed
 	//	*Message_Lagging
+	//	*Message_SetAside
 	//	*Message_Attest
 	//	*Message_Attested
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -598,6 +599,15 @@ func (x *Message) GetLagging() *Lagging {
 	return nil
 }
 
+func (x *Message) GetSetAside() *SetAside {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SetAside); ok {
+			return x.SetAside
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAttest() *Publish {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Attest); ok {
@@ -752,6 +762,10 @@ type Message_Lagging struct {
 	Lagging *Lagging `protobuf:"bytes,70,opt,name=lagging,proto3,oneof"`
 }
 
+type Message_SetAside struct {
+	SetAside *SetAside `protobuf:"bytes,90,opt,name=set_aside,json=setAside,proto3,oneof"`
+}
+
 type Message_Attest struct {
 	// Attest names the asker's last entry. Attested names the entry in the
 	// answerer's history at that position, or its own last if that is earlier.
@@ -827,6 +841,8 @@ func (*Message_Survey) isMessage_Body() {}
 func (*Message_Surveyed) isMessage_Body() {}
 
 func (*Message_Lagging) isMessage_Body() {}
+
+func (*Message_SetAside) isMessage_Body() {}
 
 func (*Message_Attest) isMessage_Body() {}
 
@@ -2772,6 +2788,52 @@ func (x *Settled) GetPacks() [][]byte {
 	return nil
 }
 
+// SetAside asks a replica to keep the objects of its recorded entry for the operator, as a reopening discards that entry.
+type SetAside struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An entry that was recorded under this version of the configuration, or a later one, is not meant.
+	BeforeVersion uint64 `protobuf:"varint,1,opt,name=before_version,json=beforeVersion,proto3" json:"before_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAside) Reset() {
+	*x = SetAside{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAside) ProtoMessage() {}
+
+func (x *SetAside) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
+func (*SetAside) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SetAside) GetBeforeVersion() uint64 {
+	if x != nil {
+		return x.BeforeVersion
+	}
+	return 0
+}
+
 // Dissent tells a replica that its vote differed from others'.
 type Dissent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2783,7 +2845,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2857,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2870,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Dissent) GetOutvoted() bool {
@@ -2827,7 +2889,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2901,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2914,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
 }
 
 type Summary struct {
@@ -2868,7 +2930,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2942,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +2955,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Summary) GetRepo() string {
@@ -2942,7 +3004,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3016,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3029,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Listed) GetRepos() []*Summary {
@@ -2995,7 +3057,7 @@ type Secure struct {
 
 func (x *Secure) Reset() {
 	*x = Secure{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3069,7 @@ func (x *Secure) String() string {
 func (*Secure) ProtoMessage() {}
 
 func (x *Secure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3082,7 @@ func (x *Secure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secure.ProtoReflect.Descriptor instead.
 func (*Secure) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Secure) GetPosition() uint64 {
@@ -3052,7 +3114,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3126,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3139,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -3119,7 +3181,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3193,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3206,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Pulled) GetParcels() []*Parcel {
@@ -3170,7 +3232,7 @@ type Lagging struct {
 
 func (x *Lagging) Reset() {
 	*x = Lagging{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3244,7 @@ func (x *Lagging) String() string {
 func (*Lagging) ProtoMessage() {}
 
 func (x *Lagging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3257,7 @@ func (x *Lagging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
 func (*Lagging) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
 }
 
 // Compare asks for the repositories of those groups whose digests differ.
@@ -3209,7 +3271,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3283,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3296,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -3264,7 +3326,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3338,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3351,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Survey) GetDigestsOnly() bool {
@@ -3323,7 +3385,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3397,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3410,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -3403,7 +3465,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3477,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3490,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -3450,7 +3512,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3524,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3537,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -3505,7 +3567,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3579,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3592,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relay) GetPeer() string {
@@ -3558,7 +3620,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\xeb\x0f\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\xa6\x10\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -3599,7 +3661,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relay\x122\n" +
 	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
 	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x125\n" +
-	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x123\n" +
+	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x129\n" +
+	"\tset_aside\x18Z \x01(\v2\x1a.quorate.protocol.SetAsideH\x00R\bsetAside\x123\n" +
 	"\x06attest\x18< \x01(\v2\x19.quorate.protocol.PublishH\x00R\x06attest\x127\n" +
 	"\battested\x18= \x01(\v2\x19.quorate.protocol.PublishH\x00R\battestedB\x06\n" +
 	"\x04body\"|\n" +
@@ -3739,7 +3802,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x06Settle\"H\n" +
 	"\aSettled\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.quorate.protocol.RowR\x03row\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\fR\x05packs\"%\n" +
+	"\x05packs\x18\x02 \x03(\fR\x05packs\"1\n" +
+	"\bSetAside\x12%\n" +
+	"\x0ebefore_version\x18\x01 \x01(\x04R\rbeforeVersion\"%\n" +
 	"\aDissent\x12\x1a\n" +
 	"\boutvoted\x18\x01 \x01(\bR\boutvoted\"\x06\n" +
 	"\x04List\"\x81\x01\n" +
@@ -3828,7 +3893,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),           // 0: quorate.protocol.Role
 	(Why)(0),            // 1: quorate.protocol.Why
@@ -3862,38 +3927,39 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Claim)(nil),       // 29: quorate.protocol.Claim
 	(*Settle)(nil),      // 30: quorate.protocol.Settle
 	(*Settled)(nil),     // 31: quorate.protocol.Settled
-	(*Dissent)(nil),     // 32: quorate.protocol.Dissent
-	(*List)(nil),        // 33: quorate.protocol.List
-	(*Summary)(nil),     // 34: quorate.protocol.Summary
-	(*Listed)(nil),      // 35: quorate.protocol.Listed
-	(*Secure)(nil),      // 36: quorate.protocol.Secure
-	(*Pull)(nil),        // 37: quorate.protocol.Pull
-	(*Pulled)(nil),      // 38: quorate.protocol.Pulled
-	(*Lagging)(nil),     // 39: quorate.protocol.Lagging
-	(*Compare)(nil),     // 40: quorate.protocol.Compare
-	(*Survey)(nil),      // 41: quorate.protocol.Survey
-	(*Surveyed)(nil),    // 42: quorate.protocol.Surveyed
-	(*Recall)(nil),      // 43: quorate.protocol.Recall
-	(*Recalled)(nil),    // 44: quorate.protocol.Recalled
-	(*Relay)(nil),       // 45: quorate.protocol.Relay
-	nil,                 // 46: quorate.protocol.Surveyed.DigestsEntry
-	(*Epoch)(nil),       // 47: quorate.protocol.Epoch
-	(*Config)(nil),      // 48: quorate.protocol.Config
-	(*Push)(nil),        // 49: quorate.protocol.Push
-	(*Outcome)(nil),     // 50: quorate.protocol.Outcome
-	(*Voted)(nil),       // 51: quorate.protocol.Voted
-	(*Entry)(nil),       // 52: quorate.protocol.Entry
-	(*Browse)(nil),      // 53: quorate.protocol.Browse
-	(*Ref)(nil),         // 54: quorate.protocol.Ref
-	(*State)(nil),       // 55: quorate.protocol.State
-	(*Browsed)(nil),     // 56: quorate.protocol.Browsed
-	(*Row)(nil),         // 57: quorate.protocol.Row
-	(*Watermark)(nil),   // 58: quorate.protocol.Watermark
+	(*SetAside)(nil),    // 32: quorate.protocol.SetAside
+	(*Dissent)(nil),     // 33: quorate.protocol.Dissent
+	(*List)(nil),        // 34: quorate.protocol.List
+	(*Summary)(nil),     // 35: quorate.protocol.Summary
+	(*Listed)(nil),      // 36: quorate.protocol.Listed
+	(*Secure)(nil),      // 37: quorate.protocol.Secure
+	(*Pull)(nil),        // 38: quorate.protocol.Pull
+	(*Pulled)(nil),      // 39: quorate.protocol.Pulled
+	(*Lagging)(nil),     // 40: quorate.protocol.Lagging
+	(*Compare)(nil),     // 41: quorate.protocol.Compare
+	(*Survey)(nil),      // 42: quorate.protocol.Survey
+	(*Surveyed)(nil),    // 43: quorate.protocol.Surveyed
+	(*Recall)(nil),      // 44: quorate.protocol.Recall
+	(*Recalled)(nil),    // 45: quorate.protocol.Recalled
+	(*Relay)(nil),       // 46: quorate.protocol.Relay
+	nil,                 // 47: quorate.protocol.Surveyed.DigestsEntry
+	(*Epoch)(nil),       // 48: quorate.protocol.Epoch
+	(*Config)(nil),      // 49: quorate.protocol.Config
+	(*Push)(nil),        // 50: quorate.protocol.Push
+	(*Outcome)(nil),     // 51: quorate.protocol.Outcome
+	(*Voted)(nil),       // 52: quorate.protocol.Voted
+	(*Entry)(nil),       // 53: quorate.protocol.Entry
+	(*Browse)(nil),      // 54: quorate.protocol.Browse
+	(*Ref)(nil),         // 55: quorate.protocol.Ref
+	(*State)(nil),       // 56: quorate.protocol.State
+	(*Browsed)(nil),     // 57: quorate.protocol.Browsed
+	(*Row)(nil),         // 58: quorate.protocol.Row
+	(*Watermark)(nil),   // 59: quorate.protocol.Watermark
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	47, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	48, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -3914,66 +3980,67 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	29, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
 	30, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
 	31, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
-	32, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
-	33, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
-	35, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
-	36, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	37, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	38, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	40, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	43, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	44, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	45, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	41, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	42, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	39, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
-	13, // 36: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
-	13, // 37: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
-	1,  // 38: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	48, // 39: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14, // 40: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	23, // 41: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	49, // 42: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	50, // 43: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	49, // 44: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	51, // 45: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	52, // 46: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 47: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 48: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	18, // 49: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	19, // 50: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	20, // 51: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 52: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	53, // 53: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	4,  // 54: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	16, // 55: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	54, // 56: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	21, // 57: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	20, // 58: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	55, // 59: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	54, // 60: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 61: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 62: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	52, // 63: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 64: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	22, // 65: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	56, // 66: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	48, // 67: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	47, // 68: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	48, // 69: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	57, // 70: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	34, // 71: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 72: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 73: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 74: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	46, // 75: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	58, // 76: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	2,  // 77: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	33, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
+	34, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
+	36, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
+	37, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
+	38, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	39, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	41, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	44, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	45, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	46, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	42, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	43, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	40, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	32, // 36: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
+	13, // 37: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
+	13, // 38: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
+	1,  // 39: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	49, // 40: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14, // 41: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	23, // 42: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	50, // 43: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	51, // 44: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	50, // 45: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	52, // 46: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	53, // 47: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 48: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 49: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	18, // 50: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	19, // 51: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	20, // 52: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 53: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	54, // 54: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	4,  // 55: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	16, // 56: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	55, // 57: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	21, // 58: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	20, // 59: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	56, // 60: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	55, // 61: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 62: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 63: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	53, // 64: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 65: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	22, // 66: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	57, // 67: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	49, // 68: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	48, // 69: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	49, // 70: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	58, // 71: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	35, // 72: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 73: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 74: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 75: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	47, // 76: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	59, // 77: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	2,  // 78: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -4017,6 +4084,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Survey)(nil),
 		(*Message_Surveyed)(nil),
 		(*Message_Lagging)(nil),
+		(*Message_SetAside)(nil),
 		(*Message_Attest)(nil),
 		(*Message_Attested)(nil),
 	}
@@ -4036,7 +4104,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

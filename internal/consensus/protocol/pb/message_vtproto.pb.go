@@ -342,6 +342,15 @@ func (m *Message_Lagging) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_SetAside) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_SetAside)(nil)
+	}
+	r := new(Message_SetAside)
+	r.SetAside = m.SetAside.CloneVT()
+	return r
+}
+
 func (m *Message_Attest) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Attest)(nil)
@@ -1149,6 +1158,23 @@ func (m *Settled) CloneVT() *Settled {
 }
 
 func (m *Settled) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SetAside) CloneVT() *SetAside {
+	if m == nil {
+		return (*SetAside)(nil)
+	}
+	r := new(SetAside)
+	r.BeforeVersion = m.BeforeVersion
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SetAside) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2377,6 +2403,31 @@ func (this *Message_Lagging) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
+func (this *Message_SetAside) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_SetAside)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetAside, that.SetAside; p != q {
+		if p == nil {
+			p = &SetAside{}
+		}
+		if q == nil {
+			q = &SetAside{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Refusal) EqualVT(that *Refusal) bool {
 	if this == that {
 		return true
@@ -3452,6 +3503,25 @@ func (this *Settled) EqualVT(that *Settled) bool {
 
 func (this *Settled) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Settled)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SetAside) EqualVT(that *SetAside) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BeforeVersion != that.BeforeVersion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SetAside) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SetAside)
 	if !ok {
 		return false
 	}
@@ -4644,6 +4714,27 @@ func (m *Message_Lagging) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_SetAside) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_SetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetAside != nil {
+		size, err := m.SetAside.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6503,6 +6594,44 @@ func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *SetAside) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SetAside) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeforeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Dissent) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7707,6 +7836,18 @@ func (m *Message_Lagging) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Message_SetAside) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetAside != nil {
+		l = m.SetAside.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Refusal) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8434,6 +8575,19 @@ func (m *Settled) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SetAside) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BeforeVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10307,6 +10461,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_Lagging{Lagging: v}
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAside", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_SetAside); ok {
+				if err := oneof.SetAside.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetAside{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_SetAside{SetAside: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -14568,6 +14763,76 @@ func (m *Settled) UnmarshalVT(dAtA []byte) error {
 			m.Packs = append(m.Packs, make([]byte, postIndex-iNdEx))
 			copy(m.Packs[len(m.Packs)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SetAside) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SetAside: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SetAside: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeVersion", wireType)
+			}
+			m.BeforeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

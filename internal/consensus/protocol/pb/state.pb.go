@@ -300,7 +300,12 @@ type Config struct {
 	Next    []*Member `protobuf:"bytes,4,rep,name=next,proto3" json:"next,omitempty"`
 	// Rises when an operator reopens the group from a survivor. Positions of
 	// different lineages cannot be compared.
-	Lineage       uint64 `protobuf:"varint,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"varint,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Set in place of next during the first stage of a move. Those of its members
+	// that are new are learners: they copy the group, and count toward no majority.
+	Planned []*Member `protobuf:"bytes,6,rep,name=planned,proto3" json:"planned,omitempty"`
+	// What the operator chose at the last reopening, if there has been one.
+	Reopening     *Reopening `protobuf:"bytes,7,opt,name=reopening,proto3" json:"reopening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +375,75 @@ func (x *Config) GetLineage() uint64 {
 	return 0
 }
 
+func (x *Config) GetPlanned() []*Member {
+	if x != nil {
+		return x.Planned
+	}
+	return nil
+}
+
+func (x *Config) GetReopening() *Reopening {
+	if x != nil {
+		return x.Reopening
+	}
+	return nil
+}
+
+// Reopening says which of the entries that survivors had recorded may be committed in the new lineage.
+type Reopening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the lineage's first configuration.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The ids of the entries to apply. Any other that was recorded under an earlier version is discarded.
+	Applied       [][]byte `protobuf:"bytes,2,rep,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reopening) Reset() {
+	*x = Reopening{}
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reopening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reopening) ProtoMessage() {}
+
+func (x *Reopening) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
+func (*Reopening) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reopening) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Reopening) GetApplied() [][]byte {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
 // Epoch names one coordinator's term over a group. Ordered field by field.
 type Epoch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +458,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[2]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +470,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[2]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +483,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Epoch) GetVersion() uint64 {
@@ -452,7 +526,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[3]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +538,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[3]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +551,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Watermark) GetDisk() uint64 {
@@ -516,7 +590,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[4]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +602,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[4]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +615,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Protection) GetPattern() string {
@@ -582,7 +656,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +668,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +681,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Webhook) GetUrl() string {
@@ -652,7 +726,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +738,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +751,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetLanding() bool {
@@ -800,7 +874,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +886,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +899,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Meta) GetGeneration() uint64 {
@@ -926,7 +1000,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1012,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1025,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1015,7 +1089,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1101,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1114,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ref) GetName() string {
@@ -1080,7 +1154,7 @@ type Rewinds struct {
 
 func (x *Rewinds) Reset() {
 	*x = Rewinds{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1166,7 @@ func (x *Rewinds) String() string {
 func (*Rewinds) ProtoMessage() {}
 
 func (x *Rewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1179,7 @@ func (x *Rewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
 func (*Rewinds) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rewinds) GetRef() string {
@@ -1148,7 +1222,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1234,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1247,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -1201,7 +1275,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1287,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1300,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Update) GetRef() string {
@@ -1263,7 +1337,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1349,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1362,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -1330,7 +1404,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1416,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1429,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -1444,7 +1518,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1530,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1543,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Push) GetId() []byte {
@@ -1625,7 +1699,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1711,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1724,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -1741,7 +1815,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1827,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1840,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -1805,7 +1879,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1891,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1904,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -1886,7 +1960,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1972,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1985,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -1942,7 +2016,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2028,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2041,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Row) GetState() *State {
@@ -2006,7 +2080,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2092,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2105,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -2069,13 +2143,18 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"*internal/consensus/protocol/pb/state.proto\x12\x10quorate.protocol\"0\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
-	"\x04disk\x18\x02 \x01(\x04R\x04disk\"\xb4\x01\n" +
+	"\x04disk\x18\x02 \x01(\x04R\x04disk\"\xa3\x02\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\amembers\x18\x03 \x03(\v2\x18.quorate.protocol.MemberR\amembers\x12,\n" +
 	"\x04next\x18\x04 \x03(\v2\x18.quorate.protocol.MemberR\x04next\x12\x18\n" +
-	"\alineage\x18\x05 \x01(\x04R\alineage\"a\n" +
+	"\alineage\x18\x05 \x01(\x04R\alineage\x122\n" +
+	"\aplanned\x18\x06 \x03(\v2\x18.quorate.protocol.MemberR\aplanned\x129\n" +
+	"\treopening\x18\a \x01(\v2\x1b.quorate.protocol.ReopeningR\treopening\"?\n" +
+	"\tReopening\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aapplied\x18\x02 \x03(\fR\aapplied\"a\n" +
 	"\x05Epoch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -2272,75 +2351,78 @@ func file_internal_consensus_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),  // 0: quorate.protocol.ObjectFormat
 	(Op)(0),            // 1: quorate.protocol.Op
 	(Verdict)(0),       // 2: quorate.protocol.Verdict
 	(*Member)(nil),     // 3: quorate.protocol.Member
 	(*Config)(nil),     // 4: quorate.protocol.Config
-	(*Epoch)(nil),      // 5: quorate.protocol.Epoch
-	(*Watermark)(nil),  // 6: quorate.protocol.Watermark
-	(*Protection)(nil), // 7: quorate.protocol.Protection
-	(*Webhook)(nil),    // 8: quorate.protocol.Webhook
-	(*Settings)(nil),   // 9: quorate.protocol.Settings
-	(*Meta)(nil),       // 10: quorate.protocol.Meta
-	(*State)(nil),      // 11: quorate.protocol.State
-	(*Ref)(nil),        // 12: quorate.protocol.Ref
-	(*Rewinds)(nil),    // 13: quorate.protocol.Rewinds
-	(*Rewound)(nil),    // 14: quorate.protocol.Rewound
-	(*Update)(nil),     // 15: quorate.protocol.Update
-	(*Pack)(nil),       // 16: quorate.protocol.Pack
-	(*Rules)(nil),      // 17: quorate.protocol.Rules
-	(*Push)(nil),       // 18: quorate.protocol.Push
-	(*Outcome)(nil),    // 19: quorate.protocol.Outcome
-	(*Voted)(nil),      // 20: quorate.protocol.Voted
-	(*Entry)(nil),      // 21: quorate.protocol.Entry
-	(*Recorded)(nil),   // 22: quorate.protocol.Recorded
-	(*Row)(nil),        // 23: quorate.protocol.Row
-	(*Snapshot)(nil),   // 24: quorate.protocol.Snapshot
+	(*Reopening)(nil),  // 5: quorate.protocol.Reopening
+	(*Epoch)(nil),      // 6: quorate.protocol.Epoch
+	(*Watermark)(nil),  // 7: quorate.protocol.Watermark
+	(*Protection)(nil), // 8: quorate.protocol.Protection
+	(*Webhook)(nil),    // 9: quorate.protocol.Webhook
+	(*Settings)(nil),   // 10: quorate.protocol.Settings
+	(*Meta)(nil),       // 11: quorate.protocol.Meta
+	(*State)(nil),      // 12: quorate.protocol.State
+	(*Ref)(nil),        // 13: quorate.protocol.Ref
+	(*Rewinds)(nil),    // 14: quorate.protocol.Rewinds
+	(*Rewound)(nil),    // 15: quorate.protocol.Rewound
+	(*Update)(nil),     // 16: quorate.protocol.Update
+	(*Pack)(nil),       // 17: quorate.protocol.Pack
+	(*Rules)(nil),      // 18: quorate.protocol.Rules
+	(*Push)(nil),       // 19: quorate.protocol.Push
+	(*Outcome)(nil),    // 20: quorate.protocol.Outcome
+	(*Voted)(nil),      // 21: quorate.protocol.Voted
+	(*Entry)(nil),      // 22: quorate.protocol.Entry
+	(*Recorded)(nil),   // 23: quorate.protocol.Recorded
+	(*Row)(nil),        // 24: quorate.protocol.Row
+	(*Snapshot)(nil),   // 25: quorate.protocol.Snapshot
 }
 var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	3,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
 	3,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
-	7,  // 2: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
-	8,  // 3: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
-	8,  // 4: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
-	0,  // 5: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
-	9,  // 6: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	10, // 7: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	13, // 8: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 9: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	15, // 10: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	16, // 11: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	17, // 12: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	10, // 13: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	9,  // 14: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	19, // 15: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	2,  // 16: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	12, // 17: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	12, // 18: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	15, // 19: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	10, // 20: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	19, // 21: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	15, // 22: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	14, // 23: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	18, // 24: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	19, // 25: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	20, // 26: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	5,  // 27: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	21, // 28: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	11, // 29: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	22, // 30: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	11, // 31: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	12, // 32: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	21, // 33: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	13, // 34: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	3,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
+	5,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
+	8,  // 4: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
+	9,  // 5: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
+	9,  // 6: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
+	0,  // 7: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
+	10, // 8: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
+	11, // 9: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	14, // 10: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 11: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	16, // 12: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	17, // 13: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	18, // 14: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	11, // 15: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	10, // 16: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	20, // 17: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	2,  // 18: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	13, // 19: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	13, // 20: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	16, // 21: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	11, // 22: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	20, // 23: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	16, // 24: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	15, // 25: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	19, // 26: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	20, // 27: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	21, // 28: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	6,  // 29: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	22, // 30: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	12, // 31: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	23, // 32: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	12, // 33: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	13, // 34: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	22, // 35: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	14, // 36: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }
@@ -2354,7 +2436,7 @@ func file_internal_consensus_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_state_proto_rawDesc), len(file_internal_consensus_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
