@@ -24,7 +24,10 @@ type local struct {
 
 // openLocal reads dir as it is stored: no graft hides a parent, and nothing is fetched on demand.
 func openLocal(dir string) local {
-	return local{Git: stock.Git{Dir: dir, Config: []string{"protocol.allow=never"}, Env: []string{"GIT_GRAFT_FILE=" + filepath.Join(os.DevNull, "none")}}}
+	return local{Git: stock.Git{
+		Dir: dir, Config: []string{"protocol.allow=never"}, Env: []string{"GIT_GRAFT_FILE=" + filepath.Join(os.DevNull, "none")},
+		Limits: stock.Unknown.Limits(), // Its objects may be loose, borrowed or still to come.
+	}}
 }
 
 // gitDir returns the repository that is at path or is its .git, or nothing.

@@ -54,7 +54,7 @@ func (o origin) git(ctx context.Context, input []byte, args ...string) ([]byte, 
 	var out bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", slices.Concat(o.flags, args)...)
 	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.WaitDelay = o.env, bytes.NewReader(input), &out, firstRetry
-	err := stock.Run(cmd)
+	err := stock.Run(&stock.Cmd{Cmd: cmd, Limits: stock.Unknown.Limits()})
 	if errors.Is(err, exec.ErrWaitDelay) { // A shared SSH connection may outlive Git.
 		err = nil
 	} else if err != nil {

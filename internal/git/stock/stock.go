@@ -1,5 +1,5 @@
 // Package stock runs the installed Git, cut off from the machine's and the
-// user's configuration.
+// user's configuration, and within limits of time and memory.
 package stock
 
 import (
@@ -22,16 +22,16 @@ import (
 	"quorate/internal/git"
 )
 
-const (
-	maxStderrBytes = 4 << 10
-	niceness       = 10
-	// pipeGrace is how long a cancelled command's pipes may stay open.
-	pipeGrace = 2 * time.Second
-)
+// pipeGrace is how long a cancelled command's pipes may stay open.
+const pipeGrace = 2 * time.Second
 
-// Git must be able to walk whatever is stored, or a replica could be neither
-// verified nor copied. Pushes can stack trees to any depth, and Git recurses.
-const anyTreeDepth = "core.maxTreeDepth=2147483647"
+var defaultConfig = []string{
+	"core.hooksPath=" + os.DevNull, "gc.auto=0", "maintenance.auto=false",
+	// Git must walk whatever is stored. The limit on depth is a setting, and older releases applied it to each push alone.
+	"core.maxTreeDepth=2147483647",
+	// These keep a search for deltas inside the memory limit. By default each core may hold ten files of 512 MiB.
+	"core.bigFileThreshold=64m", "pack.threads=4", "pack.windowMemory=64m", "pack.deltaCacheSize=64m",
+}
 
 var raiseStackLimit = sync.OnceFunc(func() {
 	var limit syscall.Rlimit
@@ -49,12 +49,14 @@ type Git struct {
 	Config []string
 	// Env holds more of the environment, such as "GIT_PROTOCOL=version=2".
 	Env []string
+	// Limits, unless zero, replaces the limits that follow from the size of Dir.
+	Limits Limits
 }
 
 // Command returns a command that dies, with its children, when ctx ends. Args
 // must be the program's own words: whatever a user chose goes on standard
 // input, or after "--end-of-options".
-func (g Git) Command(ctx context.Context, args ...string) *exec.Cmd {
+func (g Git) Command(ctx context.Context, args ...string) *Cmd {
 	raiseStackLimit()
 	cmd := exec.CommandContext(ctx, "git", args...)
 	cmd.Env = g.environment()
@@ -64,7 +66,10 @@ func (g Git) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = pipeGrace
-	return cmd
+	if g.Limits == (Limits{}) {
+		g.Limits = SizeOf(g.Dir).Limits()
+	}
+	return &Cmd{Cmd: cmd, Limits: g.Limits}
 }
 
 func (g Git) environment() []string {
@@ -76,34 +81,12 @@ func (g Git) environment() []string {
 	if g.Dir != "" {
 		env = append(env, "GIT_DIR="+g.Dir)
 	}
-	config := append([]string{"core.hooksPath=" + os.DevNull, "gc.auto=0", "maintenance.auto=false", anyTreeDepth}, g.Config...)
+	config := slices.Concat(defaultConfig, g.Config)
 	for i, setting := range config {
 		key, value, _ := strings.Cut(setting, "=")
 		env = append(env, fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", i, key), fmt.Sprintf("GIT_CONFIG_VALUE_%d=%s", i, value))
 	}
 	return append(append(env, "GIT_CONFIG_COUNT="+strconv.Itoa(len(config))), g.Env...)
-}
-
-// Run runs a command from Command. Its error quotes the end of what Git said.
-func Run(cmd *exec.Cmd) error { return run(cmd, false) }
-
-// RunNice is Run at a low CPU priority, for work that must not slow pushes.
-func RunNice(cmd *exec.Cmd) error { return run(cmd, true) }
-
-func run(cmd *exec.Cmd, nice bool) error {
-	var stderr tail
-	cmd.Stderr = &stderr
-	err := cmd.Start()
-	if err == nil {
-		if nice {
-			_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, niceness) // Fails if it has ended, or is nicer already.
-		}
-		err = cmd.Wait()
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w: %s", strings.Join(cmd.Args, " "), err, bytes.TrimSpace(stderr))
-	}
-	return nil
 }
 
 // GaveUp reports whether err is of a Git that died of its own accord, and not for what its machine lacks.
@@ -154,13 +137,4 @@ func Init(dir string, format git.Format, head string) error {
 		return err
 	}
 	return os.WriteFile(filepath.Join(dir, "HEAD"), []byte("ref: "+head+"\n"), 0o600)
-}
-
-// tail keeps the end of what is written to it.
-type tail []byte
-
-func (t *tail) Write(p []byte) (int, error) {
-	*t = append(*t, p...)
-	*t = (*t)[max(0, len(*t)-maxStderrBytes):]
-	return len(p), nil
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
@@ -54,9 +55,21 @@ func WriteID(w *bufio.Writer, id git.ID) {
 func (d *Dir) WriteCommitGraph(ctx context.Context, path string) error {
 	// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
 	graph := stock.Git{Dir: d.Path, Config: []string{"commitGraph.generationVersion=1"}}
-	if err := stock.RunNice(graph.Command(ctx, "commit-graph", "write", "--reachable", "--changed-paths", "--no-progress")); err != nil {
+	written := filepath.Join(d.Path, "objects", "info", "commit-graph")
+	write := func(flag string) *stock.Cmd {
+		return graph.Command(ctx, "commit-graph", "write", "--reachable", "--no-progress", flag)
+	}
+	// The filters of changed paths only speed up some reads. To make them Git visits every path, and a few trees can hold trillions.
+	filtered := write("--changed-paths")
+	filtered.Limits.CPU = 5*time.Second + time.Duration(stock.SizeOf(d.Path).Objects)*time.Millisecond/4
+	err := stock.RunNice(filtered)
+	if errors.Is(err, stock.ErrOverLimit) {
+		_ = os.Remove(written + ".lock") // There is none unless Git had begun to write.
+		err = stock.RunNice(write("--no-changed-paths"))
+	}
+	if err != nil && !errors.Is(err, stock.ErrOverLimit) {
 		return err
 	}
-	_ = os.Rename(filepath.Join(d.Path, "objects", "info", "commit-graph"), path) // Git does without.
+	_ = os.Rename(written, path) // Git does without.
 	return nil
 }

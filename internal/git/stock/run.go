@@ -1,0 +1,83 @@
+package stock
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	maxStderrBytes = 4 << 10
+	niceness       = 10
+)
+
+// Cmd is a run of Git. The exec.Cmd must have a context, and only Run or RunNice may start it.
+type Cmd struct {
+	*exec.Cmd
+	Limits Limits
+}
+
+// Run runs a command within its limits. Its error quotes the end of what Git said.
+func Run(cmd *Cmd) error { return cmd.run(false) }
+
+// RunNice is Run at a low CPU priority, for work that must not slow pushes.
+func RunNice(cmd *Cmd) error { return cmd.run(true) }
+
+// Run hides the method of exec.Cmd, which knows no limits.
+func (c *Cmd) Run() error { return Run(c) }
+
+func (c *Cmd) run(nice bool) error {
+	// Linux kills the child when the thread that started it ends, so this one must last.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	dieWithParent(c.Cmd)
+	var stderr tail
+	c.Stderr = &stderr
+	err := c.Start()
+	if err == nil {
+		restrict(c.Process.Pid, c.Limits)
+		if nice {
+			_ = syscall.Setpriority(syscall.PRIO_PGRP, c.Process.Pid, niceness) // Fails if it has ended, or is nicer already.
+		}
+		err = c.wait(&stderr)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(c.Args, " "), err, bytes.TrimSpace(stderr))
+	}
+	return nil
+}
+
+var outOfMemory = regexp.MustCompile(`(?mi)^(fatal|error): (.*: )?out of memory`)
+
+// wait returns ErrOverLimit in place of the exit status of a Git that passed a limit.
+func (c *Cmd) wait(stderr *tail) error {
+	deadline := time.AfterFunc(c.Limits.Deadline, func() { _ = c.Cancel() }) // Fails if it has just ended.
+	err := c.Wait()
+	switch late := !deadline.Stop(); {
+	case err == nil || c.ProcessState == nil:
+		return err
+	case late:
+		return fmt.Errorf("%w: it did not end within %v", ErrOverLimit, c.Limits.Deadline)
+	case !c.ProcessState.Exited() && c.ProcessState.UserTime()+c.ProcessState.SystemTime() >= c.Limits.CPU/2:
+		// The kernel holds a sampled time against the limit, and reports an exact one.
+		return fmt.Errorf("%w: it needs over %v of processor time", ErrOverLimit, c.Limits.CPU)
+	case outOfMemory.Match(*stderr):
+		return fmt.Errorf("%w: it needs over %d MiB of memory", ErrOverLimit, c.Limits.MemoryBytes>>20)
+	default:
+		return err
+	}
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(p []byte) (int, error) {
+	*t = append(*t, p...)
+	*t = (*t)[max(0, len(*t)-maxStderrBytes):]
+	return len(p), nil
+}
