@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxMessageIDs is the most wants, haves and shallow commits that travel in a message.
+	// maxMessageIDs is the most wants, haves, shallow commits and excluded references that travel in a message.
 	maxMessageIDs = 8192
 	// pieceBytes of a pack fit one packet, and that one write.
 	pieceBytes = wire.MaxPayloadBytes - 1
@@ -37,6 +37,8 @@ var (
 	}, []string{"path"})
 	fetchesInMessages, fetchesOnStreams = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
 )
+
+var errNoPack = errors.New("a replica ended the negotiation without a pack")
 
 // Service answers fetches. It is safe for concurrent use.
 type Service struct {
@@ -108,7 +110,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, reads.Fetch, error) {
 	fetch.SeeHidden = s.Transfer
 	read := &pb.Read{}
-	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows) <= maxMessageIDs {
+	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows)+len(fetch.Deepen.GetExcluded()) <= maxMessageIDs {
 		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
 		read.What = &pb.Read_Fetch{Fetch: fetch.CloneVT()}
 	}
@@ -122,8 +124,11 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 	fetched := reading.Fetched
 	stream := reads.Fetch{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: s.Subject, Request: fetch}
 	// On a stream, a replica that lacks a want looks whether it has lost it.
-	if fetched == nil || len(fetched.Unknown) > 0 {
+	if reading.Large || fetched == nil || len(fetched.Unknown) > 0 {
 		fetched, err = svc.Streams.Round(s.Ctx, stream)
+	}
+	if err == nil && fetch.Done && !wire.HasPack(fetched) && wire.Refusal(fetched) == "" {
+		err = errNoPack
 	}
 	stream.Request = fetched.GetRest()
 	if stream.Request == nil {
@@ -134,8 +139,21 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 	return fetched, stream, err
 }
 
+// refuse tells the client and the log if the answer to a round is a refusal.
+func refuse(s *gateway.Session, fetched *pb.Fetched) (refused bool, _ error) {
+	reason := wire.Refusal(fetched)
+	if reason == "" {
+		return false, nil
+	}
+	request.From(s.Ctx).End(request.Rejected, reason)
+	return true, s.Answer(wire.AppendError(nil, "upload-pack: "+reason))
+}
+
 // answer sends the answer to a round, with its pack if one is due.
 func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetched, rest reads.Fetch) error {
+	if refused, err := refuse(s, fetched); refused {
+		return err
+	}
 	buffer := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 	defer gateway.WriteBuffers.Put(buffer)
 	opening, packFollows := q.AppendOpening(buffer[:0], fetched)

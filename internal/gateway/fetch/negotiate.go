@@ -1,6 +1,9 @@
 package fetch
 
 import (
+	"errors"
+	"io"
+
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/git/wire"
@@ -12,9 +15,8 @@ func (svc *Service) sendShallows(s *gateway.Session, q *wire.Request) (bool, err
 	if err != nil {
 		return false, err
 	}
-	if len(fetched.Unknown) > 0 || fetched.Refusal != "" {
-		refusal, _ := q.AppendOpening(nil, fetched)
-		return false, s.Answer(refusal)
+	if refused, err := refuse(s, fetched); refused {
+		return false, err
 	}
 	return true, s.Answer(q.AppendShallows(nil, fetched))
 }
@@ -31,7 +33,9 @@ func (svc *Service) negotiate(s *gateway.Session, q *wire.Request, in *wire.Read
 	var haves [][]byte
 	for {
 		q.Fetch.Haves = nil
-		if err := q.ReadHaves(in); err != nil {
+		if err := q.ReadHaves(in); errors.Is(err, io.EOF) {
+			return gateway.ErrClientGone
+		} else if err != nil {
 			return err
 		}
 		if q.Fetch.Done {

@@ -48,25 +48,31 @@ const (
 	filterNoTrees = "tree:0"
 )
 
-// Round answers one round of a fetch. A pack that is due and over the budget is left
-// for the answer's Rest. It returns git.ErrLarge only if the shallow commits are too far to find.
+// Round answers one round of a fetch. A pack that is due and over the budget is left for the answer's Rest.
+// It returns git.ErrLarge if even the negotiation is over the budget. No answer comes with an error.
 func Round(stored *pack.Source, request *pb.Fetch, refs Refs, budget Budget) (*pb.Fetched, error) {
 	answer := &pb.Fetched{}
-	rest, err := deepen(stored, request, refs, budget, answer)
-	if rest == nil {
-		return answer, err
+	if err := fill(answer, limited(stored, budget), request, refs, budget); err != nil {
+		return nil, err
 	}
-	source := limited(stored, budget)
+	return answer, nil
+}
+
+func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs, budget Budget) error {
+	rest, err := deepen(source, request, refs, budget, answer)
+	if rest == nil {
+		return err
+	}
 	s := newSelector(withoutParents(pack.Reached{Source: source}, rest.Shallows), budget, rest)
 	s.budget.Objects = math.MaxInt // Negotiation goes on however much is wanted.
 	rest.Haves, answer.Unknown, err = s.start(rest)
 	if err != nil || answer.Unknown != nil {
-		return answer, err
+		return err
 	}
 	s.budget.Objects = budget.Objects
 	answer.Common = rest.Haves[len(answer.Unshallow):]
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
-		return answer, err
+		return err
 	}
 	out := bounded{room: budget.Bytes}
 	err = git.ErrLarge
@@ -78,10 +84,10 @@ func Round(stored *pack.Source, request *pb.Fetch, refs Refs, budget Budget) (*p
 	}
 	if errors.Is(err, git.ErrLarge) {
 		answer.Rest = rest
-		return answer, nil
+		return nil
 	}
 	answer.Pack = out.Bytes()
-	return answer, err
+	return err
 }
 
 // due reports whether negotiation is over. It may always say no before the reader is done, at the price of another round.

@@ -16,18 +16,23 @@ const (
 	largeBandBytes = MaxPayloadBytes - 1
 )
 
-// AppendOpening adds all of an answer that comes before the pack, and reports whether one follows.
-func (q *Request) AppendOpening(dst []byte, f *pb.Fetched) (_ []byte, packFollows bool) {
-	ready := len(f.Pack) > 0 || f.Rest != nil
-	switch {
-	case len(f.Unknown) > 0:
-		return AppendError(dst, fmt.Sprintf("upload-pack: not our ref %x", f.Unknown)), false
-	case f.Refusal != "":
-		return AppendError(dst, "upload-pack: "+f.Refusal), false
-	case q.V2:
-		return q.appendOpeningV2(dst, f, ready)
+// Refusal returns why an answer refuses its request, or nothing.
+func Refusal(f *pb.Fetched) string {
+	if len(f.Unknown) > 0 {
+		return fmt.Sprintf("not our ref %x", f.Unknown)
 	}
-	return q.AppendAcks(q.AppendShallows(dst, f), f.Common, ready)
+	return f.Refusal
+}
+
+// HasPack reports whether an answer has a pack, or says how to get it.
+func HasPack(f *pb.Fetched) bool { return len(f.Pack) > 0 || f.Rest != nil }
+
+// AppendOpening adds all that comes before the pack in an answer that is no refusal, and reports whether a pack follows.
+func (q *Request) AppendOpening(dst []byte, f *pb.Fetched) (_ []byte, packFollows bool) {
+	if q.V2 {
+		return q.appendOpeningV2(dst, f, HasPack(f))
+	}
+	return q.AppendAcks(q.AppendShallows(dst, f), f.Common, HasPack(f))
 }
 
 func (q *Request) appendOpeningV2(dst []byte, f *pb.Fetched, ready bool) (_ []byte, packFollows bool) {

@@ -1,0 +1,57 @@
+package fetch_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/gittest"
+)
+
+// A budget may move the work elsewhere, but must never change the answer.
+func TestEveryBudgetGivesTheSameAnswerOrNone(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	ids := tangle(repo, rand.New(rand.NewPCG(3, 0)))
+	source, tip := &repo.Store("main").Source, raw(ids[len(ids)-1])
+	var budgets []fetch.Budget
+	for n := 1; n < 300; n += 1 + n/20 {
+		budgets = append(budgets, fetch.Budget{Objects: n, Bytes: 1 << 20}, fetch.Budget{Objects: 1000, Bytes: n * n})
+	}
+	for name, request := range map[string]*pb.Fetch{
+		"a clone":     {Wants: tip, Done: true},
+		"a fetch":     {Wants: tip, Done: true, Haves: raw(ids[5]), Thin: true},
+		"a depth":     {Wants: tip, Done: true, Deepen: &pb.Deepen{Depth: 8}},
+		"a date":      {Wants: tip, Done: true, Deepen: &pb.Deepen{Since: 1}},
+		"a deepening": {Wants: tip, Done: true, Haves: tip, Shallows: tip, Deepen: &pb.Deepen{Depth: 8, Relative: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			whole := answer(t, repo.Store("main"), request)
+			inMessage, elsewhere := 0, 0
+			for _, budget := range budgets {
+				fetched, err := fetch.Round(source, request, nil, budget)
+				if err != nil {
+					require.ErrorIs(t, err, git.ErrLarge)
+					require.Nil(t, fetched)
+					elsewhere++
+					continue
+				}
+				if fetched.Rest == nil {
+					inMessage++
+				} else {
+					elsewhere++
+					var rest bytes.Buffer
+					require.NoError(t, fetch.Write(&rest, source, fetched.Rest, nil, fetch.Small))
+					fetched.Pack, fetched.Rest = rest.Bytes(), nil
+				}
+				require.True(t, whole.EqualVT(fetched), "%+v", budget)
+			}
+			require.Positive(t, inMessage)
+			require.Positive(t, elsewhere)
+		})
+	}
+}
