@@ -118,14 +118,10 @@ func removeIn(dir string, doomed func(fs.DirEntry) bool) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	removed := false
 	for _, child := range children {
 		if doomed(child) {
-			err, removed = errors.Join(err, os.RemoveAll(filepath.Join(dir, child.Name()))), true
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, child.Name())))
 		}
 	}
-	if removed {
-		err = errors.Join(err, syncPath(dir))
-	}
-	return err
+	return errors.Join(err, syncPath(dir)) // An earlier attempt may have removed them, and failed here.
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
@@ -25,13 +24,8 @@ var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 // not be the published one. It fails unless all that the pack refers to is in it or on that storage id.
 func (s *Store) Import(ctx context.Context, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader) error {
 	raw := s.path(tempDir, disk.UniqueName())
-	spooled, err := os.OpenFile(raw+objects.PackExt, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
 	defer s.objects.Remove(raw)
-	_, err = s.staged.Spool(spooled, data)
-	if err := errors.Join(err, spooled.Close()); err != nil {
+	if _, err := s.staged.Spool(raw+objects.PackExt, 0, data); err != nil {
 		return err
 	}
 	v, err := s.Read(repo)

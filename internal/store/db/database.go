@@ -144,7 +144,12 @@ func Open(o Options) (*DB, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].IndexBlockSize = 256 << 10 // One index for a table, not two levels of them.
 	var err error
-	d.pebble, err = pebble.Open(o.Dir, options)
+	if !o.ReadOnly {
+		err = rewriteManifests(o.FS, o.Dir)
+	}
+	if err == nil {
+		d.pebble, err = pebble.Open(o.Dir, options)
+	}
 	// Pebble does not mark all the ways in which its files can be wrong. What the system did not refuse is damage.
 	var refusal syscall.Errno
 	switch {

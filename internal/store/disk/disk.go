@@ -2,6 +2,8 @@
 //
 // Invariants:
 //   - Every sync goes through FS, so a test can tell what a power cut would keep.
+//   - A sync that failed is never merely repeated. Linux reports the failure once, and goes on showing
+//     the bytes that it did not write. So those bytes are thrown away or written again.
 //   - Files are read through one table, which bounds the open ones at any
 //     number of repositories. Nothing stored is mapped.
 package disk
@@ -14,6 +16,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 
@@ -59,6 +62,19 @@ func (d *Disk) SyncLarge(path string) (size int64, err error) {
 	return info.Size(), file.Sync()
 }
 
+// Rewrite makes the bytes between two offsets durable, even if a process that has since died failed to sync them.
+func Rewrite(system vfs.FS, path string, from, to int64) error {
+	file, err := system.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := io.Copy(io.NewOffsetWriter(file, from), io.NewSectionReader(file, from, to-from)); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
 // SyncTree syncs a folder, all that is in it, and its parent.
 func (d *Disk) SyncTree(dir string) error {
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
@@ -76,13 +92,19 @@ func (d *Disk) Create(path string, fill func(io.Writer) error) error {
 	return errors.Join(fill(file), file.Close())
 }
 
-// Extend durably writes a file from an offset on, and returns where that ends. It makes the file if there is none.
+// Extend durably writes a file from an offset on, and returns where that ends. It makes the
+// file if there is none. After a failure the file ends at the offset, so the attempt takes up no space.
 func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (end int64, err error) {
 	file, err := d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
+	defer func() {
+		if err != nil {
+			_ = os.Truncate(path, offset) // The next attempt overwrites whatever stays.
+		}
+	}()
 	at := io.NewOffsetWriter(file, offset)
 	out := bufio.NewWriterSize(at, 64<<10)
 	if err := errors.Join(fill(out), out.Flush()); err != nil {
@@ -102,21 +124,18 @@ func (d *Disk) Remove(path string) error {
 }
 
 // RemoveIn durably removes those of a folder's children for which doomed holds. The folder may be absent.
+// It syncs the folder even if it removes nothing, as an earlier attempt may have failed just before that.
 func (d *Disk) RemoveIn(dir string, doomed func(name string) bool) error {
 	children, err := d.FS.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	removed := false
 	for _, child := range children {
 		if doomed(child) {
-			err, removed = errors.Join(err, d.Remove(filepath.Join(dir, child))), true
+			err = errors.Join(err, d.Remove(filepath.Join(dir, child)))
 		}
 	}
-	if removed {
-		err = errors.Join(err, d.Sync(dir))
-	}
-	return err
+	return errors.Join(err, d.Sync(dir))
 }
 
 // UniqueName returns a name that no file has had.

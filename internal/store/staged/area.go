@@ -46,7 +46,8 @@ type Area struct {
 }
 
 // Open finds the packs that were ready before the start, and deletes any that
-// is not whole. Recorded names the repositories that may still need one.
+// is not whole. It syncs the folder, which the last process may have died before doing.
+// Recorded names the repositories that may still need one.
 func Open(options Options, recorded []string) (*Area, error) {
 	a, owners := &Area{Options: options, byKey: map[string]*Pack{}}, map[string]string{}
 	for _, repo := range recorded {

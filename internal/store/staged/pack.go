@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
@@ -89,40 +91,64 @@ func (p *Pack) PartialBytes() uint64 {
 }
 
 // Receive adds data to the first offset bytes of p's partial file, and makes that its raw one.
+// The partial file outlasts a failure only if data was cut off and all that came before is synced.
 func (p *Pack) Receive(described *pb.Pack, offset uint64, data io.Reader) error {
-	if err := p.area.Space.Admit(described.Size - offset); err != nil {
-		p.DropPartial()
-		return err
-	}
 	p.partial = cmp.Or(p.partial, filepath.Join(p.area.Temp, disk.UniqueName()))
-	file, err := os.OpenFile(p.partial+objects.PackExt, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
+	source := &watchedReader{Reader: data}
+	err := p.receive(described, offset, source)
+	switch {
+	case err == nil:
+		p.raw, p.partial = p.partial, ""
+	case source.failure == nil || !errors.Is(err, source.failure) || p.area.Files.Disk.Sync(p.partial+objects.PackExt) != nil:
+		p.DropPartial()
+	}
+	return err
+}
+
+// watchedReader tells a failure of a pack's source from one of the disk.
+type watchedReader struct {
+	io.Reader
+	failure error
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		r.failure = err
+	}
+	return n, err
+}
+
+func (p *Pack) receive(described *pb.Pack, offset uint64, data io.Reader) error {
+	if err := p.area.Space.Admit(described.Size - offset); err != nil {
 		return err
 	}
-	defer file.Close()
-	hash := sha256.New()
-	if _, err := io.CopyN(hash, file, int64(offset)); err != nil {
-		p.DropPartial()
+	path, hash := p.partial+objects.PackExt, sha256.New()
+	defer p.area.Files.Disk.Forget(path) // It is about to be renamed.
+	if _, err := io.CopyN(hash, io.NewSectionReader(p.area.Files.Disk.File(path), 0, int64(offset)), int64(offset)); err != nil {
 		return fmt.Errorf("the start of the pack is gone: %w", err)
 	}
-	size, err := p.area.Spool(file, io.TeeReader(io.LimitReader(data, int64(described.Size-offset)+1), hash))
+	size, err := p.area.Spool(path, int64(offset), io.TeeReader(io.LimitReader(data, int64(described.Size-offset)+1), hash))
 	if err != nil {
 		return err
 	}
 	if offset+size != described.Size || !bytes.Equal(hash.Sum(nil), described.Hash) {
-		p.DropPartial()
 		return errors.New("the pack that arrived is not the one that the push describes")
 	}
-	p.raw, p.partial = p.partial, ""
-	return file.Truncate(int64(described.Size)) // An earlier source may have sent too much.
+	return os.Truncate(path, int64(described.Size)) // An earlier source may have sent too much.
 }
 
-// Spool copies a pack to a scratch file for as long as there is space.
-func (a *Area) Spool(file *os.File, data io.Reader) (size uint64, _ error) {
-	for {
-		n, err := io.CopyN(file, data, spoolStepBytes)
+// Spool copies a pack to a scratch file, from an offset in the file on, for as long as there is space.
+func (a *Area) Spool(path string, offset int64, data io.Reader) (size uint64, _ error) {
+	file, err := a.Files.Disk.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	for out := io.NewOffsetWriter(file, offset); ; {
+		n, err := io.CopyN(out, data, spoolStepBytes)
 		if err == nil {
-			err = file.Sync()
+			err = file.SyncData()
 		}
 		size += uint64(n)
 		a.Space.Spend(n)

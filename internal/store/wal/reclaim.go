@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"slices"
@@ -103,17 +102,19 @@ func Batches(system vfs.FS, dir string, pace func() error, each func(changes []b
 
 // Erase durably overwrites what each owner Put before its address, in the log
 // in dir. If that is open, the database must have flushed so far.
+//
+// It also overwrites what reads as erased already, as the fsync of an earlier attempt may have failed.
 func Erase(system vfs.FS, dir string, before map[string]uint64, pace func() error) error {
 	return eachSegment(system, dir, pace, func(s *segment, all span, end uint64) error {
 		var changes []span
 		for f := range all.frames() {
-			if f.end() <= before[string(f.owner())] && (f.kind() == blob || f.kind() == void && !f.intact()) {
+			if f.end() <= before[string(f.owner())] && (f.kind() == blob || f.kind() == void) {
 				f.erase()
 				changes = append(changes, span{f.address, f.raw})
 			}
 		}
 		// What a crash or a failed write left past the segment's end may be anyone's.
-		if torn := all.data[end-s.start:]; len(bytes.Trim(torn, "\x00")) > 0 {
+		if torn := all.data[end-s.start:]; len(torn) > 0 {
 			clear(torn)
 			changes = append(changes, span{end, torn})
 		}

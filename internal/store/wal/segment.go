@@ -156,21 +156,29 @@ func (l *Log) replay() (err error) {
 }
 
 func (l *Log) replaySpan(s *segment, rest span) error {
-	sound := rest.start
+	sound, synced := rest.start, rest.start
 	for f := range rest.frames() {
 		if f.synced() > sound {
 			return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, s.path, sound-s.start)
 		}
 		if f.address == sound && f.intact() {
-			sound = f.end()
+			sound, synced = f.end(), max(synced, f.synced())
 		}
 	}
 	if sound == rest.start {
 		return nil
 	}
-	// If only the process died, some of this may not be on the disk yet.
-	if err := errors.Join(l.Disk.Sync(s.path), l.Disk.Sync(l.Dir)); err != nil {
+	if err := l.makeDurable(s, synced, sound); err != nil {
 		return err
 	}
 	return l.apply(span{rest.start, rest.data[:sound-rest.start]})
+}
+
+// makeDurable is for the addresses that no later frame saw synced. If only
+// the process died, they may be in the page cache alone, even after an fsync.
+func (l *Log) makeDurable(s *segment, from, to uint64) error {
+	if l.Refusal != nil { // A read-only log acknowledges nothing, and is replayed again before it does.
+		return errors.Join(l.Disk.Sync(s.path), l.Disk.Sync(l.Dir))
+	}
+	return errors.Join(disk.Rewrite(l.Disk.FS, s.path, int64(from-s.start), int64(to-s.start)), l.Disk.Sync(l.Dir))
 }

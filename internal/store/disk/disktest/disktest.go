@@ -5,6 +5,7 @@
 package disktest
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -32,6 +33,9 @@ type FS struct {
 	Usage atomic.Pointer[vfs.DiskUsage]
 	// Skip, if set, is asked before each sync, which does nothing if it returns true.
 	Skip func(path string) bool
+	// Fail, if set, is asked before each sync of a file, which fails with EIO if it returns true. As on
+	// Linux, reads still show the blocks that were lost, and no later sync writes them unless they are written again.
+	Fail atomic.Pointer[func(path string) bool]
 
 	t     testing.TB
 	mu    sync.Mutex
@@ -46,6 +50,8 @@ type node struct {
 	// These are as of the last sync.
 	data     []byte
 	children map[string]*node
+	// lost has the offsets of the blocks that a failed sync did not write.
+	lost map[int]bool
 }
 
 // New returns an empty folder.
@@ -88,7 +94,7 @@ func (f *FS) nodeOf(file *os.File) *node {
 	require.NoError(f.t, err)
 	inode := info.Sys().(*syscall.Stat_t).Ino
 	if f.nodes[inode] == nil {
-		f.nodes[inode] = &node{file: file, isDir: info.IsDir()}
+		f.nodes[inode] = &node{file: file, isDir: info.IsDir(), lost: map[int]bool{}}
 	} else {
 		_ = file.Close()
 	}
@@ -120,10 +126,30 @@ func (f *FS) childrenNow(n *node) map[string]*node {
 func (f *FS) keep(n *node) (err error) {
 	if n.isDir {
 		n.children = f.childrenNow(n)
-	} else {
-		n.data, err = n.dataNow()
+		return nil
 	}
+	now, err := n.dataNow()
+	for at := range n.lost {
+		clear(blockAt(now, at))
+		copy(blockAt(now, at), blockAt(n.data, at))
+	}
+	n.data = now
 	return err
+}
+
+func blockAt(data []byte, at int) []byte {
+	return data[min(len(data), at):min(len(data), at+blockBytes)]
+}
+
+// lose is a sync that fails.
+func (n *node) lose() error {
+	now, err := n.dataNow()
+	for at := 0; at < len(now); at += blockBytes {
+		if !bytes.Equal(blockAt(now, at), blockAt(n.data, at)) {
+			n.lost[at] = true
+		}
+	}
+	return errors.Join(err, syscall.EIO)
 }
 
 // PowerCut returns a new folder with what this one would hold if the power went
@@ -142,7 +168,7 @@ func (f *FS) restore(n *node, path string, stays func() bool) {
 		require.NoError(f.t, err)
 		data := slices.Clone(n.data)
 		for at := 0; at < len(now); at += blockBytes {
-			if block := now[at:min(len(now), at+blockBytes)]; stays() {
+			if block := blockAt(now, at); stays() && !n.lost[at] {
 				data = append(data, make([]byte, max(0, at+len(block)-len(data)))...)
 				copy(data[at:], block)
 			}
@@ -201,6 +227,17 @@ type file struct {
 	path   string
 }
 
+func (w *file) WriteAt(p []byte, offset int64) (int, error) {
+	if info, err := os.Stat(w.path); err == nil {
+		w.system.mu.Lock()
+		if n := w.system.nodes[info.Sys().(*syscall.Stat_t).Ino]; n != nil {
+			maps.DeleteFunc(n.lost, func(at int, _ bool) bool { return at+blockBytes > int(offset) && at < int(offset)+len(p) })
+		}
+		w.system.mu.Unlock()
+	}
+	return w.File.WriteAt(p, offset)
+}
+
 func (w *file) SyncData() error { return w.Sync() }
 
 // SyncTo promises nothing.
@@ -222,5 +259,9 @@ func (w *file) Sync() error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.keep(f.nodeOf(os.NewFile(uintptr(descriptor), w.path)))
+	n := f.nodeOf(os.NewFile(uintptr(descriptor), w.path))
+	if fail := f.Fail.Load(); fail != nil && !n.isDir && (*fail)(w.path) {
+		return n.lose()
+	}
+	return f.keep(n)
 }
