@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -79,6 +78,7 @@ type route struct {
 	method, path string
 	scope        auth.Scope
 	handle       func(*call) error
+	takes        inputs
 }
 
 // anyToken is the scope of an endpoint that makes its own checks.
@@ -135,10 +135,8 @@ func (s *Server) serve(c *call) (err error) {
 	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
 		return err
 	}
-	// URL.Query would drop a malformed parameter, and the answer would be to another question.
-	c.params, err = url.ParseQuery(c.URL.RawQuery)
-	if err != nil {
-		return invalid("invalid query: %v; percent-encode each value", err)
+	if err := c.accept(chosen.takes); err != nil {
+		return err
 	}
 	return chosen.handle(c)
 }

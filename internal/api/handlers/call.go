@@ -1,30 +1,24 @@
 package handlers
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/json"
+	"bufio"
 	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
-	"unicode/utf8"
 
-	"quorate/internal/gateway"
-	"quorate/internal/gateway/request"
+	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/control/clustermap"
-)
-
-const (
-	maxBodyBytes = 4 << 20
-	bodyTimeout  = 30 * time.Second
-	defaultPage  = 100
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 )
 
 // call is one authenticated request.
@@ -107,14 +101,21 @@ func outcomeOf(status int, err error) request.Outcome {
 	return gateway.OutcomeOf(err)
 }
 
+// replyBuffers are large enough for most answers to leave in one write.
+var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
+
+// reply sends the JSON as it is made, because escapes can make it six times the size of the text that it holds.
 func reply[T any](c *call, status int, body T) error {
-	text, err := json.Marshal(body)
-	if err != nil {
-		return err
-	}
 	c.w.Header().Set("Content-Type", "application/json")
 	c.w.WriteHeader(status)
-	_, _ = c.w.Write(append(text, '\n')) // Only a client that has gone fails this.
+	out := replyBuffers.Get().(*bufio.Writer)
+	defer replyBuffers.Put(out)
+	out.Reset(c.w)
+	defer out.Reset(nil)
+	// Every type of the API has a JSON form, so these fail only if the client has gone.
+	_ = json.MarshalWrite(out, &body, jsonv1.DefaultOptionsV1())
+	_ = out.WriteByte('\n')
+	_ = out.Flush()
 	return nil
 }
 
@@ -124,70 +125,6 @@ func (c *call) done(err error) error {
 		c.w.WriteHeader(http.StatusNoContent)
 	}
 	return err
-}
-
-// decode reads the JSON body. An empty one is the zero value.
-func decode[T any](c *call) (body T, err error) { return decodeUpTo[T](c, maxBodyBytes) }
-
-func decodeUpTo[T any](c *call, maxBytes int64) (body T, err error) {
-	deadlines := http.NewResponseController(c.w)
-	_ = deadlines.SetReadDeadline(time.Now().Add(bodyTimeout))
-	text, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, maxBytes))
-	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		return body, problem(http.StatusRequestEntityTooLarge, "the body is larger than %d bytes", maxBytes)
-	} else if err != nil {
-		return body, invalid("reading the body: %v", err)
-	}
-	_ = deadlines.SetReadDeadline(time.Time{})
-	text = bytes.TrimSpace(text)
-	if len(text) == 0 {
-		return body, nil
-	}
-	if !utf8.Valid(text) { // The decoder would change such bytes without a word.
-		return body, invalid(`invalid body: it is not UTF-8; in a reference's name, write other bytes as \\xNN`)
-	}
-	c.body = text
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&body); err != nil {
-		if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-			return body, invalid("invalid body: %s cannot be a JSON %s", cmp.Or(e.Field, "it"), e.Value)
-		}
-		return body, invalid("invalid body: %s", strings.TrimPrefix(err.Error(), "json: "))
-	}
-	if decoder.InputOffset() != int64(len(text)) {
-		return body, invalid("invalid body: text after the JSON value")
-	}
-	return body, nil
-}
-
-func (c *call) query(name string) string { return c.params.Get(name) }
-
-// number returns a parameter, or zero if it is absent.
-func (c *call) number(name string) (uint64, error) {
-	n, err := strconv.ParseUint(cmp.Or(c.query(name), "0"), 10, 63)
-	if err != nil {
-		return 0, invalid("%s must be a whole number", name)
-	}
-	return n, nil
-}
-
-func (c *call) flag(name string) (bool, error) {
-	on, err := strconv.ParseBool(cmp.Or(c.query(name), "false"))
-	if err != nil {
-		return false, invalid("%s must be true or false", name)
-	}
-	return on, nil
-}
-
-func (c *call) limit(most int) (int, error) { return c.limitOr(defaultPage, most) }
-
-func (c *call) limitOr(usual, most int) (int, error) {
-	n, err := strconv.Atoi(cmp.Or(c.query("limit"), strconv.Itoa(usual)))
-	if err != nil || n < 1 || n > most {
-		return 0, invalid("limit must be from 1 to %d", most)
-	}
-	return n, nil
 }
 
 // generation returns the generation that If-Match names, or zero if any will do.
