@@ -184,7 +184,7 @@ func (d *day) fork() {
 
 func (d *day) editInTheBrowser() string {
 	edit := ok(d.forge.CreateCommit(d.Context(), adasFork, types.CommitRequest{
-		Branch: "search", Old: new(noCommit), Start: "main", Message: "Announce search", Author: ada,
+		Branch: "search", Old: new(noCommit), Start: "refs/heads/main", Message: "Announce search", Author: ada,
 		Changes: []types.Change{{Path: "README.md", Content: new("# App\n\nNow with search.\n")}},
 	}, client.IdempotencyKey("edit-1")))(d)
 	d.contributor.Git("fetch", "origin")
@@ -254,10 +254,10 @@ func (d *day) openPullRequest(head string) {
 	d.maintainer.Commit("Release 2", "src/main.go", "package main\n\nconst version = 2\n")
 	d.maintainer.Git("push", "origin", "main")
 
-	changes := ok(d.forge.CompareCommits(d.Context(), upstream, types.CompareCommitsParams{Base: "main", Head: pullRef, Patches: true}))(d)
+	changes := ok(d.forge.CompareCommits(d.Context(), upstream, types.CompareCommitsParams{Base: "refs/heads/main", Head: pullRef, Patches: true}))(d)
 	require.Equal(d, []int{2, 1, 3}, []int{changes.Ahead, changes.Behind, changes.TotalFiles})
 	require.Contains(d, changes.Files[0].Patch.Text, "+Now with search.")
-	require.Len(d, ok(d.forge.ListCommits(d.Context(), upstream, types.ListCommitsParams{Rev: pullRef, Not: []string{"main"}}))(d).Commits, 2)
+	require.Len(d, ok(d.forge.ListCommits(d.Context(), upstream, types.ListCommitsParams{Rev: pullRef, Not: []string{"refs/heads/main"}}))(d).Commits, 2)
 	require.Equal(d, []string{"src/main.go"}, d.tryMerge().Conflicts)
 }
 

@@ -3,6 +3,7 @@ package browse
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
@@ -96,17 +97,36 @@ func (r *reader) stored(id git.ID) (object, error) {
 	return object{id, kind}, nil
 }
 
-// named returns the value of the reference that a name stands for, by Git's order of preference.
-func (r *reader) named(name string) (git.ID, error) {
-	if name == "HEAD" {
-		return r.ref(r.repo.Head)
-	}
-	for _, prefix := range [...]string{"", "refs/", "refs/tags/", "refs/heads/"} {
-		if id, err := r.ref(prefix + name); err != nil || !id.IsZero() {
-			return id, err
+// named returns the value of the reference that a name stands for. Git would prefer a tag to a branch,
+// and so let whoever may push a tag change what others see under a branch's name. Here that is refused.
+func (r *reader) named(name string) (value git.ID, _ error) {
+	var first string
+	for _, ref := range r.meanings(name) {
+		id, err := r.ref(ref)
+		switch {
+		case err != nil:
+			return git.ID{}, err
+		case value.IsZero():
+			first, value = ref, id
+		case !id.IsZero() && id != value:
+			return git.ID{}, invalid("ambiguous revision: %.200q could be %.200q or %.200q, so give the full name", name, first, ref)
 		}
 	}
-	return git.ID{}, nil
+	return value, nil
+}
+
+// meanings returns the references that a name may stand for. A full name has one, whether it exists or not.
+func (r *reader) meanings(name string) []string {
+	switch {
+	case name == "HEAD":
+		return []string{r.repo.Head}
+	case strings.HasPrefix(name, "refs/"):
+		return []string{name}
+	case strings.HasPrefix(name, "heads/"):
+		return []string{"refs/" + name, "refs/heads/" + name}
+	default:
+		return []string{"refs/" + name, "refs/tags/" + name, "refs/heads/" + name}
+	}
 }
 
 // ref returns the value of a reference that the caller may see, or the zero ID.
