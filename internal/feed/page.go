@@ -115,7 +115,7 @@ func (h *history) sameLineage(disk protocol.Peer) bool {
 func (p *page) askReplicas(ctx context.Context) {
 	asked := map[protocol.Peer][]string{}
 	for name, h := range p.repos {
-		for _, m := range slices.Concat(h.config.GetMembers(), h.config.GetNext()) {
+		for _, m := range slices.Concat(h.config.GetMembers(), protocol.Target(h.config)) {
 			peer := protocol.Peer{Node: m.Node, Disk: m.Disk}
 			_, present := p.at[m.Disk]
 			if present && !slices.Contains(h.loggedBy, m.Node) && p.reader.Up(m.Node) {

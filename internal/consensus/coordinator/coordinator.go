@@ -31,7 +31,7 @@ type Options struct {
 	Self string
 	Map  *protocol.Map
 	Log  *slog.Logger
-	// Moved reports, perhaps repeatedly, that the new members of a joint
+	// Moved reports, perhaps repeatedly, that the new members of a moving
 	// configuration hold everything durably. It must not block.
 	Moved func(*pb.Config)
 	// Holds reports whether the node's replica has any repository of a group. It must not block.
@@ -61,7 +61,7 @@ type Coordinator struct {
 func New(o Options) *Coordinator {
 	return &Coordinator{
 		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
-		moves: moves{joint: map[uint32]bool{}}, pace: pace{late: map[string]bool{}},
+		moves: moves{groups: map[uint32]bool{}}, pace: pace{late: map[string]bool{}},
 	}
 }
 

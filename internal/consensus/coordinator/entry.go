@@ -107,7 +107,7 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 			e.poll.ask(from.Node)
 		}
 		return false
-	case from.Node == c.Self && len(e.repo.term.nodes) > 1:
+	case from.Node == c.Self && e.repo.term.needsOthers():
 		e.ownAck = []protocol.Peer{from}
 	default:
 		e.acked = append(e.acked, from)
@@ -120,6 +120,9 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 	e.tally()
 	return true
 }
+
+// needsOthers reports whether a majority takes more than one member. If it does not, no other is sure to answer.
+func (t *term) needsOthers() bool { return len(t.config.Members) > 1 || protocol.IsJoint(t.config) }
 
 // tally commits on a majority. It asks for a witness only when the own
 // acknowledgement would complete one, or will have to as a member is down.

@@ -39,7 +39,7 @@ func (c *Coordinator) Slowed(node string) {
 // for a quiet moment, but not for ever: a handover costs the pushes in flight a resolve.
 func (t *term) offerHome() {
 	home, now := t.nodes[0], t.env.Now()
-	if home == t.coordinator.Self || protocol.IsJoint(t.config) {
+	if home == t.coordinator.Self || protocol.IsMoving(t.config) {
 		return
 	}
 	if t.env.Health(home) != protocol.Steady {

@@ -9,6 +9,13 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
+// A move has two stages, and the coordinator does the same work in each: it has the new members
+// hold every repository, and then tells control (rule 15).
+//
+//   - In the first, the new members are learners. They get every message, but no majority needs them,
+//     so no push waits for the copy. This stage bears only on speed.
+//   - In the second the configuration is joint, which makes the change safe. Little is left to copy.
+
 const (
 	maxMovingGroups = 64
 	// maxSecuring bounds the repositories of one group that are being copied.
@@ -17,12 +24,16 @@ const (
 	reviewGap = time.Second
 	// secureTimeout ends an attempt at a move. The replica goes on copying, and the next attempt finds it further.
 	secureTimeout = 15 * time.Second
+	// Learners are nearly up to date once a whole attempt has waited no longer than caughtUpWithin for any repository.
+	// A slow disk or link may never show that, so the first stage also ends after maxSlowAttempts that copied everything.
+	caughtUpWithin  = time.Second
+	maxSlowAttempts = 4
 )
 
-// moves is the coordinator's work on joint configurations.
+// moves is the coordinator's work on moving groups.
 type moves struct {
-	// joint holds this node's groups that are moving.
-	joint map[uint32]bool
+	// groups holds this node's groups that are moving.
+	groups map[uint32]bool
 	// reviewing is set while a review of them is due.
 	reviewing bool
 	queued    []*term
@@ -38,16 +49,24 @@ const (
 	moveDone
 )
 
+// move is a term's progress in its stage of a move.
+type move struct {
+	state moveState
+	// slowAttempts counts those that copied everything, but took long enough for more to have arrived.
+	slowAttempts int
+	doneAt       time.Time
+}
+
 // MapChanged tells the coordinator which groups have a new configuration.
 func (c *Coordinator) MapChanged(groups []uint32) {
 	for _, group := range groups {
 		config := c.Map.Config(group)
 		c.current(group, nil) // A term in an older configuration ends.
-		if protocol.IsJoint(config) && slices.Contains(protocol.NodesOf(config), c.Self) {
-			c.moves.joint[group] = true
+		if protocol.IsMoving(config) && slices.Contains(protocol.NodesOf(config), c.Self) {
+			c.moves.groups[group] = true
 			c.claims.moving = append(c.claims.moving, group)
 		} else {
-			delete(c.moves.joint, group)
+			delete(c.moves.groups, group)
 		}
 	}
 	c.claimQueued()
@@ -56,16 +75,16 @@ func (c *Coordinator) MapChanged(groups []uint32) {
 }
 
 // reviewMovesLater sees to it that each moving group has a coordinator, even an
-// idle group. A term in a joint configuration then does the move.
+// idle group. Its term then does the move.
 func (c *Coordinator) reviewMovesLater() {
-	if c.moves.reviewing || len(c.moves.joint) == 0 {
+	if c.moves.reviewing || len(c.moves.groups) == 0 {
 		return
 	}
 	c.moves.reviewing = true
 	c.Env.After(reviewGap, func() {
 		c.moves.reviewing = false
 		if len(c.claims.moving) == 0 {
-			c.claims.moving = slices.Sorted(maps.Keys(c.moves.joint))
+			c.claims.moving = slices.Sorted(maps.Keys(c.moves.groups))
 		}
 		c.claimQueued()
 		c.reviewMovesLater()
@@ -73,18 +92,27 @@ func (c *Coordinator) reviewMovesLater() {
 }
 
 // resumeMove starts the term's move again if it has stopped, or repeats that it is done.
+// A learner that has been away since then may be far behind again.
 func (t *term) resumeMove() {
+	if t.move.state == moveDone && !protocol.IsJoint(t.config) && !t.additionsUpFor(t.env.Now().Sub(t.move.doneAt)) {
+		t.move = move{}
+	}
 	switch {
-	case t.move == moveDone:
+	case t.move.state == moveDone:
 		t.coordinator.Moved(t.config)
-	case t.leading && protocol.IsJoint(t.config):
+	case t.leading && protocol.IsMoving(t.config):
 		t.queueMove()
 	}
 }
 
+// additionsUpFor reports whether every new member has been up for longer than d.
+func (t *term) additionsUpFor(d time.Duration) bool {
+	return !slices.ContainsFunc(protocol.Additions(t.config), func(m *pb.Member) bool { return t.env.UpFor(m.Node) <= d })
+}
+
 func (t *term) queueMove() {
-	if t.move == moveIdle && !slices.ContainsFunc(protocol.Additions(t.config), func(m *pb.Member) bool { return t.env.UpFor(m.Node) == 0 }) {
-		t.move, t.coordinator.moves.queued = moveQueued, append(t.coordinator.moves.queued, t)
+	if t.move.state == moveIdle && t.additionsUpFor(0) {
+		t.move.state, t.coordinator.moves.queued = moveQueued, append(t.coordinator.moves.queued, t)
 		t.coordinator.startMoves()
 	}
 }
@@ -95,7 +123,7 @@ func (c *Coordinator) startMoves() {
 		m.queued = m.queued[1:]
 		if !t.ended {
 			m.running++
-			t.move = moveRunning
+			t.move.state = moveRunning
 			t.listRepos()
 		}
 	}
@@ -103,8 +131,8 @@ func (c *Coordinator) startMoves() {
 
 // leaveMove gives up the term's place among the running moves.
 func (t *term) leaveMove() {
-	if t.move == moveRunning {
-		t.move = moveIdle
+	if t.move.state == moveRunning {
+		t.move.state = moveIdle
 		t.coordinator.moves.running--
 		t.coordinator.startMoves()
 	}
@@ -140,6 +168,8 @@ type copying struct {
 	left   []string
 	active int
 	failed bool
+	// slow is set if some repository took longer than caughtUpWithin.
+	slow bool
 }
 
 func (c *copying) more() {
@@ -148,23 +178,34 @@ func (c *copying) more() {
 		c.left, c.active = c.left[1:], c.active+1
 		r.wait(waiter{met: func() bool { return true }, done: func() { c.secure(r) }})
 	}
-	if c.active > 0 || c.term.ended {
-		return
+	if c.active == 0 && !c.term.ended {
+		c.end()
 	}
-	c.term.leaveMove()
-	if !c.failed {
-		c.term.move = moveDone
-		c.term.coordinator.Moved(c.term.config)
+}
+
+// end reports the stage done, or leaves it for the next review to attempt again.
+func (c *copying) end() {
+	t := c.term
+	t.leaveMove()
+	switch {
+	case c.failed:
+	case c.slow && !protocol.IsJoint(t.config) && t.move.slowAttempts < maxSlowAttempts:
+		t.move.slowAttempts++
+	default:
+		t.move.state, t.move.doneAt = moveDone, t.env.Now()
+		t.coordinator.Moved(t.config)
 	}
 }
 
 func (c *copying) secure(r *repo) {
+	began := c.term.env.Now()
 	done := func() {
+		c.slow = c.slow || c.term.env.Now().Sub(began) > caughtUpWithin
 		c.active--
 		c.more()
 	}
 	p := &poll{
-		repo: r.name, deadline: c.term.env.Now().Add(secureTimeout),
+		repo: r.name, deadline: began.Add(secureTimeout),
 		question: always(&pb.Message_Secure{Secure: &pb.Secure{Position: r.state.Position, Id: r.state.Id}}),
 		expired: func() {
 			c.failed = true
@@ -173,7 +214,7 @@ func (c *copying) secure(r *repo) {
 	}
 	c.term.gather(p, func(holders []protocol.Peer) bool {
 		holds := func(m *pb.Member) bool { return protocol.IsAmong(m, holders) }
-		return protocol.IsMajority(c.term.config.Next, holds) &&
+		return protocol.IsMajority(protocol.Target(c.term.config), holds) &&
 			!slices.ContainsFunc(protocol.Additions(c.term.config), func(m *pb.Member) bool { return !holds(m) })
 	}, done)
 }

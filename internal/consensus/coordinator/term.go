@@ -37,7 +37,7 @@ type term struct {
 	pushes int
 	// The group is not offered to its home before handoverAt. That has been steady since homeSteadyAt, unless this is zero.
 	handoverAt, homeSteadyAt time.Time
-	move                     moveState
+	move                     move
 }
 
 // leading returns the term in which the node may serve req, or refuses it.
@@ -156,7 +156,7 @@ func (t *term) claim(highest *pb.Epoch) {
 			t.coordinator.answer(req, t.epoch, protocol.Yes)
 		}
 		t.askers = nil
-		if protocol.IsJoint(t.config) {
+		if protocol.IsMoving(t.config) {
 			t.queueMove()
 		}
 	})

@@ -9,8 +9,28 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// IsJoint reports whether the group is moving.
+// IsJoint reports whether the group is in the second stage of a move, in which its new members count.
 func IsJoint(c *pb.Config) bool { return len(c.GetNext()) > 0 }
+
+// IsMoving reports whether the group is in either stage of a move.
+func IsMoving(c *pb.Config) bool { return len(Target(c)) > 0 }
+
+// Target returns the members that a group will have after its move, or nil if it is not moving.
+func Target(c *pb.Config) []*pb.Member {
+	if IsJoint(c) {
+		return c.Next
+	}
+	return c.GetPlanned()
+}
+
+// NextStage returns the members and next of the configuration that follows c, once its coordinator has finished copying.
+// Pushes commit without the learners, so only a joint configuration can make sure that the new members have them all.
+func NextStage(c *pb.Config) (members, next []*pb.Member) {
+	if IsJoint(c) {
+		return c.Next, nil
+	}
+	return c.Members, c.Planned
+}
 
 // HasMajority reports whether the members for which yes holds are a majority:
 // in a joint configuration, of the old members and of the new.
@@ -37,19 +57,19 @@ func IsQuorum(c *pb.Config, peers []Peer) bool {
 // Reachable reports whether a majority seems to be up. A disk that is being replaced is not, though its node is.
 func Reachable(c *pb.Config, env Env) bool {
 	return HasMajority(c, func(m *pb.Member) bool {
-		replaced := slices.ContainsFunc(c.Next, func(next *pb.Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
+		replaced := slices.ContainsFunc(Target(c), func(next *pb.Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
 		return !replaced && env.UpFor(m.Node) > 0
 	})
 }
 
-// HasMember reports whether p is an old or a new member.
+// HasMember reports whether p is an old or a new member. A learner is a new one.
 func HasMember(c *pb.Config, p Peer) bool {
-	return slices.ContainsFunc(c.GetMembers(), p.Is) || slices.ContainsFunc(c.GetNext(), p.Is)
+	return slices.ContainsFunc(c.GetMembers(), p.Is) || slices.ContainsFunc(Target(c), p.Is)
 }
 
-// Additions returns the members that a joint configuration adds.
+// Additions returns the members that a move adds.
 func Additions(c *pb.Config) []*pb.Member {
-	return slices.DeleteFunc(slices.Clone(c.Next), func(m *pb.Member) bool { return slices.ContainsFunc(c.Members, m.EqualVT) })
+	return slices.DeleteFunc(slices.Clone(Target(c)), func(m *pb.Member) bool { return slices.ContainsFunc(c.Members, m.EqualVT) })
 }
 
 // Believes reports whether a peer's word on what is committed is about this lineage.
@@ -61,7 +81,7 @@ func Believes(c *pb.Config, p Peer, epoch *pb.Epoch) bool {
 // NodesOf returns each member's node once, the group's home first.
 func NodesOf(c *pb.Config) []string {
 	nodes := make([]string, 0, len(c.GetMembers())+1)
-	for _, members := range [][]*pb.Member{c.GetMembers(), c.GetNext()} {
+	for _, members := range [][]*pb.Member{c.GetMembers(), Target(c)} {
 		for _, m := range members {
 			if !slices.Contains(nodes, m.Node) {
 				nodes = append(nodes, m.Node)
@@ -123,7 +143,7 @@ func (m *Map) Shared(node string) map[string][]uint32 {
 	shared := map[string][]uint32{}
 	is := func(member *pb.Member) bool { return member.Node == node }
 	for group := range m.Groups() {
-		if c := m.Config(group); slices.ContainsFunc(c.GetMembers(), is) || slices.ContainsFunc(c.GetNext(), is) {
+		if c := m.Config(group); slices.ContainsFunc(c.GetMembers(), is) || slices.ContainsFunc(Target(c), is) {
 			for _, peer := range NodesOf(c) {
 				shared[peer] = append(shared[peer], group)
 			}

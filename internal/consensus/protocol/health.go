@@ -52,7 +52,7 @@ func SortByHealth(nodes []string, c *pb.Config, env Env) {
 // HealthIn is a node's health as a member of a group. One whose disk the group has yet to fill is recovering.
 func HealthIn(c *pb.Config, env Env, node string) Health {
 	health := env.Health(node)
-	if IsJoint(c) && slices.ContainsFunc(Additions(c), func(m *pb.Member) bool { return m.Node == node }) {
+	if IsMoving(c) && slices.ContainsFunc(Additions(c), func(m *pb.Member) bool { return m.Node == node }) {
 		return min(health, Recovering)
 	}
 	return health

@@ -126,7 +126,7 @@ func (p *probe) startLean(piggyback *pb.Read) {
 	need, turn := len(p.call.Among)/2+1, int(p.client.env.Random()>>33)%max(len(p.call.Among), 1)
 	nodes := slices.Concat(p.call.Among[turn:], p.call.Among[:turn])
 	protocol.SortByHealth(nodes, p.config, p.client.env)
-	if len(nodes) == 0 || p.client.env.Health(nodes[need-1]) < protocol.Recovering || protocol.IsJoint(p.config) {
+	if len(nodes) == 0 || p.client.env.Health(nodes[need-1]) < protocol.Recovering || protocol.IsMoving(p.config) {
 		p.start()
 		return
 	}

@@ -46,7 +46,7 @@ func (c *Client) ReadSpans(repo string, read *pb.ReadRefs, done func(Confirmed, 
 					latest, agreeing = later(latest, other), agreeing+1
 				}
 			}
-			if agreeing > max(len(config.Members), len(config.Next))/2 {
+			if agreeing > max(len(config.Members), len(protocol.Target(config)))/2 {
 				end(latest, nil)
 				return
 			}

@@ -216,11 +216,11 @@ func (c *Client) confirmTerm(ctx context.Context) {
 	}
 }
 
-// Moved says that these joint configurations have finished copying, and
-// replaces each with its new members. One that has been replaced meanwhile is
+// Moved says that these moving configurations have finished copying, and
+// replaces each with its next stage. One that has been replaced meanwhile is
 // left alone, and is no error. After an error, call it again. Batch them: a call
 // costs a write to etcd.
-func (c *Client) Moved(ctx context.Context, joint []*pb.Config) error {
+func (c *Client) Moved(ctx context.Context, moving []*pb.Config) error {
 	heard, err := c.reportedSinceSync(ctx)
 	if err != nil {
 		return err
@@ -231,16 +231,17 @@ func (c *Client) Moved(ctx context.Context, joint []*pb.Config) error {
 	}
 	var before, after []*Row
 	// etcd refuses a transaction that writes a key twice.
-	joint = slices.SortedFunc(slices.Values(joint), func(a, b *pb.Config) int {
+	moving = slices.SortedFunc(slices.Values(moving), func(a, b *pb.Config) int {
 		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Version, a.Version))
 	})
-	for _, config := range slices.CompactFunc(joint, func(a, b *pb.Config) bool { return a.Group == b.Group }) {
+	for _, config := range slices.CompactFunc(moving, func(a, b *pb.Config) bool { return a.Group == b.Group }) {
 		// Had control abandoned the move and then forgotten so, one of these would have told it.
 		if !protocol.IsMajority(config.Members, func(m *pb.Member) bool { return heard[m.Node] != nil }) {
 			err = fmt.Errorf("%w: it has not heard lately from most members of group %d", ErrUnavailable, config.Group)
-		} else if protocol.IsJoint(config) {
+		} else if protocol.IsMoving(config) {
+			members, next := protocol.NextStage(config)
 			before = append(before, GroupRow(config))
-			after = append(after, GroupRow(view.Successor(config, config.Next, nil)))
+			after = append(after, GroupRow(view.Successor(config, members, next)))
 		}
 	}
 	same := Holds(RecoveryRow, view.rows[RecoveryRow])

@@ -144,7 +144,7 @@ func viewOf(rows []*Row) *View {
 // Successor returns the configuration that follows c.
 func (v *View) Successor(c *pb.Config, members, next []*pb.Member) *pb.Config {
 	version := max(c.Version+1, v.Recovery().GetLeastVersion())
-	return &pb.Config{Group: c.Group, Version: version, Members: members, Next: next, Lineage: c.Lineage}
+	return &pb.Config{Group: c.Group, Version: version, Members: members, Next: next, Lineage: c.Lineage, Reopening: c.Reopening}
 }
 
 // GroupRow returns the row that holds a configuration.

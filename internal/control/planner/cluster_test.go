@@ -163,7 +163,7 @@ func (n *testNode) newDisk() {
 }
 
 func (n *testNode) joint() []*pb.Config {
-	return slices.DeleteFunc(slices.Clone(n.View().Configs()), func(c *pb.Config) bool { return !protocol.IsJoint(c) })
+	return slices.DeleteFunc(slices.Clone(n.View().Configs()), func(c *pb.Config) bool { return !protocol.IsMoving(c) })
 }
 
 // held counts the groups that have the node's present disk as a member.

@@ -101,31 +101,13 @@ func (f *fleet) places() []placement.Node {
 	return places
 }
 
-// step is a change of one group's configuration.
-type step struct {
-	to      *pb.Config
-	urgency urgency
-}
-
-type urgency int
-
-const (
-	// atOnce steps copy nothing, or copy to a new disk that has nothing else to do.
-	atOnce urgency = iota
-	// weakened groups are short of a copy.
-	weakened
-	routine
-	// rehome steps change only the home, which the other steps may change again.
-	rehome
-)
-
 // steps returns every step that could be taken now, the most urgent first.
 func (f *fleet) steps() (steps []step) {
 	groups := make([]placement.Group, len(f.view.Configs()))
 	for g, c := range f.view.Configs() {
 		members := c.Members
-		if protocol.IsJoint(c) {
-			members = c.Next
+		if protocol.IsMoving(c) {
+			members = protocol.Target(c)
 		}
 		for _, m := range members {
 			groups[g].Members = append(groups[g].Members, f.index[m.Node])
@@ -133,12 +115,12 @@ func (f *fleet) steps() (steps []step) {
 		// Any newer configuration that took effect is known to one of a majority,
 		// so even a control that lost data without noticing revives no old one.
 		movable := protocol.IsMajority(c.Members, f.up)
-		groups[g].Fixed = protocol.IsJoint(c) || !movable || slices.ContainsFunc(c.Members, f.renewed)
+		groups[g].Fixed = protocol.IsMoving(c) || !movable || slices.ContainsFunc(c.Members, f.renewed)
 		switch {
 		case movable && f.hopeless(c):
 			steps = append(steps, step{f.view.Successor(c, c.Members, nil), atOnce})
-		case movable && !protocol.IsJoint(c) && groups[g].Fixed:
-			steps = append(steps, step{f.toward(c, groups[g].Members).to, atOnce})
+		case movable && !protocol.IsMoving(c) && groups[g].Fixed:
+			steps = append(steps, f.refill(c))
 		}
 	}
 	for _, row := range f.view.Under(clustermap.PinRows) {
@@ -170,28 +152,7 @@ func (f *fleet) hopeless(c *pb.Config) bool {
 		return f.view.Sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
 	}
 	lost := func(m *pb.Member) bool { return !lively(m) }
-	return protocol.IsJoint(c) && (slices.ContainsFunc(protocol.Additions(c), lost) || !protocol.IsMajority(c.Next, lively))
-}
-
-func (f *fleet) toward(c *pb.Config, target []int) step {
-	next := make([]*pb.Member, len(target))
-	kept := 0
-	for i, n := range target {
-		next[i] = f.member(n)
-		old := slices.IndexFunc(c.Members, func(m *pb.Member) bool { return m.Node == next[i].Node })
-		if old >= 0 && !f.renewed(c.Members[old]) {
-			next[i] = c.Members[old]
-			kept++
-		}
-	}
-	s := step{f.view.Successor(c, c.Members, next), routine}
-	switch {
-	case kept == len(next) && kept == len(c.Members):
-		s = step{f.view.Successor(c, next, nil), rehome}
-	case len(next) > len(c.Members) || slices.ContainsFunc(c.Members, func(m *pb.Member) bool { return !f.up(m) }):
-		s.urgency = weakened
-	}
-	return s
+	return protocol.IsMoving(c) && (slices.ContainsFunc(protocol.Additions(c), lost) || !protocol.IsMajority(protocol.Target(c), lively))
 }
 
 func (f *fleet) member(n int) *pb.Member {
@@ -223,13 +184,13 @@ func (f *fleet) admit(steps []step) (admitted []*clustermap.Row) {
 	}
 	moving := false
 	begin := func(c *pb.Config) {
-		moving = moving || protocol.IsJoint(c)
+		moving = moving || protocol.IsMoving(c)
 		for _, n := range parties(c) {
 			room[n]--
 		}
 	}
 	for _, c := range f.view.Configs() {
-		if protocol.IsJoint(c) {
+		if protocol.IsMoving(c) {
 			begin(c)
 		}
 	}

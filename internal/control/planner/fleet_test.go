@@ -65,8 +65,8 @@ func (p *paper) settle() (moves int) {
 	for rows := p.plan(); len(rows) > 0; rows = p.plan() {
 		var done []*clustermap.Row
 		for _, row := range rows {
-			if c := row.Config; protocol.IsJoint(c) {
-				done = append(done, clustermap.GroupRow(p.view.Successor(c, c.Next, nil)))
+			if c := row.Config; protocol.IsMoving(c) {
+				done = append(done, clustermap.GroupRow(p.view.Successor(c, protocol.Target(c), nil)))
 			}
 		}
 		p.write(done...)

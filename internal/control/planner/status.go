@@ -141,7 +141,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 func (f *fleet) count(steps []step) types.Groups {
 	counts := types.Groups{Total: len(f.view.Configs()), Waiting: len(steps)}
 	for _, c := range f.view.Configs() {
-		if protocol.IsJoint(c) {
+		if protocol.IsMoving(c) {
 			counts.Moving++
 		}
 		if len(f.survivors(c.Members)) < int(f.view.Cluster().Replicas) {

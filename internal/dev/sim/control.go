@@ -105,9 +105,20 @@ func (c *control) newDiskID(m *machine) uint64 {
 	return uint64(m.index+1)*100 + c.lastDisk
 }
 
+func successor(old *pb.Config, members, next []*pb.Member) *pb.Config {
+	return &pb.Config{Group: old.Group, Version: old.Version + 1, Members: members, Next: next, Lineage: old.Lineage, Reopening: old.Reopening}
+}
+
 // write replaces a group's configuration.
 func (c *control) write(old *pb.Config, members, next []*pb.Member) {
-	c.publish(&pb.Config{Group: old.Group, Version: old.Version + 1, Members: members, Next: next, Lineage: old.Lineage})
+	c.publish(successor(old, members, next))
+}
+
+// beginMove starts a move at its first stage, in which the new members are learners.
+func (c *control) beginMove(old *pb.Config, planned []*pb.Member) {
+	config := successor(old, old.Members, nil)
+	config.Planned = planned
+	c.publish(config)
 }
 
 func (c *control) publish(config *pb.Config) {
@@ -190,14 +201,22 @@ func (c *control) report(p *process) (accepted bool) {
 }
 
 // moved waits for control, and reports the node's watermark first.
-func (c *control) moved(p *process, joint *pb.Config) {
+func (c *control) moved(p *process, config *pb.Config) {
 	if c.down > 0 {
-		c.waiting = append(c.waiting, func() { p.after(0, func() { c.moved(p, joint) }) })
-	} else if p.reportToControl() && c.config(joint.Group).Version == joint.Version {
+		c.waiting = append(c.waiting, func() { p.after(0, func() { c.moved(p, config) }) })
+		return
+	}
+	if !p.reportToControl() || c.config(config.Group).Version != config.Version {
+		return
+	}
+	members, next := protocol.NextStage(config)
+	if next == nil {
 		c.w.counts["moves finished"]++
 		c.finishedMoves[p.watermark().Disk] = p.watermark()
-		c.write(joint, joint.Next, nil)
+	} else {
+		c.w.counts["moves whose learners caught up"]++
 	}
+	c.write(config, members, next)
 }
 
 func (c *control) replaced(m *pb.Member) bool {
@@ -209,11 +228,13 @@ func (c *control) plan() {
 	for _, config := range c.configs() {
 		switch {
 		case c.down > 0 || c.w.closing:
-		case slices.ContainsFunc(config.Next, c.replaced):
+		case slices.ContainsFunc(protocol.Target(config), c.replaced):
 			c.write(config, config.Members, nil)
-		case protocol.IsJoint(config):
+		case protocol.IsMoving(config):
 		default:
-			if next := c.target(config); !slices.EqualFunc(next, config.Members, (*pb.Member).EqualVT) {
+			if next := c.target(config); len(next) > len(config.Members) {
+				c.beginMove(config, next)
+			} else if !slices.EqualFunc(next, config.Members, (*pb.Member).EqualVT) {
 				c.write(config, config.Members, next)
 			}
 		}

@@ -390,12 +390,15 @@ func (b blow) move() {
 	}
 	switch {
 	case c.down > 0 || b.closing:
-	case protocol.IsJoint(old) && b.chance(0.5):
+	case protocol.IsMoving(old) && b.chance(0.5):
 		b.counts["moves abandoned"]++
 		c.write(old, old.Members, nil)
 	case b.chance(0.1):
 		c.write(old, shuffled(b.world, old.Members), nil)
-	case b.bearable(nil, &pb.Config{Members: next}):
+	case !b.bearable(nil, &pb.Config{Members: next}):
+	case b.chance(0.5):
+		c.beginMove(old, shuffled(b.world, next))
+	default: // Safety must not rest on what the new members copied as learners.
 		c.write(old, old.Members, shuffled(b.world, next))
 	}
 }

@@ -75,7 +75,7 @@ func (w *world) unconverged() string {
 		return w.open[0].name + " has no answer"
 	}
 	for _, config := range w.control.configs() {
-		if protocol.IsJoint(config) || slices.ContainsFunc(config.Members, func(m *pb.Member) bool { return w.named[m.Node].watermark().Disk != m.Disk }) {
+		if protocol.IsMoving(config) || slices.ContainsFunc(config.Members, func(m *pb.Member) bool { return w.named[m.Node].watermark().Disk != m.Disk }) {
 			return fmt.Sprintf("a move is unfinished: %s", configText{config})
 		}
 	}

@@ -262,7 +262,7 @@ func (b blow) forget() {
 // atRest reports whether every member of every group has its own sound disk, and nothing else is about to be lost.
 func (w *world) atRest() bool {
 	for _, config := range w.control.configs() {
-		for _, m := range slices.Concat(config.Members, config.Next) {
+		for _, m := range slices.Concat(config.Members, protocol.Target(config)) {
 			if !w.soundMember(m) {
 				return false
 			}

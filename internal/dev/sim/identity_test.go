@@ -103,7 +103,7 @@ func (s *scene) returnAfterReopening() {
 	s.declareLost([]*machine{s.a})
 	s.until(func() bool {
 		config := s.control.config(0)
-		return config.Lineage > 0 && !protocol.IsJoint(config) && slices.ContainsFunc(config.Members, s.b.disk.member().EqualVT)
+		return config.Lineage > 0 && !protocol.IsMoving(config) && slices.ContainsFunc(config.Members, s.b.disk.member().EqualVT)
 	})
 	s.b.process.kill()
 	s.b.disk = own

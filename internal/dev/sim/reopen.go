@@ -24,7 +24,7 @@ func (b blow) reopen() {
 		}
 	}
 	bereft := func(c *pb.Config) bool { return len(w.survivors(c, lost)) == 0 }
-	moving := slices.ContainsFunc(w.control.configs(), protocol.IsJoint)
+	moving := slices.ContainsFunc(w.control.configs(), protocol.IsMoving)
 	if w.closing || moving || !w.atRest() || slices.ContainsFunc(w.control.configs(), bereft) {
 		return
 	}

@@ -129,8 +129,10 @@ func (c configText) String() string {
 	}
 	if protocol.IsJoint(c.Config) {
 		text += " moving to"
+	} else if protocol.IsMoving(c.Config) {
+		text += " copying to"
 	}
-	for _, m := range c.Next {
+	for _, m := range protocol.Target(c.Config) {
 		text += fmt.Sprintf(" %s%d", m.Node, m.Disk)
 	}
 	return text

@@ -43,6 +43,16 @@ const retransmitAfter = 200 * time.Millisecond
 
 type link struct{ from, to string }
 
+// AllNodes is Nodes with any others that the flags of New have asked for.
+func (c *Trial) AllNodes() (nodes []string) {
+	for _, p := range c.Processes {
+		if p.Role == auth.Node {
+			nodes = append(nodes, p.Name)
+		}
+	}
+	return nodes
+}
+
 // Interpose restarts the nodes behind proxies.
 func (c *Trial) Interpose() *Network {
 	c.T.Helper()
@@ -59,12 +69,13 @@ func (c *Trial) Interpose() *Network {
 	for _, gateway := range Gateways {
 		load(gateway, config.DefaultGateway())
 	}
-	for _, node := range Nodes {
+	nodes := c.AllNodes()
+	for _, node := range nodes {
 		load(node, config.DefaultNode())
 	}
 
-	c.Stop(Nodes...)
-	for i, node := range Nodes {
+	c.Stop(nodes...)
+	for i, node := range nodes {
 		// The node leaves its port too, or whoever remembers that would go round the proxy.
 		address := fmt.Sprint("127.0.0.1:", c.Port+90+i)
 		listener, err := tls.Listen("tcp", "127.0.0.1:0", n.keys[node])
