@@ -33,6 +33,8 @@ type Selection struct {
 	Former map[git.ID]git.ID
 	// Offsets has deltas name the bases that are in the pack by offset.
 	Offsets bool
+	// forGit has the deltas written whole that would take Git over its limit of memory.
+	forGit bool
 }
 
 // Assemble writes a pack, reusing stored bytes where it can.
@@ -63,7 +65,7 @@ func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, erro
 // index, and returns the pack's checksum. Deltas among them are kept.
 func Complete(source *Source, ids []git.ID, pack, index io.Writer) ([]byte, error) {
 	buffered := bufio.NewWriterSize(pack, 64<<10)
-	w, err := Assemble(buffered, source, Selection{IDs: ids})
+	w, err := Assemble(buffered, source, Selection{IDs: ids, forGit: true})
 	if err == nil {
 		err = buffered.Flush()
 	}
@@ -103,6 +105,9 @@ func (a *assembler) write(id git.ID) error {
 	depth, err := a.depthOver(packed.Base)
 	if err != nil {
 		return err
+	}
+	if depth > 0 && (isEmpty(a.source.ObjectFormat, id) || a.forGit && isHugeDelta(packed)) {
+		depth = 0
 	}
 	if depth > 0 || packed.Base.IsZero() && !a.worthDiffing(id, packed) {
 		a.out.Packed(id, packed)

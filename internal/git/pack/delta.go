@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -10,6 +11,8 @@ import (
 const (
 	// DeltaHeaderBytes is the most that DeltaSize needs of a delta.
 	DeltaHeaderBytes = 2 * binary.MaxVarintLen64
+	// MaxDeltaBytes is the size of a base or a result above which Git makes no delta, unless core.bigFileThreshold is raised.
+	MaxDeltaBytes = 512 << 20
 
 	opCopy         = 0x80
 	maxInsertBytes = 0x7f
@@ -23,6 +26,12 @@ var errDelta = errors.New("delta does not fit its base")
 func DeltaSize(delta []byte) (uint64, error) {
 	_, size, _, err := parseDelta(delta)
 	return size, err
+}
+
+// DeltaSizes returns the lengths of a delta's base and of the object that it makes.
+func DeltaSizes(delta []byte) (baseSize, size uint64, err error) {
+	baseSize, size, _, err = parseDelta(delta)
+	return baseSize, size, err
 }
 
 func parseDelta(delta []byte) (baseSize, size uint64, ops []byte, err error) {
@@ -79,30 +88,32 @@ func patchTo(out io.Writer, base, delta []byte) error {
 
 // nextPiece returns the bytes that the first instruction adds, or none if it is malformed.
 func nextPiece(base, ops []byte) (piece, rest []byte) {
+	inserted, offset, size, rest := nextOp(ops)
+	if inserted != nil || offset+size > uint64(len(base)) {
+		return inserted, rest
+	}
+	return base[offset : offset+size], rest
+}
+
+// nextOp reads the first instruction, which inserts bytes or else copies a span of the base. Its size is zero if it is malformed.
+func nextOp(ops []byte) (inserted []byte, offset, size uint64, rest []byte) {
 	op, ops := int(ops[0]), ops[1:]
 	if op&opCopy == 0 {
 		if op > len(ops) {
-			return nil, nil
+			return nil, 0, 0, nil
 		}
-		return ops[:op], ops[op:]
+		return ops[:op], 0, uint64(op), ops[op:]
 	}
 	var fields uint64 // Four bytes of offset and three of size, each sent only if its bit is set.
 	for bit := range 7 {
 		if op&(1<<bit) != 0 {
 			if len(ops) == 0 {
-				return nil, nil
+				return nil, 0, 0, nil
 			}
 			fields, ops = fields|uint64(ops[0])<<(8*bit), ops[1:]
 		}
 	}
-	offset, size := fields&0xffffffff, fields>>32
-	if size == 0 {
-		size = maxCopyBytes
-	}
-	if offset+size > uint64(len(base)) {
-		return nil, nil
-	}
-	return base[offset : offset+size], ops
+	return nil, fields & 0xffffffff, cmp.Or(fields>>32, maxCopyBytes), ops
 }
 
 // DeltaBuilder makes a delta from pieces of a base and new bytes.

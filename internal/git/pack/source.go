@@ -20,6 +20,8 @@ const (
 	peekBytes = 512
 	// keptBaseEvery spaces the bases that are cached along a chain.
 	keptBaseEvery = 4
+	// Git makes no chain longer than longChain by default. Reading all of one costs the square of its length, unless some bases are cached.
+	longChain = 50
 )
 
 // ErrOutdated says that a source's objects were moved or removed while it was in use.
@@ -41,6 +43,8 @@ type Source struct {
 	MaxBytes uint64
 	// KeepBases caches some of the trees on the way to each. A walk of history reads many from each chain of deltas.
 	KeepBases bool
+	// Meter, unless nil, is told of each step of a read before it is taken, in bytes or their equal in work. Its error ends the read.
+	Meter func(bytes uint64) error
 }
 
 // Singles is the stored objects that are in no pack of Git's.
@@ -272,12 +276,12 @@ func (s *Source) load(top link) (object Loaded, err error) {
 	}
 	made := !shared || len(chain) > 0
 	var spare []byte // Two buffers serve a whole chain.
-	for i := range slices.Backward(chain) {
+	for left := len(chain); left > 0; {
 		base := object.Buffer
-		if depth := object.Depth + uint32(len(chain)-1-i); s.KeepBases && !shared && depth%keptBaseEvery == 0 {
-			shared = s.keepBase(&chain[i], object, depth)
+		if !shared && !base.Mapped {
+			shared = s.keepBase(chain, left, object)
 		}
-		object.Buffer, err = s.patch(base.Data, &chain[i], spare)
+		object.Buffer, left, err = s.apply(object, chain[:left], spare)
 		spare = nil
 		if !shared && !base.Mapped {
 			spare = base.Data
@@ -299,12 +303,17 @@ func (s *Source) load(top link) (object Loaded, err error) {
 	return object, nil
 }
 
-// keepBase reports whether it has given the cache the base of a delta.
-func (s *Source) keepBase(delta *link, base Loaded, depth uint32) bool {
-	if delta.baseOffset == 0 || base.Kind != git.Tree || base.Mapped {
+// keepBase reports whether it has given the cache the base to which the first deltas of a chain have yet to be applied.
+func (s *Source) keepBase(chain []link, left int, base Loaded) bool {
+	object := cached{git.Object{Kind: base.Kind, Data: base.Data}, base.Depth + uint32(len(chain)-left)}
+	switch delta := &chain[left-1]; {
+	case s.KeepBases && base.Kind == git.Tree && delta.baseOffset != 0 && object.depth%keptBaseEvery == 0:
+		s.Cache.add(linkAt(delta.file, delta.baseOffset).key, object)
+	case left < len(chain) && len(chain) > longChain && object.depth%longChain == 0:
+		s.Cache.add(chain[left].key, object)
+	default:
 		return false
 	}
-	s.Cache.add(linkAt(delta.file, delta.baseOffset).key, cached{git.Object{Kind: base.Kind, Data: base.Data}, depth})
 	return true
 }
 
@@ -344,6 +353,14 @@ func (s *Source) allow(l *link, size uint64) error {
 	}
 }
 
+func (s *Source) spend(bytes uint64) error {
+	const stepBytes = 1 << 10
+	if s.Meter == nil {
+		return nil
+	}
+	return s.Meter(stepBytes + bytes)
+}
+
 // open makes the stream of an entry ready to inflate.
 func (s *Source) open(l *link) (err error) {
 	if l.Deflated == nil {
@@ -366,6 +383,9 @@ func (l *link) stream() *stream {
 
 func (s *Source) inflate(l *link) (out Buffer, err error) {
 	if err := s.open(l); err != nil {
+		return Buffer{}, err
+	}
+	if err := s.spend(l.Size); err != nil {
 		return Buffer{}, err
 	}
 	in := l.stream()
@@ -397,6 +417,9 @@ func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err erro
 	defer delta.Free()
 	size, _ := DeltaSize(delta.Data) // Patch reports a bad header.
 	if err := s.allow(l, size); err != nil {
+		return Buffer{}, err
+	}
+	if err := s.spend(size); err != nil {
 		return Buffer{}, err
 	}
 	switch room := uint64(cap(spare)); {

@@ -1,0 +1,136 @@
+package pack
+
+import (
+	"io"
+	"sort"
+
+	"quorate/internal/git"
+)
+
+// To apply a chain of deltas one by one writes the whole object once for each. A large object is instead
+// followed through the chain as a list of spans, of the base and of the deltas, and is written once.
+
+const (
+	spliceFromBytes = 128 << 10
+	// spanBytes is about how many bytes could be copied in the time that a span takes.
+	spanBytes = 256
+	// These bound the memory of one splice.
+	maxSpans, maxSplicedDeltaBytes = 1 << 17, 8 << 20
+)
+
+// span is the bytes of an object up to offset end, which are those of a buffer up to offset to.
+type span struct {
+	buffer  int
+	to, end uint64
+}
+
+// spans is an object. Buffer zero is the base, and the others are deltas.
+type spans []span
+
+func (r spans) size() uint64 {
+	if len(r) == 0 {
+		return 0
+	}
+	return r[len(r)-1].end
+}
+
+func (r spans) add(buffer int, from, size uint64) spans {
+	next := span{buffer: buffer, to: from + size, end: r.size() + size}
+	if last := len(r) - 1; last >= 0 && r[last].buffer == buffer && r[last].to == from {
+		r[last] = next
+		return r
+	}
+	return append(r, next)
+}
+
+// addCopy adds a part of base, which must have it.
+func (r spans) addCopy(base spans, offset, size uint64) spans {
+	for i := sort.Search(len(base), func(i int) bool { return base[i].end > offset }); size > 0; i++ {
+		rest := base[i].end - offset
+		n := min(size, rest)
+		r, offset, size = r.add(base[i].buffer, base[i].to-rest, n), offset+n, size-n
+	}
+	return r
+}
+
+// patched appends to out what a delta, which is that buffer, makes of r. It fails if the delta is bad or the result is in too many spans.
+func (r spans) patched(out spans, delta []byte, buffer int) (_ spans, ok bool) {
+	baseSize, size, ops, err := parseDelta(delta)
+	if err != nil || baseSize != r.size() {
+		return nil, false
+	}
+	for limit := int(min(maxSpans, size/spanBytes)); len(ops) > 0; {
+		inserted, offset, n, rest := nextOp(ops)
+		switch {
+		case n == 0 || len(out) > limit || inserted == nil && offset+n > baseSize:
+			return nil, false
+		case inserted != nil:
+			out = out.add(buffer, uint64(len(delta)-len(rest))-n, n)
+		default:
+			out = out.addCopy(r, offset, n)
+		}
+		ops = rest
+	}
+	return out, out.size() == size
+}
+
+func (r spans) each(buffers [][]byte, use func([]byte)) {
+	start := uint64(0)
+	for _, s := range r {
+		use(buffers[s.buffer][s.to-(s.end-start) : s.to])
+		start = s.end
+	}
+}
+
+// apply applies to base the last deltas of a chain, at least one, and returns how many are left.
+func (s *Source) apply(base Loaded, chain []link, spare []byte) (out Buffer, left int, err error) {
+	left = len(chain)
+	if left > 1 && len(base.Data) >= spliceFromBytes && (!s.KeepBases || base.Kind != git.Tree) {
+		out, left, err = s.splice(base.Data, chain)
+	}
+	if err != nil || left < len(chain) {
+		return out, left, err
+	}
+	out, err = s.patch(base.Data, &chain[left-1], spare)
+	return out, left - 1, err
+}
+
+// splice is apply that may apply no delta. It stops before a bad one, which is for patch to report.
+func (s *Source) splice(base []byte, chain []link) (out Buffer, left int, err error) {
+	buffers, held := [][]byte{base}, uint64(0)
+	object, spare := spans{}.add(0, 0, uint64(len(base))), spans{}
+	for left = len(chain); left > 0 && held+chain[left-1].Size <= maxSplicedDeltaBytes; left-- {
+		l := &chain[left-1]
+		delta, err := s.inflate(l) // It is on the heap, at that size.
+		if err != nil {
+			return Buffer{}, 0, err
+		}
+		next, ok := object.patched(spare[:0], delta.Data, len(buffers))
+		if !ok || s.allow(l, next.size()) != nil {
+			break
+		}
+		if err := s.spend(uint64(len(next)) * spanBytes); err != nil {
+			return Buffer{}, 0, err
+		}
+		object, spare, buffers, held = next, object, append(buffers, delta.Data), held+l.Size
+	}
+	if left < len(chain) {
+		out, err = s.join(object, buffers)
+	}
+	return out, left, err
+}
+
+func (s *Source) join(object spans, buffers [][]byte) (out Buffer, _ error) {
+	if err := s.spend(object.size()); err != nil {
+		return Buffer{}, err
+	}
+	if object.size() > MaxHeapBytes {
+		return s.Scratch.keep(func(file io.Writer) error {
+			object.each(buffers, func(data []byte) { _, _ = file.Write(data) }) // The file keeps its first error.
+			return nil
+		})
+	}
+	out.Data = make([]byte, 0, object.size())
+	object.each(buffers, func(data []byte) { out.Data = append(out.Data, data...) })
+	return out, nil
+}
