@@ -25,7 +25,7 @@ type tokenCommand struct {
 type grantFlags struct {
 	Repo  []string `sep:"none" placeholder:"GLOB" help:"The repositories, required unless the scope is status. * matches any run of characters, / too. It may be repeated."`
 	Scope once     `required:"" enum:"read,write,admin,status" placeholder:"read|write|admin|status" help:"What may be done, to all of them."`
-	Ref   []string `sep:"none" placeholder:"PREFIX" help:"With the write scope, the start of the only references that may be written and are advertised to a push. It may be repeated."`
+	Ref   []string `sep:"none" placeholder:"REF" help:"With the write scope, write only this reference, or those that start so if it ends in / or *. It may be repeated."`
 }
 
 // AfterApply is called by kong.
@@ -50,12 +50,12 @@ func (f *grantFlags) grant(subject string) auth.Grant {
 
 type tokenCreate struct {
 	grantFlags
-	Subject string `placeholder:"NAME" help:"Who is recorded as the pusher. The default is your own subject."`
-	TTL     string `placeholder:"24h" help:"How long it lives."`
+	Subject filled `placeholder:"NAME" help:"Who is recorded as the pusher. The default is your own subject."`
+	TTL     filled `placeholder:"24h" help:"How long it lives."`
 }
 
 func (c *tokenCreate) Run(s *session) error {
-	issued, err := s.CreateToken(s.ctx, types.TokenRequest{Grant: c.grant(c.Subject), TTL: c.TTL})
+	issued, err := s.CreateToken(s.ctx, types.TokenRequest{Grant: c.grant(string(c.Subject)), TTL: string(c.TTL)})
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,16 @@ func (o *once) Decode(ctx *kong.DecodeContext) error {
 	return ctx.Scan.PopValueInto("value", (*string)(o))
 }
 
+// filled is a flag whose absence allows more, so that an empty value, as from an unset variable, must not pass for that.
+type filled once
+
+func (f *filled) Decode(ctx *kong.DecodeContext) error {
+	if err := (*once)(f).Decode(ctx); err != nil || *f != "" {
+		return err
+	}
+	return errors.New("it is empty: give a value, or leave the flag out")
+}
+
 type byteSize int64
 
 func (b *byteSize) UnmarshalText(text []byte) error {
@@ -116,7 +126,7 @@ type restoreCommand struct {
 	pushFlags
 	Src     string   `arg:"" type:"path" help:"The backup's folder."`
 	Names   []string `arg:"" optional:"" name:"name" help:"Restore exactly these. The default is all."`
-	Prefix  once     `help:"Restore only names that start with this."`
+	Prefix  filled   `help:"Restore only names that start with this."`
 	Deleted bool     `help:"Restore deleted repositories instead."`
 	DryRun  bool     `help:"Check the bundles and say what would change, but change nothing."`
 }

@@ -79,7 +79,7 @@ type Consent struct {
 	// Repository is the name under which the cluster stores it.
 	Repository string `json:"repository"`
 	// Refs limits a write as it does in a Grant.
-	Refs []string `json:"refs,omitempty"`
+	Refs Writable `json:"refs,omitzero"`
 }
 
 // Forge asks a forge what its users may do. It is safe for concurrent use.
@@ -191,6 +191,10 @@ func (f *Forge) call(q Question, body []byte) (decision, error) {
 	var consent Consent
 	if err := json.Unmarshal([]byte(reply.Text), &consent); err != nil {
 		return decision{}, err
+	}
+	if q.Action == Write && consent.Refs.allowsNone() {
+		forgeCalls.WithLabelValues("denied").Inc()
+		return decision{denial: fmt.Errorf("%w: the forge lists no reference that these credentials may write", ErrForbidden)}, nil
 	}
 	grant, err := q.grant(consent)
 	if err == nil {

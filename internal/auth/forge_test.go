@@ -88,3 +88,15 @@ func TestTheStatusScopeIncludesNoOther(t *testing.T) {
 		require.Equal(t, scope == Status || scope == Admin, (&Grant{Repo: Everything, Scope: scope}).Allows(Everything, Status))
 	}
 }
+
+func TestAForgeThatListsNoReferencesAllowsNoWrite(t *testing.T) {
+	fetch := push
+	fetch.Action = Read
+	for _, refs := range []string{"[]", "null"} {
+		forge, _ := forgeThatSays(t, 200, `{"subject": "ada", "repository": "r/1", "refs": `+refs+`}`)
+		_, err := forge.Ask(push)
+		require.ErrorIs(t, err, ErrForbidden, refs)
+		_, err = forge.Ask(fetch)
+		require.NoError(t, err, refs)
+	}
+}

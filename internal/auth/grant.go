@@ -9,7 +9,6 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/git"
 	"quorate/internal/visible"
 )
 
@@ -45,8 +44,8 @@ type Grant struct {
 	// Repo is a glob, in which * matches any run of characters.
 	Repo  string `json:"repo"`
 	Scope Scope  `json:"scope"`
-	// Refs, if there are any, are the prefixes of the only references that may be written. They go with the write scope.
-	Refs []string `json:"refs,omitempty"`
+	// Refs goes with the write scope.
+	Refs Writable `json:"refs,omitzero"`
 	// Also has what is allowed over other globs.
 	Also []Permission `json:"also,omitempty"`
 	// Issuers are the subjects of the tokens by which the grant was made, from the first admin's down.
@@ -58,7 +57,7 @@ type Grant struct {
 type Permission struct {
 	Repo  string   `json:"repo"`
 	Scope Scope    `json:"scope"`
-	Refs  []string `json:"refs,omitempty"`
+	Refs  Writable `json:"refs,omitzero"`
 }
 
 // Permissions returns all that g allows.
@@ -77,29 +76,19 @@ func (g *Grant) Allows(repo string, scope Scope) bool {
 		slices.ContainsFunc(g.Also, func(p Permission) bool { return p.allows(repo, scope) })
 }
 
-// Writable is the prefixes of the references that may be written. With none, any may.
-type Writable []string
-
-// Writable returns what g may write in repo, given that it has the write scope there.
-func (g *Grant) Writable(repo string) (prefixes Writable) {
+// Writable returns what g may write in repo.
+func (g *Grant) Writable(repo string) Writable {
+	all := Writable{}
 	for _, p := range g.Permissions() {
 		if !p.allows(repo, Write) {
 			continue
 		}
-		if len(p.Refs) == 0 {
+		if p.Refs == nil {
 			return nil
 		}
-		prefixes = append(prefixes, p.Refs...)
+		all = append(all, p.Refs...)
 	}
-	return prefixes
-}
-
-// Check says why ref may not be written, or returns nil.
-func (w Writable) Check(ref string) error {
-	if len(w) == 0 || slices.ContainsFunc(w, func(prefix string) bool { return strings.HasPrefix(ref, prefix) }) {
-		return nil
-	}
-	return fmt.Errorf("%w: these credentials may write only references that start with %s", ErrForbidden, strings.Join(w, " or "))
+	return all
 }
 
 const maxSubjectBytes = 200
@@ -118,13 +107,8 @@ func (g *Grant) check() error {
 		if protocol.ValidRepoName(strings.ReplaceAll(p.Repo, "*", "x")) != nil {
 			return fmt.Errorf("%w: repo must be a repository's name, with * for any run of characters, and %+q is not", ErrInvalid, p.Repo)
 		}
-		if len(p.Refs) > 0 && p.Scope != Write {
-			return fmt.Errorf("%w: refs limits what is written, so it goes with the write scope only", ErrInvalid)
-		}
-		for _, prefix := range p.Refs {
-			if !strings.HasPrefix(prefix, "refs/") || strings.HasPrefix(prefix, "refs/land/") || !git.ValidRefName(prefix+"x") {
-				return fmt.Errorf("%w: each of refs must be the start of a stored reference's name, such as refs/heads/bot/, and %+q is not", ErrInvalid, prefix)
-			}
+		if err := p.Refs.validate(p.Scope); err != nil {
+			return err
 		}
 	}
 	if err := checkSubject(g.Subject); err != nil {

@@ -60,7 +60,7 @@ type claims struct {
 	Repo      string       `json:"repo"`
 	Scope     Scope        `json:"scope"`
 	Ancestors []string     `json:"via,omitempty"`
-	Refs      []string     `json:"refs,omitempty"`
+	Refs      Writable     `json:"refs,omitzero"`
 	Also      []Permission `json:"also,omitempty"`
 	Issuers   []string     `json:"by,omitempty"`
 	Push      bool         `json:"push,omitempty"`

@@ -95,9 +95,13 @@ func newKey(t *testing.T) (_ ssh.Signer, file string) {
 	return signer, file
 }
 
+func publicLine(key ssh.Signer) string {
+	return strings.TrimSpace(string(ssh.MarshalAuthorizedKey(key.PublicKey())))
+}
+
 // register gives a key its grant, and returns its fingerprint once the first gateway knows it.
 func register(t *testing.T, c *harness.Cluster, key ssh.Signer, row auth.SSHKey) string {
-	row.PublicKey = string(ssh.MarshalAuthorizedKey(key.PublicKey()))
+	row.PublicKey = publicLine(key)
 	row, err := client.New(c.URLs[:1], c.Token, nil).AddSSHKey(t.Context(), row)
 	require.NoError(t, err)
 	return row.Fingerprint

@@ -64,7 +64,11 @@ func (svc *Service) Advertise(s *gateway.Session, service string) error {
 }
 
 func (svc *Service) advertisePush(s *gateway.Session) error {
-	asked := refs.Select(s.Prefixes).Within(refs.Select(s.Writable))
+	asked := refs.Select(s.Prefixes)
+	if s.Writable != nil {
+		names, prefixes := s.Writable.Split()
+		asked = asked.Within(refs.Select(prefixes).Union(refs.Names(names...)))
+	}
 	view, err := svc.repos.Open(s, asked)
 	if err != nil {
 		return err

@@ -1,0 +1,61 @@
+package clients
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/test/harness"
+)
+
+func TestAReferenceThatMayBeWrittenIsNoPrefixOfOthers(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	limits := []string{"refs/heads/main", "refs/heads/bot", "refs/tags/nightly-", "refs/tags/v*"}
+	create := []string{"token", "create", "--repo=team/*", "--scope=write"}
+	for _, limit := range limits {
+		create = append(create, "--ref", limit)
+	}
+	token := f.Quorate(create...)
+	key, keyFile := newKey(t)
+	register(t, f.Cluster, key, auth.SSHKey{Grant: auth.Grant{Subject: "bot", Repo: "team/*", Scope: auth.Write, Refs: limits}})
+	for _, w := range []way{{version: 2}, {ssh: true}} {
+		s := f.stage(t, w)
+		tip := s.publish(1).String()
+		s.env = append(s.env, keyVariable+"="+keyFile)
+		if !w.ssh {
+			s.work.Git("remote", "set-url", "origin", f.RemoteAs(token, 0, s.name))
+		}
+		for range 2 { // The second push needs the references in its advertisement.
+			s.commit(s.work, 1)
+			s.work.Git("push", "--force", "origin", "main", "main:bot/1", "main:refs/tags/nightly-1", "main:refs/tags/v1")
+		}
+		for _, ref := range []string{"refs/heads/main-old", "refs/heads/main2", "refs/heads/bots/1", "refs/tags/nightly"} {
+			require.Contains(t, s.fails(s.work, "push", "origin", "main:"+ref), "may write only", ref)
+			f.REST(token, 0).Call("POST repos/"+s.name+"/-/refs", `{"updates": [{"ref": "`+ref+`", "new": "`+tip+`"}]}`).
+				Is(http.StatusForbidden, "may write only")
+		}
+	}
+}
+
+func TestAnEmptyLimitIsNeverTakenForNone(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--nodes=1", "--replicas=1", "--gateways=1")
+	admin := c.REST(c.Token, 0)
+	for _, limit := range []string{
+		`"scope": "write", "refs": []`, `"scope": "write", "refs": null`, `"scope": "admin", "refs": []`, `"scope": "write", "refs": [""]`,
+		`"scope": "read", "also": [{"repo": "b", "scope": "write", "refs": []}]`,
+	} {
+		admin.Call("POST tokens", `{"repo": "a", `+limit+`}`).Is(http.StatusBadRequest, "refs")
+		key, _ := newKey(t)
+		admin.Call("POST ssh-keys", `{"repo": "a", "subject": "ada", "public_key": "`+publicLine(key)+`", `+limit+`}`).
+			Is(http.StatusBadRequest, "refs")
+	}
+	for _, flag := range []string{"--ref", "--subject", "--ttl"} {
+		require.NotZero(t, c.Try("token", "create", "--repo=a", "--scope=write", flag, "").Code, flag)
+		require.NotZero(t, c.Try("token", "create", "--repo=a", "--scope=write", flag+"=").Code, flag)
+	}
+	c.Try("restore", t.TempDir(), "--force", "--prefix", "").Fails(t, "empty")
+}
