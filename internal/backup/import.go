@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
 )
 
@@ -85,6 +86,8 @@ func (i *importer) run(ctx context.Context, source string) error {
 		if err := i.adopt(there.Summary); err != nil {
 			return err
 		}
+		// HEAD may be at the source's branch only for want of the default one, which this import may bring.
+		i.head = policy.Branches + types.UnescapeRef(*there.Settings.DefaultBranch)
 		i.present, err = i.refs(ctx)
 		if err != nil {
 			return err

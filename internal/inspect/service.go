@@ -70,22 +70,33 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 // List returns a page of the node's repositories.
 func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*inspectpb.Repos, error) {
 	page, limit := &inspectpb.Repos{Disk: s.Views.Store.Watermark().GetDisk()}, int(min(request.Limit, MaxListed))
+	var failure error
 	err := s.Views.Store.Repos(request.Prefix, request.After, func(name string, row *pb.Row) bool {
 		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })
 		if changing || request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
-			state := row.State.CloneVT()
-			if state.Meta != nil {
-				state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
-			}
+			var state *pb.State
+			state, failure = s.summarize(name, row)
 			page.Items = append(page.Items, &inspectpb.Repo{Name: name, State: state, Changing: changing})
 		}
-		return len(page.Items) < limit && ctx.Err() == nil
+		return len(page.Items) < limit && ctx.Err() == nil && failure == nil
 	})
 	// Asked last, since a node drops a group's repositories only after it has left the group.
 	if s.Groups != nil {
 		page.Groups = s.Groups()
 	}
-	return page, errors.Join(err, ctx.Err())
+	return page, errors.Join(err, failure, ctx.Err())
+}
+
+// summarize returns a row's state for a listing. Its Head is the branch that HEAD points to, which need not be the default.
+func (s *Service) summarize(name string, row *pb.Row) (state *pb.State, err error) {
+	state = row.State.CloneVT()
+	if protocol.Exists(state) {
+		state.Meta.Head, err = s.Views.Store.Head(name, row)
+	}
+	if state.Meta != nil {
+		state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
+	}
+	return state, err
 }
 
 // Tables sends the node's copy of control's tables.

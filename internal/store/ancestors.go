@@ -10,20 +10,23 @@ import (
 	"quorate/internal/store/db"
 )
 
-// maxFollowedCommits is how far a write follows the default branch. A longer way is left to a task.
+// maxFollowedCommits is how far a write follows HEAD. A longer way is left to a task.
 const maxFollowedCommits = 16
 
 // Ancestors implements replica.View.
 func (v *View) Ancestors(branch string) ([][]byte, error) {
-	if string(v.h.ancestors.GetBranch()) != branch || branch == "" {
-		return nil, nil
-	}
-	ids := v.h.ancestors.Ids
 	tip, err := v.Ref(branch)
-	if bytes.Equal(tip, ids[0]) {
-		ids = ids[1:]
+	switch {
+	case tip == nil:
+		return nil, err
+	case string(v.h.ancestors.GetBranch()) != branch:
+		// Earlier releases kept none for a HEAD that is not the default branch. A read must not wait for the write that plans the task.
+		v.s.keeper.queues[ancestryTask].Add(v.r.name)
+		return nil, nil
+	case bytes.Equal(tip, v.h.ancestors.Ids[0]):
+		return v.h.ancestors.Ids[1:], nil
 	}
-	return ids, err
+	return v.h.ancestors.Ids, nil
 }
 
 func (c *change) setAncestors(list *db.StoredAncestors) {
@@ -42,9 +45,22 @@ func (c *change) forgetAncestors() {
 	c.plan(ancestryTask)
 }
 
-// followHead keeps the ancestors up with the default branch, which the change has set to tip.
-func (c *change) followHead(tip []byte) {
-	branch := c.meta().GetHead()
+// followsDefault reports whether the ancestors are those of the default branch. That cannot be deleted, so it is HEAD.
+func (c *change) followsDefault() bool {
+	return c.ancestors != nil && string(c.ancestors.Branch) == c.meta().GetHead()
+}
+
+// followHead keeps the ancestors up with whichever branch is HEAD after the change.
+func (c *change) followHead() {
+	if branch, tip, err := c.headTip(); err == nil {
+		c.follow(branch, tip)
+	} else { // The task meets the error again, and reports it.
+		c.plan(ancestryTask)
+	}
+}
+
+// follow is followHead for a branch that is known to be HEAD.
+func (c *change) follow(branch string, tip []byte) {
 	if len(tip) == 0 || !strings.HasPrefix(branch, "refs/heads/") {
 		c.setAncestors(nil)
 		return
@@ -64,8 +80,7 @@ func (s *Store) traceAncestors(name string) error {
 		return err
 	}
 	defer v.Close()
-	branch := v.h.meta().GetHead()
-	tip, err := v.Ref(branch)
+	branch, tip, err := v.h.headTip()
 	if err != nil || tip == nil || v.h.row.Diverged || !strings.HasPrefix(branch, "refs/heads/") {
 		return err
 	}
@@ -81,18 +96,20 @@ func (s *Store) traceAncestors(name string) error {
 		return err
 	}
 	return s.update(name, lazily, func(c *change) error {
-		now, then := c.meta(), v.h.meta()
-		if now.GetHead() != branch || now.GetPurgedMs() != then.GetPurgedMs() || c.follows(v.h) != nil {
+		branchNow, tipNow, err := c.headTip()
+		if err != nil {
+			return err
+		}
+		if branchNow != branch || c.meta().GetPurgedMs() != v.h.meta().GetPurgedMs() || c.follows(v.h) != nil {
 			return errOvertaken
 		}
 		if c.ancestors != v.h.ancestors { // A write has got further.
 			return nil
 		}
 		c.setAncestors(list)
-		ref, err := c.tables.Refs.Get(branch)
-		if err == nil && !bytes.Equal(ref.GetId(), tip) {
-			c.followHead(ref.GetId())
+		if !bytes.Equal(tipNow, tip) {
+			c.follow(branch, tipNow)
 		}
-		return err
+		return nil
 	})
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
@@ -27,7 +28,7 @@ type head struct {
 
 	// objects has the published storage id's, and any packs brought for a later one.
 	objects objects.Set
-	// ancestors may be nil, or behind the default branch.
+	// ancestors may be nil, or behind HEAD.
 	ancestors *db.StoredAncestors
 	// era changes whenever objects are removed, which voids earlier checks.
 	era uint64
@@ -74,6 +75,19 @@ func emptyRow() *pb.Row { return &pb.Row{State: &pb.State{}} }
 func (h *head) meta() *pb.Meta     { return h.row.State.GetMeta() }
 func (h *head) storageID() uint64  { return h.meta().GetStorageId() }
 func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
+
+// headBranch returns the branch that HEAD points to.
+func (h *head) headBranch() (string, error) { return replica.Head(&View{h: h}) }
+
+// headTip returns that branch, and its value or nil.
+func (h *head) headTip() (branch string, tip []byte, err error) {
+	branch, err = h.headBranch()
+	if err != nil {
+		return "", nil, err
+	}
+	ref, err := h.tables.Refs.Get(branch)
+	return branch, ref.GetId(), err
+}
 
 // published returns the objects of the published storage id.
 func (h *head) published() objects.Set { return h.objectsOn(h.storageID()) }

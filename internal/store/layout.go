@@ -79,13 +79,14 @@ func (s *Store) Touch() {
 
 // layOut makes dir a bare repository. It goes on past damage, so that what is sound can be set aside.
 func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, to string) error) error {
-	if err := stock.Init(dir, v.h.format(), cmp.Or(v.h.meta().GetHead(), "refs/heads/main")); err != nil {
+	head, headErr := v.h.headBranch()
+	if err := stock.Init(dir, v.h.format(), cmp.Or(head, "refs/heads/main")); err != nil {
 		return err
 	}
 	if err := v.s.disk.Create(filepath.Join(dir, "packed-refs"), refs); err != nil {
 		return err
 	}
-	var errs []error
+	errs := []error{headErr}
 	packs, published, source := filepath.Join(dir, "objects", "pack"), v.h.published(), v.h.source()
 	source.Cache = pack.NewCache(privateCacheBytes) // The store's cache could hide damage.
 	for _, p := range published.Packs {

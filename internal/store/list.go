@@ -7,6 +7,7 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
+	"quorate/internal/store/refs"
 )
 
 // Row implements replica.Store. Its State is never nil.
@@ -20,6 +21,15 @@ func (s *Store) Row(repo string) (*pb.Row, error) {
 		return nil, err
 	}
 	return stored.Row, nil
+}
+
+// Head returns the branch that HEAD points to in a repository with that row. It loads nothing, so a listing evicts nothing.
+func (s *Store) Head(repo string, row *pb.Row) (string, error) {
+	if r, found := s.repos.Peek(repo); found && r.head.Load() != nil {
+		return r.head.Load().headBranch()
+	}
+	stored := head{row: row, tables: refs.Tables{Refs: refs.Stored(s.db, db.ContentsOf(s.group(repo), repo))}}
+	return stored.headBranch()
 }
 
 // scanRows reads the rows under a prefix as the database has them.

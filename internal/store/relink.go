@@ -38,7 +38,7 @@ func usefulTo(v *View) func(*View) (bool, error) {
 		if slices.ContainsFunc(tips[:min(len(tips), sampledTips)], has) || slices.ContainsFunc(v.h.ancestors.GetIds(), has) {
 			return true, nil
 		}
-		tip, err := v.Ref(v.h.meta().GetHead())
+		_, tip, err := v.h.headTip()
 		id, ours := git.IDOf(tip), v.h.source()
 		for walked := 0; err == nil && !id.IsZero() && walked < sampledCommits; walked++ {
 			if has(id.Bytes()) {

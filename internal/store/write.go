@@ -68,8 +68,10 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 		if err := c.publishObjects(own); err != nil {
 			return err
 		}
-		if defaultBranch != nil {
-			c.followHead(defaultBranch.Id)
+		if defaultBranch.GetId() != nil {
+			c.follow(defaultBranch.Name, defaultBranch.Id)
+		} else if !c.followsDefault() {
+			c.followHead()
 		}
 		c.r.inFlightUntil.Store(0)
 		return nil

@@ -40,6 +40,8 @@ type Repos interface {
 	// limit references that start with prefix and sort after
 	// after. If the repository does not exist, the state says so.
 	Refs(ctx context.Context, repo, prefix, after string, limit int, seeHidden bool) (*pb.State, []*pb.Ref, error)
+	// Head returns a current state of repo and the branch that HEAD points to in it, which has no id if it does not exist.
+	Head(ctx context.Context, repo string) (*pb.State, *pb.Ref, error)
 }
 
 // Nodes asks single nodes. It is a *inspect.Client.

@@ -91,6 +91,11 @@ func (w *world) put(repo string, h *history) {
 func (w *world) Push(string, *pb.Push, []byte) router.Answer                   { return w.answer }
 func (w *world) Write(context.Context, string, *pb.Push, []byte) router.Answer { return w.answer }
 
+func (w *world) Head(ctx context.Context, repo string) (*pb.State, *pb.Ref, error) {
+	state, _, err := router.Current(ctx, w, repo)
+	return state, &pb.Ref{Name: state.GetMeta().GetHead()}, err
+}
+
 func (w *world) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
 	return router.Place{Repo: repo, Position: uint64(len(w.repos[repo].entries)) - w.hidden, Nodes: w.nodes(repo)}, nil
 }

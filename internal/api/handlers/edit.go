@@ -63,15 +63,7 @@ func (s *Server) parentOf(c *call, request types.CommitRequest, update *pb.Updat
 	case request.Orphan:
 		return nil, nil
 	}
-	state, _, err := s.state(c.Context(), c.repo)
-	if err == nil {
-		err = c.readable(state)
-	}
-	if err != nil {
-		return nil, err
-	}
-	_, head, err := s.valueOf(c, state.Meta.Head)
-	if head == nil {
+	if _, head, err := s.Repos.Head(c.Context(), c.repo); len(head.GetId()) == 0 {
 		return nil, err
 	}
 	return [][]byte{[]byte("HEAD")}, nil

@@ -51,7 +51,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	if which == "none" && c.transfer() { // A restored fork may have outlived its parent.
 		return nil
 	}
-	state, refs, err := s.forkedRefs(parent, which)
+	state, head, refs, err := s.forkedRefs(parent, which)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	}
 	meta.Format, meta.ForkPosition = state.Meta.Format, state.Position
 	if request.DefaultBranch == "" {
-		meta.Head = state.Meta.Head
+		meta.Head = head
 	}
 	for _, ref := range refs {
 		push.Updates = append(push.Updates, &pb.Update{Ref: ref.Name, New: ref.Id})
@@ -68,31 +68,29 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	return nil
 }
 
-// forkedRefs returns a current state of the parent, and the references of it that a fork starts with.
-func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, forked []*pb.Ref, _ error) {
-	prefix, limit := "refs/", math.MaxInt
-	switch which {
-	case "default":
-		prefix = branches
-	case "none":
-		prefix, limit = branches, 1
+// forkedRefs returns a current state of the parent, its HEAD's branch, and the references of it that a fork starts with.
+func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch string, forked []*pb.Ref, _ error) {
+	state, head, err := s.Repos.Head(parent.Context(), parent.repo)
+	var refs []*pb.Ref
+	if err == nil && which == "all" {
+		state, refs, err = s.Repos.Refs(parent.Context(), parent.repo, "refs/", "", math.MaxInt, false)
+	} else if which == "default" && len(head.GetId()) > 0 {
+		refs = []*pb.Ref{head}
 	}
-	state, refs, err := s.Repos.Refs(parent.Context(), parent.repo, prefix, "", limit, false)
 	if err != nil {
-		return nil, nil, err
+		return nil, "", nil, err
 	}
 	switch settings := state.GetMeta().GetSettings(); {
 	case !protocol.Exists(state):
-		return nil, nil, problem(http.StatusNotFound, "there is no repository %s to fork", parent.repo)
+		return nil, "", nil, problem(http.StatusNotFound, "there is no repository %s to fork", parent.repo)
 	case settings.GetBlocked(): // Even to an admin, as the fork would not be.
-		return nil, nil, problem(http.StatusForbidden, "%s is blocked", parent.repo)
+		return nil, "", nil, problem(http.StatusForbidden, "%s is blocked", parent.repo)
 	}
 	for _, ref := range refs {
-		wanted := which == "all" && (strings.HasPrefix(ref.Name, branches) || strings.HasPrefix(ref.Name, tags)) ||
-			which == "default" && ref.Name == state.Meta.Head
+		wanted := strings.HasPrefix(ref.Name, branches) || strings.HasPrefix(ref.Name, tags)
 		if wanted && !protocol.Hides(state.Meta.Settings, ref.Name) {
 			forked = append(forked, ref)
 		}
 	}
-	return state, forked, nil
+	return state, head.Name, forked, nil
 }

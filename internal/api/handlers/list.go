@@ -62,7 +62,7 @@ func (s *Server) listRepos(c *call) error {
 	}
 	for i, state := range states {
 		if state.GetPosition() > 0 && protocol.Exists(state) != deleted {
-			page.Repos = append(page.Repos, s.summarize(names[i], state))
+			page.Repos = append(page.Repos, s.summarize(names[i], state, state.Meta.GetHead()))
 		}
 	}
 	return reply(c, http.StatusOK, page)
@@ -176,8 +176,8 @@ func (l listings) names(horizon string) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// settle returns the state of each name. Where a member that answered did not
-// list it, the member is either behind or ahead, and only a read can tell which.
+// settle returns the state of each name, as a listing has it: with the branch that HEAD points to as its Head.
+// Where a member that answered did not list it, the member is either behind or ahead, and only a read can tell which.
 // So it is where a member has recorded an entry that may or may not be committed.
 func (s *Server) settle(ctx context.Context, answers listings, names []string) ([]*pb.State, error) {
 	states := make([]*pb.State, len(names))
@@ -195,8 +195,11 @@ func (s *Server) settle(ctx context.Context, answers listings, names []string) (
 			}
 		}
 		if !agreed || states[i] == nil {
-			reads.Go(func() (err error) {
-				states[i], _, err = s.state(ctx, name)
+			reads.Go(func() error {
+				state, head, err := s.Repos.Head(ctx, name)
+				if states[i] = state.CloneVT(); protocol.Exists(state) {
+					states[i].Meta.Head = head.Name
+				}
 				return err
 			})
 		}

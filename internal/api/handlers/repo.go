@@ -33,10 +33,11 @@ func (s *Server) position(repo string, index uint64) uint64 {
 	return uint64(s.Map.Position(repo, index))
 }
 
-func (s *Server) summarize(name string, state *pb.State) types.Summary {
+// summarize describes a repository whose HEAD points to head.
+func (s *Server) summarize(name string, state *pb.State, head string) types.Summary {
 	meta := state.GetMeta()
 	summary := types.Summary{
-		Name: name, Generation: meta.GetGeneration(), Head: types.EscapeRef(meta.GetHead()),
+		Name: name, Generation: meta.GetGeneration(), Head: types.EscapeRef(head),
 		Position: s.position(name, state.GetPosition()), ObjectFormat: git.Format(meta.GetFormat()).String(),
 		ForkOf: meta.GetForkOf(),
 	}
@@ -89,10 +90,11 @@ func (s *Server) createRepo(c *call) error {
 		return err
 	}
 	status, state := http.StatusCreated, &pb.State{Position: answer.Position, Meta: answer.Outcome.Meta}
+	head := &pb.Ref{Name: protocol.HeadAmong(meta, namesOf(push.Updates))}
 	switch answer.Outcome.Verdict {
 	case pb.Verdict_EXISTS:
 		status = http.StatusOK
-		state, _, err = s.state(c.Context(), c.repo)
+		state, head, err = s.Repos.Head(c.Context(), c.repo)
 		if err == nil && !protocol.Exists(state) {
 			return errDeleted
 		}
@@ -108,7 +110,14 @@ func (s *Server) createRepo(c *call) error {
 		return err
 	}
 	c.tag(state)
-	return reply(c, status, s.summarize(c.repo, state))
+	return reply(c, status, s.summarize(c.repo, state, head.Name))
+}
+
+func namesOf(updates []*pb.Update) (names []string) {
+	for _, u := range updates {
+		names = append(names, u.Ref)
+	}
+	return names
 }
 
 // head returns the full name of a branch, which may be given in full.
@@ -151,7 +160,7 @@ func (s *Server) perform(c *call, op pb.Op) error {
 func (s *Server) showRepo(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), showTimeout)
 	defer cancel()
-	state, _, doubt := s.state(ctx, c.repo)
+	state, head, doubt := s.Repos.Head(ctx, c.repo)
 	if doubt == nil && !protocol.Exists(state) {
 		return errNoRepo
 	}
@@ -180,7 +189,7 @@ func (s *Server) showRepo(c *call) error {
 		return doubt
 	}
 	slices.SortFunc(repo.Replicas, func(a, b types.Replica) int { return strings.Compare(a.Node, b.Node) })
-	repo.Summary = s.summarize(c.repo, state)
+	repo.Summary = s.summarize(c.repo, state, cmp.Or(head.GetName(), state.Meta.Head))
 	c.tag(state)
 	return reply(c, http.StatusOK, repo)
 }

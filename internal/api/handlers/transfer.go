@@ -18,14 +18,16 @@ func (s *Server) describeRepo(c *call) error {
 	if err != nil {
 		return err
 	}
-	state, _, err := s.state(c.Context(), c.repo)
+	state, head, err := s.Repos.Head(c.Context(), c.repo)
 	if err != nil {
 		return err
 	}
 	if !protocol.Exists(state) {
 		return errNoRepo
 	}
-	d := types.Description{Summary: s.summarize(c.repo, state), Version: hex.EncodeToString(state.Id), Settings: describeSettings(state.Meta)}
+	d := types.Description{
+		Summary: s.summarize(c.repo, state, head.Name), Version: hex.EncodeToString(state.Id), Settings: describeSettings(state.Meta),
+	}
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
 	}

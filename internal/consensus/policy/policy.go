@@ -25,7 +25,7 @@ const (
 	// Landings and then a branch's name is where to push commits that are to be replayed on that branch.
 	Landings = "refs/land/"
 	// RestoringHead is a repository's HEAD while it is restored. It is blocked meanwhile to all but an admin's updates.
-	RestoringHead = Branches + "quorate-restore-in-progress"
+	RestoringHead = protocol.RestoringHead
 )
 
 // Version1 reports whether a push is checked by the first version of the rules.
@@ -122,7 +122,7 @@ func forbidden(meta *pb.Meta, push *pb.Push) *pb.Outcome {
 		case push.Op != pb.Op_OP_UPDATE && protocol.Hides(settings, u.Ref):
 			return reject(pb.Verdict_DENIED, u.Ref, "deny updating a hidden ref")
 		case deletes && u.Ref == meta.Head:
-			return reject(pb.Verdict_DENIED, u.Ref, "deletion of the current branch prohibited")
+			return headDeleted(u.Ref)
 		case deletes && protected(settings, u.Ref, (*pb.Protection).GetNoDelete):
 			return reject(pb.Verdict_DENIED, u.Ref, "protected: it may not be deleted")
 		case protected(settings, u.Ref, func(p *pb.Protection) bool {
@@ -130,6 +130,22 @@ func forbidden(meta *pb.Meta, push *pb.Push) *pb.Outcome {
 		}):
 			return reject(pb.Verdict_DENIED, u.Ref, "protected: %q may not push to it", push.Pusher)
 		}
+	}
+	return nil
+}
+
+func headDeleted(ref string) *pb.Outcome {
+	return reject(pb.Verdict_DENIED, ref, "deletion of the current branch prohibited")
+}
+
+// KeepHead refuses to delete main or master while it is head in place of the default branch, unless the push makes the default
+// branch. One that is HEAD only for coming first by name may go, as any new topic branch can take that place.
+// Only gateways ask: which branch is HEAD depends on references that the push does not queue on, so replicas cannot vote on it.
+func KeepHead(meta *pb.Meta, head string, push *pb.Push) *pb.Outcome {
+	deletes := func(u *pb.Update) bool { return u.Ref == head && len(u.Old) > 0 && len(u.New) == 0 }
+	makesDefault := func(u *pb.Update) bool { return u.Ref == meta.Head && len(u.New) > 0 }
+	if protocol.IsUsualHead(head) && slices.ContainsFunc(push.Updates, deletes) && !slices.ContainsFunc(push.Updates, makesDefault) {
+		return headDeleted(head)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -15,9 +16,10 @@ const (
 )
 
 // MayRewind reports whether what an update takes off its branch, if anything, must be remembered for landings.
-// The default branch is always watched, so that landing can be turned on later.
+// The default branch is always watched, so that landing can be turned on later. So are main and master, which may be HEAD in its place.
 func MayRewind(meta *pb.Meta, push *pb.Push, u *pb.Update) bool {
-	watched := u.Ref == meta.Head || meta.Settings.GetLanding() && strings.HasPrefix(u.Ref, Branches)
+	watched := u.Ref == meta.Head || meta.Settings.GetLanding() && strings.HasPrefix(u.Ref, Branches) ||
+		push.Rules.GetVersion() >= 3 && protocol.IsUsualHead(u.Ref)
 	return watched && !Version1(push) && len(u.Old) > 0 && !bytes.Equal(u.Old, u.New)
 }
 

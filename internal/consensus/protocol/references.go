@@ -2,10 +2,8 @@ package protocol
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -15,19 +13,6 @@ const Branches = "refs/heads/"
 
 // SpanOf returns the span of one name.
 func SpanOf(name string) *pb.Span { return &pb.Span{Start: []byte(name), End: []byte(name + "\x00")} }
-
-// FindHead returns the branch that a clone checks out: the default branch or, until
-// that exists, main, master or the first by name. With no branch at all it is the default.
-// First returns the first name in a span, or "".
-func FindHead(meta *pb.Meta, first func(*pb.Span) string) string {
-	for _, branch := range [...]string{meta.GetHead(), Branches + "main", Branches + "master"} {
-		if name := first(SpanOf(branch)); name != "" {
-			return name
-		}
-	}
-	anyBranch := &pb.Span{Start: []byte(Branches), End: []byte(strings.TrimSuffix(Branches, "/") + "0")}
-	return cmp.Or(first(anyBranch), meta.GetHead())
-}
 
 // ChangesAfter returns those of a reading's changes that came after a position.
 func ChangesAfter(changes []*pb.RefChange, position uint64) []*pb.RefChange {

@@ -29,7 +29,7 @@ func readRefs(v View, read *pb.ReadRefs, r *pb.Reading) (err error) {
 		return err
 	}
 	if read.Have > 0 {
-		r.Changes, r.Delta = changesSince(v, read.Have)
+		r.Changes, r.Delta = changesSince(v, read.Have, head)
 	}
 	switch {
 	case len(read.Spans) > 0:
@@ -48,7 +48,13 @@ func readRefs(v View, read *pb.ReadRefs, r *pb.Reading) (err error) {
 	return err
 }
 
-// findHead returns the branch that a clone checks out, and the spans that show which one that is.
+// Head returns the branch that HEAD points to. It reads only the view's row and references.
+func Head(v View) (string, error) {
+	head, _, err := findHead(v)
+	return head, err
+}
+
+// findHead returns the branch that HEAD points to, and the spans that show which one that is.
 func findHead(v View) (head string, looked []*pb.Span, err error) {
 	head = protocol.FindHead(v.Row().State.Meta, func(span *pb.Span) string {
 		name, failed := firstIn(v, span)
@@ -104,7 +110,7 @@ func eachIn(v View, span *pb.Span, each func(*pb.Ref) bool) error {
 }
 
 // changesSince returns what happened to references after a position, unless that is too much or no longer known.
-func changesSince(v View, have uint64) (changes []*pb.RefChange, ok bool) {
+func changesSince(v View, have uint64, head string) (changes []*pb.RefChange, ok bool) {
 	state := v.Row().State
 	if have < state.Born || have > state.Position || state.Position-have > maxDeltaEntries {
 		return nil, false
@@ -115,7 +121,7 @@ func changesSince(v View, have uint64) (changes []*pb.RefChange, ok bool) {
 	err := v.Entries(have, func(e *pb.Entry) bool {
 		for old, ref := range protocol.RefsChangedBy(e) {
 			change := &pb.RefChange{Position: e.Position, Old: old, Ref: ref}
-			if ref.Name == state.Meta.GetHead() {
+			if ref.Name == head {
 				change.Winner = winnerOf(e, ref.Name)
 			}
 			changes = append(changes, change)

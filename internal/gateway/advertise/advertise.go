@@ -195,3 +195,12 @@ func (svc *Service) Refs(ctx context.Context, repo, prefix, after string, limit 
 	}
 	return view.State, page, nil
 }
+
+// Head implements handlers.Repos.
+func (svc *Service) Head(ctx context.Context, repo string) (*pb.State, *pb.Ref, error) {
+	_, view, err := svc.repos.Refs.Current(ctx, repo, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	return view.State, view.Head().Raw(), nil
+}

@@ -1,7 +1,10 @@
 package push
 
 import (
+	"slices"
+
 	"quorate/internal/consensus/policy"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
@@ -40,12 +43,21 @@ func (w *write) check(view *refs.View) *pb.Outcome {
 	if rejection := w.checkSession(view); rejection != nil {
 		return rejection
 	}
+	if rejection := policy.KeepHead(view.State.Meta, view.Head().Name, w.push); rejection != nil && !w.transfer {
+		return rejection
+	}
 	// The replicas must see a keyed push lose, to remember that it did. A cached view may lack the names.
 	if w.push.Key != "" || !view.Covers(w.names()) {
 		return nil
 	}
 	stale, _ := policy.Compare(func(ref string) ([]byte, error) { return view.Lookup(ref), nil }, w.push) // Only the lookup could fail.
 	return stale
+}
+
+// needsCurrentView reports whether a cached view may not let w go on. The replicas would not notice that it is out of date.
+func (w *write) needsCurrentView() bool {
+	deletesUsualHead := func(u *pb.Update) bool { return len(u.New) == 0 && protocol.IsUsualHead(u.Ref) }
+	return slices.ContainsFunc(w.push.Updates, deletesUsualHead)
 }
 
 // names returns the references that w changes.

@@ -99,8 +99,8 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 // as the replicas check that its generation and settings still hold. Only a
 // current view may say "no", or cause a webhook to be asked or a pack to be staged.
 func (svc *Service) update(ctx context.Context, w *write) router.Answer {
-	if view := svc.Repos.Refs.Peek(w.repo); view != nil && svc.preReceive(view) == nil && !w.pack.about.GetStaged() && w.check(view) == nil &&
-		svc.checkQuota(ctx, w, view) == nil {
+	if view := svc.Repos.Refs.Peek(w.repo); view != nil && svc.preReceive(view) == nil && !w.pack.about.GetStaged() && !w.needsCurrentView() &&
+		w.check(view) == nil && svc.checkQuota(ctx, w, view) == nil {
 		if answer, final := svc.submit(ctx, w, view.State.Meta); final {
 			return answer
 		}

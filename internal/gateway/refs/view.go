@@ -112,8 +112,7 @@ func (v *View) Lookup(name string) []byte {
 	return nil
 }
 
-// Head returns the branch that a clone checks out: the default branch or,
-// until that exists, another one. It has no id if there is no branch at all.
+// Head returns the branch that HEAD points to, by protocol.FindHead. It has no id if that does not exist.
 func (v *View) Head() Ref { return v.head }
 
 func (v *View) findHead() {

@@ -47,8 +47,8 @@ type Refs interface {
 type Repo struct {
 	Source *pack.Source
 	Refs   Refs
-	// Head is the reference that HEAD points to.
-	Head string
+	// Head returns the reference that HEAD points to.
+	Head func() (string, error)
 	// Hidden, unless nil, reports whether the caller may not see a reference.
 	Hidden func(ref string) bool
 	// Pushed are more objects that the caller may see, with all that they reach.

@@ -107,7 +107,8 @@ func (f *fixture) open() {
 		}
 	}
 	f.commits = f.lines("rev-list", "--all")
-	f.repo.Source, f.repo.Refs, f.repo.Head = &store.Source, refs, f.Git("symbolic-ref", "HEAD")
+	head := f.Git("symbolic-ref", "HEAD")
+	f.repo.Source, f.repo.Refs, f.repo.Head = &store.Source, refs, func() (string, error) { return head, nil }
 	f.repo.CommitGraph = func() []byte {
 		data, _ := os.ReadFile(filepath.Join(dir, "objects", "info", "commit-graph"))
 		return data

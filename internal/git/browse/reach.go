@@ -120,7 +120,7 @@ func (r *reader) isNear(o object) (bool, error) {
 
 // trunk returns the commits that the default branch reaches.
 func (r *reader) trunk() (graph.Set, error) {
-	tip, found, err := r.commitOfRef(r.repo.Head)
+	tip, found, err := r.commitOfRef("HEAD")
 	if !found {
 		return nil, err
 	}
@@ -230,7 +230,7 @@ func (r *reader) strikeAncestors(left objectSet, tips []*pb.Ref) error {
 
 // strikeHeadFiles removes from left the files and folders at the tip of the default branch.
 func (r *reader) strikeHeadFiles(left objectSet) error {
-	tip, found, err := r.commitOfRef(r.repo.Head)
+	tip, found, err := r.commitOfRef("HEAD")
 	if !found {
 		return err
 	}

@@ -119,7 +119,7 @@ func (r *reader) named(name string) (value git.ID, _ error) {
 func (r *reader) meanings(name string) []string {
 	switch {
 	case name == "HEAD":
-		return []string{r.repo.Head}
+		return []string{name}
 	case strings.HasPrefix(name, "refs/"):
 		return []string{name}
 	case strings.HasPrefix(name, "heads/"):
@@ -129,8 +129,13 @@ func (r *reader) meanings(name string) []string {
 	}
 }
 
-// ref returns the value of a reference that the caller may see, or the zero ID.
-func (r *reader) ref(name string) (git.ID, error) {
+// ref returns the value of HEAD or of a reference, if the caller may see it, or the zero ID.
+func (r *reader) ref(name string) (_ git.ID, err error) {
+	if name == "HEAD" {
+		if name, err = r.repo.Head(); err != nil {
+			return git.ID{}, err
+		}
+	}
 	if !git.ValidRefName(name) || r.hidden(name) {
 		return git.ID{}, nil
 	}

@@ -127,6 +127,11 @@ func (g *parts) Refs(ctx context.Context, repo, prefix, after string, limit int,
 	return g.advertiser.Refs(ctx, repo, prefix, after, limit, seeHidden)
 }
 
+// Head is for the API.
+func (g *parts) Head(ctx context.Context, repo string) (*pb.State, *pb.Ref, error) {
+	return g.advertiser.Head(ctx, repo)
+}
+
 // busiest lists more than status shows, so that the sums over gateways miss little.
 func (g *parts) busiest() (all []types.Busy) {
 	for _, hot := range g.requests.Activity.Busiest(time.Now(), 3*report.ShownNames) {

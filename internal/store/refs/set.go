@@ -72,6 +72,11 @@ func newTree() *btree.BTreeG[*pb.Ref] {
 // New returns a set that is empty until Load has been given the stored references.
 func New(database *db.DB, keys db.Contents) Set { return Set{db: database, keys: keys} }
 
+// Stored returns a set that reads the database as it is at each call, and keeps nothing in memory.
+func Stored(database *db.DB, keys db.Contents) Set {
+	return Set{db: database, keys: keys, since: &undo{}}
+}
+
 // Load takes in a stored reference. It returns db.ErrStop once the set proves to be large.
 func (s *Set) Load(key, value []byte) error {
 	if s.tree == nil {
