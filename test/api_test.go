@@ -253,6 +253,8 @@ func eventsMissNothing(s *apiScenario) {
 func settingsTakeEffect(s *apiScenario) {
 	patch, post, ada := "PATCH "+s.path+"/-/settings", "POST "+s.path+"/-/refs", s.as(s.repo, auth.Write, "ada")
 	s.admin.Call(patch, `{"hidden": ["refs/pull/"], "default_branch": "trunk"}`).Is(http.StatusOK, "trunk")
+	require.Equal(s, "refs/heads/main", s.Show(s.repo).Head)
+	ada.Call(post, updates("refs/heads/trunk", zeroID, s.a)).Is(http.StatusOK)
 	require.Equal(s, "refs/heads/trunk", s.Show(s.repo).Head)
 	ada.Call(post, updates("refs/pull/1/head", zeroID, s.a)).Is(http.StatusForbidden)
 	s.admin.Call(post, updates("refs/pull/1/head", zeroID, s.a)).Is(http.StatusOK)
