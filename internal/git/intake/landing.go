@@ -31,6 +31,7 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (
 	landing := land.Landing{
 		Objects: c.lander(), HeadPaths: c.headPaths, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
 		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings, Rewinds: rewinds,
+		Version: c.push.Rules.GetVersion(),
 	}
 	var result land.Result
 	if c.push.Rules.GetVersion() < 2 {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/git"
+	"quorate/internal/git/charset"
 )
 
 // originField starts the header by which a commit that a landing made names the one that was pushed.
@@ -43,14 +44,40 @@ func (l *Landing) pusherIdentity() string {
 
 var committerLine = regexp.MustCompile(`^committer ([^<>\n]+ <[^<>\n]*>) \d+ ([+-]\d{4})\n$`)
 
-// signature says who lands head, and when. As with a rebase on the pusher's own
+// signature says who lands a push, and when.
+type signature struct {
+	text string
+	// encoding is the name of the text's encoding, or nothing for UTF-8.
+	encoding string
+}
+
+// signature returns that of head's landing. As with a rebase on the pusher's own
 // machine, that is the name, address and time zone under which head was committed.
-func (l *Landing) signature(head commit) string {
+func (l *Landing) signature(head commit) signature {
 	line, _ := head.Field("committer ")
 	if parts := committerLine.FindSubmatch(line); parts != nil {
-		return fmt.Sprintf("%s %d %s", parts[1], l.seconds(), parts[2])
+		return signature{fmt.Sprintf("%s %d %s", parts[1], l.seconds(), parts[2]), charset.Of(head.CommitHeader)}
 	}
-	return fmt.Sprintf("%s %d +0000", l.pusherIdentity(), l.seconds())
+	return signature{text: fmt.Sprintf("%s %d +0000", l.pusherIdentity(), l.seconds())}
+}
+
+// fits reports whether the signature can stand as it is in a commit of that encoding. Before version 3 of the rules nobody asked.
+func (l *Landing) fits(s signature, encoding string) bool {
+	return l.Version < 3 || charset.IsPlain([]byte(s.text)) || charset.Same(s.encoding, encoding)
+}
+
+// addReplay adds a step's commit on top of parent. One commit has one encoding, so if the signature has another, both become UTF-8.
+func (l *Landing) addReplay(s step, by signature, parent git.ID) (git.ID, error) {
+	if encoding := charset.Of(s.CommitHeader); !l.fits(by, encoding) {
+		text, signatureOK := charset.Decode(by.encoding, []byte(by.text))
+		header, commitOK := charset.InUTF8(s.CommitHeader)
+		if !signatureOK || !commitOK {
+			return git.ID{}, conflict("the encodings of %s and of the push's last commit differ, and cannot be converted: "+
+				"git pull --rebase, and land again", s.id)
+		}
+		by.text, s.CommitHeader = string(text), header
+	}
+	return l.addCommit(s.tree, rewritten(s.commit, by.text), parent)
 }
 
 // rewritten returns what follows the parents in c's replay. The origin comes
@@ -79,5 +106,10 @@ func (l *Landing) addMerge(tree, tip git.ID, head commit) (git.ID, error) {
 	if encoding, _ := head.Field("encoding "); encoding == nil && len(subject) > 0 && !bytes.Contains(subject, []byte{0}) {
 		title = `Merge "` + string(subject) + `"`
 	}
-	return l.addCommit(tree, fmt.Appendf(nil, "author %s\ncommitter %[1]s\n%s%s\n\n%s\n", l.signature(head), originField, head.id, title), tip, head.id)
+	by := l.signature(head)
+	header := fmt.Appendf(nil, "author %s\ncommitter %[1]s\n", by.text)
+	if !l.fits(by, "") {
+		header = fmt.Appendf(header, "encoding %s\n", by.encoding)
+	}
+	return l.addCommit(tree, fmt.Appendf(header, "%s%s\n\n%s\n", originField, head.id, title), tip, head.id)
 }

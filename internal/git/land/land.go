@@ -60,6 +60,8 @@ type Landing struct {
 	Pusher       string
 	TimeMs       int64
 	MaxTreeDepth int
+	// Version is that of the push's rules.
+	Version uint32
 	// Settings are the repository's, and Rewinds the branch's. Either may be nil.
 	Settings *pb.Settings
 	Rewinds  *pb.Rewinds
@@ -98,7 +100,7 @@ func (l *Landing) newMerger() *merger {
 	if l.Settings.GetLandingStrict() {
 		return &merger{reader: l.newReader(), rule: byContent}
 	}
-	return &merger{reader: l.newReader(), rule: byLine}
+	return &merger{reader: l.newReader(), rule: byLine, version: l.Version}
 }
 
 // Land puts on tip the commits that head reaches and tip does not. Both must be stored commits.

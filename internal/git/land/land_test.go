@@ -78,6 +78,10 @@ func TestAttributesAreReadAsGitReadsThem(t *testing.T) {
 		{".gitattributes": "[[:alpha:]].lock -merge"},
 		{".gitattributes": `"c\056lock" -merge`},
 		{"d/.gitattributes": "* -merge"},
+		{".gitattributes": `"c.lock"-merge`},
+		{".gitattributes": "*.lock -merge\x00"},
+		{".gitattributes": "[c-a].lock -merge"},
+		{".gitattributes": "* -merge\n*.lock " + strings.Repeat(" ", 2048) + "merge"},
 	} {
 		repo := gittest.New(t, git.SHA1)
 		for name, content := range attributes {

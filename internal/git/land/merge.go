@@ -18,6 +18,8 @@ const maxNamedPaths = 20
 type merger struct {
 	reader
 	rule rule
+	// version is that of the rules.
+	version uint32
 	// folders holds the trees being merged, from the root down.
 	folders   []versions
 	conflicts []string

@@ -38,7 +38,7 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	}
 	signature := l.signature(commits[0])
 	for _, s := range steps {
-		result.Tip, err = l.addCommit(s.tree, rewritten(s.commit, signature), result.Tip)
+		result.Tip, err = l.addReplay(s, signature, result.Tip)
 		if err != nil {
 			return Result{}, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -19,7 +20,7 @@ import (
 
 func landing(head git.ID) *pb.Push {
 	return &pb.Push{
-		Op: pb.Op_OP_LAND, Pusher: "bot", TimeMs: 1800000000_999, Rules: &pb.Rules{Version: 2},
+		Op: pb.Op_OP_LAND, Pusher: "bot", TimeMs: 1800000000_999, Rules: &pb.Rules{Version: protocol.RulesVersion},
 		Updates: []*pb.Update{{Ref: "refs/heads/main", New: head.Bytes()}},
 	}
 }
