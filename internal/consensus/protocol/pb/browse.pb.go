@@ -191,7 +191,7 @@ type Browse struct {
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The caller may see the references that are hidden from readers.
 	SeeHidden bool `protobuf:"varint,5,opt,name=see_hidden,json=seeHidden,proto3" json:"see_hidden,omitempty"`
-	// If the revs resolve to these ids the caller has the answer already.
+	// If these are the answer's resolved, followed by its depends_on if it has one, the caller has the answer already.
 	Cached [][]byte `protobuf:"bytes,6,rep,name=cached,proto3" json:"cached,omitempty"`
 	// If set, the id of a push that is held for its pre-receive webhook, and whose objects the caller may see.
 	Push string `protobuf:"bytes,50,opt,name=push,proto3" json:"push,omitempty"`
@@ -475,10 +475,12 @@ type Browsed struct {
 	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// What each rev came to, past any tags.
 	Resolved [][]byte `protobuf:"bytes,3,rep,name=resolved,proto3" json:"resolved,omitempty"`
-	// Resolved is the question's cached, and nothing else is set.
+	// The question's cached still holds, and nothing but resolved and depends_on is set.
 	Unchanged bool `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// The number of items in a page that is not the last. Otherwise zero.
 	MoreAfter uint32 `protobuf:"varint,5,opt,name=more_after,json=moreAfter,proto3" json:"more_after,omitempty"`
+	// A hash of what the answer rests on besides its revs, if anything: HEAD's .mailmap, or the references that an archive may name.
+	DependsOn []byte `protobuf:"bytes,6,opt,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// What was asked for: the file, the tree with the page's entries alone, a log's commits, or the objects.
 	Objects []*Browsed_Object `protobuf:"bytes,10,rep,name=objects,proto3" json:"objects,omitempty"`
 	// Commits that the rest refers to, each once.
@@ -561,6 +563,13 @@ func (x *Browsed) GetMoreAfter() uint32 {
 		return x.MoreAfter
 	}
 	return 0
+}
+
+func (x *Browsed) GetDependsOn() []byte {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
 }
 
 func (x *Browsed) GetObjects() []*Browsed_Object {
@@ -1406,7 +1415,10 @@ type Browsed_Object struct {
 	Kind uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Size uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	// It may be cut short, or left out.
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// Who .mailmap says that a listed commit's people are, unless it says nothing of them.
+	Author        *Browsed_Person `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Committer     *Browsed_Person `protobuf:"bytes,6,opt,name=committer,proto3" json:"committer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1469,6 +1481,72 @@ func (x *Browsed_Object) GetData() []byte {
 	return nil
 }
 
+func (x *Browsed_Object) GetAuthor() *Browsed_Person {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *Browsed_Object) GetCommitter() *Browsed_Person {
+	if x != nil {
+		return x.Committer
+	}
+	return nil
+}
+
+type Browsed_Person struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Email         []byte                 `protobuf:"bytes,2,opt,name=email,proto3" json:"email,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Browsed_Person) Reset() {
+	*x = Browsed_Person{}
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Browsed_Person) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Browsed_Person) ProtoMessage() {}
+
+func (x *Browsed_Person) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Browsed_Person.ProtoReflect.Descriptor instead.
+func (*Browsed_Person) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *Browsed_Person) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Browsed_Person) GetEmail() []byte {
+	if x != nil {
+		return x.Email
+	}
+	return nil
+}
+
 type Browsed_Ref struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1483,7 +1561,7 @@ type Browsed_Ref struct {
 
 func (x *Browsed_Ref) Reset() {
 	*x = Browsed_Ref{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1573,7 @@ func (x *Browsed_Ref) String() string {
 func (*Browsed_Ref) ProtoMessage() {}
 
 func (x *Browsed_Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1586,7 @@ func (x *Browsed_Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_Ref.ProtoReflect.Descriptor instead.
 func (*Browsed_Ref) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 2}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 3}
 }
 
 func (x *Browsed_Ref) GetName() []byte {
@@ -1560,7 +1638,7 @@ type Browsed_Comparison struct {
 
 func (x *Browsed_Comparison) Reset() {
 	*x = Browsed_Comparison{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1650,7 @@ func (x *Browsed_Comparison) String() string {
 func (*Browsed_Comparison) ProtoMessage() {}
 
 func (x *Browsed_Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1663,7 @@ func (x *Browsed_Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_Comparison.ProtoReflect.Descriptor instead.
 func (*Browsed_Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 3}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *Browsed_Comparison) GetBase() []byte {
@@ -1652,7 +1730,7 @@ type Browsed_File struct {
 
 func (x *Browsed_File) Reset() {
 	*x = Browsed_File{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1742,7 @@ func (x *Browsed_File) String() string {
 func (*Browsed_File) ProtoMessage() {}
 
 func (x *Browsed_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1755,7 @@ func (x *Browsed_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_File.ProtoReflect.Descriptor instead.
 func (*Browsed_File) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 4}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 5}
 }
 
 func (x *Browsed_File) GetStatus() string {
@@ -1779,7 +1857,7 @@ type Browsed_Lines struct {
 
 func (x *Browsed_Lines) Reset() {
 	*x = Browsed_Lines{}
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1869,7 @@ func (x *Browsed_Lines) String() string {
 func (*Browsed_Lines) ProtoMessage() {}
 
 func (x *Browsed_Lines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_browse_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1882,7 @@ func (x *Browsed_Lines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browsed_Lines.ProtoReflect.Descriptor instead.
 func (*Browsed_Lines) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 5}
+	return file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP(), []int{1, 6}
 }
 
 func (x *Browsed_Lines) GetLine() uint32 {
@@ -1925,14 +2003,16 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\fR\x06author\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\fR\tcommitter\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessageB\x06\n" +
-	"\x04what\"\x8a\r\n" +
+	"\x04what\"\xd8\x0e\n" +
 	"\aBrowsed\x12;\n" +
 	"\afailure\x18\x01 \x01(\x0e2!.quorate.protocol.Browsed.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bresolved\x18\x03 \x03(\fR\bresolved\x12\x1c\n" +
 	"\tunchanged\x18\x04 \x01(\bR\tunchanged\x12\x1d\n" +
 	"\n" +
-	"more_after\x18\x05 \x01(\rR\tmoreAfter\x12:\n" +
+	"more_after\x18\x05 \x01(\rR\tmoreAfter\x12\x1d\n" +
+	"\n" +
+	"depends_on\x18\x06 \x01(\fR\tdependsOn\x12:\n" +
 	"\aobjects\x18\n" +
 	" \x03(\v2 .quorate.protocol.Browsed.ObjectR\aobjects\x12:\n" +
 	"\acommits\x18\v \x03(\v2 .quorate.protocol.Browsed.ObjectR\acommits\x12!\n" +
@@ -1950,12 +2030,17 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04path\x18\x04 \x01(\fR\x04path\x1aT\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\x1a\xce\x01\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\x1a\x83\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x128\n" +
+	"\x06author\x18\x05 \x01(\v2 .quorate.protocol.Browsed.PersonR\x06author\x12>\n" +
+	"\tcommitter\x18\x06 \x01(\v2 .quorate.protocol.Browsed.PersonR\tcommitter\x1a2\n" +
+	"\x06Person\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05email\x18\x02 \x01(\fR\x05email\x1a\x83\x01\n" +
 	"\x03Ref\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -2014,7 +2099,7 @@ func file_internal_consensus_protocol_pb_browse_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_browse_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_consensus_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_consensus_protocol_pb_browse_proto_goTypes = []any{
 	(Browse_Refs_Order)(0),     // 0: quorate.protocol.Browse.Refs.Order
 	(Browse_Merge_Method)(0),   // 1: quorate.protocol.Browse.Merge.Method
@@ -2036,10 +2121,11 @@ var file_internal_consensus_protocol_pb_browse_proto_goTypes = []any{
 	(*Browse_Authorship)(nil),  // 17: quorate.protocol.Browse.Authorship
 	(*Browsed_Added)(nil),      // 18: quorate.protocol.Browsed.Added
 	(*Browsed_Object)(nil),     // 19: quorate.protocol.Browsed.Object
-	(*Browsed_Ref)(nil),        // 20: quorate.protocol.Browsed.Ref
-	(*Browsed_Comparison)(nil), // 21: quorate.protocol.Browsed.Comparison
-	(*Browsed_File)(nil),       // 22: quorate.protocol.Browsed.File
-	(*Browsed_Lines)(nil),      // 23: quorate.protocol.Browsed.Lines
+	(*Browsed_Person)(nil),     // 20: quorate.protocol.Browsed.Person
+	(*Browsed_Ref)(nil),        // 21: quorate.protocol.Browsed.Ref
+	(*Browsed_Comparison)(nil), // 22: quorate.protocol.Browsed.Comparison
+	(*Browsed_File)(nil),       // 23: quorate.protocol.Browsed.File
+	(*Browsed_Lines)(nil),      // 24: quorate.protocol.Browsed.Lines
 }
 var file_internal_consensus_protocol_pb_browse_proto_depIdxs = []int32{
 	6,  // 0: quorate.protocol.Browse.raw:type_name -> quorate.protocol.Browse.Raw
@@ -2056,21 +2142,23 @@ var file_internal_consensus_protocol_pb_browse_proto_depIdxs = []int32{
 	2,  // 11: quorate.protocol.Browsed.failure:type_name -> quorate.protocol.Browsed.Failure
 	19, // 12: quorate.protocol.Browsed.objects:type_name -> quorate.protocol.Browsed.Object
 	19, // 13: quorate.protocol.Browsed.commits:type_name -> quorate.protocol.Browsed.Object
-	20, // 14: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
-	21, // 15: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
-	23, // 16: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
+	21, // 14: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
+	22, // 15: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
+	24, // 16: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
 	18, // 17: quorate.protocol.Browsed.added:type_name -> quorate.protocol.Browsed.Added
 	0,  // 18: quorate.protocol.Browse.Refs.order:type_name -> quorate.protocol.Browse.Refs.Order
 	17, // 19: quorate.protocol.Browse.Commit.authorship:type_name -> quorate.protocol.Browse.Authorship
 	15, // 20: quorate.protocol.Browse.Commit.changes:type_name -> quorate.protocol.Browse.Change
 	17, // 21: quorate.protocol.Browse.Merge.authorship:type_name -> quorate.protocol.Browse.Authorship
 	1,  // 22: quorate.protocol.Browse.Merge.method:type_name -> quorate.protocol.Browse.Merge.Method
-	22, // 23: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 23: quorate.protocol.Browsed.Object.author:type_name -> quorate.protocol.Browsed.Person
+	20, // 24: quorate.protocol.Browsed.Object.committer:type_name -> quorate.protocol.Browsed.Person
+	23, // 25: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_browse_proto_init() }
@@ -2092,14 +2180,14 @@ func file_internal_consensus_protocol_pb_browse_proto_init() {
 		(*Browse_Additions_)(nil),
 	}
 	file_internal_consensus_protocol_pb_browse_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_consensus_protocol_pb_browse_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_consensus_protocol_pb_browse_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_browse_proto_rawDesc), len(file_internal_consensus_protocol_pb_browse_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
