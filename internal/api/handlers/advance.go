@@ -3,11 +3,10 @@ package handlers
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"errors"
 	"net/http"
 	"strings"
 
+	"quorate/internal/admission"
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol/pb"
@@ -46,57 +45,64 @@ type advanced struct {
 func (s *Server) advance(c *call, update *pb.Update, q *pb.Browse) (advanced, error) {
 	key, keyErr := c.idempotencyKey()
 	generation, generationErr := c.generation()
-	if err := cmp.Or(keyErr, generationErr, c.token.Writable(c.repo).Check(update.Ref)); err != nil {
-		return advanced{}, err
-	}
-	state, present, err := s.valueOf(c, update.Ref)
+	err := cmp.Or(keyErr, generationErr, c.token.Writable(c.repo).Check(update.Ref))
 	if err != nil {
 		return advanced{}, err
 	}
-	// Until it is computed, the new value is one that stands for any commit.
-	update.New = bytes.Repeat([]byte{0xff}, git.Format(state.Meta.Format).Size())
-	push := &pb.Push{Op: c.pushOp(), Pusher: c.token.Subject, Generation: cmp.Or(generation, state.Meta.Generation), Updates: []*pb.Update{update}, Key: key}
+	push := &pb.Push{Op: c.pushOp(), Pusher: c.token.Subject, Generation: generation, Updates: []*pb.Update{update}, Key: key}
 	if key != "" {
 		push.ComputedFrom = c.bodyHash()
 	}
 	if policy.AsLanding(push) != nil {
 		return advanced{}, invalid("name the branch itself: only git push can land")
 	}
-	refused := policy.Permit(state, push)
-	if refused == nil && !bytes.Equal(present, update.Old) {
-		refused = stale(update, present)
-	}
-	if refused != nil {
-		return s.refuse(c, push, refused, rejection(push, refused))
-	}
 	held := s.Memory.For(c.repo)
 	defer held.Release()
-	a, err := s.browse(c, q, &held)
-	a.close()
-	c.w.Header().Del(types.PositionHeader) // It is from before the write.
-	switch {
-	case err != nil:
-		return advanced{}, err
-	case a.Failure == pb.Browsed_CONFLICT:
-		return s.refuse(c, push, &pb.Outcome{Verdict: pb.Verdict_CONFLICT, Reason: a.Reason}, failureOf(a.Browsed))
-	case a.Failure != pb.Browsed_NONE:
-		return s.refuse(c, push, &pb.Outcome{Verdict: pb.Verdict_INVALID, Reason: a.Reason}, failureOf(a.Browsed))
+	var answer router.Answer
+	switch pack, position, why := s.compute(c, push, q, &held); {
+	case why != nil:
+		answer, err = s.refuse(c, push, why)
+	case !bytes.Equal(update.New, update.Old):
+		answer, err = s.decide(c, push, pack)
+	case key == "":
+		return advanced{update, s.position(c.repo, position)}, nil
+	default:
+		answer, err = s.keep(c, push, keptAnswer{Status: http.StatusOK})
 	}
-	update.New = a.Made
-	if bytes.Equal(update.New, update.Old) {
-		return advanced{update, s.position(c.repo, state.Position)}, nil
-	}
-	answer, err := s.submit(c, push, a.Pack)
 	if err != nil {
 		return advanced{}, err
 	}
 	return s.conclude(c, push, answer)
 }
 
-// bodyHash tells a request that is sent again from another.
-func (c *call) bodyHash() []byte {
-	sum := sha256.Sum256(c.body)
-	return sum[:]
+// compute fills in the new value of a push's one update. It returns the pack, and a position at which the branch had its old value.
+func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse, held *admission.Reservation) (pack []byte, position uint64, _ error) {
+	update := push.Updates[0]
+	state, present, err := s.valueOf(c, update.Ref)
+	if err != nil {
+		return nil, 0, err
+	}
+	// Until it is computed, the new value is one that stands for any commit.
+	update.New = bytes.Repeat([]byte{0xff}, git.Format(state.Meta.Format).Size())
+	push.Generation = cmp.Or(push.Generation, state.Meta.Generation)
+	refused := policy.Permit(state, push)
+	if refused == nil && !bytes.Equal(present, update.Old) {
+		refused = stale(update, present)
+	}
+	if refused != nil {
+		return nil, 0, rejection(push, refused)
+	}
+	a, err := s.browse(c, q, held)
+	a.close()
+	c.w.Header().Del(types.PositionHeader) // It is from before the write.
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case a.Failure != pb.Browsed_NONE:
+		return nil, 0, failureOf(a.Browsed)
+	}
+	update.New = a.Made
+	return a.Pack, state.Position, nil
 }
 
 // valueOf returns a current state, and a reference's value in it or nil.
@@ -115,22 +121,6 @@ func stale(update *pb.Update, present []byte) *pb.Outcome {
 	return &pb.Outcome{Verdict: pb.Verdict_STALE, Ref: update.Ref, Seen: []*pb.Ref{{Name: update.Ref, Id: present}}}
 }
 
-// refuse ends a write that cannot be made, unless an earlier one had its key. That may be the very reason why it cannot.
-func (s *Server) refuse(c *call, push *pb.Push, outcome *pb.Outcome, why error) (advanced, error) {
-	if push.Key == "" {
-		return advanced{}, why
-	}
-	push.Rejected = outcome
-	answer, err := s.submit(c, push, nil)
-	if err != nil {
-		return advanced{}, err
-	}
-	if answer.Outcome.Verdict == outcome.Verdict {
-		return advanced{}, why
-	}
-	return s.conclude(c, push, answer)
-}
-
 // conclude returns what a push did. With a key, that may be what an earlier one did, whose commit has another date.
 func (s *Server) conclude(c *call, push *pb.Push, answer router.Answer) (advanced, error) {
 	done := advanced{push.Updates[0], s.position(c.repo, answer.Position)}
@@ -143,22 +133,4 @@ func (s *Server) conclude(c *call, push *pb.Push, answer router.Answer) (advance
 	}
 	done.update = first.Updates[0]
 	return done, nil
-}
-
-// keyed returns the push with that key in the entry at a position.
-func (s *Server) keyed(c *call, key string, position uint64) (*pb.Push, error) {
-	place, err := s.Cluster.Locate(c.Context(), c.repo, nil)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := router.Entries(c.Context(), s.Cluster, place, position-1, 1)
-	if err != nil {
-		return nil, err
-	}
-	for _, voted := range entries[0].Pushes {
-		if voted.Push.Key == key {
-			return voted.Push, nil
-		}
-	}
-	return nil, errors.New("its entry does not have its key")
 }

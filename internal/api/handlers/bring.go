@@ -8,6 +8,7 @@ import (
 	"quorate/internal/admission"
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 )
 
@@ -31,13 +32,13 @@ func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, 
 	held := s.Memory.For(c.repo)
 	defer held.Release()
 	pack, err := s.packFrom(source, c.repo, push.Updates, &held)
-	// A retry must get its first answer even if the source has lost the commits since.
-	refusal, refused := errors.AsType[*types.Error](err)
-	gone := refused && refusal.Status == http.StatusNotFound
-	if err != nil && (!gone || push.Key == "") {
-		return types.Written{}, err
+	var answer router.Answer
+	if err == nil {
+		answer, err = s.decide(c, push, pack)
+	} else {
+		answer, err = s.refuse(c, push, err)
 	}
-	return s.writePack(c, push, pack)
+	return s.written(c, push, answer, err)
 }
 
 // packFrom returns what the updates' new values reach in the source, less most of what the target has.

@@ -2,16 +2,12 @@ package handlers
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"net/http"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
-
-const maxKeyBytes = 255
 
 // pushOp says how the caller changes references. Hidden ones are the forge's: whoever may only push gets no further here than with Git.
 func (c *call) pushOp() pb.Op {
@@ -52,18 +48,19 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 
 // write is submit for a write whose every rejection is an error.
 func (s *Server) write(c *call, push *pb.Push) (types.Written, error) {
-	return s.writePack(c, push, nil)
+	answer, err := s.decide(c, push, nil)
+	return s.written(c, push, answer, err)
 }
 
-func (s *Server) writePack(c *call, push *pb.Push, pack []byte) (types.Written, error) {
-	answer, err := s.submit(c, push, pack)
+// written turns how a write ended into its reply.
+func (s *Server) written(c *call, push *pb.Push, answer router.Answer, err error) (types.Written, error) {
 	if err != nil {
 		return types.Written{}, err
 	}
 	return types.Written{Position: s.position(c.repo, answer.Position)}, rejection(push, answer.Outcome)
 }
 
-// rejection returns nil for an outcome that is ACCEPTED.
+// rejection returns nil for an outcome that is a success.
 func rejection(push *pb.Push, o *pb.Outcome) error {
 	reason := func(usual string) string {
 		if o.Ref != "" {
@@ -74,6 +71,8 @@ func rejection(push *pb.Push, o *pb.Outcome) error {
 	switch o.Verdict {
 	case pb.Verdict_ACCEPTED:
 		return nil
+	case pb.Verdict_ANSWERED:
+		return keptRefusal(o)
 	case pb.Verdict_NO_REPOSITORY:
 		return errNoRepo
 	case pb.Verdict_WRONG_GENERATION:
@@ -95,17 +94,4 @@ func rejection(push *pb.Push, o *pb.Outcome) error {
 	default:
 		return invalid("%s", reason("invalid request"))
 	}
-}
-
-// idempotencyKey returns the caller's key, kept apart from other pushers', or nothing.
-func (c *call) idempotencyKey() (string, error) {
-	key := c.Header.Get("Idempotency-Key")
-	if len(key) > maxKeyBytes {
-		return "", invalid("Idempotency-Key is longer than %d bytes", maxKeyBytes)
-	}
-	if key == "" {
-		return "", nil
-	}
-	sum := sha256.Sum256([]byte(c.token.Subject + "\x00" + key))
-	return hex.EncodeToString(sum[:16]), nil
 }

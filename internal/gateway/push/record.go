@@ -52,7 +52,7 @@ func outcomeOf(answer router.Answer) request.Outcome {
 		return gateway.OutcomeOf(answer.Err)
 	}
 	switch answer.Outcome.Verdict {
-	case pb.Verdict_ACCEPTED:
+	case pb.Verdict_ACCEPTED, pb.Verdict_ANSWERED:
 		return request.OK
 	case pb.Verdict_STALE, pb.Verdict_CONFLICT:
 		return request.Lost

@@ -78,6 +78,9 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 		}
 		return answer
 	}
+	if w.push.Rejected != nil {
+		return svc.reject(ctx, w, w.push.Rejected, &pb.State{Meta: &pb.Meta{Generation: w.push.Generation}})
+	}
 	if rejection := svc.checkLimits(w.push); rejection != nil {
 		return decided(rejection, 0)
 	}

@@ -106,6 +106,9 @@ const (
 	Why_DISAGREES Why = 11
 	// The receiver's version does not know this kind of request. It did nothing.
 	Why_UNSUPPORTED Why = 30
+	// From version 3 of the rules: the replica is still running the pushes, and has got
+	// further since it was last asked. Its answer will follow.
+	Why_RUNNING Why = 40
 )
 
 // Enum value maps for Why.
@@ -124,6 +127,7 @@ var (
 		10: "EXPIRED",
 		11: "DISAGREES",
 		30: "UNSUPPORTED",
+		40: "RUNNING",
 	}
 	Why_value = map[string]int32{
 		"WHY_NONE":        0,
@@ -139,6 +143,7 @@ var (
 		"EXPIRED":         10,
 		"DISAGREES":       11,
 		"UNSUPPORTED":     30,
+		"RUNNING":         40,
 	}
 )
 
@@ -3862,7 +3867,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aREPLICA\x10\x02\x12\n" +
 	"\n" +
 	"\x06REPAIR\x10\x03\x12\v\n" +
-	"\aWITNESS\x10\x04*\xc0\x01\n" +
+	"\aWITNESS\x10\x04*\xcd\x01\n" +
 	"\x03Why\x12\f\n" +
 	"\bWHY_NONE\x10\x00\x12\f\n" +
 	"\bOUTDATED\x10\x01\x12\x13\n" +
@@ -3878,7 +3883,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aEXPIRED\x10\n" +
 	"\x12\r\n" +
 	"\tDISAGREES\x10\v\x12\x0f\n" +
-	"\vUNSUPPORTED\x10\x1eB(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
+	"\vUNSUPPORTED\x10\x1e\x12\v\n" +
+	"\aRUNNING\x10(B(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
 
 var (
 	file_internal_consensus_protocol_pb_message_proto_rawDescOnce sync.Once

@@ -175,6 +175,10 @@ const (
 	Verdict_CONFLICT Verdict = 10
 	// The key was used before: see Outcome.first.
 	Verdict_REPEATED Verdict = 11
+	// The API has answered this keyed request without a push. The reason holds that answer, for a retry.
+	Verdict_ANSWERED Verdict = 40
+	// The push does not fit its allowance.
+	Verdict_OVER_QUOTA Verdict = 41
 )
 
 // Enum value maps for Verdict.
@@ -192,6 +196,8 @@ var (
 		9:  "MISSING_OBJECT",
 		10: "CONFLICT",
 		11: "REPEATED",
+		40: "ANSWERED",
+		41: "OVER_QUOTA",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_NONE":     0,
@@ -206,6 +212,8 @@ var (
 		"MISSING_OBJECT":   9,
 		"CONFLICT":         10,
 		"REPEATED":         11,
+		"ANSWERED":         40,
+		"OVER_QUOTA":       41,
 	}
 )
 
@@ -718,7 +726,7 @@ type Settings struct {
 	LandingMergeCommits bool `protobuf:"varint,21,opt,name=landing_merge_commits,json=landingMergeCommits,proto3" json:"landing_merge_commits,omitempty"`
 	// Prefixes that are hidden from readers as well as from pushers.
 	HiddenFromFetch []string `protobuf:"bytes,50,rep,name=hidden_from_fetch,json=hiddenFromFetch,proto3" json:"hidden_from_fetch,omitempty"`
-	// If not zero, gateways refuse a pack that would take the repository past this size.
+	// If not zero, a pack is refused if it would take the repository past this size.
 	QuotaBytes    uint64 `protobuf:"varint,51,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1511,7 +1519,9 @@ type Push struct {
 	// another commit, so this and not the updates shows that it is the same request.
 	ComputedFrom []byte `protobuf:"bytes,70,opt,name=computed_from,json=computedFrom,proto3" json:"computed_from,omitempty"`
 	// What the client gave to git push --push-option.
-	Options       []string `protobuf:"bytes,60,rep,name=options,proto3" json:"options,omitempty"`
+	Options []string `protobuf:"bytes,60,rep,name=options,proto3" json:"options,omitempty"`
+	// Set if the repository has a quota that the pack counts against.
+	Allowance     *Allowance `protobuf:"bytes,90,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1672,6 +1682,76 @@ func (x *Push) GetOptions() []string {
 	return nil
 }
 
+func (x *Push) GetAllowance() *Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+// Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
+type Allowance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What this push and all that are accepted after position may bring together, in bytes of packs.
+	Bytes    uint64 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// From version 3 of the rules: the push is over the quota, and may apply only if it removes far more than it adds.
+	MustShrink    bool `protobuf:"varint,3,opt,name=must_shrink,json=mustShrink,proto3" json:"must_shrink,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Allowance) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Allowance) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Allowance) GetMustShrink() bool {
+	if x != nil {
+		return x.MustShrink
+	}
+	return false
+}
+
 // Outcome is what a replica saw and decided when it ran a push.
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1699,7 +1779,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1791,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1804,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -1815,7 +1895,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1907,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1920,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -1879,7 +1959,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1971,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1984,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -1960,7 +2040,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2052,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2065,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -2016,7 +2096,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2108,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2121,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Row) GetState() *State {
@@ -2080,7 +2160,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2172,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2185,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -2244,7 +2324,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\x85\x05\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xc0\x05\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -2267,7 +2347,13 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\brejected\x18\x15 \x01(\v2\x19.quorate.protocol.OutcomeR\brejected\x12#\n" +
 	"\rexpiry_quorum\x18\x16 \x01(\rR\fexpiryQuorum\x12#\n" +
 	"\rcomputed_from\x18F \x01(\fR\fcomputedFrom\x12\x18\n" +
-	"\aoptions\x18< \x03(\tR\aoptions\"\xe8\x03\n" +
+	"\aoptions\x18< \x03(\tR\aoptions\x129\n" +
+	"\tallowance\x18Z \x01(\v2\x1b.quorate.protocol.AllowanceR\tallowance\"^\n" +
+	"\tAllowance\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vmust_shrink\x18\x03 \x01(\bR\n" +
+	"mustShrink\"\xe8\x03\n" +
 	"\aOutcome\x123\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
@@ -2319,7 +2405,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\fOP_CONFIGURE\x10\b\x12\x10\n" +
 	"\fOP_DELIVERED\x10\t\x12\r\n" +
 	"\tOP_EXPIRE\x10\n" +
-	"*\xc2\x01\n" +
+	"*\xe0\x01\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_NONE\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -2336,7 +2422,10 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x0eMISSING_OBJECT\x10\t\x12\f\n" +
 	"\bCONFLICT\x10\n" +
 	"\x12\f\n" +
-	"\bREPEATED\x10\vB(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
+	"\bREPEATED\x10\v\x12\f\n" +
+	"\bANSWERED\x10(\x12\x0e\n" +
+	"\n" +
+	"OVER_QUOTA\x10)B(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
 
 var (
 	file_internal_consensus_protocol_pb_state_proto_rawDescOnce sync.Once
@@ -2351,7 +2440,7 @@ func file_internal_consensus_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),  // 0: quorate.protocol.ObjectFormat
 	(Op)(0),            // 1: quorate.protocol.Op
@@ -2373,12 +2462,13 @@ var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(*Pack)(nil),       // 17: quorate.protocol.Pack
 	(*Rules)(nil),      // 18: quorate.protocol.Rules
 	(*Push)(nil),       // 19: quorate.protocol.Push
-	(*Outcome)(nil),    // 20: quorate.protocol.Outcome
-	(*Voted)(nil),      // 21: quorate.protocol.Voted
-	(*Entry)(nil),      // 22: quorate.protocol.Entry
-	(*Recorded)(nil),   // 23: quorate.protocol.Recorded
-	(*Row)(nil),        // 24: quorate.protocol.Row
-	(*Snapshot)(nil),   // 25: quorate.protocol.Snapshot
+	(*Allowance)(nil),  // 20: quorate.protocol.Allowance
+	(*Outcome)(nil),    // 21: quorate.protocol.Outcome
+	(*Voted)(nil),      // 22: quorate.protocol.Voted
+	(*Entry)(nil),      // 23: quorate.protocol.Entry
+	(*Recorded)(nil),   // 24: quorate.protocol.Recorded
+	(*Row)(nil),        // 25: quorate.protocol.Row
+	(*Snapshot)(nil),   // 26: quorate.protocol.Snapshot
 }
 var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	3,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
@@ -2398,31 +2488,32 @@ var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	18, // 14: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
 	11, // 15: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
 	10, // 16: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	20, // 17: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	2,  // 18: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	13, // 19: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	13, // 20: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	16, // 21: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	11, // 22: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	20, // 23: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	16, // 24: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	15, // 25: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	19, // 26: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	20, // 27: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	21, // 28: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	6,  // 29: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	22, // 30: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	12, // 31: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	23, // 32: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	12, // 33: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	13, // 34: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	22, // 35: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	14, // 36: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	21, // 17: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	20, // 18: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	2,  // 19: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	13, // 20: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	13, // 21: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	16, // 22: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	11, // 23: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	21, // 24: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	16, // 25: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	15, // 26: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	19, // 27: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	21, // 28: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	22, // 29: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	6,  // 30: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	23, // 31: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	12, // 32: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	24, // 33: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	12, // 34: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	13, // 35: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	23, // 36: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	14, // 37: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }
@@ -2436,7 +2527,7 @@ func file_internal_consensus_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_state_proto_rawDesc), len(file_internal_consensus_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

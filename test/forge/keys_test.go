@@ -1,0 +1,57 @@
+package forge_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"quorate/test/harness"
+)
+
+// Each request is answered, the reason for the answer is taken away, and the request is sent again through another gateway.
+func TestAKeyedRequestKeepsEveryDefiniteAnswer(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	base, later := work.Commit("base", "a", "0\n").String(), work.Commit("later", "a", "1\n").String()
+	work.Git("checkout", "--quiet", "--detach", base)
+	clashing := work.Commit("clashing", "a", "2\n").String()
+	work.Git("checkout", "--quiet", "--detach", later)
+	clean, unsent := work.Commit("clean", "b", "1\n").String(), work.Commit("unsent", "c", "1\n").String()
+	set := func(branch, id string) func() {
+		return func() { work.Git("push", "--force", "origin", id+":refs/heads/"+branch) }
+	}
+	blocked := func(on string) func() { return func() { c.Quorate("repo", "settings", "app", "--blocked="+on) } }
+	commit := fmt.Sprintf(`{"branch": "main", "old": %q, "message": "m", "changes": [{"path": "new", "content": "1"}]}`, later)
+	merge := func(source string) string {
+		return fmt.Sprintf(`{"branch": "main", "old": %q, "source": %q}`, later, source)
+	}
+	token := c.Quorate("token", "create", "--repo", "app", "--scope", "write")
+
+	for _, tc := range []struct {
+		name, endpoint, body string
+		before, between      func()
+		status               int
+		says                 string
+	}{
+		{"a commit that lost", "commits", commit, set("main", base), set("main", later), http.StatusConflict, base},
+		{"a merge that lost", "merge", merge("topic"), set("main", base), set("main", later), http.StatusConflict, base},
+		{"a conflict", "merge", merge("topic"), set("topic", clashing), set("topic", clean), http.StatusConflict, `"conflicts":["a"]`},
+		{"nothing to merge", "merge", merge("topic"), set("topic", base), set("topic", clean), http.StatusOK, `"up_to_date":true`},
+		{"no such source", "merge", merge("new"), func() {}, set("new", clean), http.StatusNotFound, "no such revision"},
+		{"blocked at first", "commits", commit, blocked("true"), blocked("false"), http.StatusForbidden, "blocked"},
+		{
+			"no such object", "refs", fmt.Sprintf(`{"updates": [{"ref": "refs/heads/main", "old": %q, "new": %q}]}`, later, unsent),
+			func() {}, set("other", unsent), http.StatusUnprocessableEntity, unsent,
+		},
+		{"blocked later", "commits", commit, func() {}, blocked("true"), http.StatusOK, `"commit"`},
+	} {
+		work.Git("push", "--force", "origin", later+":refs/heads/main", clean+":refs/heads/topic")
+		tc.before()
+		first := c.REST(token, 0).Call("POST repos/app/-/"+tc.endpoint, tc.body, "Idempotency-Key", tc.name).Is(tc.status, tc.says)
+		tc.between()
+		before := c.REST(c.Token, 0).Call("GET repos/app/-/refs", "").Is(http.StatusOK)
+		c.REST(token, 1).Call("POST repos/app/-/"+tc.endpoint, tc.body, "Idempotency-Key", tc.name).Is(tc.status, first.Body)
+		c.REST(c.Token, 0).Call("GET repos/app/-/refs", "").Is(http.StatusOK, before.Body)
+	}
+}
