@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"bytes"
 	"errors"
 
 	"quorate/internal/git"
@@ -45,4 +46,19 @@ func commitLinks(format git.Format, data []byte, each func(Link)) ([]byte, error
 		each(Link{ID: parent, Kind: git.Commit})
 	}
 	return c.Rest, nil
+}
+
+// Ending refuses a commit or a tag that ends sooner than Git's parser allows. The rules before version 3 let an import bring those.
+func Ending(format git.Format, object git.Object) error {
+	switch object.Kind {
+	case git.Commit:
+		if c, _ := format.ParseCommit(object.Data); len(c.Rest) == 0 {
+			return errors.New("badCommit: nothing follows its tree and parents")
+		}
+	case git.Tag:
+		if _, name, _ := bytes.Cut(object.Data, []byte("\ntag ")); !bytes.Contains(name, []byte("\n")) {
+			return errors.New("badTag: its tag line does not end")
+		}
+	}
+	return nil
 }

@@ -107,9 +107,9 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 	if from != nil {
 		packed.Base = from.id
 	}
-	stored, err := sameAsStored(&c.before, object.id, func() (pack.Loaded, error) {
+	stored, err := j.sameAsStored(object.id, func(meter meter) (pack.Loaded, error) {
 		if object.Data == nil { // It was hashed as a stream.
-			alone := pack.Source{Scratch: j.scratch, Recent: func(git.ID) (git.Packed, bool) { return packed, true }}
+			alone := pack.Source{Scratch: j.scratch, Meter: meter, Recent: func(git.ID) (git.Packed, bool) { return packed, true }}
 			return alone.Load(object.id)
 		}
 		return pack.Loaded{Kind: object.kind, Buffer: pack.Buffer{Data: object.Data}}, nil
@@ -145,13 +145,18 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 
 // checkEdge fails unless each object of the edge is stored and of that kind.
 func (c *Checked) checkEdge(edge iter.Seq2[git.ID, git.Kind]) error {
+	return findEdge(&c.before, edge, c.rely)
+}
+
+// findEdge is checkEdge for any source. It calls found for each object that is there.
+func findEdge(source *pack.Source, edge iter.Seq2[git.ID, git.Kind], found func(git.ID)) error {
 	var missing git.Missing
 	for id, want := range edge {
-		switch kind, err := c.before.Kind(id); {
+		switch kind, err := source.Kind(id); {
 		case err != nil:
 			return err
 		case kind == want:
-			c.rely(id)
+			found(id)
 		case kind != git.None:
 			return wrongKind(id)
 		default:

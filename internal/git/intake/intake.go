@@ -11,7 +11,6 @@ import (
 	"runtime/debug"
 
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
 )
@@ -24,6 +23,8 @@ type Repo struct {
 	Graph  *graph.Cache
 	// Ahead, unless nil, may have checked the packs that Check is given.
 	Ahead *Ahead
+	// Offered says that no majority has taken the pack that Stage is given, so this replica may refuse it as too costly.
+	Offered bool
 	// Foreign is set for a fork. Stage always asks it. Check does so only before a refusal, and otherwise leaves the Bases to its caller.
 	Foreign Foreign
 }
@@ -56,6 +57,9 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checke
 	if err == nil {
 		err = c.checkEdge(j.edge())
 	}
+	if err == nil {
+		err = j.checkDepth(&c.all, r.Foreign)
+	}
 	if err != nil {
 		return nil, j.conceal(r.Foreign, err)
 	}
@@ -85,23 +89,4 @@ func (j *job) run(data []byte, forget func()) (err error) {
 		err = j.scan(data)
 	}
 	return err
-}
-
-// sameAsStored reports whether source has an object already. If its content
-// there is another than what load gives, the push is refused.
-func sameAsStored(source *pack.Source, id git.ID, load func() (pack.Loaded, error)) (bool, error) {
-	theirs, err := source.Load(id)
-	if theirs.Kind == git.None {
-		return false, err
-	}
-	defer theirs.Free()
-	ours, err := load()
-	if err != nil {
-		return false, err
-	}
-	defer ours.Free()
-	if same, _ := git.Common(ours.Data, theirs.Data); ours.Kind != theirs.Kind || same != max(len(ours.Data), len(theirs.Data)) {
-		return false, git.Invalid("object %s differs from the stored object of that id", id)
-	}
-	return true, nil
 }

@@ -24,6 +24,8 @@ const (
 	ExpandedRatio     = 1000
 	// MaxParsedBytes limits a commit, a tree or a tag, which every reader holds in memory.
 	MaxParsedBytes = 64 << 20
+	// MaxParents limits a commit's parents, which a walk of history holds for every commit that it meets.
+	MaxParents = 1024
 )
 
 // Trusted are the rules for objects from another replica, which have passed some limits before.
@@ -36,6 +38,8 @@ type limits struct {
 	objectBytes, objects, expandedBytes uint64
 	deltaDepth, treeDepth               uint32
 	lenient                             bool
+	// version3 is set from that version of the rules on. It refuses what stock Git cannot read, and counts stored trees in a depth.
+	version3 bool
 }
 
 func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
@@ -45,11 +49,21 @@ func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
 	return limits{
 		objectBytes:   min(cmp.Or(rules.GetMaxObjectBytes(), DefaultMaxObjectBytes), pack.MaxObjectBytes),
 		objects:       min(cmp.Or(rules.GetMaxObjects(), DefaultMaxObjects), math.MaxInt32/2),
-		expandedBytes: cmp.Or(rules.GetMaxExpandedBytes(), ExpandedBaseBytes+ExpandedRatio*uint64(packBytes)),
+		expandedBytes: cmp.Or(rules.GetMaxExpandedBytes(), defaultExpandedBytes(packBytes)),
 		deltaDepth:    min(cmp.Or(rules.GetMaxDeltaDepth(), DefaultMaxDeltaDepth), pack.MaxChain),
 		treeDepth:     cmp.Or(rules.GetMaxTreeDepth(), DefaultMaxTreeDepth),
 		lenient:       rules.GetLenient(),
+		version3:      rules.GetVersion() >= 3,
 	}, nil
+}
+
+func defaultExpandedBytes(packBytes int) uint64 {
+	return ExpandedBaseBytes + ExpandedRatio*uint64(packBytes)
+}
+
+// workBytes bounds the reading of stored objects for a push, as a multiple of what its own may expand to.
+func (l limits) workBytes(times uint64) uint64 {
+	return times * min(l.expandedBytes, math.MaxUint64/times)
 }
 
 func fitsReaders(kind git.Kind, size uint64) error {

@@ -27,6 +27,7 @@ func (s *slot) expect(kind git.Kind) error {
 func wrongKind(id git.ID) error { return git.Invalid("object %s is referred to as what it is not", id) }
 
 func (j *job) link(from int32, links []fsck.Link) error {
+	kind, it := j.slots.all[from].kind, &j.items.all[j.slots.all[from].item]
 	for _, link := range links {
 		to, err := j.intern(link.ID)
 		if err != nil {
@@ -36,7 +37,14 @@ func (j *job) link(from int32, links []fsck.Link) error {
 		if err := j.slots.all[to].expect(link.Kind); err != nil {
 			return err
 		}
-		if link.Kind == git.Tree && j.slots.all[from].kind == git.Tree {
+		j.slots.all[to].linked = true
+		switch {
+		case kind == git.Commit && link.Kind == git.Commit && it.parent == 0:
+			it.parent = to
+		case link.Kind != git.Tree:
+		case kind != git.Tree:
+			it.tree = to
+		case !j.limits.version3:
 			if err := j.nestings.add(j.scratch, nesting{from, to}); err != nil {
 				return err
 			}
@@ -62,7 +70,7 @@ func (j *job) ownsBorrowed() (found bool) {
 
 // finish makes the checks that need the whole pack. All reads from it and from the repository.
 func (j *job) finish(all *pack.Source) error {
-	if err := j.checkDepth(); err != nil {
+	if err := j.checkOwnDepth(); err != nil {
 		return err
 	}
 	outside := 0
@@ -98,8 +106,8 @@ func checkRole(all *pack.Source, s *slot) error {
 	return nil
 }
 
-// checkDepth measures how deeply the folders that the pack changes are nested.
-func (j *job) checkDepth() error {
+// checkOwnDepth is checkDepth before version 3 of the rules. It counts only the folders that the pack changes.
+func (j *job) checkOwnDepth() error {
 	nestings := j.nestings.all
 	if uint64(len(nestings)) <= uint64(j.limits.treeDepth) {
 		return nil
@@ -134,7 +142,7 @@ func (j *job) checkDepth() error {
 	}
 	for _, n := range nestings {
 		if !measure(n.outer, j.limits.treeDepth) {
-			return overLimit("the depth of a tree", j.limits.treeDepth, "max_tree_depth")
+			return j.limits.tooDeep()
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -226,10 +227,20 @@ func (w *worker) check(i int32, object, from *base) (err error) {
 	err = inspect(w.format, git.Object{Kind: object.kind, Data: object.Data}, sound, func(link fsck.Link) {
 		w.links = append(w.links, link)
 	})
+	if err == nil && w.limits.version3 {
+		err = w.checkVersion3(object)
+	}
 	if err != nil {
 		return git.Invalid("%s %s: %v", object.kind, object.id, err)
 	}
 	return w.admit(i, object, from)
+}
+
+func (w *worker) checkVersion3(object *base) error {
+	if object.kind == git.Commit && len(w.links) > 1+MaxParents && !w.limits.lenient {
+		return fmt.Errorf("the number of its parents is over the fixed limit of %d", MaxParents)
+	}
+	return fsck.Ending(w.format, git.Object{Kind: object.kind, Data: object.Data})
 }
 
 // admit enters an object and the links just found in it, and takes over its deltas.

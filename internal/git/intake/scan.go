@@ -32,7 +32,9 @@ type item struct {
 	// deltas is the first entry that names this one as its base by offset.
 	// Sibling is the next with the same base as this one.
 	deltas, sibling int32
-	whole           bool
+	// tree is the slot of a commit's or a tag's tree, and parent that of a commit's first parent.
+	tree, parent int32
+	whole        bool
 }
 
 // job is the checking of one pack, in three steps: scan finds the entries and
@@ -55,6 +57,8 @@ type job struct {
 	keep func(i int32, object, from *base) error
 	// own holds the objects that must come from the pack, though the repository has them.
 	own map[git.ID]bool
+	// comparedBytes is the work that sameAsStored has done.
+	comparedBytes uint64
 
 	// mu guards the rest while workers run.
 	mu sync.Mutex
@@ -146,7 +150,9 @@ type scanner struct {
 	room []byte
 	// expandedBytes counts what the entries so far inflate to, and what their deltas make.
 	expandedBytes uint64
-	head          deltaHead
+	// baseBytes counts the bases that deltas name by id, which may have to be read from the repository.
+	baseBytes uint64
+	head      deltaHead
 }
 
 func (s *scanner) next() error {
@@ -168,14 +174,7 @@ func (s *scanner) next() error {
 		next.crc = crc32.Update(next.crc, crc32.IEEETable, piece)
 	}
 	if !next.whole {
-		size, err := pack.DeltaSize(head)
-		if err != nil {
-			return corrupt(s.offset, err)
-		}
-		if err := s.expand(size); err != nil {
-			return err
-		}
-		first, err := s.deltasOfBase(e)
+		first, err := s.delta(e, head)
 		if err != nil {
 			return err
 		}
@@ -183,6 +182,32 @@ func (s *scanner) next() error {
 	}
 	s.items.all, s.offset = append(s.items.all, next), end
 	return nil
+}
+
+// delta holds a delta that begins with head against the limits, and returns the start of the list to which it belongs.
+func (s *scanner) delta(e pack.Entry, head []byte) (first *int32, _ error) {
+	baseSize, size, err := pack.DeltaSizes(head)
+	if err != nil {
+		return nil, corrupt(s.offset, err)
+	}
+	if err := s.expand(size); err != nil {
+		return nil, err
+	}
+	first, err = s.deltasOfBase(e)
+	switch {
+	case err != nil || !s.limits.version3:
+		return first, err
+	case size == 0:
+		return nil, corrupt(s.offset, errors.New("a delta makes an empty object, which Git cannot read"))
+	case max(baseSize, size) > pack.MaxDeltaBytes:
+		return nil, git.Invalid("an object over the fixed limit of %d is part of a delta: send it whole, as Git does by default", pack.MaxDeltaBytes)
+	case e.BaseOffset == 0 && *first == 0:
+		s.baseBytes += baseSize
+	}
+	if s.baseBytes > s.limits.expandedBytes {
+		return nil, overLimit("the size of the objects that the pack's deltas build on", s.limits.expandedBytes, "max_expanded_bytes")
+	}
+	return first, nil
 }
 
 // expand counts bytes before they are made, so that a bomb is refused unopened.

@@ -3,6 +3,7 @@ package intake
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,8 +19,8 @@ import (
 	"quorate/internal/git/pack"
 )
 
-// Stage checks the pack of any size at path, NAME.pack, all but whether its
-// edge is stored. It appends the bases that a thin pack lacks, writes NAME.idx
+// Stage checks the pack of any size at path, NAME.pack, and leaves to CheckStaged
+// whether its edge is stored by then. It appends the bases that a thin pack lacks, writes NAME.idx
 // and NAME.edge beside it, and syncs nothing. After a *git.Missing the pack
 // is as it was. The files are the caller's to sync or to remove.
 func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err error) {
@@ -30,15 +31,14 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	}
 	defer received.Free()
 	defer received.Shed()()
-	j := &job{ctx: ctx, source: r.Source, mapping: received}
+	source := *r.Source
+	j := &job{ctx: ctx, source: &source, mapping: received}
 	defer j.free()
 	if err := j.start(rules, received.Data); err != nil {
 		return err
 	}
+	source.Meter = j.baseMeter(r.Offered)
 	if err := j.conceal(r.Foreign, j.run(received.Data, func() {})); err != nil {
-		return err
-	}
-	if err := j.rolesPresent(); err != nil {
 		return err
 	}
 	original := origin{
@@ -53,41 +53,37 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 		return err
 	}
 	defer file.Close()
-	if err := j.finishStaged(file); err != nil {
+	source.Meter = func(uint64) error { return ctx.Err() }
+	if err := j.finishStaged(file, r.Foreign); errors.As(err, new(*git.Missing)) {
+		return cmp.Or(original.restore(path), err)
+	} else if err != nil {
 		return err
 	}
 	return writeFile(pack.Sibling(path, ".edge"), func(out io.Writer) error { return writeEdge(out, original, j) })
 }
 
-// rolesPresent finds, while the pack is unchanged, the one way in which finish could lack an object.
-func (j *job) rolesPresent() error {
-	for i := range j.slots.all {
-		if s := &j.slots.all[i]; s.role != 0 && s.item == 0 {
-			if kind, err := j.source.Kind(s.id); err != nil {
-				return err
-			} else if kind == git.None {
-				return &git.Missing{IDs: [][]byte{s.id.Append(nil)}}
-			}
-		}
-	}
-	return nil
-}
-
-func (j *job) finishStaged(file *pack.File) error {
+func (j *job) finishStaged(file *pack.File, foreign Foreign) error {
 	// Entries of a file are cached by their place, so this never reads the stored object in its stead.
 	alone := pack.Source{ObjectFormat: j.format, Files: []*pack.File{file}, Cache: j.source.Cache, Scratch: j.scratch}
 	for _, it := range j.items.all[1:] {
 		id := j.slots.all[it.slot].id
-		if _, err := sameAsStored(j.source, id, func() (pack.Loaded, error) { return alone.Load(id) }); err != nil {
-			return err
-		}
-		if err := j.ctx.Err(); err != nil {
+		_, err := j.sameAsStored(id, func(meter meter) (pack.Loaded, error) {
+			alone.Meter = meter
+			return alone.Load(id)
+		})
+		if err := cmp.Or(err, j.ctx.Err()); err != nil {
 			return err
 		}
 	}
 	all := *j.source
 	all.Files = slices.Concat(alone.Files, all.Files)
-	return j.finish(&all)
+	if err := j.finish(&all); err != nil || !j.limits.version3 {
+		return err
+	}
+	if err := findEdge(j.source, j.edge(), func(git.ID) {}); err != nil {
+		return err
+	}
+	return j.checkDepth(&all, foreign)
 }
 
 // complete appends the borrowed bases to the pack, and writes its index.
@@ -183,6 +179,17 @@ type origin struct {
 	// size leaves out the checksum.
 	size             int
 	header, checksum []byte
+}
+
+// restore makes a completed pack what it was.
+func (o origin) restore(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, head := file.WriteAt(o.header, 0)
+	_, tail := file.WriteAt(o.checksum, int64(o.size))
+	return errors.Join(head, tail, file.Truncate(int64(o.size+len(o.checksum))), file.Close())
 }
 
 // writeEdge writes the origin, a kind and an id for each object of the edge, and a CRC.

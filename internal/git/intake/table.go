@@ -12,7 +12,7 @@ import (
 // array is a slice that leaves the heap for a scratch file when it grows large,
 // so that a push of ten million objects costs a node little memory of its own.
 // T must hold no pointers.
-type array[T item | slot | nesting | int32 | pack.Place] struct {
+type array[T item | slot | nesting | folder | int32 | pack.Place] struct {
 	all    []T
 	buffer pack.Buffer
 }
@@ -59,6 +59,8 @@ type slot struct {
 	borrowed bool
 	// implied says that a stored object which the pack names is known to reach it.
 	implied bool
+	// linked says that an object of the pack refers to it.
+	linked bool
 	// item is the object's entry in the pack, and deltas the first entry that names it as its base.
 	item, deltas int32
 }
