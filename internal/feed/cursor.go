@@ -15,6 +15,7 @@ var ErrBadCursor = errors.New("the cursor is damaged: give the cursor of an earl
 const cursorVersion = 1
 
 // cursor says how far each disk's change log has been read, by disk id.
+// It also has an empty offset under the cluster's id, by which it is recognised once all its disks are gone.
 type cursor map[uint64]offset
 
 // offset is a place in one change log.

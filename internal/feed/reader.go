@@ -43,7 +43,9 @@ var ErrExpired = errors.New("the cursor has expired")
 type Reader struct {
 	Nodes   Nodes
 	Cluster router.Cluster
-	Map     *protocol.Map
+	// ClusterID tells this cluster's cursors from any other's.
+	ClusterID uint64
+	Map       *protocol.Map
 	// Disks returns every node's present disk.
 	Disks func() []protocol.Peer
 	// Up reports whether a node is answering.
@@ -88,7 +90,7 @@ func ended(ctx context.Context) bool { return ctx.Err() != nil }
 
 // start returns a cursor with a place for each present disk, and for no other.
 func (r *Reader) start(ctx context.Context, text string) (cursor, error) {
-	at := cursor{}
+	at := cursor{r.ClusterID: {}}
 	if text == Now {
 		sources := r.gather(ctx, at, 0, 0)
 		for _, s := range sources {
@@ -105,10 +107,23 @@ func (r *Reader) start(ctx context.Context, text string) (cursor, error) {
 		place, found := given[peer.Disk]
 		at[peer.Disk], known = place, known || found
 	}
-	if !known {
-		return nil, fmt.Errorf("%w: it is of another cluster, or every disk has been replaced since", ErrExpired)
+	if known {
+		return at, nil
 	}
-	return at, nil
+	if _, ours := given[r.ClusterID]; !ours {
+		return nil, fmt.Errorf("%w: it is of another cluster", ErrExpired)
+	}
+	return at, r.admitReplaced(ctx, at)
+}
+
+// admitReplaced checks that a cursor whose disks have all been replaced can go on from the start of the new ones.
+// They have logged each repository as they copied it, so that leaves nothing out unless they have trimmed their logs since.
+func (r *Reader) admitReplaced(ctx context.Context, at cursor) error {
+	sources := r.gather(ctx, at, 0, 0)
+	if slices.ContainsFunc(sources, func(s source) bool { return s.page.GetTrimmed() > 0 }) {
+		return fmt.Errorf("%w: every disk has been replaced since, and the new ones no longer keep their first changes", ErrExpired)
+	}
+	return admit(at, sources)
 }
 
 // changesPerNode is several times a node's share of a page: each event is logged by every replica, and load is uneven.

@@ -22,6 +22,7 @@ import (
 type fleet struct {
 	router.Cluster
 	*rand.Rand
+	id      uint64
 	groups  *protocol.Map
 	disks   []*modelDisk
 	members []*modelDisk
@@ -39,7 +40,7 @@ type modelDisk struct {
 }
 
 func newFleet(seed uint64) *fleet {
-	f := &fleet{Rand: rand.New(rand.NewPCG(seed, 0)), groups: protocol.NewMap(1), committed: map[string]uint64{}, trimmed: map[string]uint64{}}
+	f := &fleet{id: seed, Rand: rand.New(rand.NewPCG(seed, 0)), groups: protocol.NewMap(1), committed: map[string]uint64{}, trimmed: map[string]uint64{}}
 	f.members = []*modelDisk{f.newDisk(), f.newDisk(), f.newDisk()}
 	f.configure(0)
 	return f
@@ -141,7 +142,7 @@ func (f *fleet) Read(_ context.Context, place router.Place, read *pb.Read) (*pb.
 }
 
 func (f *fleet) reader() *Reader {
-	return &Reader{Nodes: f, Cluster: f, Map: f.groups, Up: func(string) bool { return true }, Disks: func() (peers []protocol.Peer) {
+	return &Reader{Nodes: f, Cluster: f, ClusterID: f.id, Map: f.groups, Up: func(string) bool { return true }, Disks: func() (peers []protocol.Peer) {
 		for _, d := range f.disks {
 			peers = append(peers, d.Peer)
 		}
@@ -242,6 +243,26 @@ func TestAMoveOfIdleRepositoriesReadsNoEntry(t *testing.T) {
 	}
 	require.Zero(t, follower.repeats)
 	require.Zero(t, f.entriesRead.Load())
+}
+
+func TestACursorOutlivesAllItsDisks(t *testing.T) {
+	f := newFleet(0)
+	f.push("a")
+	f.push("b")
+	follower := f.follow(t)
+	follower.catchUp()
+	early := follower.cursor
+	f.push("a")
+	for first := slices.Clone(f.members); slices.ContainsFunc(first, func(d *modelDisk) bool { return slices.Contains(f.members, d) }); {
+		f.move()
+	}
+	f.disks = slices.Clone(f.members)
+	follower.catchUp()
+	require.Equal(t, f.committed, follower.heard)
+
+	f.members[0].trimmed = f.members[0].log[0].Sequence
+	_, err := f.reader().Read(t.Context(), early, 100, 0)
+	require.ErrorIs(t, err, ErrExpired)
 }
 
 func TestNowSkipsThePast(t *testing.T) {

@@ -187,6 +187,23 @@ func TestTheFeedMissesNothingThroughFailuresRepairsAndMoves(t *testing.T) {
 	awaitMirror()
 }
 
+func TestACursorGoesOnAfterEveryDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1", "--groups=4")
+	work := c.NewRepo("app")
+	c.Converge("app")
+	cursor := harness.Decode[types.FeedPage](c.REST(c.Token, 0).Call("GET events?cursor=now", "").Is(http.StatusOK)).Cursor
+	tip := work.Commit("unread")
+	work.Git("push", "origin", "main")
+	for _, node := range []string{"node1", "node2", "node3"} {
+		c.Kill(node)
+		require.NoError(t, os.RemoveAll(c.Process(node).Data))
+		c.Up()
+		c.Quorate("status", "--wait=2m")
+	}
+	c.REST(c.Token, 0).Call("GET events?wait=60&cursor="+cursor, "").Is(http.StatusOK, tip.String())
+}
+
 func TestTheClustersWebhooksHearOfEveryRepository(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)

@@ -84,7 +84,10 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	inspector := inspect.NewClient(nodes)
 	go ctl.FollowNodes(ctx, inspector.Tables)
 
-	hooks.Feed = &feed.Reader{Nodes: feed.Remote(nodes), Cluster: cluster, Map: ctl.Map(), Up: up, Disks: func() []protocol.Peer { return ctl.View().Disks() }}
+	hooks.Feed = &feed.Reader{
+		Nodes: feed.Remote(nodes), Cluster: cluster, ClusterID: ctl.View().Cluster().GetId(), Map: ctl.Map(), Up: up,
+		Disks: func() []protocol.Peer { return ctl.View().Disks() },
+	}
 	go hooks.Run(ctx, cfg.Name, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
 
 	g := assemble(options{
