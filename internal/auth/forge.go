@@ -147,10 +147,20 @@ func (f *Forge) Ask(q Question) (*Grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := sha256.Sum256(body)
-	if d, found := f.decisions.Get(key); found && f.now().Before(d.expires) {
+	key, arrived := sha256.Sum256(body), f.now()
+	if d, found := f.decisions.Get(key); found && arrived.Before(d.expires) {
 		return d.grant, d.denial
 	}
+	for {
+		// A call that was already in flight may have been made too long ago to count.
+		if d, err := f.share(key, q, body); err != nil || !d.expires.Before(arrived) {
+			return d.grant, cmp.Or(err, d.denial)
+		}
+	}
+}
+
+// share makes one call for all who ask the same meanwhile.
+func (f *Forge) share(key [sha256.Size]byte, q Question, body []byte) (decision, error) {
 	shared, err, _ := f.asking.Do(string(key[:]), func() (any, error) {
 		expires := f.now().Add(f.cacheFor) // Counted from the question, since the answer may be that old.
 		d, err := f.call(q, body)
@@ -163,10 +173,8 @@ func (f *Forge) Ask(q Question) (*Grant, error) {
 		f.decisions.Add(key, d)
 		return d, nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return shared.(decision).grant, shared.(decision).denial
+	d, _ := shared.(decision)
+	return d, err
 }
 
 // call has a deadline of its own, as several requests may be waiting for it.

@@ -141,6 +141,13 @@ var (
 type Table[T any] interface {
 	Get(key string) (T, bool)
 	All() map[string]T
+	// Had reports whether a key has ever had a row, and Keys lists those that have.
+	Had(key string) bool
+	Keys() []string
+	// Refresh brings the cache up to date for the keys that start with prefix.
+	Refresh(ctx context.Context, prefix string) error
+	// AddNew stores the rows whose keys have never had one.
+	AddNew(ctx context.Context, rows map[string]T) error
 	Put(ctx context.Context, key string, row T) error
 	// Update stores what change makes of the present row, with no other write in between.
 	Update(ctx context.Context, key string, change func(row T, found bool) (T, error)) error

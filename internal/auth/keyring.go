@@ -47,10 +47,11 @@ func (a *Access) key(id string) ed25519.PrivateKey {
 }
 
 // signingKey returns the newest key that every gateway should know by now, or the key with that id if it is newer.
+// A key that is dated far ahead was made by a wrong clock, and its date is not waited for.
 func (a *Access) signingKey(atLeast string) ed25519.PrivateKey {
 	chosen := a.first
 	for _, info := range a.Keys() {
-		if key := a.key(info.ID); key != nil && (info.ID == atLeast || a.now().Sub(info.Created) >= spreadTime) {
+		if key := a.key(info.ID); key != nil && (info.ID == atLeast || a.now().Sub(info.Created).Abs() >= spreadTime) {
 			chosen = key
 		}
 	}
@@ -78,7 +79,17 @@ func (a *Access) Rotate(ctx context.Context, by *Token) (*Issued, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := a.tables.Keys.Put(ctx, keyID(key), SigningKey{Seed: key.Seed(), Created: a.now().UTC()}); err != nil {
+	if err := a.tables.Keys.Refresh(ctx, ""); err != nil {
+		return nil, err
+	}
+	// The dates order the keys, so this one must be the latest whatever the clocks say.
+	created := a.now().UTC()
+	for _, other := range a.Keys() {
+		if !created.After(other.Created) {
+			created = other.Created.Add(time.Millisecond)
+		}
+	}
+	if err := a.tables.Keys.Put(ctx, keyID(key), SigningKey{Seed: key.Seed(), Created: created}); err != nil {
 		return nil, err
 	}
 	// It is no child of the caller's token, so that it can revoke that one.
@@ -89,6 +100,9 @@ func (a *Access) Rotate(ctx context.Context, by *Token) (*Issued, error) {
 func (a *Access) Retire(ctx context.Context, by *Token, id string) error {
 	if id == by.Key {
 		return fmt.Errorf("%w: that key signed the token in use: rotate first, and use the new token", ErrInvalid)
+	}
+	if err := a.tables.Keys.Refresh(ctx, ""); err != nil {
+		return err
 	}
 	row, known := a.tables.Keys.Get(id)
 	if !known && id != a.firstID {

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -123,6 +124,9 @@ func (a *Access) RevokeCertificates(ctx context.Context, c Certificates) error {
 	if !byKey && !byAuthority {
 		return fmt.Errorf("%w: give a key's SHA256 fingerprint alone, or an authority's with either a serial number or a key id", ErrInvalid)
 	}
+	if err := a.tables.SSHKeys.Refresh(ctx, cmp.Or(c.Key, c.Authority)); err != nil {
+		return err
+	}
 	if row, _ := a.tables.SSHKeys.Get(c.Authority); byAuthority && !row.Authority {
 		return fmt.Errorf("certificate authority %w", ErrNotFound)
 	}
@@ -134,6 +138,9 @@ func (a *Access) RevokeCertificates(ctx context.Context, c Certificates) error {
 
 // RemoveSSHKey ends a key's access.
 func (a *Access) RemoveSSHKey(ctx context.Context, fingerprint string) error {
+	if err := a.tables.SSHKeys.Refresh(ctx, fingerprint); err != nil {
+		return err
+	}
 	if _, ok := a.tables.SSHKeys.Get(fingerprint); !ok {
 		return fmt.Errorf("SSH key %w", ErrNotFound)
 	}

@@ -50,10 +50,8 @@ type Issued struct {
 }
 
 // Revocation is a row of Tables.Revoked, whose key is a token's id or names SSH certificates.
-type Revocation struct {
-	// Until is when the token has surely expired, and the row may go. It is zero for certificates, which may live for ever.
-	Until time.Time `json:"until,omitzero"`
-}
+// It is for good: no clock is trusted to say that a token has expired everywhere.
+type Revocation struct{}
 
 type claims struct {
 	jwt.RegisteredClaims
@@ -98,7 +96,9 @@ func (a *Access) Verify(secret string) (*Token, error) {
 	if !ok {
 		var err error
 		t, err = a.parse(secret)
-		if err != nil {
+		if errors.Is(err, errRetired) {
+			return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+		} else if err != nil {
 			return nil, foreign{fmt.Errorf("%w: %w", ErrUnauthenticated, err)}
 		}
 		a.verified.Add(strings.Clone(secret), t)
@@ -107,19 +107,28 @@ func (a *Access) Verify(secret string) (*Token, error) {
 	case !a.now().Before(t.Expires):
 		return nil, fmt.Errorf("%w: the token has expired", ErrUnauthenticated)
 	case key.Retired:
-		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, errKey)
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, errRetired)
 	case a.revoked(t.ID) || slices.ContainsFunc(t.ancestors, a.revoked):
 		return nil, fmt.Errorf("%w: the token was revoked", ErrUnauthenticated)
 	}
 	return t, nil
 }
 
-func (a *Access) revoked(id string) bool {
-	_, ok := a.tables.Revoked.Get(id)
-	return ok
+// revoked counts a row that was deleted too. Earlier versions deleted rows by one gateway's clock.
+func (a *Access) revoked(id string) bool { return a.tables.Revoked.Had(id) }
+
+// AsOf returns an Access that judges expiry at an earlier time, and everything else as it is now.
+// It is for checking a slow request again: that may outlast its credentials, but not their revocation.
+func (a *Access) AsOf(began time.Time) *Access {
+	earlier := *a
+	earlier.now = func() time.Time { return began }
+	return &earlier
 }
 
-var errKey = errors.New("the token's signing key is retired, or not of this cluster")
+var (
+	errKey     = errors.New("the token's signing key is not of this cluster")
+	errRetired = errors.New("the token's signing key is retired")
+)
 
 // Verify checks the expiry, as it must for a cached token.
 var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
@@ -138,7 +147,9 @@ func (a *Access) parse(secret string) (*Token, error) {
 		}
 		return nil, errKey
 	})
-	switch {
+	switch key, _ := a.tables.Keys.Get(id); {
+	case key.Retired:
+		return nil, errRetired
 	case errors.Is(err, errKey):
 		return nil, errKey
 	case err != nil || c.ExpiresAt == nil:
@@ -188,7 +199,7 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 func (a *Access) IssueForPush(repo string, ttl time.Duration) (*Issued, error) {
 	keys := a.Keys()
 	if len(keys) == 0 {
-		return nil, errKey
+		return nil, errRetired
 	}
 	grant := Grant{Subject: "pre-receive", Repo: repo, Scope: Read}
 	return sign(a.signingKey(keys[0].ID), Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true})
@@ -222,29 +233,19 @@ var tokenID = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 
 // Revoke ends a token, given as its id or as itself, and all that descend from it. It returns the id.
 func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) (string, error) {
-	id, row := idOrSecret, Revocation{Until: a.now().Add(MaxTTL)}
+	id := idOrSecret
 	if !tokenID.MatchString(id) {
+		if err := a.tables.Keys.Refresh(ctx, ""); err != nil { // Its key may be new.
+			return "", err
+		}
 		t, err := a.parse(idOrSecret)
 		if err != nil {
 			return "", fmt.Errorf("%w: that is neither a token of this cluster nor a token's id", ErrInvalid)
 		}
-		id, row.Until = t.ID, t.Expires
+		id = t.ID
 	}
 	if id == by.ID || slices.Contains(by.ancestors, id) {
 		return "", fmt.Errorf("%w: that would end the token in use, and might lock you out: use another admin token", ErrInvalid)
 	}
-	if err := a.tables.Revoked.Put(ctx, id, row); err != nil {
-		return "", err
-	}
-	a.forgetExpired(ctx)
-	return id, nil
-}
-
-// forgetExpired drops the revocations of expired tokens. A day's margin covers a gateway whose clock is behind.
-func (a *Access) forgetExpired(ctx context.Context) {
-	for id, row := range a.tables.Revoked.All() {
-		if !row.Until.IsZero() && a.now().Sub(row.Until) > 24*time.Hour && a.tables.Revoked.Delete(ctx, id) != nil {
-			return // The next revocation tidies up.
-		}
-	}
+	return id, a.tables.Revoked.Put(ctx, id, Revocation{})
 }

@@ -83,13 +83,29 @@ type Session struct {
 	SizeHint int64
 	// Memory is what the session holds. The transport releases it.
 	Memory admission.Reservation
+	// Authorized is when the client's rights were last checked.
+	Authorized time.Time
 	Conn
+}
+
+// RightsHoldFor spares a request that arrives at once a second check of its rights.
+const RightsHoldFor = 50 * time.Millisecond
+
+// CheckRights is called once a request has been read. The client decides
+// how long that takes, and its rights may have been taken away meanwhile.
+func (s *Session) CheckRights() error {
+	if s.Authorized.IsZero() || time.Since(s.Authorized) < RightsHoldFor {
+		return nil
+	}
+	return s.Reauthorize(s)
 }
 
 // Conn is a transport's side of a session. Reads and writes fail once the client has been idle for too long.
 type Conn interface {
 	// A write is sent at once.
 	io.ReadWriter
+	// Reauthorize checks the client's credentials again, as of the request's start for their expiry, and updates Writable.
+	Reauthorize(*Session) error
 	// Begin promises the client an answer, unless one has begun. After it, an error can only cut the answer off.
 	Begin()
 	// Answer sends all, or the last part, of an answer.
@@ -112,6 +128,18 @@ func Authorize(grant *auth.Grant, service, repo string) error {
 		return fmt.Errorf("%w: these credentials may not %s %s", auth.ErrForbidden, scope, repo)
 	}
 	return nil
+}
+
+// Grant gives the session what grant allows, which must be the service of the repository that it already has, if any.
+func (s *Session) Grant(grant *auth.Grant, service, repo string) error {
+	if s.Repo != "" && s.Repo != repo {
+		return fmt.Errorf("%w: its name has just passed to another repository, so try again", ErrNoRepository)
+	}
+	s.Repo, s.Subject, s.Issuers, s.Authorized = repo, grant.Subject, grant.Issuers, time.Now()
+	if service == ReceivePack {
+		s.Writable = grant.Writable(repo)
+	}
+	return Authorize(grant, service, repo)
 }
 
 // ScopeOf returns what a service needs.

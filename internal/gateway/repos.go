@@ -28,6 +28,9 @@ func (*Repos) Admit(s *Session) error { return s.Memory.Take(SessionBytes) }
 
 // Open returns the current view of some references for a Git client, to whom a missing or blocked repository is an error.
 func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
+	if err := s.CheckRights(); err != nil {
+		return nil, err
+	}
 	_, view, err := r.Refs.Current(s.Ctx, s.Repo, want)
 	if s.mayReadStale(err) {
 		if place, stale, failed := r.StaleRefs.Current(s.Ctx, s.Repo, refs.Everything); failed == nil {
@@ -73,6 +76,9 @@ func (r *Repos) state(s *Session) (*pb.State, error) {
 
 // Read has a current replica serve read for a Git client, to whom a missing or blocked repository is an error.
 func (r *Repos) Read(s *Session, read *pb.Read) (router.Place, *pb.Reading, error) {
+	if err := s.CheckRights(); err != nil {
+		return router.Place{}, nil, err
+	}
 	place, reading, err := locateAndRead(s, r.Cluster, read)
 	if s.mayReadStale(err) {
 		if alone, stale, failed := locateAndRead(s, router.StaleReads{Cluster: r.Cluster}, read); failed == nil {

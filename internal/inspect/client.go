@@ -104,10 +104,10 @@ func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (p
 	return page, err
 }
 
-// Tables returns a node's copy of control's tables, or nothing if it has that digest.
-func (c *Client) Tables(ctx context.Context, node string, digest uint64) (tables []byte, err error) {
+// Tables offers a node some rows, and returns its copy of control's tables, or nothing if it has that digest.
+func (c *Client) Tables(ctx context.Context, node string, digest uint64, offered []byte) (tables []byte, err error) {
 	err = streams.Call(ctx, c.streams, node, streams.Narrow, inspectpb.NewInspectClient, func(ctx context.Context, stub inspectpb.InspectClient) error {
-		stream, err := stub.Tables(ctx, &inspectpb.TablesRequest{Digest: digest})
+		stream, err := stub.Tables(ctx, &inspectpb.TablesRequest{Digest: digest, Offered: offered})
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ type Service struct {
 	// Groups returns, in order, the groups of which the node's disk is a member.
 	Groups func() []uint32
 	// ControlTables answers Client.Tables.
-	ControlTables func(digest uint64) []byte
+	ControlTables func(digest uint64, offered []byte) []byte
 }
 
 // Register implements streams.Service.
@@ -101,7 +101,7 @@ func (s *Service) summarize(name string, row *pb.Row) (state *pb.State, err erro
 
 // Tables sends the node's copy of control's tables.
 func (s *Service) Tables(request *inspectpb.TablesRequest, stream grpc.ServerStreamingServer[streamspb.Chunk]) error {
-	for data := range slices.Chunk(s.ControlTables(request.Digest), streams.ChunkBytes) {
+	for data := range slices.Chunk(s.ControlTables(request.Digest, request.Offered), streams.ChunkBytes) {
 		if err := stream.Send(&streamspb.Chunk{Data: data}); err != nil {
 			return err
 		}

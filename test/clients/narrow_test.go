@@ -1,12 +1,17 @@
 package clients
 
 import (
+	"io"
 	"net/http"
+	"net/url"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth"
+	"quorate/internal/git/wire"
 	"quorate/test/harness"
 )
 
@@ -58,4 +63,33 @@ func TestAnEmptyLimitIsNeverTakenForNone(t *testing.T) {
 		require.NotZero(t, c.Try("token", "create", "--repo=a", "--scope=write", flag+"=").Code, flag)
 	}
 	c.Try("restore", t.TempDir(), "--force", "--prefix", "").Fails(t, "empty")
+}
+
+func TestAnSSHCommandThatIsHeldOpenDoesNotOutliveItsKey(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	s := f.stage(t, way{})
+	tip := s.publish(1).String()
+	s.work.Git("push", "origin", "main:doomed")
+	key, _ := newKey(t)
+	fingerprint := register(t, f.Cluster, key, auth.SSHKey{Grant: auth.Grant{Subject: "eve", Repo: "*", Scope: auth.Write}})
+	conn, err := dialSSH(strings.TrimPrefix(f.SSH[0], "ssh://git@"), key)
+	require.NoError(t, err)
+	defer conn.Close()
+	session, err := conn.NewSession()
+	require.NoError(t, err)
+	in, err := session.StdinPipe()
+	require.NoError(t, err)
+	out, err := session.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, session.Start("git-receive-pack "+s.name))
+	_, err = wire.NewReader(out).Section(func([]byte) error { return nil })
+	require.NoError(t, err)
+
+	f.REST(f.Token, 0).Call("DELETE ssh-keys?fingerprint="+url.QueryEscape(fingerprint), "").Is(http.StatusNoContent)
+	time.Sleep(100 * time.Millisecond) // A request that arrives at once is checked only once.
+	_, _ = in.Write(append(wire.Append(nil, tip, " ", strings.Repeat("0", 40), " refs/heads/doomed\x00report-status"), wire.FlushPacket...))
+	_, err = io.ReadAll(out)
+	require.NoError(t, err)
+	require.Contains(t, s.work.Git("ls-remote"), "refs/heads/doomed")
 }

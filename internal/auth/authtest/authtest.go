@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -92,9 +93,11 @@ func write(t testing.TB, text []byte) string {
 type table[T any] struct {
 	mu   sync.RWMutex
 	rows map[string]T
+	// deleted has the keys that once had a row.
+	deleted map[string]T
 }
 
-func newTable[T any]() *table[T] { return &table[T]{rows: map[string]T{}} }
+func newTable[T any]() *table[T] { return &table[T]{rows: map[string]T{}, deleted: map[string]T{}} }
 
 func (t *table[T]) Get(key string) (T, bool) {
 	t.mu.RLock()
@@ -107,6 +110,33 @@ func (t *table[T]) All() map[string]T {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return maps.Clone(t.rows)
+}
+
+func (t *table[T]) Had(key string) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	_, has := t.rows[key]
+	_, had := t.deleted[key]
+	return has || had
+}
+
+func (t *table[T]) Keys() []string {
+	keys := t.All()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	maps.Copy(keys, t.deleted)
+	return slices.Sorted(maps.Keys(keys))
+}
+
+func (*table[T]) Refresh(context.Context, string) error { return nil }
+
+func (t *table[T]) AddNew(ctx context.Context, rows map[string]T) (err error) {
+	for key, row := range rows {
+		if !t.Had(key) {
+			err = errors.Join(err, t.Put(ctx, key, row))
+		}
+	}
+	return err
 }
 
 func (t *table[T]) Put(_ context.Context, key string, row T) error {
@@ -130,6 +160,7 @@ func (t *table[T]) Update(_ context.Context, key string, change func(T, bool) (T
 func (t *table[T]) Delete(_ context.Context, key string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.deleted[key] = t.rows[key]
 	delete(t.rows, key)
 	return nil
 }

@@ -63,17 +63,17 @@ type Client struct {
 	changed wake.Broadcast
 	// ready is set once the subscribers have heard of the placement.
 	ready atomic.Bool
-	// publishing is held while a view is saved and its subscribers are told.
+	// publishing is held while a view is installed and its subscribers are told.
 	publishing  sync.Mutex
 	file        savedFile
 	subscribers []func(Change)
 
 	// incoming holds rows that are not yet saved and in view.
-	incoming struct {
-		sync.Mutex
-		rows []*Row
-		wake chan struct{}
-	}
+	incoming rowQueue
+	// unsaved holds, in a gateway, rows that are in view and not yet saved.
+	unsaved rowQueue
+	// confirmed is for a gateway's Relay.
+	confirmed confirmation
 	// syncing is held while this client's rows are compared with control's.
 	syncing chan struct{}
 	agreed  agreement
@@ -83,6 +83,34 @@ type Client struct {
 	reporter atomic.Pointer[string]
 }
 
+// rowQueue hands rows to a goroutine that takes them in batches.
+type rowQueue struct {
+	mu   sync.Mutex
+	rows []*Row
+	wake chan struct{}
+}
+
+// add returns how many rows are waiting.
+func (q *rowQueue) add(rows []*Row) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.rows = append(q.rows, rows...)
+	wake.Signal(q.wake)
+	return len(q.rows)
+}
+
+// take waits for rows or for the end of ctx, and returns all that there are.
+func (q *rowQueue) take(ctx context.Context) (rows []*Row) {
+	select {
+	case <-q.wake:
+	case <-ctx.Done():
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	rows, q.rows = q.rows, nil
+	return rows
+}
+
 // Open reads the saved file and starts to follow control. It does not wait for control.
 func Open(options Options) (*Client, error) {
 	link, err := newLink(options.Endpoints, options.TLS)
@@ -90,7 +118,7 @@ func Open(options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, log: cmp.Or(options.Log, slog.Default()), link: link, syncing: make(chan struct{}, 1)}
-	c.file.path, c.incoming.wake = options.File, make(chan struct{}, 1)
+	c.file.path, c.incoming.wake, c.unsaved.wake = options.File, make(chan struct{}, 1), make(chan struct{}, 1)
 	saved, err := c.readFile()
 	if err != nil {
 		return nil, err
@@ -103,6 +131,15 @@ func Open(options Options) (*Client, error) {
 	c.tasks.Go(func() { c.publishIncoming(ctx) })
 	if options.Process.Name != "" {
 		c.tasks.Go(func() { c.answerRollCalls(ctx) })
+	}
+	if c.savesBehind() {
+		c.tasks.Go(func() {
+			for ended := false; !ended; {
+				ended = ctx.Err() != nil
+				rows := c.unsaved.take(ctx)
+				c.save(c.View(), rows)
+			}
+		})
 	}
 	return c, nil
 }
@@ -177,7 +214,7 @@ func (c *Client) OnChange(fn func(Change)) {
 	fn(Change{Other: true})
 }
 
-// publish takes rows into the view. It saves them first, so that nothing acts
+// publish takes rows into the view. A node saves them first, so that it never acts
 // on a configuration that would be lost along with control's data.
 func (c *Client) publish(rows ...*Row) (before, after *View) {
 	c.publishing.Lock()
@@ -187,13 +224,27 @@ func (c *Client) publish(rows ...*Row) (before, after *View) {
 	if len(taken) == 0 {
 		return before, before
 	}
-	if c.options.File != "" && view.Cluster() != nil {
-		if err := c.file.save(view, taken); err != nil {
-			c.log.Error("cannot save the map", "error", err)
-		}
+	if c.savesBehind() {
+		c.install(view, taken)
+		c.unsaved.add(taken)
+	} else {
+		c.save(view, taken)
+		c.install(view, taken)
 	}
-	c.install(view, taken)
 	return before, view
+}
+
+// savesBehind reports whether rows take effect before they are saved. A gateway
+// promises nothing by its map, and its stalled disk must not hold up a revocation.
+func (c *Client) savesBehind() bool { return c.options.Process.Role == string(auth.Gateway) }
+
+func (c *Client) save(view *View, changed []*Row) {
+	if c.options.File == "" || view.Cluster() == nil || len(changed) == 0 {
+		return
+	}
+	if err := c.file.save(view, changed); err != nil {
+		c.log.Error("cannot save the map", "error", err)
+	}
 }
 
 func (c *Client) install(view *View, taken []*Row) {

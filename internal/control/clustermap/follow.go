@@ -169,6 +169,7 @@ func (c *Client) Watch(ctx context.Context, at *Loaded) error {
 	tasks.Go(func() error {
 		// A watch is silent both on a member that is cut off and on one that went back in time.
 		for wake.After(ctx, checkEvery) == nil {
+			asked := time.Now()
 			found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey))
 			if err != nil {
 				return err
@@ -176,6 +177,7 @@ func (c *Client) Watch(ctx context.Context, at *Loaded) error {
 			if term, _ := First(found[0]); string(term) != at.Term || revision < at.revision {
 				break
 			}
+			c.confirmed.extend(asked)
 		}
 		return errReload
 	})
@@ -189,12 +191,7 @@ func (c *Client) receive(batch Entries) error {
 		}
 	}
 	rows, err := parseRows(batch)
-	c.incoming.Lock()
-	c.incoming.rows = append(c.incoming.rows, rows...)
-	backlog := len(c.incoming.rows)
-	c.incoming.Unlock()
-	wake.Signal(c.incoming.wake)
-	if backlog > 4*len(c.View().groups)+1000 {
+	if c.incoming.add(rows) > 4*len(c.View().groups)+1000 {
 		return errReload // The saved file's disk is stalled; reloading waits for it.
 	}
 	return err
@@ -202,15 +199,6 @@ func (c *Client) receive(batch Entries) error {
 
 func (c *Client) publishIncoming(ctx context.Context) {
 	for wake.After(ctx, publishGap) == nil {
-		select {
-		case <-c.incoming.wake:
-		case <-ctx.Done():
-			return
-		}
-		c.incoming.Lock()
-		rows := c.incoming.rows
-		c.incoming.rows = nil
-		c.incoming.Unlock()
-		c.publish(rows...)
+		c.publish(c.incoming.take(ctx)...)
 	}
 }

@@ -2,18 +2,52 @@ package clustermap
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/singleflight"
 
 	"quorate/internal/wake"
 )
 
+// The tables hold rights, so a gateway does not act on its own copy alone. Invariants:
+//   - A copy is confirmed by control, or by a majority of the nodes that were asked.
+//   - A request uses a copy that was confirmed within tablesLease, or else waits while the others are asked.
+//     A copy that was read from the saved file has never been confirmed.
+//   - If only a minority answers, the request goes on with what they have. It cannot reach a quorum either.
+
 const (
-	relayEvery   = time.Second
-	relayTimeout = 5 * time.Second
+	// tablesLease is long enough for the nodes to take over from a silent control before any request waits.
+	tablesLease = 5 * time.Second
+	relayEvery  = time.Second
+	// relayNodes is how many nodes are asked at a time.
+	relayNodes = 5
+	// relayGrace is how long the others are waited for once a copy is confirmed, since one of them may know more.
+	relayGrace = 100 * time.Millisecond
 )
+
+// ErrUnconfirmed says that nobody could be asked whether rights have changed.
+var ErrUnconfirmed = errors.New("neither control nor any node answers, so this gateway cannot tell who has access")
+
+// confirmation is when the tables were last known to be current. It counts on the monotonic clock, which nobody sets.
+type confirmation struct{ at atomic.Pointer[time.Time] }
+
+func (c *confirmation) within(d time.Duration) bool {
+	at := c.at.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+// extend is for a watch that is still sound. It cannot make up for a lapse, as the rows of that time may still be on their way.
+func (c *confirmation) extend(at time.Time) {
+	if c.within(tablesLease) {
+		c.at.Store(&at)
+	}
+}
 
 // tables returns the rows of every Table, and a digest of them.
 func (v *View) tables() (rows []*Row, digest uint64) {
@@ -23,40 +57,155 @@ func (v *View) tables() (rows []*Row, digest uint64) {
 	return rows, digest
 }
 
-// Tables returns this process's copy of every Table, or nothing if the asker's digest shows that it has the same.
-func (c *Client) Tables(theirs uint64) []byte {
-	if rows, digest := c.View().tables(); digest != theirs && len(rows) > 0 {
-		return frame(rows)
-	}
-	return nil
-}
-
-// FollowNodes keeps the tables current while this process cannot reach control, until ctx ends.
-// Ask calls Tables on a node. So a revocation reaches a gateway that is cut off from control,
-// and an outage of control still stops nothing.
-func (c *Client) FollowNodes(ctx context.Context, ask func(ctx context.Context, node string, digest uint64) ([]byte, error)) {
-	for wake.After(ctx, relayEvery) == nil {
-		if c.synced.Load() != nil {
-			continue
-		}
-		nodes := c.View().Nodes()
-		if len(nodes) == 0 {
-			continue
-		}
-		// A node that is down, or cut off as well, costs only one turn.
-		_, digest := c.View().tables()
-		attempt, cancel := context.WithTimeout(ctx, relayTimeout)
-		data, err := ask(attempt, nodes[rand.N(len(nodes))].Info.Name, digest)
-		cancel()
-		if err != nil || len(data) == 0 {
-			continue
-		}
-		theirs, err := parseSnapshot(data)
-		if err != nil {
-			c.log.Error("cannot read a node's tables", "error", err)
-			continue
-		}
-		rows, _ := theirs.tables()
+// Tables takes in the rows that a gateway offers, if any. It returns this process's
+// copy of every Table, or nothing if the gateway's digest shows that it has the same.
+func (c *Client) Tables(theirs uint64, offered []byte) []byte {
+	if view, err := parseSnapshot(offered); err == nil {
+		rows, _ := view.tables()
 		c.publish(rows...)
 	}
+	rows, digest := c.View().tables()
+	if digest == theirs {
+		return nil
+	}
+	return frame(append(rows, &Row{Key: ClusterRow})) // A snapshot needs a row, and the tables may have none.
+}
+
+// pull takes in control's rows whose keys start with prefix.
+func (c *Client) pull(ctx context.Context, prefix string) error {
+	found, _, err := c.link.Get(ctx, etcd.OpGet(RowKeys+ClusterRow), etcd.OpGet(RowKeys+prefix, etcd.WithPrefix()))
+	if err != nil {
+		return err
+	}
+	cluster, err := parseRow(found[0])
+	if err != nil || cluster.GetCluster().GetId() != c.View().Cluster().GetId() {
+		return errors.Join(ErrUnavailable, errors.New("it does not have this cluster's data"))
+	}
+	rows, err := parseRows(found[1])
+	c.publish(rows...)
+	return err
+}
+
+// Relay keeps a gateway's tables current where its watch on control does not: at a start,
+// after a pause, and while control is out of reach. So an outage of control stops nothing.
+type Relay struct {
+	Client *Client
+	// Ask calls Tables on a node.
+	Ask func(ctx context.Context, node string, digest uint64, offered []byte) ([]byte, error)
+	// Up reports whether a node is answering heartbeats.
+	Up func(node string) bool
+
+	rounds singleflight.Group
+}
+
+// Run asks for the tables whenever the watch fails to confirm them, until ctx ends.
+func (r *Relay) Run(ctx context.Context) {
+	for {
+		if r.Client.synced.Load() == nil || !r.Client.confirmed.within(checkEvery+relayEvery/2) {
+			_, _ = r.join() // A request that needs the answer asks again.
+		}
+		if wake.After(ctx, relayEvery) != nil {
+			return
+		}
+	}
+}
+
+// Await returns once the tables are fit to decide a request, which is nearly always at once.
+func (r *Relay) Await() error {
+	if r.Client.confirmed.within(tablesLease) {
+		return nil
+	}
+	for arrived := time.Now(); ; {
+		if began, err := r.join(); arrived.Sub(began) < relayEvery {
+			return err
+		}
+	}
+}
+
+// join waits for the round in progress or a new one, and returns when that began.
+func (r *Relay) join() (time.Time, error) {
+	began, err, _ := r.rounds.Do("", func() (any, error) {
+		began := time.Now()
+		confirmed, err := r.round()
+		if confirmed {
+			r.Client.confirmed.at.Store(&began)
+		}
+		return began, err
+	})
+	return began.(time.Time), err
+}
+
+// round asks control and some nodes at once. Both are asked, as either may have gone back in time.
+func (r *Relay) round() (confirmed bool, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), tablesLease)
+	defer cancel()
+	nodes := r.choose()
+	majority := len(nodes)/2 + 1
+	// Each answer is sent as the number of nodes that it counts for.
+	answers := make(chan int, 1+len(nodes))
+	ask := func(weight int, do func() error) {
+		if do() != nil {
+			weight = 0
+		}
+		answers <- weight
+	}
+	go ask(majority, func() error { return r.Client.pull(ctx, valueRows) })
+	for _, node := range nodes {
+		go ask(1, func() error { return r.exchange(ctx, node) })
+	}
+	heard, patience := 0, time.NewTimer(tablesLease)
+	for awaited := cap(answers); awaited > 0; awaited-- {
+		select {
+		case weight := <-answers:
+			heard += weight
+		case <-patience.C:
+			awaited = 0
+		}
+		if heard >= majority {
+			patience.Reset(relayGrace)
+		} else if heard > 0 {
+			patience.Reset(relayEvery)
+		}
+	}
+	if heard == 0 {
+		return false, ErrUnconfirmed
+	}
+	return heard >= majority, nil
+}
+
+// choose draws the nodes to ask, from those that are up if there are enough.
+func (r *Relay) choose() []string {
+	var up, down []string
+	nodes := r.Client.View().Nodes()
+	for _, i := range rand.Perm(len(nodes)) {
+		if name := nodes[i].Info.Name; r.Up(name) {
+			up = append(up, name)
+		} else {
+			down = append(down, name)
+		}
+	}
+	return append(up, down...)[:min(len(nodes), relayNodes)]
+}
+
+// exchange leaves this gateway and a node each with the newer of their rows.
+// If control failed just after a change, the gateway that made it may be the only one to know.
+func (r *Relay) exchange(ctx context.Context, node string) error {
+	_, digest := r.Client.View().tables()
+	data, err := r.Ask(ctx, node, digest, nil)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	theirs, err := parseSnapshot(data)
+	if err != nil {
+		r.Client.log.Error("cannot read a node's tables", "node", node, "error", err)
+		return err
+	}
+	rows, _ := theirs.tables()
+	_, view := r.Client.publish(rows...)
+	rows, digest = view.tables()
+	rows = slices.DeleteFunc(rows, func(row *Row) bool { return theirs.Like(row).GetVersion() >= row.Version })
+	if len(rows) > 0 {
+		_, _ = r.Ask(ctx, node, digest, frame(rows)) // The next round offers them again.
+	}
+	return nil
 }

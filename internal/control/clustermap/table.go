@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 )
 
@@ -16,6 +17,8 @@ type Table[T any] struct {
 	client *Client
 	prefix string
 	values atomic.Pointer[map[string]T]
+	// rows has the deleted ones too.
+	rows atomic.Pointer[map[string]*Row]
 }
 
 // NewTable returns the table with a name, which has no slash.
@@ -29,6 +32,7 @@ func NewTable[T any](c *Client, name string) *Table[T] {
 		if rows := maps.Collect(c.View().Under(t.prefix)); seen == nil || !maps.Equal(rows, seen) {
 			seen = rows
 			t.decode(rows)
+			t.rows.Store(&rows)
 		}
 	})
 	return t
@@ -59,6 +63,49 @@ func (t *Table[T]) Get(key string) (T, bool) {
 // All returns a copy of the table.
 func (t *Table[T]) All() map[string]T { return maps.Clone(*t.values.Load()) }
 
+// Had reports whether key has ever had a value.
+func (t *Table[T]) Had(key string) bool { return (*t.rows.Load())[key] != nil }
+
+// Keys returns, in order, the keys that have ever had a value.
+func (t *Table[T]) Keys() []string { return slices.Sorted(maps.Keys(*t.rows.Load())) }
+
+// Refresh returns once Get shows control's present values of the keys that start with prefix.
+func (t *Table[T]) Refresh(ctx context.Context, prefix string) error {
+	if _, err := t.client.sync(ctx); err != nil {
+		return err
+	}
+	return t.client.pull(ctx, t.prefix+prefix)
+}
+
+// AddNew stores the values whose keys have never had one.
+func (t *Table[T]) AddNew(ctx context.Context, values map[string]T) error {
+	if len(values) == 0 {
+		return nil
+	}
+	return t.client.Amend(ctx, func(view *View) (rows []*Row, err error) {
+		for key, value := range values {
+			if view.rows[t.prefix+key] != nil {
+				continue
+			}
+			// Any write that control has forgotten outranks the lowest version.
+			row := &Row{Key: t.prefix + key, Version: 1}
+			if row.Value, err = encodeValue(key, value); err != nil {
+				return nil, err
+			}
+			rows = append(rows, row)
+		}
+		return rows, nil
+	})
+}
+
+func encodeValue[T any](key string, value T) ([]byte, error) {
+	data, err := json.Marshal(value)
+	if len(key)+len(data) > maxValueBytes {
+		return nil, fmt.Errorf("%w: a row may take at most %d bytes", ErrRefused, maxValueBytes)
+	}
+	return data, err
+}
+
 // Put stores a value. When it returns, Get shows it.
 func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
 	return t.Update(ctx, key, func(T, bool) (T, error) { return value, nil })
@@ -73,11 +120,7 @@ func (t *Table[T]) Update(ctx context.Context, key string, change func(value T, 
 		if err != nil {
 			return nil, err
 		}
-		data, err := json.Marshal(value)
-		if len(key)+len(data) > maxValueBytes {
-			return nil, fmt.Errorf("%w: a row may take at most %d bytes", ErrRefused, maxValueBytes)
-		}
-		return data, err
+		return encodeValue(key, value)
 	})
 }
 

@@ -36,8 +36,12 @@ type httpConn struct {
 	w     http.ResponseWriter
 	r     *http.Request
 	route *route
-	body  io.Reader
-	idle  time.Duration
+	// name is the repository as the client wrote it.
+	name   string
+	access *auth.Access
+	began  time.Time
+	body   io.Reader
+	idle   time.Duration
 	// extended is when the deadline for reading was last set. Setting it for each read would cost too much.
 	extended time.Time
 	// ended is set at the end of the body. A deadline after that would cancel the request.
@@ -47,6 +51,14 @@ type httpConn struct {
 }
 
 func (c *httpConn) controller() *http.ResponseController { return http.NewResponseController(c.w) }
+
+func (c *httpConn) Reauthorize(s *gateway.Session) error {
+	token, repo, err := c.access.AsOf(c.began).Admit(c.r, c.name, gateway.ScopeOf(c.route.service))
+	if err != nil {
+		return err
+	}
+	return s.Grant(&token.Grant, c.route.service, repo)
+}
 
 func (c *httpConn) Read(p []byte) (int, error) {
 	if c.ended {
@@ -180,12 +192,7 @@ func (c *httpConn) finish(record *request.Request, err error) {
 		// Git does not print the body of an error to a POST, and these say what to do.
 		_ = c.Answer(wire.AppendError(nil, gateway.Explain(record, err)))
 	default:
-		status := statusOf(err)
-		if status == http.StatusServiceUnavailable {
-			c.w.Header().Set("Retry-After", "1")
-		}
-		c.w.Header()["Cache-Control"] = noCache
-		http.Error(c.w, gateway.Explain(record, err), status)
+		refuse(c.w, gateway.Explain(record, err), statusOf(err))
 	}
 }
 
@@ -196,6 +203,8 @@ func statusOf(err error) int {
 	switch {
 	case errors.Is(err, gateway.ErrNoRepository), errors.Is(err, auth.ErrNotFound), errors.Is(err, reads.ErrGeneration):
 		return http.StatusNotFound
+	case errors.Is(err, auth.ErrUnauthenticated):
+		return http.StatusUnauthorized
 	case errors.Is(err, auth.ErrForbidden), errors.Is(err, gateway.ErrBlocked):
 		return http.StatusForbidden
 	case errors.Is(err, gateway.ErrNoLFS):

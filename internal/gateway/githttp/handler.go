@@ -54,7 +54,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		record.Operation, record.Repo = route.operation, repo
 		err = route.check(w, r)
 	}
-	c := &httpConn{w: w, r: r, route: route, body: r.Body, idle: h.IdleTime}
+	c := &httpConn{w: w, r: r, route: route, name: repo, access: h.Access, body: r.Body, idle: h.IdleTime}
 	defer func() {
 		if took := record.Finish(); route == &openPush && c.begun {
 			h.pushesOf(r).add(pusher{repo, record.Subject}, took)
@@ -95,13 +95,18 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func deny(w http.ResponseWriter, record *request.Request, err error) {
 	gateway.End(record, err)
-	status := statusOf(err)
-	if errors.Is(err, auth.ErrUnauthenticated) {
-		status = http.StatusUnauthorized
+	refuse(w, err.Error(), statusOf(err))
+}
+
+func refuse(w http.ResponseWriter, reason string, status int) {
+	switch status {
+	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
+	case http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
 	}
 	w.Header()["Cache-Control"] = noCache
-	http.Error(w, err.Error(), status)
+	http.Error(w, reason, status)
 }
 
 // Begin starts the record of an HTTP request, as a part of the client's trace if it has one, and tells the client its id.
@@ -122,20 +127,20 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, grant *auth.Grant, rep
 		return err
 	}
 	defer leave()
-	if err := gateway.Authorize(grant, service, repo); err != nil {
-		return err
-	}
 	s := &gateway.Session{
-		Ctx: ctx, Repo: repo, Subject: grant.Subject, Issuers: grant.Issuers, V2: wire.WantsV2(strings.Join(header["Git-Protocol"], ":")),
+		Ctx: ctx, V2: wire.WantsV2(strings.Join(header["Git-Protocol"], ":")),
 		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.For(repo), Conn: c,
 	}
 	defer s.Memory.Release()
+	if err := s.Grant(grant, service, repo); err != nil {
+		return err
+	}
+	c.began = s.Authorized
 	s.Transfer = header[types.TransferHeader] != nil
 	if s.Transfer && !grant.Allows(repo, auth.Admin) {
 		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}
 	if service == gateway.ReceivePack {
-		s.Writable = grant.Writable(repo)
 		s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...)
 		if err != nil {
 			return err

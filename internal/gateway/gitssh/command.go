@@ -19,12 +19,15 @@ import (
 
 // command is one run of git-upload-pack or git-receive-pack. Each step of it is recorded as a request, as over HTTP.
 type command struct {
+	*sshConn
 	server  *Server
 	client  *ssh.ServerConn
 	session *gateway.Session
 	service string
 	// name is the repository as the client wrote it. The session has the stored name.
 	name string
+	// began is when the present step did.
+	began time.Time
 	// advertised is how long the advertisement took.
 	advertised time.Duration
 }
@@ -41,7 +44,8 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 		ssh.DiscardRequests(requests)
 		cancel()
 	}()
-	cmd := &command{server: s, client: client, session: &gateway.Session{V2: v2, Stateful: true, Conn: c}}
+	cmd := &command{sshConn: c, server: s, client: client}
+	cmd.session = &gateway.Session{V2: v2, Stateful: true, Conn: cmd}
 	c.exit(cmd.run(ctx, line))
 }
 
@@ -93,7 +97,8 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 		record.Add(request.Advertise, c.advertised)
 	}
 	s := c.session
-	err := c.authorize()
+	c.began = time.Now()
+	err := c.Reauthorize(s)
 	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.For(s.Repo), cmp.Or(s.Repo, c.name)
 	defer s.Memory.Release()
 	if err == nil {
@@ -110,8 +115,11 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	return err
 }
 
-// authorize is for each step: a connection may outlive its key, and a reader's command may too.
-func (c *command) authorize() error {
+// Reauthorize implements gateway.Conn. It is also called for each step, since a connection or a reader's command may outlive its key.
+func (c *command) Reauthorize(*gateway.Session) error {
+	if err := c.server.AwaitRights(); err != nil {
+		return err
+	}
 	key, err := ssh.ParsePublicKey([]byte(c.client.Permissions.Extensions[keyExtension]))
 	if err != nil {
 		return err
@@ -120,20 +128,15 @@ func (c *command) authorize() error {
 	if c.service != "" {
 		action = gateway.ScopeOf(c.service)
 	}
-	grant, repo, err := c.server.Access.AdmitSSH(key, c.name, action)
+	grant, repo, err := c.server.Access.AsOf(c.began).AdmitSSH(key, c.name, action)
 	if err != nil {
 		return err
 	}
-	s := c.session
-	s.Subject, s.Issuers = grant.Subject, grant.Issuers
 	if c.service == "" {
+		c.session.Subject = grant.Subject
 		return nil
 	}
-	if s.Repo != "" && s.Repo != repo {
-		return fmt.Errorf("%w: its name has just passed to another repository, so try again", gateway.ErrNoRepository)
-	}
-	s.Repo, s.Writable = repo, grant.Writable(repo)
-	return gateway.Authorize(grant, c.service, repo)
+	return c.session.Grant(grant, c.service, repo)
 }
 
 // parseCommand reads what Git would have a shell run. No valid name needs more than plain quotes.

@@ -35,7 +35,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	}
 	svc.Advertiser.Pushing(s)
 	w := &write{
-		repo: s.Repo, prefixes: s.Prefixes, writable: s.Writable, options: p.Options, transfer: s.Transfer,
+		repo: s.Repo, prefixes: s.Prefixes, options: p.Options, transfer: s.Transfer,
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
 	if s.Transfer {
@@ -55,6 +55,12 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		s.Interrupt(p.AppendMessage(nil, wire.BandProgress, "error: "+gateway.Explain(request.From(s.Ctx), err)))
 		return report(s, p, answer, "")
 	}
+	if err := s.CheckRights(); err != nil {
+		answer := failed(err)
+		svc.record(s.Ctx, w, answer)
+		return report(s, p, answer, "")
+	}
+	w.writable = s.Writable
 	keepAlive := startKeepAlive(s, p)
 	defer keepAlive.Stop() // After a panic, a write would end the process.
 	// The answer begins before the push can apply. Otherwise Git may send the

@@ -268,8 +268,10 @@ func (x *Repos) GetGroups() []uint32 {
 }
 
 type TablesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Rows that the gateway has and the node lacks.
+	Offered       []byte `protobuf:"bytes,2,opt,name=offered,proto3" json:"offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +311,13 @@ func (x *TablesRequest) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *TablesRequest) GetOffered() []byte {
+	if x != nil {
+		return x.Offered
+	}
+	return nil
 }
 
 type RemainsRequest struct {
@@ -567,9 +576,10 @@ const file_internal_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x05Repos\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.quorate.inspect.RepoR\x05items\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"'\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"A\n" +
 	"\rTablesRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\"i\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x18\n" +
+	"\aoffered\x18\x02 \x01(\fR\aoffered\"i\n" +
 	"\x0eRemainsRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
 	"\aobjects\x18\x02 \x03(\fR\aobjects\x12)\n" +

@@ -35,7 +35,7 @@ const (
 type InspectClient interface {
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Repos], error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*Repos, error)
-	// Tables relays control's tables of access to a gateway that is cut off from control.
+	// Tables exchanges control's tables of access with a gateway that is starting, or is cut off from control.
 	Tables(ctx context.Context, in *TablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[streamspb.Chunk], error)
 	// Remains says what a node still has of something that was ordered destroyed.
 	Remains(ctx context.Context, in *RemainsRequest, opts ...grpc.CallOption) (*Remnants, error)
@@ -134,7 +134,7 @@ type Inspect_RowsClient = grpc.ServerStreamingClient[NamedRow]
 type InspectServer interface {
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[Repos]) error
 	List(context.Context, *ListRequest) (*Repos, error)
-	// Tables relays control's tables of access to a gateway that is cut off from control.
+	// Tables exchanges control's tables of access with a gateway that is starting, or is cut off from control.
 	Tables(*TablesRequest, grpc.ServerStreamingServer[streamspb.Chunk]) error
 	// Remains says what a node still has of something that was ordered destroyed.
 	Remains(context.Context, *RemainsRequest) (*Remnants, error)

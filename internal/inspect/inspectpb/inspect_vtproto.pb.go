@@ -130,6 +130,11 @@ func (m *TablesRequest) CloneVT() *TablesRequest {
 	}
 	r := new(TablesRequest)
 	r.Digest = m.Digest
+	if rhs := m.Offered; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Offered = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -407,6 +412,9 @@ func (this *TablesRequest) EqualVT(that *TablesRequest) bool {
 		return false
 	}
 	if this.Digest != that.Digest {
+		return false
+	}
+	if string(this.Offered) != string(that.Offered) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -850,6 +858,13 @@ func (m *TablesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Offered) > 0 {
+		i -= len(m.Offered)
+		copy(dAtA[i:], m.Offered)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Offered)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.Digest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
@@ -1244,6 +1259,10 @@ func (m *TablesRequest) SizeVT() (n int) {
 	_ = l
 	if m.Digest != 0 {
 		n += 9
+	}
+	l = len(m.Offered)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2003,6 +2022,40 @@ func (m *TablesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offered", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Offered = append(m.Offered[:0], dAtA[iNdEx:postIndex]...)
+			if m.Offered == nil {
+				m.Offered = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

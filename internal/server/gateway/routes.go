@@ -61,6 +61,42 @@ func (rs *routes) await(r *http.Request) *endpoints {
 type endpoints struct {
 	parts     *parts
 	api, page http.Handler
+	// awaitRights, unless nil, returns once the gateway has the latest changes of rights.
+	awaitRights func() error
+}
+
+// admits answers a request that cannot be judged, and then returns false.
+// The status is spared, as it is needed most when nothing answers, and then shows only that.
+func (h *endpoints) admits(w http.ResponseWriter, r *http.Request) bool {
+	if h.awaitRights == nil {
+		return true
+	}
+	err := h.awaitRights()
+	if err == nil || r.URL.Path == statuspage.Path || r.URL.Path == types.Prefix+"status" {
+		return true
+	}
+	operation := request.Other
+	if strings.HasPrefix(r.URL.Path, types.Prefix) {
+		operation = request.API
+	}
+	_, record := githttp.Begin(h.parts.requests, w, r, operation)
+	defer record.Finish()
+	record.Call = r.Method + " " + r.URL.Path
+	unavailable(w, record, err)
+	return false
+}
+
+// unavailable refuses a request before it has reached its handler.
+func unavailable(w http.ResponseWriter, record *request.Request, err error) {
+	gateway.End(record, err)
+	w.Header().Set("Retry-After", "1")
+	if record.Operation != request.API {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_ = json.NewEncoder(w).Encode(types.ErrorBody{Message: err.Error()})
 }
 
 func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -76,6 +112,7 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "starting: control has not yet said where repositories are", http.StatusServiceUnavailable)
 	case r.URL.Path == "/readyz":
 		rs.serveReady(w, h, r.URL.Query().Has("all"))
+	case !h.admits(w, r):
 	case strings.HasPrefix(r.URL.Path, types.Prefix):
 		rs.serveRecorded(w, r, request.API, h.api)
 	case r.URL.Path == statuspage.Path:
@@ -93,11 +130,7 @@ func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operatio
 	record.Call = r.Method + " " + r.URL.Path
 	leave, err := g.drain.Enter(operation)
 	if err != nil {
-		gateway.End(record, err)
-		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("Retry-After", "1")
-		w.WriteHeader(http.StatusServiceUnavailable)
-		_ = json.NewEncoder(w).Encode(types.ErrorBody{Message: err.Error()})
+		unavailable(w, record, err)
 		return
 	}
 	defer leave()

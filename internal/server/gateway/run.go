@@ -82,7 +82,14 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	nodes := streams.NewClient(streams.ClientOptions{TLS: peers, Address: ctl.Address, Up: up})
 	defer nodes.Close()
 	inspector := inspect.NewClient(nodes)
-	go ctl.FollowNodes(ctx, inspector.Tables)
+	relay := &clustermap.Relay{Client: ctl, Ask: inspector.Tables, Up: up}
+	go relay.Run(ctx)
+	awaitRights := func() error {
+		if err := relay.Await(); err != nil {
+			return fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
+		}
+		return nil
+	}
 
 	hooks.Feed = &feed.Reader{
 		Nodes: feed.Remote(nodes), Cluster: cluster, ClusterID: ctl.View().Cluster().GetId(), Map: ctl.Map(), Up: up,
@@ -96,7 +103,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	})
 	ctl.TellBusiest(g.busiest)
 	g.cluster.Queue.Load().ExportMetric()
-	closeSSH, err := g.listenSSH()
+	closeSSH, err := g.listenSSH(awaitRights)
 	if err != nil {
 		return err
 	}
@@ -106,7 +113,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks,
 	})
 	routes.open(&endpoints{
-		parts: g,
+		parts: g, awaitRights: awaitRights,
 		// A browser that has shown the page sends its admin token with any site's forms too.
 		api:  http.NewCrossOriginProtection().Handler(rest),
 		page: statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: g.requests.Activity, Access: access, Status: rest.Admin().Status}),
@@ -179,7 +186,7 @@ func serveHTTP(cfg *config.Gateway, routes *routes, fail func(error)) (*http.Ser
 	return server, nil
 }
 
-func (g *parts) listenSSH() (stop func(), err error) {
+func (g *parts) listenSSH(awaitRights func() error) (stop func(), err error) {
 	if g.Config.SSH.Listen == "" {
 		return func() {}, nil
 	}
@@ -192,7 +199,7 @@ func (g *parts) listenSSH() (stop func(), err error) {
 		return nil, err
 	}
 	return gitssh.Serve(listener, gitssh.Options{
-		Services: g.services, Access: g.Access, HostKeys: hostKeys,
+		Services: g.services, Access: g.Access, AwaitRights: awaitRights, HostKeys: hostKeys,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
 		Requests: g.requests, Drain: &g.drain, Log: g.Log,
 	}).Close, nil

@@ -1,0 +1,129 @@
+package forge_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/client"
+	"quorate/internal/api/types"
+	"quorate/internal/git/wire"
+	"quorate/test/harness"
+)
+
+// revokeUnseen revokes a token, which the second gateway has honoured, while that gateway is down.
+func revokeUnseen(t *testing.T, c *harness.Cluster, meanwhile ...string) (token string) {
+	token = tokenFor(c, "read", "*")
+	c.REST(token, 1).Call("GET tokens/self", "").Is(http.StatusOK)
+	c.Stop(append(meanwhile, "gateway2")...)
+	require.NoError(t, client.New(c.URLs[:1], c.Token, nil).RevokeToken(t.Context(), types.RevokeRequest{Token: token}))
+	return token
+}
+
+// firstAnswer returns the first status that the second gateway gives a token, other than one that says to try again.
+func firstAnswer(t *testing.T, c *harness.Cluster, token string) int {
+	for end := time.Now().Add(harness.Timeout); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.URLs[1]+types.Prefix+"tokens/self", nil)
+		require.NoError(t, err)
+		request.SetBasicAuth("git", token)
+		if response, err := http.DefaultClient.Do(request); err == nil && response.Body.Close() == nil && response.StatusCode < 500 {
+			return response.StatusCode
+		}
+	}
+	return 0
+}
+
+func TestARestartedGatewayNeverHonoursWhatWasRevokedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	work.Commit("first")
+
+	token := revokeUnseen(t, c)
+	c.Start("gateway2")
+	require.Equal(t, http.StatusUnauthorized, firstAnswer(t, c, token), "with everything up")
+
+	token = revokeUnseen(t, c)
+	c.Stop("control1")
+	c.Start("gateway2")
+	require.Equal(t, http.StatusUnauthorized, firstAnswer(t, c, token), "with control down")
+	work.Git("push", c.Remote(1, "app"), "main")
+	c.Up()
+
+	nodes := []string{"node1", "node2", "node3"}
+	token = revokeUnseen(t, c, nodes...)
+	c.Stop("control1")
+	c.Start("gateway2")
+	harness.Eventually(t, func() error {
+		if _, err := client.New(c.URLs[1:], token, nil).OwnToken(t.Context()); err == nil {
+			t.Error("the token was honoured while nobody could be asked")
+		} else if !strings.Contains(err.Error(), "no quorum") {
+			return err
+		}
+		return nil
+	})
+
+	// Only the first gateway knows of this revocation, and passes it on through the nodes.
+	c.Stop("gateway2")
+	c.Start(append(nodes, "gateway2")...)
+	harness.Eventually(t, func() error {
+		if status := firstAnswer(t, c, token); status != http.StatusUnauthorized {
+			return fmt.Errorf("status %d", status)
+		}
+		return nil
+	})
+}
+
+func TestARequestThatIsHeldOpenDoesNotOutliveItsToken(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	work := c.NewRepo("app")
+	tip, zero := work.Commit("first").String(), strings.Repeat("0", 40)
+	work.Git("push", "origin", "main", "main:doomed")
+	for path, body := range map[string]string{
+		"/app.git/git-receive-pack": string(wire.Append(nil, tip, " ", zero, " refs/heads/doomed\x00report-status")) + wire.FlushPacket,
+		"/app.git/git-upload-pack":  string(wire.Append(nil, "command=ls-refs")) + wire.FlushPacket,
+	} {
+		token := tokenFor(c, "write", "app")
+		// The gateway asks for the body only once it has admitted the request.
+		late := &lateBody{Reader: strings.NewReader(body), first: func() {
+			c.Quorate("token", "revoke", token)
+			time.Sleep(100 * time.Millisecond) // A request that arrives at once is checked only once.
+		}}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.URLs[0]+path, late)
+		require.NoError(t, err)
+		request.SetBasicAuth("git", token)
+		request.ContentLength = int64(len(body))
+		request.Header.Set("Expect", "100-continue")
+		request.Header.Set("Git-Protocol", "version=2")
+		if _, service, isGit := strings.Cut(path, ".git/"); isGit {
+			request.Header.Set("Content-Type", "application/x-"+service+"-request")
+		}
+		response, err := (&http.Transport{ExpectContinueTimeout: harness.Timeout, DisableKeepAlives: true}).RoundTrip(request)
+		require.NoError(t, err)
+		answer, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Contains(t, string(answer), "the token was revoked", path)
+		require.Contains(t, c.Quorate("repo", "refs", "app"), "doomed")
+	}
+}
+
+// lateBody does something before its first byte is read.
+type lateBody struct {
+	io.Reader
+	first func()
+}
+
+func (b *lateBody) Read(p []byte) (int, error) {
+	if b.first != nil {
+		b.first()
+		b.first = nil
+	}
+	return b.Reader.Read(p)
+}
