@@ -132,7 +132,7 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	branch := &upstream{landing: l, line: line, since: since, head: head, tip: tip}
+	branch := &upstream{landing: l, line: line, since: since, head: head, tip: tip, headers: graph.Headers{Source: l.Objects}}
 	switch {
 	case len(commits) == 0:
 		return branch.reachedBefore()

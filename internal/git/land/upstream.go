@@ -27,6 +27,8 @@ type upstream struct {
 	since []graph.Stop
 	// direct says that the push is one line of commits that starts at the fork.
 	direct bool
+	// headers serves the walk for each merge since the fork. Each goes back to where its topic began, so they overlap.
+	headers graph.Headers
 }
 
 // pushed is a commit of the push, with what the branch has of it.
@@ -117,7 +119,7 @@ func (u *upstream) summarize(stop *graph.Stop, onLine bool) error {
 	}
 	if onLine && c.IsMerge() {
 		parents := slices.Collect(c.Parents())
-		nodes, whole, err := graph.Difference(l.Objects, parents[1:], parents[:1], maxMergedCommits)
+		nodes, whole, err := graph.Difference(&u.headers, parents[1:], parents[:1], maxMergedCommits)
 		if err != nil {
 			return err
 		}
