@@ -32,7 +32,9 @@ type Transfer struct {
 	// Generation is that of From, and SeeHidden says that the caller may read its hidden references.
 	Generation uint64
 	SeeHidden  bool
-	Wants      [][]byte
+	// UseHidden says that the caller's push may rely on what only the hidden references of To reach.
+	UseHidden bool
+	Wants     [][]byte
 	// Offered is commits that the wants reach, which To may have.
 	Offered [][]byte
 }
@@ -80,8 +82,11 @@ func (t Transfers) haves(ctx context.Context, wanted Transfer) ([][]byte, error)
 	}
 	common, err := t.Streams.Round(ctx, reads.Fetch{
 		From: refs.Source(place), Generation: view.State.Meta.Generation, Subject: request.From(ctx).Subject,
-		Request: &pb.Fetch{Haves: wanted.Offered, WaitForDone: true, SeeHidden: true},
+		Request: &pb.Fetch{Haves: wanted.Offered, WaitForDone: true, SeeHidden: wanted.UseHidden},
 	})
+	if !wanted.UseHidden && protocol.HidesFromReaders(view.State.Meta.Settings, view.Head().Name) {
+		return common.GetCommon(), err
+	}
 	return slices.Concat(common.GetCommon(), view.Landmarks()), err
 }
 

@@ -13,6 +13,7 @@ import (
 
 // A fork stores objects that are only its relatives': hidden there, forced away, or pushed later.
 // To fetchers and pushers it has only what its own history reaches, whichever packs hold that.
+// In the same way, any repository lacks for a pusher what only the references hidden from readers reach.
 
 // beyondHistory returns those of ids that no reference reaches, nor any value that a kept entry has replaced since the last prune.
 func (v *View) beyondHistory(ids []git.ID) ([]git.ID, error) {
@@ -40,48 +41,40 @@ func (v *View) beyondReplaced(repo *browse.Repo, ids []git.ID, unreached reachTe
 	return unreached(&withReplaced, ids)
 }
 
-// intake returns the checker of the pushes to the view's repository.
-func (v *View) intake() intake.Repo {
+// intakeFor returns the checker of a push to the view's repository.
+func (v *View) intakeFor(push *pb.Push) intake.Repo {
 	repo := v.s.intake(v.r.name, v.h.source())
-	if protocol.IsFork(v.h.meta()) {
-		repo.Foreign = v.publishedBeyondHistory
+	if protocol.Confines(v.h.meta(), push) {
+		repo.Foreign = func(ids []git.ID) ([]git.ID, error) { return v.foreignTo(push, ids) }
 	}
 	return repo
 }
 
-// publishedBeyondHistory is beyondHistory for ids of which earlier pushes of the run may have brought some.
-func (v *View) publishedBeyondHistory(ids []git.ID) ([]git.ID, error) {
-	published, err := sift(v.h.source(), rawIDs(ids), true)
-	if err != nil {
+// foreignTo is the intake.Foreign of a push.
+func (v *View) foreignTo(push *pb.Push, ids []git.ID) ([]git.ID, error) {
+	// Mostly they are what the push replaces, which spares a look at the other references.
+	left := git.SetOf(rawIDs(ids))
+	for _, u := range push.Updates {
+		value, err := v.Ref(u.Ref)
+		if err != nil {
+			return nil, err
+		}
+		delete(left, git.IDOf(value))
+	}
+	published, err := sift(v.h.source(), left.List(), true) // An earlier push of the run may have brought the others.
+	if err != nil || len(published) == 0 {
 		return nil, err
+	}
+	if protocol.HidesObjectsFrom(v.h.meta(), push) { // Replaced values do not count, as an admin may have moved one to a hidden reference.
+		return v.Unreached(v.s.ctx, parseIDs(published), false)
 	}
 	return v.beyondHistory(parseIDs(published))
 }
 
 // Foreign implements replica.View.
-func (v *View) Foreign(one replica.Checked) ([][]byte, error) {
-	assumed, err := one.(*checked).Assumed()
-	if err != nil {
-		return nil, err
-	}
-	// Mostly they are what the push replaces, which spares a look at the other references.
-	for _, u := range one.(*checked).updates {
-		value, err := v.Ref(u.Ref)
-		if err != nil {
-			return nil, err
-		}
-		assumed = slices.DeleteFunc(assumed, func(id git.ID) bool { return id == git.IDOf(value) })
-	}
-	foreign, err := v.beyondHistory(assumed)
-	if err != nil || len(foreign) == 0 {
-		return nil, err
-	}
-	// The others may have been copied out of a foreign base.
-	base, err := v.intake().Foreign.First(one.(*checked).Bases())
-	if !base.IsZero() {
-		foreign = []git.ID{base}
-	}
-	return rawIDs(foreign), err
+func (v *View) Foreign(result replica.Checked) ([][]byte, error) {
+	one := result.(*checked)
+	return one.Lacking(func(ids []git.ID) ([]git.ID, error) { return v.foreignTo(one.push, ids) }, one.pack)
 }
 
 // CheckFork implements replica.View.

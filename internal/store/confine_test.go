@@ -74,7 +74,7 @@ func TestAForkStagesAThinPackOnItsOwnHistory(t *testing.T) {
 	n.stageHead(demo, client).commit()
 	n.proposeFork().commit()
 	client.Commit("change", "folder/file", text+"one more\n")
-	require.NotEmpty(t, n.runHead(demoFork, client).checks[0].(*checked).Bases())
+	require.Contains(t, n.runHead(demoFork, client).checks[0].(*checked).Edge(), client.ID("HEAD~:folder/file"), "the pack must be thin")
 	n.stageHead(demoFork, client).commit()
 	n.requireSound(demoFork)
 }

@@ -326,14 +326,15 @@ func (v *View) eachReplaced(each func(git.ID)) error {
 	return errors.Join(err, failure, v.s.ctx.Err())
 }
 
-// lastPurge returns the position of the last kept entry that purged unreachable objects, or zero.
+// lastPurge returns the position of the last kept entry that purged unreachable objects, or that
+// made the repository again after it was purged whole, or zero. What earlier entries name is destroyed.
 func (v *View) lastPurge() (position uint64, err error) {
-	if v.h.meta().GetPurgedMs() == 0 {
+	if v.h.meta().GetPurgedMs() == 0 && !destroyedAStorageID(v.h.row.State) {
 		return 0, nil
 	}
 	err = v.kept(0, func(stored *db.StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
-			if voted.Push.Op == pb.Op_OP_PRUNE && voted.Outcome.Verdict == pb.Verdict_ACCEPTED {
+			if op := voted.Push.Op; (op == pb.Op_OP_PRUNE || op == pb.Op_OP_CREATE) && voted.Outcome.Verdict == pb.Verdict_ACCEPTED {
 				position = stored.Entry.Position
 			}
 		}

@@ -73,7 +73,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 	if v.h.storageID() == 0 { // This replica is behind, and does not know the object format.
 		return &git.Missing{IDs: [][]byte{push.Pack.Hash}}
 	}
-	return v.finishStaging(v.intake(), push, p)
+	return v.finishStaging(v.intakeFor(push), push, p)
 }
 
 // finishStaging checks a raw pack. It goes on if the sender leaves, as the run will want the result.

@@ -92,7 +92,7 @@ type checked struct {
 	// What it was made against.
 	storageID, era uint64
 	packs          []objects.Pack
-	updates        []*pb.Update
+	push           *pb.Push
 	// stacked says that it was made on top of an earlier one.
 	stacked bool
 	// pack is the inline pack, if any.
@@ -118,7 +118,7 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 		}
 	}
 	v.r.expectPublication()
-	result, repo := &checked{storageID: v.h.storageID(), era: v.h.era, packs: v.h.objects.Packs, updates: push.Updates}, v.intake()
+	result, repo := &checked{storageID: v.h.storageID(), era: v.h.era, packs: v.h.objects.Packs, push: push}, v.intakeFor(push)
 	var err error
 	var before *intake.Checked
 	if earlier != nil {

@@ -31,7 +31,7 @@ func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, 
 	}
 	held := s.Memory.For(c.repo)
 	defer held.Release()
-	pack, err := s.packFrom(source, c.repo, push.Updates, &held)
+	pack, err := s.packFrom(source, c, push.Updates, &held)
 	var answer router.Answer
 	if err == nil {
 		answer, err = s.decide(c, push, pack)
@@ -42,8 +42,8 @@ func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, 
 }
 
 // packFrom returns what the updates' new values reach in the source, less most of what the target has.
-func (s *Server) packFrom(source *call, target string, updates []*pb.Update, held *admission.Reservation) ([]byte, error) {
-	wanted := gateway.Transfer{From: source.repo, To: target, SeeHidden: source.admin()}
+func (s *Server) packFrom(source, target *call, updates []*pb.Update, held *admission.Reservation) ([]byte, error) {
+	wanted := gateway.Transfer{From: source.repo, To: target.repo, SeeHidden: source.admin(), UseHidden: target.admin()}
 	for _, u := range updates {
 		if len(u.New) == 0 {
 			continue

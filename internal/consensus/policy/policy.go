@@ -121,6 +121,9 @@ func forbidden(meta *pb.Meta, push *pb.Push) *pb.Outcome {
 		switch {
 		case push.Op != pb.Op_OP_UPDATE && protocol.Hides(settings, u.Ref):
 			return reject(pb.Verdict_DENIED, u.Ref, "deny updating a hidden ref")
+		case len(u.New) > 0 && len(u.Old) == 0 && protocol.HidesObjectsFrom(meta, push) && isFolderOfAny(u.Ref, settings.HiddenFromFetch):
+			// Otherwise the clash would tell whether there is a hidden reference, and its name.
+			return reject(pb.Verdict_DENIED, u.Ref, "this name is reserved for a folder of hidden refs")
 		case deletes && u.Ref == meta.Head:
 			return headDeleted(u.Ref)
 		case deletes && protected(settings, u.Ref, (*pb.Protection).GetNoDelete):
@@ -148,6 +151,10 @@ func KeepHead(meta *pb.Meta, head string, push *pb.Push) *pb.Outcome {
 		return headDeleted(head)
 	}
 	return nil
+}
+
+func isFolderOfAny(ref string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(prefix, ref+"/") })
 }
 
 func protected(settings *pb.Settings, ref string, forbids func(*pb.Protection) bool) bool {

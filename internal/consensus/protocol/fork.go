@@ -25,3 +25,11 @@ func IsFork(meta *pb.Meta) bool { return meta.GetForkOf() != "" }
 func MakesFork(push *pb.Push) bool {
 	return push.Op == pb.Op_OP_CREATE && IsFork(push.Meta) && len(push.Updates) > 0
 }
+
+// Confines reports whether the repository may store objects that a push must find missing.
+func Confines(meta *pb.Meta, push *pb.Push) bool { return IsFork(meta) || HidesObjectsFrom(meta, push) }
+
+// HidesObjectsFrom reports whether a push must find missing what only references that are hidden from readers reach.
+func HidesObjectsFrom(meta *pb.Meta, push *pb.Push) bool {
+	return len(meta.GetSettings().GetHiddenFromFetch()) > 0 && push.Op != pb.Op_OP_UPDATE && push.Rules.GetVersion() >= 3
+}

@@ -117,7 +117,7 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		return nil, err
 	}
 	outcome, err := policy.CheckTargets(e.meta.Settings, push, v.checked)
-	err = e.confine(v.checked, err)
+	err = e.confine(push, v.checked, err)
 	if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
 		outcome.Rewound, err = e.rewound(push, v.checked)
 	}
@@ -175,7 +175,7 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 		return nil, err
 	}
 	isCommit, _, err := v.checked.Target(u.New)
-	if err := e.confine(v.checked, err); err != nil || !isCommit {
+	if err := e.confine(push, v.checked, err); err != nil || !isCommit {
 		return &pb.Outcome{Verdict: pb.Verdict_INVALID, Ref: u.Ref, Reason: "only a commit can land"}, err
 	}
 	rewinds, err := e.view.Rewinds(u.Ref)

@@ -46,16 +46,16 @@ func (t *trial) inherit(v verdict) bool {
 	return t.peers.Inherit(t.objectSources, t.repo, v.fork, ids) == nil
 }
 
-// confine has a push to a fork find missing what only the fork's relatives reach.
+// confine has a push find missing what only a fork's relatives, or references that are hidden from the pusher, reach.
 // Otherwise a pusher who knew an object's id could name it, and then fetch it.
 //
 // What the history reaches depends on references that the push does not queue on. So the
 // verdict is one that blames no replica, and a push that has won is not asked again.
 //
 // It returns targets, the error of looking up the push's new values, if it finds nothing else.
-// Whether such a value exists may depend on the content of a relative's object.
-func (e *evaluator) confine(checked Checked, targets error) error {
-	if !protocol.IsFork(e.meta) || e.won || targets != nil && !errors.As(targets, new(*git.Missing)) {
+// Whether such a value exists may depend on the content of a foreign object.
+func (e *evaluator) confine(push *pb.Push, checked Checked, targets error) error {
+	if !protocol.Confines(e.meta, push) || e.won || targets != nil && !errors.As(targets, new(*git.Missing)) {
 		return targets
 	}
 	foreign, err := e.view.Foreign(checked)

@@ -81,8 +81,8 @@ type View interface {
 	Check(push *pb.Push, pack []byte, earlier Checked) (Checked, error)
 	// CheckFork is Check for the push that creates a fork. It sees what Peers.Inherit has stored for meta's storage id.
 	CheckFork(push *pb.Push, meta *pb.Meta) (Checked, error)
-	// Foreign returns the objects that a checked push names without bringing them, and that the
-	// repository's history does not reach. A fork stores such objects of its relatives.
+	// Foreign returns what a checked push would find missing if the repository did not store what
+	// its pusher may not learn of: the objects of a fork's relatives, and those of hidden references.
 	Foreign(Checked) ([][]byte, error)
 	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
 	Expect(pushes []*pb.Push, packs [][]byte)

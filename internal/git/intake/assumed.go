@@ -13,13 +13,7 @@ const maxComparedPairs = 64
 // Assumed returns stored objects that the push did not bring, and which reach all others that it
 // needs and did not bring. For an ordinary push those are just the commits that it builds on.
 func (c *Checked) Assumed() ([]git.ID, error) {
-	a := assumption{source: &c.all, left: map[git.ID]bool{}, compared: map[[2]git.ID]bool{}}
-	for _, id := range c.edge {
-		a.left[id] = true
-	}
-	for _, id := range c.resent {
-		delete(a.left, id)
-	}
+	a := assumption{source: &c.all, left: c.reliedOn(), compared: map[[2]git.ID]bool{}}
 	var tips []git.ID
 	for _, u := range c.push.Updates {
 		if id := git.IDOf(u.New); len(u.New) > 0 && !a.left[id] {
@@ -35,6 +29,18 @@ func (c *Checked) Assumed() ([]git.ID, error) {
 		err = a.strike(stored[i%len(stored)], pushed[i/len(stored)])
 	}
 	return slices.SortedFunc(maps.Keys(a.left), git.ID.Compare), err
+}
+
+// reliedOn returns the objects of the edge that the push did not bring.
+func (c *Checked) reliedOn() map[git.ID]bool {
+	ids := map[git.ID]bool{}
+	for _, id := range c.edge {
+		ids[id] = true
+	}
+	for _, id := range c.resent {
+		delete(ids, id)
+	}
+	return ids
 }
 
 type assumption struct {

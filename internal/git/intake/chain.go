@@ -52,6 +52,12 @@ func (ch *chain) add(c *Checked) {
 	ch.pushes = append(ch.pushes, c)
 }
 
+func (ch *chain) at(place int) *Checked {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.pushes[place]
+}
+
 func (ch *chain) find(id git.ID, before int) (git.Packed, bool) {
 	if ch == nil {
 		return git.Packed{}, false

@@ -40,7 +40,6 @@ type Checked struct {
 	edge    []git.ID
 	// resent is the objects of the edge that the inline pack has too.
 	resent []git.ID
-	bases  []git.ID
 	// peeled has the tags that other tags lead through, so that naming each of a chain is not quadratic.
 	peeled map[git.ID]git.ID
 

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"quorate/internal/git"
@@ -42,7 +41,7 @@ type depthCheck struct {
 }
 
 // checkDepth refuses a pack with a tree that is too deep. Its edge must be stored, and all must read both.
-func (j *job) checkDepth(all *pack.Source, foreign Foreign) error {
+func (j *job) checkDepth(all *pack.Source) error {
 	if !j.limits.version3 {
 		return nil
 	}
@@ -50,7 +49,7 @@ func (j *job) checkDepth(all *pack.Source, foreign Foreign) error {
 	source.KeepBases = len(items) > itemsPerShare
 	var workBytes atomic.Uint64
 	// The shares are the same on every machine, so the sum of their work is too.
-	err := j.inParallel(2+len(items)/itemsPerShare, func(w *worker, share int32) (err error) {
+	return j.inParallel(2+len(items)/itemsPerShare, func(w *worker, share int32) (err error) {
 		d := depthCheck{worker: w, all: &source, seen: map[change]uint64{}, workBytes: &workBytes}
 		defer d.pending.buffer.Free()
 		for i := int(share-1) * itemsPerShare; err == nil && i < min(int(share)*itemsPerShare, len(items)); i++ {
@@ -58,27 +57,6 @@ func (j *job) checkDepth(all *pack.Source, foreign Foreign) error {
 		}
 		return err
 	})
-	if _, refused := errors.AsType[*git.Rejection](err); refused {
-		return j.concealEdge(foreign, err)
-	}
-	return err
-}
-
-// concealEdge returns a *git.Missing in place of a refusal that may tell of a foreign tree.
-func (j *job) concealEdge(foreign Foreign, refusal error) error {
-	var edge []git.ID
-	for id := range j.edge() {
-		edge = append(edge, id)
-	}
-	id, err := foreign.First(edge)
-	switch {
-	case err != nil:
-		return err
-	case id.IsZero():
-		return refusal
-	default:
-		return &git.Missing{IDs: [][]byte{id.Append(nil)}}
-	}
 }
 
 // checkItem checks the tree of a commit or a tag, or a tree that nothing in the pack refers to.

@@ -25,8 +25,11 @@ type Repo struct {
 	Ahead *Ahead
 	// Offered says that no majority has taken the pack that Stage is given, so this replica may refuse it as too costly.
 	Offered bool
-	// Foreign is set for a fork. Stage always asks it. Check does so only before a refusal, and otherwise leaves the Bases to its caller.
+	// Foreign is set if the pusher may not learn of all that is stored. Stage always asks it.
+	// Check and CheckStaged do so only before a refusal, and otherwise their caller must ask Lacking.
 	Foreign Foreign
+
+	mask *mask
 }
 
 // Check takes in a push with its inline pack, which may be empty and is kept.
@@ -35,7 +38,7 @@ func (r Repo) Check(push *pb.Push, data []byte, earlier *Checked) (*Checked, err
 	if c := r.Ahead.take(push, data, earlier); c != nil {
 		return c, nil
 	}
-	return r.checkInTurn(push, data, earlier)
+	return r.orMaskedRefusal(func(r Repo) (*Checked, error) { return r.checkInTurn(push, data, earlier) })
 }
 
 func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checked, error) {
@@ -50,7 +53,7 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checke
 		return nil, err
 	}
 	j.keep = func(i int32, object, from *base) error { return c.keepEntry(j, i, object, from) }
-	err = j.run(data, c.forget)
+	err = j.runMasked(r.mask, data, c.forget)
 	if err == nil {
 		err = j.finish(&c.all)
 	}
@@ -58,12 +61,11 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checke
 		err = c.checkEdge(j.edge())
 	}
 	if err == nil {
-		err = j.checkDepth(&c.all, r.Foreign)
+		err = j.checkDepth(&c.all)
 	}
 	if err != nil {
-		return nil, j.conceal(r.Foreign, err)
+		return nil, err
 	}
-	c.bases = j.bases()
 	return c, nil
 }
 

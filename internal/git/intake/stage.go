@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -31,6 +32,7 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	}
 	defer received.Free()
 	defer received.Shed()()
+	r = r.masked()
 	source := *r.Source
 	j := &job{ctx: ctx, source: &source, mapping: received}
 	defer j.free()
@@ -38,7 +40,7 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 		return err
 	}
 	source.Meter = j.baseMeter(r.Offered)
-	if err := j.conceal(r.Foreign, j.run(received.Data, func() {})); err != nil {
+	if err := j.runMasked(r.mask, received.Data, func() {}); err != nil {
 		return err
 	}
 	original := origin{
@@ -54,7 +56,7 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	}
 	defer file.Close()
 	source.Meter = func(uint64) error { return ctx.Err() }
-	if err := j.finishStaged(file, r.Foreign); errors.As(err, new(*git.Missing)) {
+	if err := j.finishStaged(file); errors.As(err, new(*git.Missing)) {
 		return cmp.Or(original.restore(path), err)
 	} else if err != nil {
 		return err
@@ -62,7 +64,7 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	return writeFile(pack.Sibling(path, ".edge"), func(out io.Writer) error { return writeEdge(out, original, j) })
 }
 
-func (j *job) finishStaged(file *pack.File, foreign Foreign) error {
+func (j *job) finishStaged(file *pack.File) error {
 	// Entries of a file are cached by their place, so this never reads the stored object in its stead.
 	alone := pack.Source{ObjectFormat: j.format, Files: []*pack.File{file}, Cache: j.source.Cache, Scratch: j.scratch}
 	for _, it := range j.items.all[1:] {
@@ -83,13 +85,13 @@ func (j *job) finishStaged(file *pack.File, foreign Foreign) error {
 	if err := findEdge(j.source, j.edge(), func(git.ID) {}); err != nil {
 		return err
 	}
-	return j.checkDepth(&all, foreign)
+	return j.checkDepth(&all)
 }
 
 // complete appends the borrowed bases to the pack, and writes its index.
 func (j *job) complete(path string, original origin) error {
 	var places array[pack.Place]
-	borrowed := j.bases()
+	borrowed := j.idsWhere(func(s *slot) bool { return s.borrowed })
 	if err := places.reserve(j.scratch, len(j.items.all)+len(borrowed)); err != nil {
 		return err
 	}
@@ -143,19 +145,20 @@ func writeFile(path string, write func(io.Writer) error) error {
 
 // CheckStaged is Check for a pack that Stage has accepted, and that the caller
 // keeps open while it uses the result's methods.
-func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
+func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (*Checked, error) {
+	return r.orMaskedRefusal(func(r Repo) (*Checked, error) { return r.checkStaged(push, file, earlier) })
+}
+
+func (r Repo) checkStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
 	c, err = r.begin(push, earlier)
 	if err != nil {
 		return nil, err
 	}
 	err = readEdge(file, func(_ origin, edge []byte) error {
-		return c.checkEdge(func(yield func(git.ID, git.Kind) bool) {
-			for record := range slices.Chunk(edge, 1+r.Source.ObjectFormat.Size()) {
-				if !yield(git.IDOf(record[1:]), git.Kind(record[0])) {
-					return
-				}
-			}
-		})
+		if err := r.mask.coverEdge(r.Source.ObjectFormat, edge); err != nil {
+			return err
+		}
+		return c.checkEdge(edgeRecords(r.Source.ObjectFormat, edge))
 	})
 	if err != nil {
 		return nil, err
@@ -163,6 +166,16 @@ func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *
 	// Only now, or the bases that Stage appended would pass for the push's own, and not be relied on.
 	c.staged, c.all.Files = file, slices.Concat(c.before.Files, []*pack.File{file})
 	return c, nil
+}
+
+func edgeRecords(format git.Format, edge []byte) iter.Seq2[git.ID, git.Kind] {
+	return func(yield func(git.ID, git.Kind) bool) {
+		for record := range slices.Chunk(edge, 1+format.Size()) {
+			if !yield(git.IDOf(record[1:]), git.Kind(record[0])) {
+				return
+			}
+		}
+	}
 }
 
 // Original writes a staged pack as it was before Stage.

@@ -43,6 +43,8 @@ type Source struct {
 	MaxBytes uint64
 	// KeepBases caches some of the trees on the way to each. A walk of history reads many from each chain of deltas.
 	KeepBases bool
+	// Masks, unless nil, makes the objects for which it holds seem absent. They still serve as the bases of stored deltas.
+	Masks func(id git.ID) bool
 	// Meter, unless nil, is told of each step of a read before it is taken, in bytes or their equal in work. Its error ends the read.
 	Meter func(bytes uint64) error
 }
@@ -127,6 +129,13 @@ func (s *Source) Has(id git.ID) (bool, error) {
 
 // locate is find without the header of an entry in a file.
 func (s *Source) locate(id git.ID) (link, error) {
+	if s.Masks != nil && s.Masks(id) {
+		return link{}, nil
+	}
+	return s.locateStored(id)
+}
+
+func (s *Source) locateStored(id git.ID) (link, error) {
 	if s.Recent != nil {
 		if packed, found := s.Recent(id); found {
 			return link{Packed: packed, key: cacheKey{id: id}}, nil
@@ -197,7 +206,7 @@ func (s *Source) base(l *link, depth int) (link, error) {
 			return linkAt(l.file, offset), err
 		}
 	default:
-		if base, err := s.locate(l.Base); base.found() || err != nil {
+		if base, err := s.locateStored(l.Base); base.found() || err != nil {
 			return base, err
 		}
 	}
