@@ -11,13 +11,19 @@ import (
 func TestALandingReadsEachCommitSinceItsBaseOnlyAFewTimes(t *testing.T) {
 	const merges = 300
 	b := newBranch(t, git.SHA1, files{"a": "1"})
-	base, tree := b.tip, b.header(b.tip).Tree
-	for range merges { // Every topic begins at the base, so the walk for each merge goes all the way back.
-		b.tip = b.commitTree(tree, b.tip, b.commitTree(tree, base))
+	tree := b.header(b.tip).Tree
+	var starts []git.ID
+	for range merges {
+		b.tip = b.commitTree(tree, b.tip)
+		starts = append(starts, b.tip)
+	}
+	base := b.tip
+	for _, start := range starts { // Every topic begins before the base, so the walk for each merge goes all the way back.
+		b.tip = b.commitTree(tree, b.tip, b.commitTree(tree, start))
 	}
 	mine := b.commit(base, files{"b": "1"})
 	b.store.Lookups.Store(0)
 	b.land(mine)
-	const commits, landings = 2 * merges, 2 // One with a cache, and one without.
+	const commits, landings = 3 * merges, 2 // One with a cache, and one without.
 	require.Less(t, int(b.store.Lookups.Load()), 10*commits*landings)
 }
