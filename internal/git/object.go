@@ -14,6 +14,8 @@ type CommitHeader struct {
 	Rest    []byte
 	parents []byte
 	format  Format
+	// brief says that ReadBrief has left out most of Rest.
+	brief bool
 }
 
 // ParseCommit reads a commit's tree and parents.

@@ -13,6 +13,7 @@ import (
 // Node is a commit that a Walk has met.
 type Node struct {
 	ID git.ID
+	// CommitHeader is from git.ReadBrief.
 	git.CommitHeader
 	// Hidden says that a hidden start is known to reach the commit.
 	Hidden bool
@@ -46,7 +47,7 @@ func (w *Walk) Add(id git.ID, hidden bool) error {
 	node := w.nodes[id]
 	switch {
 	case node == nil:
-		header, err := git.ReadCommit(w.source, id)
+		header, err := git.ReadBrief(w.source, id)
 		if err != nil {
 			return err
 		}

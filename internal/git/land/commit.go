@@ -67,7 +67,11 @@ func (l *Landing) fits(s signature, encoding string) bool {
 }
 
 // addReplay adds a step's commit on top of parent. One commit has one encoding, so if the signature has another, both become UTF-8.
-func (l *Landing) addReplay(s step, by signature, parent git.ID) (git.ID, error) {
+func (l *Landing) addReplay(s step, by signature, parent git.ID) (_ git.ID, err error) {
+	s.commit, err = l.whole(s.commit)
+	if err != nil {
+		return git.ID{}, err
+	}
 	if encoding := charset.Of(s.CommitHeader); !l.fits(by, encoding) {
 		text, signatureOK := charset.Decode(by.encoding, []byte(by.text))
 		header, commitOK := charset.InUTF8(s.CommitHeader)
@@ -100,6 +104,10 @@ func rewritten(c commit, signature string) []byte {
 
 // addMerge adds the commit under which head lands with its own id.
 func (l *Landing) addMerge(tree, tip git.ID, head commit) (git.ID, error) {
+	head, err := l.whole(head)
+	if err != nil {
+		return git.ID{}, err
+	}
 	title := "Merge " + head.id.String()
 	_, message, _ := bytes.Cut(head.Rest, []byte("\n\n"))
 	subject, _, _ := bytes.Cut(message, []byte("\n"))

@@ -84,8 +84,14 @@ type commit struct {
 }
 
 func (l *Landing) readCommit(id git.ID) (commit, error) {
-	header, err := git.ReadCommit(l.Objects, id)
+	header, err := git.ReadBrief(l.Objects, id)
 	return commit{id, header}, err
+}
+
+// whole returns a commit with its message and all its fields, which readCommit may leave out.
+func (l *Landing) whole(c commit) (commit, error) {
+	header, err := c.Whole(l.Objects, c.id)
+	return commit{c.id, header}, err
 }
 
 func (c commit) signed() bool {

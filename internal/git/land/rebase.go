@@ -36,7 +36,11 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 		result.Tip, err = l.keepSignatures(branch.tip, commits, steps[i].id, steps[len(steps)-1].tree)
 		return result, err
 	}
-	signature := l.signature(commits[0])
+	head, err := l.whole(commits[0])
+	if err != nil {
+		return Result{}, err
+	}
+	signature := l.signature(head)
 	for _, s := range steps {
 		result.Tip, err = l.addReplay(s, signature, result.Tip)
 		if err != nil {

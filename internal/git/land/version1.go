@@ -49,6 +49,9 @@ func (l *Landing) replayVersion1(commits []commit, tip git.ID) (git.ID, error) {
 	committer := "committer " + l.pusherIdentity() + " " + strconv.FormatInt(l.seconds(), 10) + " +0000\n"
 	for _, c := range slices.Backward(commits) {
 		tree, err = m.root(before, c.Tree, tree)
+		if err == nil {
+			c, err = l.whole(c)
+		}
 		if err != nil {
 			return git.ID{}, err
 		}
