@@ -3,6 +3,8 @@ package reads
 import (
 	"bufio"
 	"context"
+	"errors"
+	"os/exec"
 
 	"google.golang.org/grpc"
 
@@ -63,6 +65,9 @@ func (s *Service) compute(request *readspb.ComputeRequest, w *spool.Writer) erro
 		}
 		buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
 		err := s.Answer(w.Context(), view, request.Question, buffered)
+		if errors.As(err, new(*exec.ExitError)) && w.Context().Err() == nil {
+			s.Views.Suspect(request.At.Repo, err)
+		}
 		if stock.GaveUp(err) {
 			s.Views.Log.Warn("Git gave up on a question of the API", "repo", request.At.Repo, "error", err)
 			return ErrGitStopped

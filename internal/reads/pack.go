@@ -45,9 +45,6 @@ func (s *Service) Round(request *readspb.FetchRequest, stream grpc.ServerStreami
 		}
 		return s.Queue.Do(stream.Context(), packing(request), func() (err error) {
 			fetched, err = view.Round(stream.Context(), request.Fetch, anyNegotiation)
-			if len(fetched.GetUnknown()) > 0 {
-				return s.Views.HoldsTips(request.At.Repo, view, request.Fetch.Wants)
-			}
 			return err
 		})
 	})
@@ -138,10 +135,8 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 				return err
 			}
 		}
-		if len(rest.Haves) == 0 { // A clone reads about as much anyway. For a fetch the check could cost far more than its pack.
-			if err := view.VerifyPacks(); err != nil {
-				return err
-			}
+		if err := view.VerifyPacks(len(rest.Haves) == 0); err != nil {
+			return err
 		}
 		dir, err = view.GitDirOfTags()
 		return err

@@ -83,6 +83,9 @@ func (v *View) readCommitGraph(path string) []byte {
 	if path == "" {
 		return nil
 	}
+	if v.s.run("graph", v.r.name, v.h.published().VerifyIndexes) != nil { // Which has damage repaired.
+		return nil
+	}
 	file := v.s.disk.File(path)
 	size, err := file.Size()
 	if err != nil {

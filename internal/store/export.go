@@ -61,7 +61,13 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err != nil {
 		return Exported{}, err
 	}
-	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, s.disk.SyncTree(out)
+	if err := s.disk.SyncTree(out); err != nil {
+		return Exported{}, err
+	}
+	if err := v.h.published().VerifyFiles(); err != nil {
+		return Exported{}, fmt.Errorf("%s was written from damaged files, so export another replica: %w", out, err)
+	}
+	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, nil
 }
 
 // dropUnreached keeps what only a fork's relatives have out of its export.

@@ -16,12 +16,12 @@ import (
 
 // Fetch implements replica.View.
 func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
-	return v.round(request, fetch.Small, (*browse.Repo).SmallUnreached)
+	return v.confirmed(v.round(request, fetch.Small, (*browse.Repo).SmallUnreached))
 }
 
 // Round is fetch.Round on the view.
 func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	return v.round(request, budget, reachTestIn(ctx))
+	return v.confirmed(v.round(request, budget, reachTestIn(ctx)))
 }
 
 // round answers a fork's reader, and one who may not see everything, as if what they cannot reach were not stored.

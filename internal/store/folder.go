@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"quorate/internal/git/pack"
 	"quorate/internal/store/disk"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,7 +59,7 @@ func (s *Store) checkStamp() error {
 	}
 	defer file.Close()
 	text, err := io.ReadAll(file)
-	if err != nil {
+	if err != nil && !pack.Unreadable(err) {
 		return err
 	}
 	var version, groups uint32

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
@@ -117,7 +118,7 @@ func (v *View) Pack(position uint64, push *pb.Push) ([]byte, error) {
 		return nil, replica.ErrNoPack
 	}
 	data := make([]byte, push.Pack.Size)
-	if err := v.s.log.ReadAt(data, address); err != nil && !errors.Is(err, wal.ErrGone) {
+	if err := v.s.log.ReadAt(data, address); err != nil && !errors.Is(err, wal.ErrGone) && !pack.Unreadable(err) {
 		return nil, err
 	}
 	if !protocol.DescribesPack(push.Pack, data) {

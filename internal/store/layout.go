@@ -59,6 +59,9 @@ func (v *View) uncheckedGitDir() (*gitdir.Dir, error) { return v.gitDirWith(v.wr
 func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
 	var largest uint64
 	published := v.h.published()
+	if err := published.VerifyIndexes(); err != nil {
+		return nil, err
+	}
 	for _, p := range published.Packs {
 		largest = max(largest, p.Bytes)
 	}

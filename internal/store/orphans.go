@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -204,19 +203,9 @@ func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
 
 // readTable calls each for the keys that name repositories. Damage among one kind does not hide the others.
 func readTable(ctx context.Context, path string, each func(key, value []byte)) error {
-	file, err := vfs.Default.Open(path)
+	table, err := db.OpenTable(ctx, vfs.Default, path)
 	if err != nil {
 		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	options := &pebble.Options{Merger: db.SumMerger}
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
 	}
 	defer table.Close()
 	for _, kind := range []byte{db.PurgeKeys, db.NameKeys, db.RowKeys} {

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/witness"
+	"quorate/internal/git/pack"
 	"quorate/internal/store/space"
 )
 
@@ -26,7 +27,7 @@ const (
 // ReadOwner returns nil for a folder that is new, or was last used by the first release.
 func ReadOwner(dir string) (*witness.Owner, error) {
 	text, err := os.ReadFile(filepath.Join(dir, ownerFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !pack.Unreadable(err) {
 		return nil, err
 	}
 	owner := &witness.Owner{}
@@ -62,7 +63,7 @@ func ReadUnconfirmed(dir string) (*pb.Watermark, error) {
 	text, err := os.ReadFile(filepath.Join(dir, unconfirmedFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
+	} else if err != nil && !pack.Unreadable(err) {
 		return nil, err
 	}
 	w := &pb.Watermark{}

@@ -86,7 +86,7 @@ func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err erro
 	if err := errors.Join(s.pace(), s.space.AdmitSmall()); err != nil {
 		return false, err
 	}
-	owners, err := s.log.Owners(zone)
+	owners, err := s.ownersOf(zone)
 	if err != nil {
 		return false, err
 	}
@@ -108,6 +108,22 @@ func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err erro
 		}
 	}
 	return empty, nil
+}
+
+// ownersOf returns the repositories that may have objects in a zone.
+func (s *Store) ownersOf(zone wal.Zone) (map[string]bool, error) {
+	owners, err := s.log.Owners(zone)
+	if !errors.Is(err, wal.ErrDamaged) {
+		return owners, err
+	}
+	owners = map[string]bool{}
+	for _, name := range s.log.Unapplied() {
+		owners[name] = true
+	}
+	return owners, s.db.Scan([]byte{db.NameKeys}, func(name, _ []byte) error {
+		owners[string(name)] = true
+		return nil
+	})
 }
 
 func (s *Store) removeZones(zones []wal.Zone, grace time.Duration) error {

@@ -45,7 +45,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 	}
 	place.After = next
 	if next == "" {
-		return s.expireQuarantine(time.Now().Add(-s.options.History))
+		return errors.Join(s.expireQuarantine(time.Now().Add(-s.options.History)), s.db.Verify(s.pace))
 	}
 	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.
 	return s.write(lazily, func(b db.Batch) error { b.Put([]byte{db.ScrubKey}, place); return nil })

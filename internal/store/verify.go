@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"quorate/internal/consensus/protocol"
@@ -27,16 +29,43 @@ func (v *View) Verify(ctx context.Context) error {
 	return v.verifyReachable(ctx)
 }
 
-// VerifyPacks checks each Git pack's checksum, once while the repository is loaded. Stock Git copies
-// packs to a reader unchecked, and damaged bytes that have been sent cannot be taken back.
-func (v *View) VerifyPacks() error {
-	source := v.h.source()
-	for _, file := range source.Files {
-		if err := file.Verify(); err != nil {
-			return source.Explain(err)
-		}
+// VerifyPacks checks the packs that stock Git is about to copy to a reader. Git checks nothing there, and damaged bytes that
+// have been sent cannot be taken back. A clone reads about as much anyway, but a fetch does not wait for a very large pack.
+func (v *View) VerifyPacks(clone bool) error {
+	const maxFetchedFromBytes = 256 << 20
+	if clone {
+		return v.h.published().VerifyPacks(math.MaxUint64)
 	}
-	return nil
+	return v.h.published().VerifyPacks(maxFetchedFromBytes)
+}
+
+// confirmed passes on the result of a round of a fetch, unless only damage has made a want unknown.
+func (v *View) confirmed(answer *pb.Fetched, err error) (*pb.Fetched, error) {
+	if err != nil || answer.Unknown == nil {
+		return answer, err
+	}
+	source, id := v.h.source(), git.IDOf(answer.Unknown)
+	held, err := source.Has(id)
+	if !held && err == nil {
+		err = cmp.Or(source.Confirm(id), v.unnamed(id))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// unnamed returns an error if a reference names an object that is absent.
+func (v *View) unnamed(absent git.ID) error {
+	named := false
+	err := v.Refs("", func(ref *pb.Ref) bool {
+		named = git.IDOf(ref.Id) == absent
+		return !named
+	})
+	if named {
+		return git.Absent(absent)
+	}
+	return err
 }
 
 // verifyReachable is verifyObjects for what the references reach.
@@ -67,6 +96,9 @@ func (v *View) verifyRefs() error {
 // verifyObjects checks the hashes of the published objects, and that all that tips reach is here.
 func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	published := v.h.published()
+	if err := published.VerifyFiles(); err != nil {
+		return err
+	}
 	small := !published.Size().Exceeds(objects.Size{Objects: uint64(inProcess.Objects), Bytes: uint64(inProcess.Bytes)})
 	if small && !slices.ContainsFunc(published.Packs, func(p objects.Pack) bool { return !p.Thin() }) {
 		if err := v.verifySingles(tips); !errors.Is(err, git.ErrLarge) {
@@ -78,7 +110,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 		return err
 	}
 	defer dir.Close()
-	return dir.Verify(ctx, v.h.format(), tips)
+	return dir.Verify(ctx, tips)
 }
 
 // verifySingles is verifyObjects for a repository without packs of Git's, with no process.

@@ -64,7 +64,7 @@ func (r *reader) lookUp(revs [][]byte) ([]object, error) {
 				id, err = r.named(orHead(rev))
 			}
 			if err == nil {
-				o, err = r.stored(id)
+				o, err = r.confirmed(id, !isID)
 			}
 			if err != nil {
 				return nil, err
@@ -83,6 +83,19 @@ func (r *reader) lookUp(revs [][]byte) ([]object, error) {
 		}
 	}
 	return objects, err
+}
+
+// confirmed is stored for a revision, which a damaged pack must not turn into a fault of the question.
+func (r *reader) confirmed(id git.ID, ofRef bool) (object, error) {
+	o, err := r.stored(id)
+	switch {
+	case err != nil || o.kind == git.Commit || id.IsZero():
+		return o, err
+	case o.kind == git.None && ofRef:
+		return o, git.Absent(id)
+	default:
+		return o, r.source.Confirm(id)
+	}
 }
 
 // stored returns an object with its kind, or none if it is not stored.

@@ -42,6 +42,8 @@ type cached struct {
 	git.Object
 	// depth is as in git.Packed.
 	depth uint32
+	// verified is a mark, of 24 bits, of the id against which an entry of a file was checked, or zero.
+	verified uint32
 }
 
 // NewCache returns a cache of that many bytes.
@@ -58,7 +60,7 @@ func (c *Cache) Age() {
 
 // Add keeps a copy of an object whose id has been verified. Depth is as in git.Packed.
 func (c *Cache) Add(id git.ID, object git.Object, depth uint32) {
-	c.add(cacheKey{id: id}, cached{object, depth})
+	c.add(cacheKey{id: id}, cached{Object: object, depth: depth})
 }
 
 // Get returns an object that was added by its id, whichever repository has it.
@@ -68,7 +70,7 @@ func (c *Cache) Get(id git.ID) (git.Object, bool) {
 }
 
 func (c *Cache) add(key cacheKey, object cached) {
-	name, label := key.append(make([]byte, 0, 32)), uint64(object.depth)<<8|uint64(object.Kind)
+	name, label := key.append(make([]byte, 0, 32)), uint64(object.verified)<<40|uint64(object.depth)<<8|uint64(object.Kind)
 	switch size := len(object.Data); {
 	case c == nil || size > MaxHeapBytes:
 	case object.Kind != git.Blob:
@@ -87,6 +89,6 @@ func (c *Cache) get(key cacheKey, kind git.Kind) (object cached, found bool) {
 	if c != nil && !found && (kind == git.Blob || kind == git.None) {
 		label, object.Data, found = c.blobs.Get(name)
 	}
-	object.Kind, object.depth = git.Kind(label&0xff), uint32(label>>8)
+	object.Kind, object.depth, object.verified = git.Kind(label&0xff), uint32(label>>8), uint32(label>>40)
 	return object, found
 }

@@ -51,8 +51,6 @@ type File struct {
 	// filter is made after enough misses.
 	filter atomic.Pointer[Filter]
 	misses atomic.Int64
-	// verified says that Verify has passed.
-	verified atomic.Bool
 }
 
 var serials atomic.Uint64
@@ -97,9 +95,14 @@ func (f *File) Format() git.Format { return f.format }
 
 func (f *File) damaged(err error) error { return fmt.Errorf("%w: %s: %w", git.ErrDamaged, f.path, err) }
 
+// Unreadable reports whether the device or the file system could not give stored bytes back.
+func Unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errCorrupted)
+}
+
 // AsDamage marks the errors of a read which show that a stored file is missing, short or unreadable.
 func AsDamage(err error) error {
-	if !errors.Is(err, git.ErrDamaged) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)) {
+	if !errors.Is(err, git.ErrDamaged) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || Unreadable(err)) {
 		return fmt.Errorf("%w: %w", git.ErrDamaged, err)
 	}
 	return err
@@ -120,10 +123,17 @@ func (f *File) tables() (*index, error) {
 	}
 	x, err := readIndex(f.indexData, f.format)
 	if err != nil {
-		return nil, fmt.Errorf("the index of %s: %w", f.path, err)
+		return nil, f.inIndex(err)
 	}
 	f.index.Store(x)
 	return x, nil
+}
+
+func (f *File) inIndex(err error) error {
+	if err != nil {
+		return fmt.Errorf("the index of %s: %w", f.path, err)
+	}
+	return nil
 }
 
 // end returns where the entries end, once the pack is known to match its index.
@@ -172,23 +182,6 @@ func (f *File) Checksum() ([]byte, error) {
 	return x.packChecksum, nil
 }
 
-// Verify checks the whole pack against its checksum, unless it has done so before.
-func (f *File) Verify() error {
-	end, err := f.end()
-	if err != nil || f.verified.Load() {
-		return err
-	}
-	sum := f.format.Checksum()
-	if _, err := io.CopyN(sum, io.NewSectionReader(f.data, 0, int64(end)), int64(end)); err != nil {
-		return AsDamage(err)
-	}
-	if !bytes.Equal(sum.Sum(nil), f.index.Load().packChecksum) {
-		return f.damaged(errors.New("pack does not match its checksum"))
-	}
-	f.verified.Store(true)
-	return nil
-}
-
 // ReadAt implements io.ReaderAt over the whole pack.
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.data.ReadAt(p, offset)
@@ -199,7 +192,7 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 func (f *File) MemoryBytes() int {
 	size := 512
 	if x := f.index.Load(); x != nil {
-		size += len(x.start)
+		size += x.memoryBytes()
 	}
 	if order := f.order.Load(); order != nil {
 		size += 8 * len(*order)
@@ -216,30 +209,30 @@ func (f *File) Has(id git.ID) (bool, error) {
 	return found, err
 }
 
-// find returns an object's offset.
-func (f *File) find(id git.ID) (offset int, found bool, err error) {
+// find returns an object's place.
+func (f *File) find(id git.ID) (at indexed, found bool, err error) {
 	filter := f.filter.Load()
 	if filter != nil && !filter.MayHave(id.Bytes()) {
-		return 0, false, nil
+		return indexed{}, false, nil
 	}
 	x, err := f.tables()
 	if err != nil {
-		return 0, false, err
+		return indexed{}, false, err
 	}
-	offset, found, err = x.find(id)
+	at, found, err = x.find(id)
 	if err != nil || found || filter != nil || x.count > maxFilteredObjects || int(f.misses.Add(1)) != x.count/objectsPerMiss+1 {
-		return offset, found, err
+		return at, found, err
 	}
 	if x.count <= maxAwaitedObjects {
-		return 0, false, f.makeFilter(x)
+		return indexed{}, false, f.makeFilter(x)
 	}
 	go func() { _ = f.makeFilter(x) }() // Without it searches read the index, and report any damage.
-	return 0, false, nil
+	return indexed{}, false, nil
 }
 
 func (f *File) makeFilter(x *index) error {
 	made := NewFilter(x.count)
-	err := x.eachID(made.Add)
+	err := f.inIndex(x.scan(made.Add))
 	if err == nil {
 		f.filter.Store(&made)
 	}
@@ -289,11 +282,15 @@ func (f *File) checkedEntry(number, offset, end int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	crc, err := f.index.Load().crc(number)
-	if err == nil && crc != crc32.ChecksumIEEE(entry) {
-		err = f.mismatch(offset)
+	return entry, f.checkCRC(indexed{number, offset}, crc32.ChecksumIEEE(entry))
+}
+
+func (f *File) checkCRC(at indexed, found uint32) error {
+	crc, err := f.index.Load().crc(at.number)
+	if err == nil && crc != found {
+		return f.mismatch(at.offset)
 	}
-	return entry, err
+	return err
 }
 
 func (f *File) mismatch(offset int) error {
@@ -320,6 +317,6 @@ func (f *File) IDs() ([]git.ID, error) {
 		places[number] = uint64(place)
 	}
 	ids := make([]git.ID, x.count)
-	err = x.eachID(func(id []byte) { ids[places[0]], places = git.IDOf(id), places[1:] })
-	return ids, err
+	err = x.scan(func(id []byte) { ids[places[0]], places = git.IDOf(id), places[1:] })
+	return ids, f.inIndex(err)
 }

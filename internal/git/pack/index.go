@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"quorate/internal/git"
 )
@@ -75,9 +77,24 @@ type index struct {
 	file Reader
 	// start is the first bytes of the file, with at least the fanout.
 	start, packChecksum []byte
+	format              git.Format
 	count, idSize       int
 	// largeEnd is where the last table ends.
 	largeEnd int
+	// sums has a CRC of the ids with each first byte, from a scan that found the index sound.
+	sums atomic.Pointer[[256]uint32]
+	// summing lets one reader make the sums while the others wait.
+	summing sync.Mutex
+}
+
+// indexed is an object's number in an index, and its offset in the pack.
+type indexed struct{ number, offset int }
+
+func (x *index) memoryBytes() int {
+	if sums := x.sums.Load(); sums != nil {
+		return len(x.start) + 4*len(sums)
+	}
+	return len(x.start)
 }
 
 func readIndex(file Reader, format git.Format) (*index, error) {
@@ -85,7 +102,7 @@ func readIndex(file Reader, format git.Format) (*index, error) {
 	if err != nil {
 		return nil, AsDamage(err)
 	}
-	x := &index{file: file, idSize: format.Size(), largeEnd: int(size) - 2*format.Size()}
+	x := &index{file: file, format: format, idSize: format.Size(), largeEnd: int(size) - 2*format.Size()}
 	kept := tablesAt
 	if size <= maxKeptIndexBytes {
 		kept = max(kept, int(size))
@@ -142,14 +159,14 @@ func (x *index) crc(number int) (uint32, error) {
 	return binary.BigEndian.Uint32(raw), nil
 }
 
-// find returns an object's offset. If the index is damaged, no entry may be there.
+// find returns an object's place. If the index is damaged, it may miss the object or give a wrong place.
 //
 // Ids are spread evenly, so the first window nearly always has the answer. Ids
 // that were chosen to crowd together only make the search fall back on halving.
-func (x *index) find(id git.ID) (offset int, found bool, err error) {
+func (x *index) find(id git.ID) (_ indexed, found bool, err error) {
 	raw := id.Bytes()
 	if len(raw) != x.idSize {
-		return 0, false, nil
+		return indexed{}, false, nil
 	}
 	const guesses = 3
 	key := func(id []byte) float64 { return float64(binary.BigEndian.Uint64(id[1:])) }
@@ -163,21 +180,21 @@ func (x *index) find(id git.ID) (offset int, found bool, err error) {
 		from := min(max(low+int(share*float64(high-low))-count/2, low), high-count)
 		ids, err := x.read(tablesAt+from*x.idSize, count*x.idSize)
 		if err != nil {
-			return 0, false, err
+			return indexed{}, false, err
 		}
 		switch at, found := sort.Find(count, func(i int) int { return bytes.Compare(raw, ids[i*x.idSize:][:x.idSize]) }); {
 		case found:
 			offset, err := x.offset(from + at)
-			return offset, err == nil, err
+			return indexed{from + at, offset}, err == nil, err
 		case at == 0:
 			high, highKey = from, key(ids)
 		case at == count:
 			low, lowKey = from+count, key(ids[(count-1)*x.idSize:])
 		default:
-			return 0, false, nil
+			return indexed{}, false, nil
 		}
 	}
-	return 0, false, nil
+	return indexed{}, false, nil
 }
 
 func (x *index) offset(number int) (int, error) {
@@ -213,19 +230,4 @@ func (x *index) offsets() ([]uint64, error) {
 		offsets[i], err = x.widen(binary.BigEndian.Uint32(table[4*i:]))
 	}
 	return offsets, err
-}
-
-// eachID visits the ids in order.
-func (x *index) eachID(visit func(id []byte)) error {
-	const step = 4096
-	for from := 0; from < x.count; from += step {
-		ids, err := x.read(tablesAt+from*x.idSize, min(step, x.count-from)*x.idSize)
-		if err != nil {
-			return err
-		}
-		for id := range slices.Chunk(ids, x.idSize) {
-			visit(id)
-		}
-	}
-	return nil
 }

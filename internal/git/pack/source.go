@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -85,7 +86,10 @@ type link struct {
 	extent            Extent
 	file              *File
 	start, baseOffset int
-	key               cacheKey
+	// number is the entry's in the index, if it was found there. Header is the entry's bytes before start.
+	number int
+	header []byte
+	key    cacheKey
 }
 
 func (l *link) found() bool { return l.file != nil || l.Kind != git.None }
@@ -147,10 +151,12 @@ func (s *Source) locateStored(id git.ID) (link, error) {
 		}
 	}
 	for _, file := range s.Files {
-		if offset, found, err := file.find(id); err != nil {
+		if at, found, err := file.find(id); err != nil {
 			return link{}, err
 		} else if found {
-			return linkAt(file, offset), nil
+			l := linkAt(file, at.offset)
+			l.number = at.number
+			return l, nil
 		}
 	}
 	return link{}, nil
@@ -190,7 +196,7 @@ func (l *link) readHeader() error {
 		return l.damaged(err)
 	}
 	l.Packed = git.Packed{Kind: e.Kind, Base: e.BaseID, Size: e.Size, Deflated: peeked[e.Start-offset:]}
-	l.start, l.baseOffset = e.Start, e.BaseOffset
+	l.start, l.baseOffset, l.header = e.Start, e.BaseOffset, peeked[:e.Start-offset]
 	return nil
 }
 
@@ -202,8 +208,8 @@ func (s *Source) base(l *link, depth int) (link, error) {
 	case l.baseOffset != 0:
 		return linkAt(l.file, l.baseOffset), nil
 	case l.file != nil:
-		if offset, found, err := l.file.find(l.Base); found || err != nil {
-			return linkAt(l.file, offset), err
+		if at, found, err := l.file.find(l.Base); found || err != nil {
+			return linkAt(l.file, at.offset), err
 		}
 	default:
 		if base, err := s.locateStored(l.Base); base.found() || err != nil {
@@ -272,23 +278,25 @@ func (r Reached) Read(id git.ID) (git.Object, error) {
 func (s *Source) Load(id git.ID) (object Loaded, err error) {
 	l, err := s.locate(id)
 	if err == nil && l.found() {
-		object, err = s.load(l)
+		object, err = s.load(l, id)
 	}
 	return object, s.Explain(err)
 }
 
-func (s *Source) load(top link) (object Loaded, err error) {
+// load checks what it makes of a file's entries against id, unless that is zero.
+func (s *Source) load(top link, id git.ID) (object Loaded, err error) {
 	defer Guard(debug.SetPanicOnFault(true), &err) // Scratch files are mapped.
-	chain, object, shared, err := s.descend(top)
+	chain, object, from, err := s.descend(top)
 	if err != nil {
 		return Loaded{}, err
 	}
-	made := !shared || len(chain) > 0
+	shared, mark := from.shared, from.markFor(id)
+	made := !shared || len(chain) > 0 || mark != 0 && mark != from.verified
 	var spare []byte // Two buffers serve a whole chain.
 	for left := len(chain); left > 0; {
 		base := object.Buffer
 		if !shared && !base.Mapped {
-			shared = s.keepBase(chain, left, object)
+			shared = s.keepBase(chain, left, object, from)
 		}
 		object.Buffer, left, err = s.apply(object, chain[:left], spare)
 		spare = nil
@@ -301,24 +309,34 @@ func (s *Source) load(top link) (object Loaded, err error) {
 			return Loaded{}, err
 		}
 	}
+	if made && mark != 0 {
+		if err := from.file.verifyHash(id, object); err != nil {
+			object.Free()
+			return Loaded{}, err
+		}
+	}
 	if top.file == nil {
 		object.Depth = top.Depth // What the cache has under an id may be another repository's.
 	} else {
 		object.Depth += uint32(len(chain))
 	}
 	if made && !object.Mapped {
-		s.Cache.add(top.key, cached{git.Object{Kind: object.Kind, Data: object.Data}, object.Depth})
+		s.Cache.add(top.key, cached{git.Object{Kind: object.Kind, Data: object.Data}, object.Depth, mark})
 	}
 	return object, nil
 }
 
 // keepBase reports whether it has given the cache the base to which the first deltas of a chain have yet to be applied.
-func (s *Source) keepBase(chain []link, left int, base Loaded) bool {
-	object := cached{git.Object{Kind: base.Kind, Data: base.Data}, base.Depth + uint32(len(chain)-left)}
+func (s *Source) keepBase(chain []link, left int, base Loaded, from origin) bool {
+	object := cached{git.Object{Kind: base.Kind, Data: base.Data}, base.Depth + uint32(len(chain)-left), 0}
 	switch delta := &chain[left-1]; {
 	case s.KeepBases && base.Kind == git.Tree && delta.baseOffset != 0 && object.depth%keptBaseEvery == 0:
 		s.Cache.add(linkAt(delta.file, delta.baseOffset).key, object)
 	case left < len(chain) && len(chain) > longChain && object.depth%longChain == 0:
+		// What is cached under an id is shared by all repositories, and is not checked again.
+		if id := chain[left].key.id; from.markFor(id) != 0 && from.file.verifyHash(id, base) != nil {
+			return false
+		}
 		s.Cache.add(chain[left].key, object)
 	default:
 		return false
@@ -326,23 +344,40 @@ func (s *Source) keepBase(chain []link, left int, base Loaded) bool {
 	return true
 }
 
+// origin says where the object at the bottom of a chain came from.
+type origin struct {
+	// file is nil for a single object, whose checksum has vouched for it.
+	file *File
+	// shared says that the cache had it, with that mark.
+	shared   bool
+	verified uint32
+}
+
+// markFor returns the mark that an object made of this one has once it is checked against id. Zero means no check.
+func (o origin) markFor(id git.ID) uint32 {
+	if o.file == nil || id.IsZero() {
+		return 0
+	}
+	return binary.BigEndian.Uint32(id.Bytes())>>8 | 1
+}
+
 // descend follows deltas down to an object that is whole, or is shared with the cache.
-func (s *Source) descend(l link) (deltas []link, bottom Loaded, shared bool, err error) {
+func (s *Source) descend(l link) (deltas []link, bottom Loaded, from origin, err error) {
 	for {
 		if object, found := s.Cache.get(l.key, l.Kind); found {
-			return deltas, Loaded{object.Kind, Buffer{Data: object.Data}, object.depth}, true, nil
+			return deltas, Loaded{object.Kind, Buffer{Data: object.Data}, object.depth}, origin{l.file, true, object.verified}, nil
 		}
 		if err := l.readHeader(); err != nil {
-			return nil, Loaded{}, false, err
+			return nil, Loaded{}, origin{}, err
 		}
 		if l.whole() {
 			content, err := s.inflate(&l)
-			return deltas, Loaded{Kind: l.Kind, Buffer: content}, false, err
+			return deltas, Loaded{Kind: l.Kind, Buffer: content}, origin{file: l.file}, err
 		}
 		deltas = append(deltas, l)
 		l, err = s.base(&l, len(deltas))
 		if err != nil {
-			return nil, Loaded{}, false, err
+			return nil, Loaded{}, origin{}, err
 		}
 	}
 }
@@ -479,7 +514,7 @@ func (s *Source) packed(id git.ID) (git.Packed, error) {
 
 // wholeStream reads an entry of a file to its end, in a way that keeps damage from spreading.
 func (s *Source) wholeStream(l *link, order []uint64) (_ []byte, err error) {
-	offset, number, end := int(l.key.offset), 0, 0
+	offset, number, end := int(l.key.offset), l.number, 0
 	if order != nil {
 		number, end, err = l.file.span(order, offset)
 	} else {
@@ -494,9 +529,8 @@ func (s *Source) wholeStream(l *link, order []uint64) (_ []byte, err error) {
 	case s.MaxBytes != 0 && length > MaxHeapBytes:
 		return nil, git.ErrLarge
 	case order == nil && length <= len(l.Deflated):
-		return l.Deflated[:length], nil
-	case order == nil:
-		return ReadFull(l.file.data, int64(l.start), length)
+		crc := crc32.Update(crc32.ChecksumIEEE(l.header), crc32.IEEETable, l.Deflated[:length])
+		return l.Deflated[:length], l.file.checkCRC(indexed{number, offset}, crc)
 	}
 	entry, err := l.file.checkedEntry(number, offset, end)
 	if err != nil {
@@ -514,7 +548,7 @@ func (s *Source) baseID(l *link, order []uint64) (git.ID, error) {
 		}
 		return l.file.index.Load().id(number)
 	}
-	base, err := s.load(linkAt(l.file, l.baseOffset))
+	base, err := s.load(linkAt(l.file, l.baseOffset), git.ID{})
 	if err != nil {
 		return git.ID{}, err
 	}

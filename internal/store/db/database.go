@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/git/pack"
 	"quorate/internal/memory"
 	"quorate/internal/store/wal"
 )
@@ -69,6 +70,8 @@ type Record interface {
 // DB is Pebble without a log of its own. Only the committer writes to it.
 type DB struct {
 	pebble *pebble.DB
+	files  vfs.FS
+	dir    string
 	// reader is pebble, or an overlay if that is read-only.
 	reader pebble.Reader
 	// inUse is locked for good at close, as Pebble panics if it is used after.
@@ -120,12 +123,13 @@ func Lock(disk vfs.FS, dir string) (*pebble.Lock, error) {
 
 // Open opens or creates a database.
 func Open(o Options) (*DB, error) {
-	d := &DB{report: o.Damaged}
+	d := &DB{report: o.Damaged, dir: o.Dir}
+	d.files = watchedFS{o.FS, d}
 	// Writes stop when this many memtables are full. The last one is seldom needed, so the share pays for the others.
 	const memtables = 4
 	options := &pebble.Options{
 		Lock: o.Lock, ReadOnly: o.ReadOnly,
-		FS: o.FS, FormatMajorVersion: pebbleFormat, DisableWAL: true, Merger: SumMerger, Logger: pebbleLog{o.Log},
+		FS: d.files, FormatMajorVersion: pebbleFormat, DisableWAL: true, Merger: SumMerger, Logger: pebbleLog{o.Log},
 		// Memtables count against the cache.
 		CacheSize:    memory.Database.Bytes() + memory.Memtables.Bytes(),
 		MemTableSize: uint64(memory.Memtables.Bytes() / (memtables - 1)), MemTableStopWritesThreshold: memtables,
@@ -145,7 +149,7 @@ func Open(o Options) (*DB, error) {
 	options.Levels[0].IndexBlockSize = 256 << 10 // One index for a table, not two levels of them.
 	var err error
 	if !o.ReadOnly {
-		err = rewriteManifests(o.FS, o.Dir)
+		err = rewriteManifests(d.files, o.Dir)
 	}
 	if err == nil {
 		d.pebble, err = pebble.Open(o.Dir, options)
@@ -160,7 +164,7 @@ func Open(o Options) (*DB, error) {
 	case err == nil:
 		d.reader, d.applying = d.pebble, d.pebble.NewBatch()
 		return d, nil
-	case errors.Is(err, ErrAbsent), errors.As(err, &refusal) && !errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, ErrAbsent), errors.As(err, &refusal) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged):
 		return nil, err
 	default:
 		return nil, d.Damaged(err)
@@ -180,7 +184,7 @@ func (d *DB) Damaged(cause error) error {
 }
 
 func (d *DB) check(err error) error {
-	if err != nil && pebble.IsCorruptionError(err) {
+	if err != nil && !errors.Is(err, ErrDamaged) && (pebble.IsCorruptionError(err) || pack.Unreadable(err)) {
 		return d.Damaged(err)
 	}
 	return err

@@ -1,14 +1,97 @@
 package db
 
 import (
+	"context"
 	"errors"
+	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/store/disk"
 )
+
+// watchedFS reports bytes that cannot be read as damage. Pebble takes only a wrong
+// checksum for that, and would fail the same reads and compactions for ever.
+type watchedFS struct {
+	vfs.FS
+	db *DB
+}
+
+func (w watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := w.FS.Open(name, options...)
+	if err != nil {
+		return nil, w.db.check(err)
+	}
+	return watchedFile{file, w.db}, nil
+}
+
+type watchedFile struct {
+	vfs.File
+	db *DB
+}
+
+// Read may be tried again, as the system moves on in a file only by the bytes that it returns without an error.
+func (w watchedFile) Read(p []byte) (int, error) {
+	n, err := disk.Reread(func() (int, error) { return w.File.Read(p) })
+	return n, w.db.check(err)
+}
+
+func (w watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := disk.Reread(func() (int, error) { return w.File.ReadAt(p, offset) })
+	return n, w.db.check(err)
+}
+
+// Verify reads every block of every table from the disk. Pace is called before each table, and ends the work with an error.
+func (d *DB) Verify(pace func() error) error {
+	levels, err := d.pebble.SSTables()
+	if err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if err := pace(); err != nil {
+			return err
+		}
+		// A compaction may have deleted it since.
+		err := d.verifyTable(d.files.PathJoin(d.dir, table.BackingSSTNum.String()+".sst"))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return d.check(err)
+		}
+	}
+	return nil
+}
+
+func (d *DB) verifyTable(path string) error {
+	table, err := OpenTable(context.Background(), d.files, path)
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	return table.ValidateBlockChecksums()
+}
+
+// OpenTable opens one table by itself, with no cache.
+func OpenTable(ctx context.Context, system vfs.FS, path string) (*sstable.Reader, error) {
+	file, err := system.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	options := &pebble.Options{Merger: SumMerger}
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return table, nil
+}
 
 // maxEditBytes is far more than one edit of the manifest takes.
 const maxEditBytes = 1 << 20
@@ -24,14 +107,27 @@ func rewriteManifests(system vfs.FS, dir string) error {
 		if !strings.HasPrefix(name, "MANIFEST-") {
 			continue
 		}
-		path := system.PathJoin(dir, name)
-		info, err := system.Stat(path)
-		if err != nil {
-			return err
-		}
-		if err := disk.Rewrite(system, path, max(info.Size()-maxEditBytes, 0), info.Size()); err != nil {
+		if err := rewriteEnd(system, system.PathJoin(dir, name)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func rewriteEnd(system vfs.FS, path string) error {
+	file, err := system.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	offset := max(info.Size()-maxEditBytes, 0)
+	data, err := io.ReadAll(io.NewSectionReader(file, offset, maxEditBytes))
+	if err != nil {
+		return err
+	}
+	return disk.Rewrite(system, path, offset, data)
 }

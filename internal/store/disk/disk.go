@@ -62,14 +62,14 @@ func (d *Disk) SyncLarge(path string) (size int64, err error) {
 	return info.Size(), file.Sync()
 }
 
-// Rewrite makes the bytes between two offsets durable, even if a process that has since died failed to sync them.
-func Rewrite(system vfs.FS, path string, from, to int64) error {
+// Rewrite makes durable the data that was read at an offset, even if a process that has since died failed to sync it.
+func Rewrite(system vfs.FS, path string, offset int64, data []byte) error {
 	file, err := system.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err := io.Copy(io.NewOffsetWriter(file, from), io.NewSectionReader(file, from, to-from)); err != nil {
+	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
 	return file.SyncData()

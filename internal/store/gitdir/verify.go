@@ -1,11 +1,9 @@
 package gitdir
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,17 +14,13 @@ import (
 	"quorate/internal/store/objects"
 )
 
-// Verify checks every file's checksum and every object's hash, and that all that tips reach is here. What it finds wraps git.ErrDamaged.
-func (d *Dir) Verify(ctx context.Context, format git.Format, tips [][]byte) error {
-	err := filepath.WalkDir(filepath.Join(d.Path, "objects"), func(path string, file os.DirEntry, err error) error {
-		switch ext := filepath.Ext(path); {
-		case err != nil || file.IsDir() || ext == objects.IndexExt:
+// Verify checks every object's hash, and that all that tips reach is here. What it finds wraps git.ErrDamaged.
+func (d *Dir) Verify(ctx context.Context, tips [][]byte) error {
+	err := filepath.WalkDir(filepath.Join(d.Path, "objects"), func(path string, _ os.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != objects.PackExt {
 			return err
-		case ext == objects.PackExt:
-			return d.judge(ctx, stock.RunNice(d.Git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
-		default:
-			return verifyTrailer(path, format)
 		}
+		return d.judge(ctx, stock.RunNice(d.Git().Command(ctx, "index-pack", "--verify", "--threads=2", path)))
 	})
 	if err != nil {
 		return err
@@ -49,26 +43,4 @@ func (d *Dir) judge(ctx context.Context, err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", git.ErrDamaged, err)
-}
-
-// verifyTrailer checks a file that ends in its own checksum, as Git's indexes do.
-func verifyTrailer(path string, format git.Format) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	sum := format.Checksum()
-	if _, err := io.Copy(sum, io.LimitReader(file, info.Size()-int64(format.Size()))); err != nil {
-		return err
-	}
-	trailer, err := io.ReadAll(file)
-	if err == nil && !bytes.Equal(trailer, sum.Sum(nil)) {
-		return fmt.Errorf("%w: %s has a wrong checksum", git.ErrDamaged, filepath.Base(path))
-	}
-	return err
 }

@@ -30,11 +30,15 @@ var (
 	allExts = append([]string{EdgeExt, thinExt}, gitExts...)
 )
 
+// required reports whether every pack of Git's has that file.
+func required(ext string) bool { return ext == PackExt || ext == IndexExt }
+
 // Pack is a pack in a repository's folder.
 type Pack struct {
 	*db.StoredPack
-	// A pack of Git's has a file, and a thin one has indexes.
+	// A pack of Git's has a file and trust, and a thin one has indexes.
 	file    *pack.File
+	trust   *trust
 	indexes []*thinIndex
 }
 
@@ -91,7 +95,7 @@ func (f *Folder) Base(p Pack) string { return filepath.Join(f.Path, p.Name) }
 func (f *Folder) packOf(stored *db.StoredPack) Pack {
 	p := Pack{StoredPack: stored}
 	if !p.Thin() {
-		p.file = f.shared.File(f.Base(p), git.Format(p.Format))
+		p.file, p.trust = f.shared.File(f.Base(p), git.Format(p.Format)), &trust{}
 		return p
 	}
 	file := f.shared.Disk.File(f.Base(p) + thinExt)
@@ -176,7 +180,7 @@ func WritePack(d *disk.Disk, base string, source *pack.Source, ids []git.ID) err
 func Link(from, to string, place func(from, to string) error) error {
 	for _, ext := range gitExts {
 		err := place(from+ext, to+ext)
-		if err != nil && (ext == PackExt || ext == IndexExt || !errors.Is(err, fs.ErrNotExist)) {
+		if err != nil && (required(ext) || !errors.Is(err, fs.ErrNotExist)) {
 			return err
 		}
 	}

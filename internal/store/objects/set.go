@@ -199,13 +199,16 @@ func (s *Set) Find(id git.ID) (git.Packed, pack.Extent, error) {
 // Outdated implements pack.Singles.
 func (s *Set) Outdated() bool { return s.folder.version.Load() > s.version }
 
+// explain is pack.Source.Explain for a read of the set.
+func (s Set) explain(err error) error { return (&pack.Source{Singles: &s}).Explain(err) }
+
 // IDs returns each object once, in the order in which they are stored.
 func (s Set) IDs() ([]git.ID, error) {
 	ids := make([]git.ID, 0, s.Size().Objects)
 	for _, p := range s.Packs {
 		own, err := p.IDs()
 		if err != nil {
-			return nil, (&pack.Source{Singles: &s}).Explain(err)
+			return nil, s.explain(err)
 		}
 		ids = append(ids, own...)
 	}

@@ -193,7 +193,7 @@ func (s Set) WriteCompleted(base string, thin Pack, cache *pack.Cache) error {
 	for _, x := range thin.indexes {
 		table, err := x.readTable()
 		if err != nil {
-			return (&pack.Source{Singles: &s}).Explain(err)
+			return s.explain(err)
 		}
 		loaded.indexes = append(loaded.indexes, &thinIndex{StoredIndex: x.StoredIndex, file: x.file, format: x.format, table: table})
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/git/pack"
 )
 
 // Zone is the segments that start in one stretch of ZoneBytes addresses.
@@ -34,18 +36,24 @@ func (l *Log) Zones(before time.Time) (zones []Zone) {
 	return zones
 }
 
-// Owners returns those who have Put bytes in a zone.
+// Owners returns those who have Put bytes in a zone. If damage or a torn write may hide some, it returns ErrDamaged.
 func (l *Log) Owners(zone Zone) (map[string]bool, error) {
-	owners := map[string]bool{}
+	owners, end := map[string]bool{}, uint64(0)
 	for _, s := range zone.segments {
 		err := s.eachHeader(l.Disk.FS, func(f frame) {
+			end = f.address + uint64(f.size())
 			if f.kind() == blob && !owners[string(f.owner())] {
 				owners[string(f.owner())] = true
 			}
 		})
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) || pack.Unreadable(err) {
+			return nil, ErrDamaged
+		} else if err != nil {
 			return nil, err
 		}
+	}
+	if end/l.ZoneBytes <= zone.Number { // A zone is closed only by a write that starts past it.
+		return nil, ErrDamaged
 	}
 	return owners, nil
 }
@@ -61,9 +69,17 @@ func (l *Log) Remove(zone Zone) (err error) {
 	return errors.Join(err, l.Disk.Sync(l.Dir))
 }
 
-// eachSegment loads the segments of the log in dir in turn, with where each
-// ends. Pace is called before each, and ends the work with an error.
-func eachSegment(system vfs.FS, dir string, pace func() error, use func(s *segment, all span, end uint64) error) error {
+// loaded is the whole file of a segment.
+type loaded struct {
+	*segment
+	all        span
+	unreadable []span
+	// end is where the segment ends. Its file may go on.
+	end uint64
+}
+
+// eachSegment loads the segments of the log in dir in turn. Pace is called before each, and ends the work with an error.
+func eachSegment(system vfs.FS, dir string, pace func() error, use func(loaded) error) error {
 	segments, err := listSegments(system, dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -73,7 +89,8 @@ func eachSegment(system vfs.FS, dir string, pace func() error, use func(s *segme
 		if err := pace(); err != nil {
 			return err
 		}
-		all, err = s.load(system, s.start, all.data)
+		var unreadable []span
+		all, unreadable, err = s.load(system, s.start, all.data)
 		if err != nil {
 			return err
 		}
@@ -81,7 +98,7 @@ func eachSegment(system vfs.FS, dir string, pace func() error, use func(s *segme
 		if i+1 < len(segments) {
 			end = min(end, segments[i+1].start)
 		}
-		if err := use(s, all, end); err != nil {
+		if err := use(loaded{s, all, unreadable, end}); err != nil {
 			return err
 		}
 	}
@@ -90,8 +107,8 @@ func eachSegment(system vfs.FS, dir string, pace func() error, use func(s *segme
 
 // Batches calls each for the batches that are intact in a closed log, which may be damaged.
 func Batches(system vfs.FS, dir string, pace func() error, each func(changes []byte)) error {
-	return eachSegment(system, dir, pace, func(_ *segment, all span, _ uint64) error {
-		for f := range all.frames() {
+	return eachSegment(system, dir, pace, func(s loaded) error {
+		for f := range s.all.frames() {
 			if f.hasChanges() && f.intact() {
 				each(f.body())
 			}
@@ -105,21 +122,35 @@ func Batches(system vfs.FS, dir string, pace func() error, each func(changes []b
 //
 // It also overwrites what reads as erased already, as the fsync of an earlier attempt may have failed.
 func Erase(system vfs.FS, dir string, before map[string]uint64, pace func() error) error {
-	return eachSegment(system, dir, pace, func(s *segment, all span, end uint64) error {
-		var changes []span
-		for f := range all.frames() {
-			if f.end() <= before[string(f.owner())] && (f.kind() == blob || f.kind() == void) {
-				f.erase()
-				changes = append(changes, span{f.address, f.raw})
-			}
+	var limit uint64
+	for _, address := range before {
+		limit = max(limit, address)
+	}
+	return eachSegment(system, dir, pace, func(s loaded) error { return s.overwrite(system, s.erased(before, limit)) })
+}
+
+// erased returns what Erase must write. Bytes in no frame, which damage or a failed write has left,
+// may be anyone's, so they go too. But those from limit on may be a write in progress.
+func (s loaded) erased(before map[string]uint64, limit uint64) []span {
+	// These come first, as a block that cannot be read can only be written whole.
+	changes := slices.DeleteFunc(s.unreadable, func(block span) bool { return block.start >= limit })
+	zero := func(from, to uint64) {
+		if from < to {
+			changes = append(changes, span{from, make([]byte, to-from)})
 		}
-		// What a crash or a failed write left past the segment's end may be anyone's.
-		if torn := all.data[end-s.start:]; len(torn) > 0 {
-			clear(torn)
-			changes = append(changes, span{end, torn})
+	}
+	framed, own := s.start, span{s.start, s.all.data[:s.end-s.start]}
+	for f := range own.frames() {
+		zero(framed, min(f.address, limit))
+		framed = f.end()
+		if f.end() <= before[string(f.owner())] && (f.kind() == blob || f.kind() == void) {
+			f.erase()
+			changes = append(changes, span{f.address, f.raw})
 		}
-		return s.overwrite(system, changes)
-	})
+	}
+	zero(framed, min(s.end, limit))
+	zero(s.end, s.all.end())
+	return changes
 }
 
 func (s *segment) overwrite(system vfs.FS, changes []span) error {

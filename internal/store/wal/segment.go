@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/git/pack"
 	"quorate/internal/store/disk"
 )
 
@@ -66,30 +67,51 @@ func (s *segment) readAt(d *disk.Disk, p []byte, address uint64) error {
 	return err
 }
 
-// load reads the file from an address to its end, into buffer if that fits.
-func (s *segment) load(system vfs.FS, from uint64, buffer []byte) (span, error) {
+// load reads the file from an address to its end, into buffer if that fits. It also returns the blocks that cannot be read, as zeros.
+func (s *segment) load(system vfs.FS, from uint64, buffer []byte) (all span, unreadable []span, err error) {
 	file, err := system.Open(s.path)
 	if err != nil {
-		return span{}, err
+		return span{}, nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return span{}, err
+		return span{}, nil, err
 	}
 	offset := int64(from - s.start)
 	if offset > info.Size() {
-		return span{}, fmt.Errorf("%w: %s is too short", ErrDamaged, s.path)
+		return span{}, nil, fmt.Errorf("%w: %s is too short", ErrDamaged, s.path)
 	}
 	size := int(info.Size() - offset)
 	data := slices.Grow(buffer[:0], size)[:size]
 	if size > 0 {
-		_, err = file.ReadAt(data, offset)
+		_, err = disk.Reread(func() (int, error) { return file.ReadAt(data, offset) })
 	}
-	return span{from, data}, err
+	all = span{from, data}
+	if pack.Unreadable(err) {
+		unreadable, err = s.readByBlock(file, all)
+	}
+	return all, unreadable, err
 }
 
-// eachHeader is span.frames for a caller that needs no bodies. It holds little of the file in memory.
+func (s *segment) readByBlock(file vfs.File, all span) (unreadable []span, _ error) {
+	const blockBytes = 4 << 10
+	for rest := all; len(rest.data) > 0; {
+		offset := int64(rest.start - s.start)
+		block := span{rest.start, rest.data[:min(len(rest.data), int(blockBytes-offset%blockBytes))]}
+		if _, err := file.ReadAt(block.data, offset); pack.Unreadable(err) {
+			clear(block.data)
+			unreadable = append(unreadable, block)
+		} else if err != nil {
+			return nil, err
+		}
+		rest = span{block.end(), rest.data[len(block.data):]}
+	}
+	return unreadable, nil
+}
+
+// eachHeader is span.frames for a caller that needs no bodies. It holds little of the
+// file in memory, and returns ErrDamaged at the first byte that begins no frame.
 func (s *segment) eachHeader(system vfs.FS, each func(frame)) error {
 	file, err := system.Open(s.path)
 	if err != nil {
@@ -103,18 +125,19 @@ func (s *segment) eachHeader(system vfs.FS, each func(frame)) error {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if len(raw) < headerBytes {
+		f := frame{address, raw}
+		if len(raw) == 0 {
 			return nil
+		} else if len(raw) < headerBytes || !f.soundHeader() {
+			return ErrDamaged
 		}
-		step := 1
-		if f := (frame{address, raw}); f.soundHeader() {
-			each(f)
-			step = f.size()
-		}
-		if _, err := in.Discard(step); err != nil && !errors.Is(err, io.EOF) {
+		each(f)
+		address += uint64(f.size())
+		if _, err := in.Discard(f.size()); errors.Is(err, io.EOF) {
+			return ErrDamaged
+		} else if err != nil {
 			return err
 		}
-		address += uint64(step)
 	}
 }
 
@@ -141,12 +164,16 @@ func (l *Log) replay() (err error) {
 		if s.start > l.Applied().Address {
 			return fmt.Errorf("%w before %s", ErrDamaged, s.path)
 		}
-		rest, err = s.load(l.Disk.FS, l.Applied().Address, rest.data)
+		var unreadable []span
+		rest, unreadable, err = s.load(l.Disk.FS, l.Applied().Address, rest.data)
 		if err != nil {
 			return err
 		}
 		if i+1 < len(l.segments) {
 			rest.data = rest.data[:min(uint64(len(rest.data)), l.segments[i+1].start-rest.start)]
+		}
+		if len(unreadable) > 0 && unreadable[0].start < rest.end() {
+			return fmt.Errorf("%w: %s cannot be read at byte %d", ErrDamaged, s.path, unreadable[0].start-s.start)
 		}
 		if err := l.replaySpan(s, rest); err != nil {
 			return err
@@ -168,17 +195,17 @@ func (l *Log) replaySpan(s *segment, rest span) error {
 	if sound == rest.start {
 		return nil
 	}
-	if err := l.makeDurable(s, synced, sound); err != nil {
+	if err := l.makeDurable(s, span{synced, rest.data[synced-rest.start : sound-rest.start]}); err != nil {
 		return err
 	}
 	return l.apply(span{rest.start, rest.data[:sound-rest.start]})
 }
 
-// makeDurable is for the addresses that no later frame saw synced. If only
+// makeDurable is for the bytes that no later frame saw synced. If only
 // the process died, they may be in the page cache alone, even after an fsync.
-func (l *Log) makeDurable(s *segment, from, to uint64) error {
+func (l *Log) makeDurable(s *segment, last span) error {
 	if l.Refusal != nil { // A read-only log acknowledges nothing, and is replayed again before it does.
 		return errors.Join(l.Disk.Sync(s.path), l.Disk.Sync(l.Dir))
 	}
-	return errors.Join(disk.Rewrite(l.Disk.FS, s.path, int64(from-s.start), int64(to-s.start)), l.Disk.Sync(l.Dir))
+	return errors.Join(disk.Rewrite(l.Disk.FS, s.path, int64(last.start-s.start), last.data), l.Disk.Sync(l.Dir))
 }

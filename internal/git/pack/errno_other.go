@@ -1,0 +1,7 @@
+//go:build !linux
+
+package pack
+
+import "syscall"
+
+const errCorrupted = syscall.EIO

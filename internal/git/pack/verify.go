@@ -1,0 +1,163 @@
+package pack
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strconv"
+
+	"quorate/internal/git"
+)
+
+// Git's formats have no checksum that a lookup could afford: one covers a whole index, and an entry's own
+// leaves out its header. So a flipped bit can hide an object, change its kind or lead to another. To catch that:
+//   - Content that comes from a pack is hashed, and an entry that is copied is checked against its CRC.
+//   - Whoever reads all the ids of an index checks the whole index.
+//   - Before a user is told that an object is absent or of the wrong kind, Source.Confirm checks that.
+
+// maxConfirmedBytes bounds what Confirm reads. Nearly all commits and tags are smaller.
+const maxConfirmedBytes = 512 << 10
+
+var errChecksum = fmt.Errorf("%w: it does not match its checksum", git.ErrDamaged)
+
+// VerifyTrailer checks a file that ends in its own checksum, as packs and all their indexes do.
+func VerifyTrailer(file io.ReaderAt, size int64, format git.Format) error {
+	return readSummed(file, size, format, func(io.Reader) error { return nil })
+}
+
+// readSummed is VerifyTrailer, and lets read take the start of the file on the way.
+func readSummed(file io.ReaderAt, size int64, format git.Format, read func(io.Reader) error) error {
+	const maxReadBytes = 256 << 10
+	end, sum := size-int64(format.Size()), format.Checksum()
+	if end < 0 {
+		return errChecksum
+	}
+	in := bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, end), sum), int(min(end, maxReadBytes)))
+	err := read(in)
+	if err == nil {
+		_, err = in.WriteTo(io.Discard)
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errChecksum
+	} else if err != nil {
+		return AsDamage(err)
+	}
+	trailer, err := ReadFull(file, end, format.Size())
+	if err == nil && !bytes.Equal(trailer, sum.Sum(nil)) {
+		return errChecksum
+	}
+	return err
+}
+
+// scan visits the ids in order, and then fails unless both the file and the part of it in memory are sound.
+func (x *index) scan(visit func(id []byte)) error {
+	var sums [256]uint32
+	err := readSummed(x.file, int64(x.largeEnd+2*x.idSize), x.format, func(in io.Reader) error {
+		buffer := make([]byte, max(tablesAt, min(x.count, 4096)*x.idSize))
+		if _, err := io.ReadFull(in, buffer[:tablesAt]); err != nil {
+			return err
+		}
+		for first := range sums {
+			for left := x.upTo(first) - x.upTo(first-1); left > 0; left -= len(buffer) / x.idSize {
+				ids := buffer[:min(left, len(buffer)/x.idSize)*x.idSize]
+				if _, err := io.ReadFull(in, ids); err != nil {
+					return err
+				}
+				sums[first] = crc32.Update(sums[first], castagnoli, ids)
+				for id := range slices.Chunk(ids, x.idSize) {
+					visit(id)
+				}
+			}
+		}
+		return nil
+	})
+	if err = cmp.Or(err, x.verifyStart()); err == nil {
+		x.sums.Store(&sums)
+	}
+	return err
+}
+
+func (x *index) verifyStart() error {
+	stored, err := ReadFull(x.file, 0, len(x.start))
+	if err == nil && !bytes.Equal(stored, x.start) {
+		return errChecksum
+	}
+	return err
+}
+
+// verifyIDs checks the ids that begin with a byte. Only the first call reads the whole index.
+func (x *index) verifyIDs(first int) (err error) {
+	x.summing.Lock()
+	if x.sums.Load() == nil {
+		err = x.scan(func([]byte) {})
+	}
+	x.summing.Unlock()
+	if err != nil {
+		return err
+	}
+	ids, err := x.read(tablesAt+x.upTo(first-1)*x.idSize, (x.upTo(first)-x.upTo(first-1))*x.idSize)
+	if err == nil && Sum(ids) != x.sums.Load()[first] {
+		return errChecksum
+	}
+	return err
+}
+
+// VerifyIndex checks the index, and what is kept of it in memory.
+func (f *File) VerifyIndex() error {
+	x, err := f.tables()
+	if err != nil {
+		return err
+	}
+	return f.inIndex(x.scan(func([]byte) {}))
+}
+
+// confirmAbsent checks the part of the index in which a search for id has failed.
+func (f *File) confirmAbsent(id git.ID) error {
+	if filter := f.filter.Load(); filter != nil && !filter.MayHave(id.Bytes()) {
+		return nil // The filter was made from a sound index.
+	}
+	x, err := f.tables()
+	if err != nil {
+		return err
+	}
+	return f.inIndex(x.verifyIDs(int(id.Bytes()[0])))
+}
+
+// Confirm returns an error if damage may be why an object seems absent, or seems to be of the kind that Kind says.
+func (s *Source) Confirm(id git.ID) error {
+	if len(id.Bytes()) != s.ObjectFormat.Size() {
+		return nil
+	}
+	l, err := s.locate(id)
+	if l.file != nil {
+		small := *s
+		small.MaxBytes = maxConfirmedBytes
+		if _, err = small.load(l, id); errors.Is(err, git.ErrLarge) {
+			return nil
+		}
+	}
+	for i := 0; err == nil && !l.found() && i < len(s.Files); i++ {
+		err = s.Files[i].confirmAbsent(id)
+	}
+	return s.Explain(err)
+}
+
+// verifyHash checks an object that was made of the file's entries. Whether it
+// is an attack on SHA-1 was checked when it came, so the plain hash will do.
+func (f *File) verifyHash(id git.ID, object Loaded) error {
+	sum := f.format.Checksum()
+	header := append(append(make([]byte, 0, 32), object.Kind.String()...), ' ')
+	sum.Write(append(strconv.AppendInt(header, int64(len(object.Data)), 10), 0))
+	for piece := range Pieces(object.Data) {
+		sum.Write(piece)
+	}
+	if !bytes.Equal(sum.Sum(header[:0]), id.Bytes()) {
+		return f.damaged(fmt.Errorf("object %s has other content", id))
+	}
+	return nil
+}
