@@ -20,9 +20,9 @@ import (
 // it by push.Rules and makes it durable. If the same pack is staged or being
 // staged, it waits for that and may leave data unread. A *git.Rejection is
 // the push's fault. After a *git.Missing the pack is kept, though not
-// durably, and View.Check tries again.
+// durably, and View.Check tries again. The check ends when ctx does.
 func (s *Store) Stage(ctx context.Context, repo string, push *pb.Push, data io.Reader) error {
-	return s.stage(ctx, repo, push, func(p *staged.Pack) error {
+	return s.stage(ctx, repo, push, true, func(p *staged.Pack) error {
 		defer p.DropPartial()
 		return p.Receive(push.Pack, 0, data)
 	})
@@ -30,8 +30,9 @@ func (s *Store) Stage(ctx context.Context, repo string, push *pb.Push, data io.R
 
 // Resume is Stage for a copy whose data starts at an offset, which is at most
 // what Received says. If the copy is cut off, what arrived stays for the next.
+// The check goes on if the sender leaves, as a run will want the result.
 func (s *Store) Resume(ctx context.Context, repo string, push *pb.Push, offset uint64, data io.Reader) error {
-	return s.stage(ctx, repo, push, func(p *staged.Pack) error { return p.Receive(push.Pack, offset, data) })
+	return s.stage(ctx, repo, push, false, func(p *staged.Pack) error { return p.Receive(push.Pack, offset, data) })
 }
 
 // Received returns how many bytes of a pack Resume can do without. That is never all.
@@ -44,7 +45,8 @@ func (s *Store) Received(ctx context.Context, repo string, pack *pb.Pack) (uint6
 	return min(p.PartialBytes(), pack.Size-1), nil
 }
 
-func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive func(*staged.Pack) error) error {
+// stage takes in a pack, which a pusher has offered or else a peer has accepted.
+func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, offered bool, receive func(*staged.Pack) error) error {
 	if len(push.Pack.GetHash()) != sha256.Size {
 		return errors.New("the push describes no pack")
 	}
@@ -73,12 +75,19 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, receive f
 	if v.h.storageID() == 0 { // This replica is behind, and does not know the object format.
 		return &git.Missing{IDs: [][]byte{push.Pack.Hash}}
 	}
-	return v.finishStaging(v.intakeFor(push), push, p)
+	checker := v.intakeFor(push)
+	checker.Offered = offered
+	checking, stop := context.WithCancel(s.ctx)
+	defer stop()
+	if offered {
+		defer context.AfterFunc(ctx, stop)()
+	}
+	return v.finishStaging(checking, checker, push, p)
 }
 
-// finishStaging checks a raw pack. It goes on if the sender leaves, as the run will want the result.
-func (v *View) finishStaging(repo intake.Repo, push *pb.Push, p *staged.Pack) error {
-	return p.Finish(v.h.storageID(), v.h.format(), func(path string) error { return repo.Stage(v.s.ctx, push.Rules, path) })
+// finishStaging checks a raw pack.
+func (v *View) finishStaging(ctx context.Context, repo intake.Repo, push *pb.Push, p *staged.Pack) error {
+	return p.Finish(v.h.storageID(), v.h.format(), func(path string) error { return repo.Stage(ctx, push.Rules, path) })
 }
 
 func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Checked, result *checked) error {
@@ -88,7 +97,7 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 	}
 	defer p.Release()
 	if p.Raw() {
-		if err := v.finishStaging(repo, push, p); err != nil {
+		if err := v.finishStaging(v.s.ctx, repo, push, p); err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,8 @@ func TestBadInputLeavesNothingBehind(t *testing.T) {
 		"empty, cut-off and corrupt packs":   pushBadPacks,
 		"a small pack that expands to 1 TB":  pushBomb,
 		"clients that vanish at every stage": vanish,
+		"trees stacked past max_tree_depth":  stackTrees,
+		"an empty file as a delta":           pushEmptyDelta,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := f.stage(t, way{version: 2})
@@ -81,16 +83,27 @@ func pushBomb(_ *forge, s *stage) {
 	zeros := git.Object{Kind: git.Blob, Data: make([]byte, 1<<20)}
 	base := gittest.Hash(s.format, zeros)
 	var delta pack.DeltaBuilder
-	for range 1024 {
+	for range 512 {
 		delta.Copy(0, len(zeros.Data))
 	}
-	bomb := gittest.WritePack(s.format, 1025, func(w *pack.Writer) {
+	bomb := gittest.WritePack(s.format, 2049, func(w *pack.Writer) {
 		w.Object(base, git.Blob, zeros.Data)
-		for range 1024 {
+		for range 2048 {
 			w.Delta(base, base, delta.Delta(len(zeros.Data)))
 		}
 	})
 	require.Contains(s, s.post("refs/tags/bomb", base, bomb), "max_expanded_bytes")
+}
+
+func pushEmptyDelta(_ *forge, s *stage) {
+	for _, padding := range []int{1, 1 << 20} { // One is inline, and one is staged.
+		var empty git.ID
+		data := gittest.WritePack(s.format, 3, func(w *pack.Writer) {
+			w.Object(git.ID{}, git.Blob, []byte(noise(0, padding)))
+			_, empty = gittest.WriteEmptyDelta(w, s.format)
+		})
+		require.Contains(s, s.post("refs/tags/empty", empty, data), "a delta makes an empty object")
+	}
 }
 
 // vanish hangs up within the commands, in a small and in a large pack, before the report, and in a clone.
@@ -123,27 +136,42 @@ func vanish(_ *forge, s *stage) {
 	response.Body.Close()
 }
 
-// stackTrees nests folders more deeply than Git walks, and than its usual stack allows.
-// This has a cluster of its own, as the fetch earns the repository a repack, whose folder is in use for minutes.
-func TestTreesStackedFarPastTheLimitAreKeptAndServed(t *testing.T) {
+// stackTrees tries to nest folders past the limit, by pushes that are each within it.
+func stackTrees(_ *forge, s *stage) {
+	bottom := gittest.Blob("at the bottom")
+	entry, parents := gittest.Entry("100644 f", gittest.Hash(s.format, bottom)), []git.ID{}
+	push := func(ref string, folders int) string {
+		trees, top := gittest.StackedFolders(s.format, entry, "d", folders)
+		commit := gittest.Commit(top, 1, ref, parents...)
+		report := s.post(ref, gittest.Hash(s.format, commit), gittest.Pack(s.format, append(trees, bottom, commit)...))
+		if strings.Contains(report, "ok "+ref) {
+			entry, parents = gittest.Entry("40000 d", top), []git.ID{gittest.Hash(s.format, commit)}
+		}
+		return report
+	}
+	require.Contains(s, push("refs/tags/first", 2000), "ok refs/tags/first")
+	require.Contains(s, push("refs/tags/twice", 2000), "max_tree_depth")
+	require.Contains(s, push("refs/tags/deepest", 48), "ok refs/tags/deepest")
+	require.Contains(s, push("refs/tags/deeper", 2), "max_tree_depth")
+	s.work.Git("fetch", "--no-tags", "origin", "refs/tags/deepest")
+}
+
+// Older releases stored such trees whatever the limit. These are deeper than Git walks by default, and than its usual stack allows.
+func TestTreesStackedFarPastTheDefaultLimitAreKeptAndServed(t *testing.T) {
 	t.Parallel()
 	f := newForge(t)
+	f.setLimits(t, func(l *config.Limits) { l.MaxTreeDepth = 80_000 })
 	s := f.stage(t, way{version: 2})
-	objects := []git.Object{gittest.Blob("at the bottom")}
-	entry := gittest.Entry("100644 f", gittest.Hash(s.format, objects[0]))
+	bottom := gittest.Blob("at the bottom")
+	entry := gittest.Entry("100644 f", gittest.Hash(s.format, bottom))
 	for push := range 40 {
-		var top git.ID
-		for range 2000 {
-			objects = append(objects, gittest.Tree(entry))
-			top = gittest.Hash(s.format, objects[len(objects)-1])
-			entry = gittest.Entry("40000 d", top)
-		}
-		require.Contains(s, s.post(fmt.Sprint("refs/tags/", 99-push), top, gittest.Pack(s.format, objects...)), "ok ")
-		objects = nil
+		trees, top := gittest.StackedFolders(s.format, entry, "d", 2000)
+		require.Contains(s, s.post(fmt.Sprint("refs/tags/", 99-push), top, gittest.Pack(s.format, append(trees, bottom)...)), "ok ")
+		entry = gittest.Entry("40000 d", top)
 	}
 	f.requireSound(s)
 	s.work.Git("fetch", "--no-tags", "origin", "refs/tags/96")
-	f.requireWorking(s)
+	f.requireSound(s)
 }
 
 func TestEachLimitIsSetAtTheGatewayAndNamedToTheClient(t *testing.T) {
