@@ -14,7 +14,6 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/config"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/control/report"
 )
 
 type controlCommands struct {
@@ -80,48 +79,6 @@ func (c *controlRestore) Run(ctx context.Context) error {
 	}
 	fmt.Println("Control has all that the file has. If any of it was missing, nothing moves until every node has been heard.")
 	return nil
-}
-
-type controlReopen struct {
-	clusterFlags
-	Lost       []string `arg:"" optional:"" name:"node" help:"Nodes that are down, and whose disks are gone for good."`
-	AcceptLoss bool     `help:"Do it. Without this the command only says what may be lost."`
-}
-
-func (c *controlReopen) Run(s *session) error {
-	r, err := s.ReopenGroups(s.ctx, types.ReopenRequest{Lost: c.Lost, AcceptLoss: c.AcceptLoss})
-	if err != nil {
-		return err
-	}
-	if err := output(s.json, r, func(w io.Writer) { printReopening(w, &r) }); err != nil || r.Done {
-		return err
-	}
-	return errors.New("nothing has changed: to go ahead, add --accept-loss")
-}
-
-func printReopening(w io.Writer, r *types.Reopening) {
-	var repos []string
-	for _, group := range r.Closed {
-		repos = append(repos, group.Repos...)
-	}
-	fmt.Fprintf(w, "%d groups have lost a majority of their copies.\n", r.Groups)
-	fmt.Fprintln(w, "Reopening them loses every acknowledged push, and every new repository, that had not reached a survivor.")
-	if len(repos) > 0 {
-		fmt.Fprintf(w, "The survivors hold %d repositories of theirs (--json has them all): %s\n", len(repos), report.Few(repos))
-	}
-	if r.Emptied > 0 {
-		fmt.Fprintf(w, "%d of the groups have no survivor. Their repositories are lost, and need restoring from a backup.\n", r.Emptied)
-	}
-	if len(r.Lost) > 0 {
-		fmt.Fprintf(w, "The disks of these nodes can never be used again: %s\n", report.Few(r.Lost))
-	}
-	if len(r.Returnable) > 0 && !r.Done {
-		fmt.Fprintf(w, "These nodes started on an empty or old disk. If their volumes were only unmounted, mount them and restart the nodes instead: %s\n",
-			report.Few(r.Returnable))
-	}
-	if r.Done {
-		fmt.Fprintln(w, "Reopened. Ask those who pushed lately to push again.")
-	}
 }
 
 type controlForget struct {

@@ -49,6 +49,7 @@ type Nodes interface {
 	ListRepos(ctx context.Context, node string, listing inspect.Listing) (inspect.Page, error)
 	Verify(ctx context.Context, node string, repos []inspect.Target) ([]inspect.Verified, error)
 	Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (store.Remains, error)
+	Rows(ctx context.Context, member *pb.Member, groups []uint32) (map[string]*pb.Row, error)
 }
 
 // Options is what the API is built on.

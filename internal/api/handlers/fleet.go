@@ -12,7 +12,7 @@ import (
 
 // Admin returns what answers the operator's endpoints.
 func (s *Server) Admin() *planner.Admin {
-	return &planner.Admin{Client: s.Control, Survey: s.Survey, List: s.heldBy}
+	return &planner.Admin{Client: s.Control, Survey: s.Survey, List: s.heldBy, Rows: s.Inspect.Rows}
 }
 
 // heldBy returns the names on one node, or as many as it lists before ctx ends.
@@ -82,7 +82,7 @@ func (s *Server) reopenGroups(c *call) error {
 	if err != nil {
 		return err
 	}
-	reopening, err := s.Admin().Reopen(c.Context(), request.Lost, request.AcceptLoss)
+	reopening, err := s.Admin().Reopen(c.Context(), request)
 	if err != nil {
 		return err
 	}

@@ -1260,6 +1260,19 @@ components:
       properties:
         lost: {$ref: "#/components/schemas/Names"}
         accept_loss: {type: boolean}
+        listing: {type: string, description: "The `listing` of the answer from which the choices were made. With `accept_loss` it must still be the present one, and every unsettled repository needs a choice."}
+        apply: {type: array, items: {type: string}, description: "The repositories whose unsettled pushes are to apply."}
+        discard: {type: array, items: {type: string}, description: "Those whose unsettled pushes are to be discarded. The survivors keep their objects."}
+        others: {type: string, enum: [apply, discard], x-go-type: string, description: "The choice for all other repositories."}
+    Unsettled:
+      description: Pushes that a survivor has recorded, and that may have been acknowledged or refused. They apply together or not at all.
+      type: object
+      additionalProperties: false
+      required: [repo, pushes]
+      properties:
+        repo: {type: string}
+        pushes: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        choice: {type: string, enum: [apply, discard], x-go-type: string}
     Reopening:
       type: object
       additionalProperties: false
@@ -1270,6 +1283,9 @@ components:
         returnable: {type: array, items: {type: string}, description: "The nodes that now run on other disks. Until the groups are reopened, their former disks would be members again if they came back intact."}
         emptied: {type: integer, description: "How many of the groups have no survivor."}
         closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}}
+        unsettled: {type: array, items: {$ref: "#/components/schemas/Unsettled"}}
+        listing: {type: string, description: "Names the unsettled pushes, if there are any."}
+        silent: {type: array, items: {type: string}, description: "The survivors that did not list their unsettled pushes. Their groups stay closed."}
         done: {type: boolean}
     Snapshot:
       type: object

@@ -590,8 +590,20 @@ type Remains struct {
 
 // ReopenRequest defines model for ReopenRequest.
 type ReopenRequest struct {
-	AcceptLoss bool  `json:"accept_loss,omitempty"`
-	Lost       Names `json:"lost"`
+	AcceptLoss bool `json:"accept_loss,omitempty"`
+
+	// Apply The repositories whose unsettled pushes are to apply.
+	Apply []string `json:"apply,omitempty"`
+
+	// Discard Those whose unsettled pushes are to be discarded. The survivors keep their objects.
+	Discard []string `json:"discard,omitempty"`
+
+	// Listing The `listing` of the answer from which the choices were made. With `accept_loss` it must still be the present one, and every unsettled repository needs a choice.
+	Listing string `json:"listing,omitempty"`
+	Lost    Names  `json:"lost"`
+
+	// Others The choice for all other repositories.
+	Others string `json:"others,omitempty"`
 }
 
 // Reopening defines model for Reopening.
@@ -600,12 +612,19 @@ type Reopening struct {
 	Done   bool          `json:"done"`
 
 	// Emptied How many of the groups have no survivor.
-	Emptied int   `json:"emptied"`
-	Groups  int   `json:"groups"`
-	Lost    Names `json:"lost"`
+	Emptied int `json:"emptied"`
+	Groups  int `json:"groups"`
+
+	// Listing Names the unsettled pushes, if there are any.
+	Listing string `json:"listing,omitempty"`
+	Lost    Names  `json:"lost"`
 
 	// Returnable The nodes that now run on other disks. Until the groups are reopened, their former disks would be members again if they came back intact.
 	Returnable []string `json:"returnable,omitempty"`
+
+	// Silent The survivors that did not list their unsettled pushes. Their groups stay closed.
+	Silent    []string    `json:"silent,omitempty"`
+	Unsettled []Unsettled `json:"unsettled,omitempty"`
 }
 
 // Replica defines model for Replica.
@@ -796,6 +815,13 @@ type TreePage struct {
 
 	// Rev The id that a revision came to, past any tags.
 	Rev Resolved `json:"rev"`
+}
+
+// Unsettled Pushes that a survivor has recorded, and that may have been acknowledged or refused. They apply together or not at all.
+type Unsettled struct {
+	Choice string  `json:"choice,omitempty"`
+	Pushes []Event `json:"pushes"`
+	Repo   string  `json:"repo"`
 }
 
 // Update defines model for Update.

@@ -72,12 +72,18 @@ func (r *repo) nextProposal() *proposal {
 func (e *proposal) record() {
 	r := e.repo
 	r.proposal, e.sentAt = e, r.env.Now()
-	timeout := claimTimeout
-	for _, v := range e.parcel.Entry.Pushes {
-		timeout = max(timeout, protocol.TimeoutOf(v.Push))
-	}
+	timeout := timeoutOf(e.parcel.Entry)
 	e.poll = poll{repo: r.name, question: e.question, heard: e.heard, expired: e.expired, deadline: e.sentAt.Add(timeout)}
 	r.term.open(&e.poll)
+}
+
+// timeoutOf is how long the replicas may take to write an entry's objects.
+func timeoutOf(entry *pb.Entry) time.Duration {
+	timeout := claimTimeout
+	for _, v := range entry.Pushes {
+		timeout = max(timeout, protocol.TimeoutOf(v.Push))
+	}
+	return timeout
 }
 
 func (e *proposal) question(node string) protocol.Body {
@@ -122,7 +128,9 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 }
 
 // needsOthers reports whether a majority takes more than one member. If it does not, no other is sure to answer.
-func (t *term) needsOthers() bool { return len(t.config.Members) > 1 || protocol.IsJoint(t.config) }
+func (t *term) needsOthers() bool {
+	return len(t.config.Members) > 1 || protocol.IsJoint(t.config) && len(t.nodes) > 1
+}
 
 // tally commits on a majority. It asks for a witness only when the own
 // acknowledgement would complete one, or will have to as a member is down.

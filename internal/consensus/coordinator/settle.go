@@ -44,12 +44,7 @@ func (r *repo) settle() {
 		members, answers = append(members, from), append(answers, answer)
 		if protocol.IsQuorum(r.term.config, members) {
 			p.close()
-			if published, orphan := newest(answers); orphan != nil {
-				r.adopt(published, orphan)
-			} else {
-				r.phase, r.state = settled, published
-				r.proceed()
-			}
+			r.conclude(answers)
 		}
 		return true
 	}
@@ -66,31 +61,43 @@ func (r *repo) passesOver(member protocol.Peer, recorded *pb.Entry) bool {
 	return protocol.HasMajority(r.term.config, func(m *pb.Member) bool { return !member.Is(m) && r.env.UpFor(m.Node) > 0 })
 }
 
-// newest returns the highest published state and, of the entries recorded
-// after it, the one with the highest epoch.
-func newest(answers []*pb.Settled) (published *pb.State, orphan *pb.Parcel) {
-	published = &pb.State{}
+// conclude settles the repository on a majority's answers.
+func (r *repo) conclude(answers []*pb.Settled) {
+	rows := make([]*pb.Row, len(answers))
+	for i, a := range answers {
+		rows[i] = a.Row
+	}
+	switch published, orphan := protocol.Newest(rows); {
+	case orphan == nil:
+		r.phase, r.state = settled, published
+		r.proceed()
+	case protocol.Discards(r.term.config, orphan):
+		r.discard(published, orphan.Entry)
+	default:
+		r.adopt(published, withPacks(orphan.Entry, answers))
+	}
+}
+
+func withPacks(entry *pb.Entry, answers []*pb.Settled) *pb.Parcel {
+	parcel := &pb.Parcel{Entry: entry}
 	for _, a := range answers {
-		if a.Row.State.GetPosition() > published.Position {
-			published = a.Row.State
+		if len(a.Packs) > 0 && bytes.Equal(a.Row.Recorded.Entry.Id, entry.Id) {
+			parcel.Packs = a.Packs
 		}
 	}
-	var best *pb.Recorded
-	for _, a := range answers {
-		if rec := a.Row.Recorded; rec.GetEntry().GetPosition() == published.Position+1 && protocol.CompareEpochs(rec.Epoch, best.GetEpoch()) > 0 {
-			best = rec
-		}
-	}
-	if best == nil {
-		return published, nil
-	}
-	orphan = &pb.Parcel{Entry: best.Entry}
-	for _, a := range answers {
-		if len(a.Packs) > 0 && bytes.Equal(a.Row.Recorded.Entry.Id, best.Entry.Id) {
-			orphan.Packs = a.Packs
-		}
-	}
-	return published, orphan
+	return parcel
+}
+
+// discard has the survivors of a reopening keep an entry's objects, and then commits an empty entry in its place.
+// Until the group has moved, a majority is all of them. So none keeps the entry, to publish it on a late word from the lost lineage.
+func (r *repo) discard(published *pb.State, orphan *pb.Entry) {
+	t := r.term
+	p := t.termPoll(&pb.Message_SetAside{SetAside: &pb.SetAside{BeforeVersion: t.config.Reopening.Version}})
+	p.repo, p.deadline = r.name, r.env.Now().Add(timeoutOf(orphan))
+	t.gather(p, func(done []protocol.Peer) bool { return protocol.IsQuorum(t.config, done) }, func() {
+		empty, next := protocol.NextEntry(published, nil, r.env.Now().UnixMilli())
+		(&proposal{repo: r, parcel: &pb.Parcel{Entry: empty}, next: next}).record()
+	})
 }
 
 // adopt commits an entry that an earlier epoch left recorded.

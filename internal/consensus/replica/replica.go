@@ -13,6 +13,7 @@
 //	source.go   serving a peer that catches up          (rule 13)
 //	diverged.go  being outvoted or found damaged         (rules 7, 13)
 //	fork.go     a history that differs from a peer's    (rule 13)
+//	aside.go    an entry that a reopening discards      (rule 17)
 //
 // The rules are those of docs/protocol.md.
 package replica
@@ -181,6 +182,8 @@ func (p *repo) obey(req request) {
 		p.offer(req, body.Record.Parcel)
 	case *pb.Message_Secure:
 		p.secure(req, body.Secure)
+	case *pb.Message_SetAside:
+		p.setAside(req, body.SetAside)
 	}
 }
 

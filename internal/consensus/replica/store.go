@@ -38,6 +38,8 @@ type Store interface {
 	Verify(repo string) error
 	// ClearDiverged durably clears the diverged flag.
 	ClearDiverged(repo string) error
+	// SetAside durably keeps the objects of the recorded entry for an operator, outside the repository. A second call adds nothing.
+	SetAside(repo string) error
 	// Sync is an empty durable write.
 	Sync() error
 	// Drop durably destroys every repository of a group. The promise stays.

@@ -25,6 +25,8 @@ type Admin struct {
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 	// List returns the repositories that a node holds or, with an error, as many as it can.
 	List func(ctx context.Context, node string) ([]string, error)
+	// Rows returns, by repository, what a member has durably published and recorded in some groups.
+	Rows func(ctx context.Context, member *pb.Member, groups []uint32) (map[string]*pb.Row, error)
 }
 
 // supposing returns the fleet as it would be with rows written and every node up.

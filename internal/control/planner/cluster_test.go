@@ -257,6 +257,9 @@ func (tc *testCluster) admin() *Admin {
 			return router.Survey{Disk: n.watermark.Disk}, nil
 		},
 		List: func(context.Context, string) ([]string, error) { return []string{"repo"}, nil },
+		Rows: func(context.Context, *pb.Member, []uint32) (map[string]*pb.Row, error) {
+			return map[string]*pb.Row{}, nil
+		},
 	}
 }
 

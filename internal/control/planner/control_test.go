@@ -186,23 +186,23 @@ func TestGroupsThatLostTheirMajorityStayClosedUntilReopened(t *testing.T) {
 	t.Parallel()
 	tc := newCluster(t, 1, 3, testGroups)
 	ctx, a, survivor := tc.context(), tc.admin(), tc.nodes[0]
-	_, err := a.Reopen(ctx, []string{"node2"}, true)
+	_, err := a.Reopen(ctx, types.ReopenRequest{Lost: []string{"node2"}, AcceptLoss: true})
 	require.ErrorContains(t, err, "are up")
 	tc.nodes[1].stop()
-	_, err = a.Reopen(ctx, []string{"node2"}, true)
+	_, err = a.Reopen(ctx, types.ReopenRequest{Lost: []string{"node2"}, AcceptLoss: true})
 	require.ErrorContains(t, err, "still have a majority")
 	tc.nodes[2].newDisk()
 	tc.eventually("new disk", func() bool { return a.View().Node("node3").Disk == 301 })
 	require.ErrorContains(t, a.Remove(ctx, []string{"node2"}), "would lose their majority")
 
-	r, err := a.Reopen(ctx, []string{"node2"}, false)
+	r, err := a.Reopen(ctx, types.ReopenRequest{Lost: []string{"node2"}})
 	require.NoError(t, err)
 	require.Equal(t, testGroups, r.Groups)
 	require.Equal(t, []string{"node3"}, r.Returnable)
 	require.Equal(t, types.ClosedGroup{Group: a.Map().Group("repo"), Survivors: []string{"node1"}, Repos: []string{"repo"}}, r.Closed[0])
 	require.NotZero(t, a.View().Node("node2").Disk)
 
-	_, err = a.Reopen(ctx, []string{"node2"}, true)
+	_, err = a.Reopen(ctx, types.ReopenRequest{Lost: []string{"node2"}, AcceptLoss: true})
 	require.NoError(t, err)
 	for _, c := range a.View().Configs() {
 		require.Len(t, c.Members, 1)
@@ -383,11 +383,11 @@ func TestAGroupWithNoSurvivorIsNotGivenAwayWhileACopyIsUnlisted(t *testing.T) {
 		}
 		return []string{"repo"}, nil
 	}
-	_, err := a.Reopen(ctx, nil, true)
+	_, err := a.Reopen(ctx, types.ReopenRequest{AcceptLoss: true})
 	require.ErrorContains(t, err, "did not list their repositories: node2")
 
 	silence = nil
-	_, err = a.Reopen(ctx, nil, true)
+	_, err = a.Reopen(ctx, types.ReopenRequest{AcceptLoss: true})
 	require.NoError(t, err)
 	require.Equal(t, "node2", a.View().Configs()[a.Map().Group("repo")].Members[0].Node)
 }

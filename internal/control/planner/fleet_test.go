@@ -163,7 +163,13 @@ func TestAReopenedGroupTakesOnlyNodesThatHaveLeftIt(t *testing.T) {
 	p := newPaper(t, 3, 60)
 	p.edit(t, "node1", func(n *clustermap.Node) { n.Disk++ })
 	p.edit(t, "node2", func(n *clustermap.Node) { n.Disk++ })
-	rows, err := p.fleet().reopen(nil)
+	described := make([]types.ClosedGroup, 60)
+	for g := range described {
+		described[g].Group = uint32(g)
+	}
+	plans, err := p.fleet().bequeath(described)
+	require.NoError(t, err)
+	rows, err := p.fleet().reopen(plans)
 	require.NoError(t, err)
 	p.write(rows...)
 	p.conditions["node1"] = condition{up: true, usage: &clustermap.Usage{Reopenings: 60}}

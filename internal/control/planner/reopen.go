@@ -147,43 +147,21 @@ func lose(v *clustermap.View, names []string) ([]*clustermap.Row, error) {
 
 // Reopen declares the disks of the lost nodes gone for good, and gives each
 // group that has no majority without them to its survivors, in a new lineage.
-// Pushes that no survivor has are lost. Unless accept is set, it only describes that.
-func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*types.Reopening, error) {
-	if running := a.running(ctx, lost); len(running) > 0 {
-		return nil, fmt.Errorf("%w: these nodes are up, so they are not lost: %s", clustermap.ErrRefused, report.Few(running))
+// Pushes that no survivor has are lost. Unless the request accepts that, it only describes it.
+func (a *Admin) Reopen(ctx context.Context, request types.ReopenRequest) (*types.Reopening, error) {
+	r, plans, err := a.planReopening(ctx, request)
+	switch {
+	case err != nil || !request.AcceptLoss:
+		return r, err
+	case len(plans) == 0:
+		return nil, fmt.Errorf("%w: these survivors did not list their unsettled pushes: %s; start them, or name them as lost",
+			clustermap.ErrUnavailable, report.Few(r.Silent))
 	}
-	view, err := a.Fresh(ctx)
-	if err != nil {
+	if err := requireChoices(r, request); err != nil {
 		return nil, err
-	}
-	rows, err := lose(view, lost)
-	if err != nil {
-		return nil, err
-	}
-	f := supposing(view, rows...)
-	closed := f.closedGroups()
-	if len(closed) == 0 {
-		return nil, fmt.Errorf("%w: every group would still have a majority; name all the nodes that are gone, or use `quorate nodes remove`", clustermap.ErrRefused)
-	}
-	described, unlisted := a.describeClosed(ctx, f, closed, holdingsTimeout)
-	if len(unlisted) > 0 {
-		return nil, fmt.Errorf("%w: these nodes may have the best copy of a group with no survivor, but did not list their repositories: %s; start them, or name them as lost",
-			clustermap.ErrUnavailable, report.Few(unlisted))
-	}
-	r := &types.Reopening{Groups: len(closed), Closed: described, Returnable: f.returnable(closed)}
-	for _, row := range rows {
-		r.Lost = append(r.Lost, row.Node.Info.Name)
-	}
-	for _, group := range r.Closed {
-		if len(group.Survivors) == 0 {
-			r.Emptied++
-		}
-	}
-	if !accept {
-		return r, nil
 	}
 	// The disks die first, so that none can come back to a group of a later lineage.
-	if err := a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return lose(v, lost) }); err != nil {
+	if err := a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return lose(v, request.Lost) }); err != nil {
 		return nil, err
 	}
 	wait, cancel := context.WithTimeout(ctx, quietFor)
@@ -191,38 +169,109 @@ func (a *Admin) Reopen(ctx context.Context, lost []string, accept bool) (*types.
 	if a.Await(wait, func(v *clustermap.View) bool { return !v.Recovery().GetWaiting() }) != nil {
 		return nil, fmt.Errorf("%w: the disks are now lost, but control is waiting for other nodes; see `quorate status`, and then run this again", clustermap.ErrUnavailable)
 	}
-	err = a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return supposing(v).reopen(r.Closed) })
+	err = a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return supposing(v).reopen(plans) })
 	r.Done = err == nil
 	return r, err
 }
 
-// reopen returns the closed groups' rows in their next lineage. Described is what the operator was told.
-func (f *fleet) reopen(described []types.ClosedGroup) (rows []*clustermap.Row, err error) {
-	heirs := map[uint32][]string{}
-	for _, group := range described {
-		heirs[group.Group] = group.Survivors
+// planReopening changes nothing. It plans only for the groups whose heirs all answer: the others could not serve anyway.
+func (a *Admin) planReopening(ctx context.Context, request types.ReopenRequest) (*types.Reopening, []*reopening, error) {
+	f, lost, err := a.fleetWithout(ctx, request.Lost)
+	if err != nil {
+		return nil, nil, err
 	}
+	closed := f.closedGroups()
+	if len(closed) == 0 {
+		return nil, nil, fmt.Errorf("%w: every group would still have a majority; name all the nodes that are gone, or use `quorate nodes remove`", clustermap.ErrRefused)
+	}
+	described, unlisted := a.describeClosed(ctx, f, closed, holdingsTimeout)
+	if len(unlisted) > 0 {
+		return nil, nil, fmt.Errorf("%w: these nodes may have the best copy of a group with no survivor, but did not list their repositories: %s; start them, or name them as lost",
+			clustermap.ErrUnavailable, report.Few(unlisted))
+	}
+	plans, err := f.bequeath(described)
+	if err != nil {
+		return nil, nil, err
+	}
+	plans, entries, silent := a.listUnsettled(ctx, plans)
+	if err := choose(entries, request); err != nil {
+		return nil, nil, err
+	}
+	r := &types.Reopening{
+		Lost: lost, Groups: len(closed), Closed: described, Returnable: f.returnable(closed),
+		Silent: silent, Listing: listingID(entries),
+	}
+	for _, e := range entries {
+		r.Unsettled = append(r.Unsettled, e.Unsettled)
+	}
+	for _, group := range described {
+		if len(group.Survivors) == 0 {
+			r.Emptied++
+		}
+	}
+	return r, plans, nil
+}
+
+// fleetWithout returns the fleet as it would be with the named nodes lost, and all the nodes whose disks that gives up.
+func (a *Admin) fleetWithout(ctx context.Context, names []string) (_ *fleet, lost []string, _ error) {
+	if running := a.running(ctx, names); len(running) > 0 {
+		return nil, nil, fmt.Errorf("%w: these nodes are up, so they are not lost: %s", clustermap.ErrRefused, report.Few(running))
+	}
+	view, err := a.Fresh(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, err := lose(view, names)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, row := range rows {
+		lost = append(lost, row.Node.Info.Name)
+	}
+	return supposing(view, rows...), lost, nil
+}
+
+// bequeath chooses the members of each closed group. Described is what the operator is told.
+func (f *fleet) bequeath(described []types.ClosedGroup) (plans []*reopening, err error) {
 	var spare []*pb.Member
 	for i, n := range f.nodes {
 		if n.State == clustermap.State_ACTIVE && n.Disk != 0 {
 			spare = append(spare, f.member(i))
 		}
 	}
-	for _, c := range f.closedGroups() {
-		members, successors := f.survivors(c.Members), f.successors(c)
+	for _, group := range described {
+		c := f.view.Configs()[group.Group]
+		heirs, successors := f.survivors(c.Members), f.successors(c)
 		switch {
-		case len(members) > 0:
+		case len(heirs) > 0:
 		case len(successors) > 0: // An old copy, or a part of one, is better than none.
-			heir := slices.IndexFunc(successors, func(m *pb.Member) bool { return slices.Contains(heirs[c.Group], m.Node) })
-			members = []*pb.Member{successors[max(heir, 0)]}
+			heir := slices.IndexFunc(successors, func(m *pb.Member) bool { return slices.Contains(group.Survivors, m.Node) })
+			heirs = []*pb.Member{successors[max(heir, 0)]}
 		case len(spare) > 0:
-			members = []*pb.Member{spare[int(c.Group)%len(spare)]}
+			heirs = []*pb.Member{spare[int(c.Group)%len(spare)]}
 		default:
 			return nil, fmt.Errorf("%w: no node is left; start one, and run this again", clustermap.ErrRefused)
 		}
-		next := f.view.Successor(c, members, nil)
-		next.Lineage++
-		rows = append(rows, clustermap.GroupRow(next))
+		plans = append(plans, &reopening{closed: c, heirs: heirs})
+	}
+	return plans, nil
+}
+
+// reopen returns the rows of the planned groups that are still closed, in their next lineage.
+func (f *fleet) reopen(plans []*reopening) (rows []*clustermap.Row, err error) {
+	for _, plan := range plans {
+		c := f.view.Configs()[plan.closed.Group]
+		if !f.view.Closed(c) {
+			continue
+		}
+		// A move that has only begun, or has been abandoned, changes nothing for the heirs.
+		sameMembers := c.Lineage == plan.closed.Lineage && slices.EqualFunc(c.Members, plan.closed.Members, (*pb.Member).EqualVT)
+		sameHeirs := len(except(f.survivors(c.Members), plan.heirs)) == 0 && len(f.survivors(plan.heirs)) == len(plan.heirs)
+		if !sameMembers || !sameHeirs {
+			return nil, fmt.Errorf("%w: the disks of group %d have changed meanwhile; run this again", clustermap.ErrRefused, c.Group)
+		}
+		version := f.view.Successor(c, nil, nil).Version
+		rows = append(rows, clustermap.GroupRow(protocol.Reopened(c, version, plan.heirs, plan.applied)))
 	}
 	return rows, nil
 }

@@ -34,6 +34,8 @@ type stored struct {
 	// recordedPacks and relied are the recorded entry's packs, and the objects at their edge.
 	recordedPacks []keptPack
 	relied        objectSet
+	// aside holds the ids of the entries whose objects have been kept for an operator.
+	aside []string
 	// damaged says that a fault altered the copy.
 	damaged bool
 }
@@ -243,7 +245,8 @@ func (d *disk) Promise(group uint32, epoch *pb.Epoch) error {
 }
 
 func (d *disk) Record(name string, recorded *pb.Recorded, checks []replica.Checked) error {
-	return d.writeRepo("record", name, true, func(_ *repo, s *stored) (err error) {
+	return d.writeRepo("record", name, true, func(r *repo, s *stored) (err error) {
+		r.checkKept(d.name, s, recorded)
 		s.row = &pb.Row{State: s.row.State, Recorded: recorded, Diverged: s.row.Diverged}
 		_, s.relied, s.recordedPacks, err = d.takeIn(s, recorded.Entry, checks)
 		return err

@@ -29,6 +29,9 @@ type repo struct {
 	reopenedAt uint64
 	// salvaged is the next entry, if it had been committed and a survivor had recorded it. It needs no second commit.
 	salvaged *pb.Entry
+	// chosen is the next entry, if the operator chose to apply it. Discarded holds the ids of the others that survivors had recorded.
+	chosen    *pb.Entry
+	discarded map[string]bool
 	// trimmed is set once some replica has let go of history.
 	trimmed bool
 }
@@ -85,6 +88,7 @@ func (r *repo) commit(position uint64, id []byte) {
 		r.w.failf("promise 1: entry %d of %s is called committed before a majority recorded it in one epoch", position, r.name)
 		return
 	}
+	r.checkChoice(r.tallies[i].Entry)
 	r.apply(r.tallies[i].Entry)
 	r.tallies = slices.DeleteFunc(r.tallies, func(t *tally) bool { return t.Entry.Position <= position })
 	r.w.counts["entries"]++

@@ -22,8 +22,8 @@ var mutantSeeds = flag.Int("mutant-seeds", 200_000, "how many seeds a mutant may
 // A mutant removes one rule from the shipped code, by replacing text that occurs once in a file under internal.
 var mutants = []struct{ name, file, from, to string }{
 	{"a create destroys a deleted repository", "consensus/policy/administer.go", "meta.GetStorageId() != 0 && !Version1(push)", "false"},
-	{"rule 2 adopts nothing", "consensus/coordinator/settle.go", "orphan != nil {", "false {"},
-	{"rule 2 adopts any epoch's entry", "consensus/coordinator/settle.go", "protocol.CompareEpochs(rec.Epoch, best.GetEpoch()) > 0", "best == nil"},
+	{"rule 2 adopts nothing", "consensus/coordinator/settle.go", "case orphan == nil:", "case true:"},
+	{"rule 2 adopts any epoch's entry", "consensus/protocol/recorded.go", "CompareEpochs(rec.Epoch, orphan.GetEpoch()) > 0", "orphan == nil"},
 	{"rule 2 does not wait for records in progress", "consensus/replica/promise.go", "g.promising || g.recording > 0", "g.promising"},
 	{"rule 4 has no epoch in a submission", "consensus/coordinator/push.go", "protocol.CompareEpochs(req.Epoch, t.epoch) != 0 || ", ""},
 	{"rule 4 has a since that is too late", "consensus/router/resolve.go", "s.id, Since: s.push.since}", "s.id, Since: position - 1}"},
@@ -82,6 +82,12 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 17 takes any former disk back", "consensus/witness/verdict.go", "return heeded >= reopenings || !named", "return true || !named"},
 	{"rule 17 keeps a lost disk as a head start", "consensus/witness/verdict.go", "(old || unusable) && e.Record.Reopened", "false"},
 	{"rule 17 does not wait for a node to leave", "consensus/roles/roles.go", " != 0) && left", " != 0) || left"},
+	{"rule 17 applies what nobody chose", "consensus/coordinator/settle.go", "case protocol.Discards(r.term.config, orphan):", "case false:"},
+	{"rule 17 discards what was chosen", "consensus/protocol/recorded.go", "return bytes.Equal(id, recorded.Entry.Id)", "return bytes.Equal(id, nil)"},
+	{"rule 17 discards the new lineage's entries", "consensus/protocol/recorded.go", "GetVersion() < c.GetReopening()", "GetVersion() <= c.GetReopening()"},
+	{"rule 17 keeps no objects", "consensus/replica/aside.go", "case recorded == nil || ", "case true || "},
+	{"rule 17 leaves a discarded entry recorded", "consensus/coordinator/settle.go", "(&proposal{repo: r, parcel: &pb.Parcel{Entry: empty}, next: next}).record()",
+		"_, _, r.phase, r.state = empty, next, settled, published; r.proceed()"},
 	{"rule 18 has the own replica record on its own vote", "consensus/replica/stream.go", "!req.GetRecord().Unvoted || req.from.Node != p.replica.Self", "true"},
 	{"rule 18 records on another's vote", "consensus/replica/replay.go", "sound := false", "sound := false; if o.unvoted() { return func() error { v, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, part, have) }); for i := range v { checked[share[i]] = v[i].checked }; return err } }"},
 	{"rule 18 overwrites what is recorded", "consensus/replica/stream.go", "o.asker.GetRecord().Unsettled && p.row.Recorded != nil", "false"},

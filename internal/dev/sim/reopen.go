@@ -50,7 +50,10 @@ func (b blow) reopen() {
 				p.muted = true
 			}
 		}
-		w.after(w.between(10*time.Millisecond, 6*time.Second), func() { w.declareLost(lost) })
+		w.after(w.between(time.Millisecond, 3*time.Second), func() {
+			chosen := w.choose(lost, func() bool { return w.chance(0.5) })
+			w.after(w.between(10*time.Millisecond, 3*time.Second), func() { w.declareLost(lost, chosen...) })
+		})
 	})
 }
 
@@ -60,27 +63,48 @@ func (w *world) survivors(c *pb.Config, lost []*machine) []*pb.Member {
 	})
 }
 
+// choose lists the entries that the survivors cannot settle, and returns those that the operator wants applied.
+func (w *world) choose(lost []*machine, wanted func() bool) (chosen []*pb.Entry) {
+	for _, r := range w.repos {
+		if _, orphan := protocol.Newest(r.rowsOf(w.survivors(w.control.config(r.group), lost))); orphan != nil && wanted() {
+			chosen = append(chosen, orphan.Entry)
+		}
+	}
+	return chosen
+}
+
+func (r *repo) rowsOf(members []*pb.Member) (rows []*pb.Row) {
+	for _, m := range members {
+		rows = append(rows, r.w.named[m.Node].disk.copyOf(r.name).row)
+	}
+	return rows
+}
+
 // declareLost waits until the other nodes' disks stand still, so that it is plain where each history is cut.
-func (w *world) declareLost(lost []*machine) {
+func (w *world) declareLost(lost []*machine, chosen ...*pb.Entry) {
 	c := &w.control
 	busy := func(m *machine) bool {
 		return !m.gone && (m.process.dead || m.process.paused() || m.disk.hides != nil || m.process.working > 0)
 	}
 	if c.down > 0 || slices.ContainsFunc(w.nodes, busy) {
-		w.after(w.upTo(50*time.Millisecond), func() { w.declareLost(lost) })
+		w.after(w.upTo(50*time.Millisecond), func() { w.declareLost(lost, chosen...) })
 		return
 	}
 	for _, m := range lost {
 		r := c.records[m.index]
 		c.records[m.index] = record{dead: append(slices.Clip(r.dead), m.watermark().Disk), lost: true}
 	}
+	var applied [][]byte
+	for _, e := range chosen {
+		applied = append(applied, e.Id)
+	}
 	var reopened []*pb.Config
 	for _, old := range c.configs() {
 		if members := w.survivors(old, lost); 2*len(members) <= len(old.Members) {
-			reopened = append(reopened, &pb.Config{Group: old.Group, Version: old.Version + 1, Members: members, Lineage: old.Lineage + 1})
+			reopened = append(reopened, protocol.Reopened(old, old.Version+1, members, applied))
 			for _, r := range w.repos {
 				if r.group == old.Group {
-					r.cutBackTo(members)
+					r.cutBackTo(members, chosen)
 				}
 			}
 		}
@@ -107,18 +131,25 @@ func (w *world) declareLost(lost []*machine) {
 }
 
 // cutBackTo forgets the entries that no survivor has published.
-func (r *repo) cutBackTo(survivors []*pb.Member) {
-	r.reopenedAt = 0
-	recorded := map[string]bool{}
-	var entries []*pb.Entry
+func (r *repo) cutBackTo(survivors []*pb.Member, chosen []*pb.Entry) {
 	for _, m := range survivors {
 		d := r.w.named[m.Node].disk
 		d.syncTo(len(d.images) - 1)
-		r.reopenedAt = max(r.reopenedAt, d.copyOf(r.name).position())
-		entry := d.copyOf(r.name).row.GetRecorded().GetEntry()
-		entries = append(entries, entry)
-		for _, v := range entry.GetPushes() {
-			recorded[v.Push.Pusher] = true
+	}
+	rows := r.rowsOf(survivors)
+	published, orphan := protocol.Newest(rows)
+	r.reopenedAt, r.chosen, r.discarded = published.Position, nil, map[string]bool{}
+	if orphan != nil && slices.ContainsFunc(chosen, orphan.Entry.EqualVT) {
+		r.chosen = orphan.Entry
+		r.w.counts["entries applied at a reopening"]++
+	}
+	var entries []*pb.Entry
+	for _, row := range rows {
+		e := row.Recorded.GetEntry()
+		entries = append(entries, e)
+		if e.GetPosition() == r.reopenedAt+1 && !e.EqualVT(r.chosen) {
+			r.discarded[string(e.Id)] = true
+			r.w.counts["entries discarded at a reopening"]++
 		}
 	}
 	r.salvaged = nil
@@ -139,8 +170,34 @@ func (r *repo) cutBackTo(survivors []*pb.Member) {
 		if o.entered > r.reopenedAt { // A survivor may yet have it recorded.
 			o.entered, o.answer = 0, nil
 		}
-		o.revivable = o.revivable || o.answer == nil || recorded[o.name]
+		isOp := func(v *pb.Voted) bool { return v.Push.Pusher == o.name }
+		o.revivable = o.revivable || o.answer == nil || slices.ContainsFunc(r.chosen.GetPushes(), isOp)
 	}
+}
+
+// checkChoice demands that the first entry to commit after a reopening is what the operator chose.
+func (r *repo) checkChoice(e *pb.Entry) {
+	switch {
+	case r.discarded[string(e.Id)]:
+		r.w.failf("rule 17: entry %d of %s commits though the operator did not choose it", e.Position, r.name)
+	case e.Position == r.chosen.GetPosition() && !bytes.Equal(e.Id, r.chosen.Id):
+		r.w.failf("rule 17: another entry %d of %s commits than the one that the operator chose", e.Position, r.name)
+	}
+}
+
+// checkKept demands that a replica has set a discarded entry's objects aside before it records another in its place.
+func (r *repo) checkKept(node string, s *stored, next *pb.Recorded) {
+	id, reopening := string(s.row.Recorded.GetEntry().GetId()), r.w.control.config(r.group).Reopening
+	if r.discarded[id] && r.chosen == nil && next.Epoch.Version >= reopening.Version && !slices.Contains(s.aside, id) {
+		r.w.failf("rule 17: %s drops the objects of a discarded entry of %s", node, r.name)
+	}
+}
+
+func (d *disk) SetAside(name string) error {
+	return d.writeRepo("set aside", name, true, func(_ *repo, s *stored) error {
+		s.aside = append(slices.Clip(s.aside), string(s.row.Recorded.Entry.Id))
+		return nil
+	})
 }
 
 func (c *control) reopenings() (n uint64) {

@@ -23,7 +23,7 @@ type op struct {
 	excused bool
 	// void is set if its group was reopened meanwhile. What it is told may be of either history.
 	void bool
-	// revivable is set if a survivor had recorded the push, or it had no answer, when its group was reopened.
+	// revivable is set if the operator chose to apply the push at a reopening, or it had no answer then.
 	// It may then apply though the lost history refused it.
 	revivable bool
 	// stranded is set if its staged pack was out of reach meanwhile. It may be refused, but not end as unknown.

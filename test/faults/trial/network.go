@@ -175,8 +175,8 @@ func (n *Network) SlowDown(a, b []string, slow Slowness) {
 	}
 }
 
-// block stops what the first processes send to the second.
-func (n *Network) block(senders, receivers []string) {
+// Block stops what the first processes send to the second.
+func (n *Network) Block(senders, receivers []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, from := range senders {
@@ -188,8 +188,8 @@ func (n *Network) block(senders, receivers []string) {
 
 // Split cuts every link between two sets of processes.
 func (n *Network) Split(a, b []string) {
-	n.block(a, b)
-	n.block(b, a)
+	n.Block(a, b)
+	n.Block(b, a)
 }
 
 // Heal ends every cut and every slowness.
@@ -210,8 +210,8 @@ var Partitions = map[string]func(n *Network, node []string){
 	"from its peers":    func(n *Network, node []string) { n.Split(node, Nodes) },
 	"from the gateways": func(n *Network, node []string) { n.Split(node, Gateways) },
 	"from one peer":     func(n *Network, node []string) { n.Split(node, Except(Nodes, node[0])[:1]) },
-	"mute":              func(n *Network, node []string) { n.block(node, Everyone) },
-	"deaf":              func(n *Network, node []string) { n.block(Everyone, node) },
+	"mute":              func(n *Network, node []string) { n.Block(node, Everyone) },
+	"deaf":              func(n *Network, node []string) { n.Block(Everyone, node) },
 }
 
 // Except returns names without one.
