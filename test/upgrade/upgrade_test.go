@@ -4,11 +4,14 @@ package upgrade_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -19,10 +22,13 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/provision"
 	"quorate/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
+
+const firstRelease = "6df6f7f.tar.xz"
 
 // release is an unpacked archive.
 type release struct {
@@ -54,15 +60,16 @@ func eachRelease(t *testing.T, test func(t *testing.T, archive string)) {
 
 // start runs the archive's cluster on free ports, with new certificates.
 func start(t *testing.T, archive string) (*harness.Cluster, release) {
-	const writtenPort = 23400
 	c := harness.Prepare(t)
 	r := unpack(t, archive, filepath.Dir(c.Dir))
+	written := netip.MustParseAddrPort(strings.TrimPrefix(read[provision.Cluster](r, "cluster/cluster.json").URLs[0], "http://"))
+	writtenPort := int(written.Port())
 	files, err := filepath.Glob(filepath.Join(c.Dir, "config", "*", "config.toml"))
 	require.NoError(t, err)
 	for _, file := range append(files, filepath.Join(c.Dir, "plan.json")) {
 		text, err := os.ReadFile(file)
 		require.NoError(t, err)
-		moved := regexp.MustCompile(`\b234\d\d\b`).ReplaceAllStringFunc(string(text), func(old string) string {
+		moved := regexp.MustCompile(fmt.Sprintf(`\b%d\d\d\b`, writtenPort/100)).ReplaceAllStringFunc(string(text), func(old string) string {
 			port, _ := strconv.Atoi(old)
 			return strconv.Itoa(port - writtenPort + c.Port)
 		})
@@ -94,7 +101,7 @@ func requireCovers(t *testing.T, want, got any, where string) {
 // requireWhole clones a repository, and requires sound objects and these references.
 func requireWhole(t *testing.T, c *harness.Cluster, name string, want []types.Ref) {
 	work, mirror := gittest.New(t, git.SHA1), t.TempDir()
-	work.Git("clone", "--mirror", c.Remote(0, name), mirror)
+	work.Git("-c", "http.extraHeader="+types.TransferHeader+": 1", "clone", "--mirror", c.Remote(0, name), mirror) // With hidden references.
 	work.Git("-C", mirror, "fsck", "--strict", "--full")
 	var lines []string
 	for _, ref := range want {
@@ -103,12 +110,33 @@ func requireWhole(t *testing.T, c *harness.Cluster, name string, want []types.Re
 	require.Equal(t, strings.Join(lines, "\n"), work.Git("-C", mirror, "for-each-ref", "--format=%(objectname) %(refname)"), name)
 }
 
-func (r release) requireRepositories(c *harness.Cluster) {
-	answers := read[map[string]json.RawMessage](r, "answers.json")
-	for _, name := range []string{"team/app", "wide", "empty"} {
-		var page types.RefPage
-		require.NoError(r, json.Unmarshal(answers["repos/"+name+"/-/refs"], &page))
-		requireWhole(r.T, c, name, page.Refs)
+// repositories returns the references of each repository that the release served.
+func (r release) repositories() map[string][]types.Ref {
+	repos := map[string][]types.Ref{}
+	for path, answer := range read[map[string]json.RawMessage](r, "answers.json") {
+		if name, found := strings.CutSuffix(strings.TrimPrefix(path, "repos/"), "/-/refs"); found {
+			var page types.RefPage
+			require.NoError(r, json.Unmarshal(answer, &page))
+			repos[name] = page.Refs
+		}
+	}
+	require.Contains(r, repos, "team/app")
+	return repos
+}
+
+// requireAdditions checks what the first release did not have, beyond its answers.
+func (r release) requireAdditions(c *harness.Cluster) {
+	added := read[struct{ Cursor, Limited, Landed, Hidden string }](r, "second.json")
+	c.REST(c.Token, 0).Call("GET events?wait=60&cursor="+added.Cursor, "").Is(http.StatusOK, added.Landed)
+
+	work := gittest.New(r.T, git.SHA1)
+	work.Git("fetch", c.RemoteAs(added.Limited, 0, "team/app~ada"), "forked")
+	work.Git("push", c.RemoteAs(added.Limited, 0, "team/app~ada"), "FETCH_HEAD:refs/heads/bot/1")
+	_, err := work.Try(nil, "push", c.RemoteAs(added.Limited, 0, "team/app~ada"), "FETCH_HEAD:refs/heads/other")
+	require.ErrorContains(r, err, "rejected")
+	for _, name := range []string{"team/app", "team/app~ada"} {
+		_, err := work.Try(nil, "fetch", c.RemoteAs(added.Limited, 0, name), added.Hidden)
+		require.ErrorContains(r, err, "not our ref", name)
 	}
 }
 
@@ -121,7 +149,12 @@ func TestAReleasedClusterOpensWhole(t *testing.T) {
 		for path, want := range read[map[string]any](r, "answers.json") {
 			requireCovers(t, want, harness.Decode[any](admin.Call("GET "+path, "").Is(http.StatusOK)), path)
 		}
-		r.requireRepositories(c)
+		for name, refs := range r.repositories() {
+			requireWhole(t, c, name, refs)
+		}
+		if filepath.Base(archive) != firstRelease {
+			r.requireAdditions(c)
+		}
 		c.Quorate("verify")
 		quarantined, err := filepath.Glob(filepath.Join(c.Dir, "node?", "aside", "*"))
 		require.NoError(t, err)
@@ -173,14 +206,17 @@ func TestAReleasedBackupRestoresWhole(t *testing.T) {
 	eachRelease(t, func(t *testing.T, archive string) {
 		c, r := harness.Start(t, "--gateways=1"), unpack(t, archive, t.TempDir())
 		c.Quorate("restore", filepath.Join(r.dir, "backup"))
-		require.Equal(t, "empty\nteam/app\nwide", c.Quorate("repo", "list"))
-		require.Contains(t, c.Quorate("restore", filepath.Join(r.dir, "backup")), "Up to date already: 3")
-		r.requireRepositories(c)
-		for path, want := range read[map[string]map[string]any](r, "answers.json") {
-			if strings.Contains(path, "/-/description") {
-				got := harness.Decode[map[string]any](c.REST(c.Token, 0).Call("GET "+path, "").Is(http.StatusOK))
-				requireCovers(t, want["settings"], got["settings"], path)
-			}
+		saved := r.repositories()
+		delete(saved, "thin") // It was made after the last backup.
+		require.ElementsMatch(t, slices.Collect(maps.Keys(saved)), strings.Fields(c.Quorate("repo", "list")))
+		require.Contains(t, c.Quorate("restore", filepath.Join(r.dir, "backup")), fmt.Sprint("Up to date already: ", len(saved)))
+		answers := read[map[string]map[string]any](r, "answers.json")
+		for name, refs := range saved {
+			requireWhole(t, c, name, refs)
+			path := "repos/" + name + "/-/description?secrets=true"
+			got := harness.Decode[map[string]any](c.REST(c.Token, 0).Call("GET "+path, "").Is(http.StatusOK))
+			require.Contains(t, answers, path)
+			requireCovers(t, answers[path]["settings"], got["settings"], path)
 		}
 		c.Quorate("restore", filepath.Join(r.dir, "backup"), "--deleted")
 		requireWhole(t, c, "gone", read[[]types.Ref](r, "gone.json"))
