@@ -47,7 +47,7 @@ func (s *stage) deepensFromEachShallowCommit() bool {
 }
 
 // absolute returns a flag that means to any Git what how means from 2.55 on.
-func (s *stage) absolute(how string, reader *gittest.Repo, tip string) string {
+func (s *stage) absolute(how string, history, reader *gittest.Repo, tip string) string {
 	var more int
 	if _, err := fmt.Sscanf(how, "--deepen=%d", &more); err != nil {
 		return how
@@ -56,13 +56,23 @@ func (s *stage) absolute(how string, reader *gittest.Repo, tip string) string {
 	if !errors.Is(err, os.ErrNotExist) {
 		require.NoError(s, err)
 	}
-	for depth, level := 1, []string{s.work.ID(tip).String()}; len(level) > 0; depth++ {
+	parents := map[string][]string{}
+	for line := range strings.Lines(history.Git("rev-list", "--parents", tip)) {
+		ids := strings.Fields(line)
+		parents[ids[0]] = ids[1:]
+	}
+	for depth, level := 1, []string{history.ID(tip).String()}; len(level) > 0; depth++ {
 		if slices.ContainsFunc(level, func(id string) bool { return strings.Contains(string(shallow), id) }) {
 			return fmt.Sprint("--depth=", depth+more)
 		}
-		level = strings.Fields(s.work.Git(append([]string{"show", "--no-patch", "--format=%P"}, level...)...))
+		var next []string
+		for _, id := range level {
+			next = append(next, parents[id]...)
+			delete(parents, id)
+		}
+		level = next
 	}
-	return "--no-tags"
+	return "--quiet"
 }
 
 // The gateway and the nodes find a shallow client's commits themselves, so they are held to Git's upload-pack.
@@ -88,7 +98,7 @@ func TestShallowFetchesEndWhereStockGitsDo(t *testing.T) {
 			}[random.IntN(7)]
 			asked := how
 			if s.name == "" && s.deepensFromEachShallowCommit() {
-				asked = s.absolute(how, reader, fmt.Sprint("t", tip))
+				asked = s.absolute(how, s.work, reader, fmt.Sprint("t", tip))
 			}
 			_, err := reader.Try(nil, "fetch", "--no-tags", asked, "origin", "+main:main")
 			s.seen = append(s.seen, fmt.Sprint(how, " succeeded: ", err == nil))

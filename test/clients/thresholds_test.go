@@ -2,6 +2,7 @@ package clients
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -169,8 +170,8 @@ var thresholds = map[string]threshold{
 	"references beside hidden ones": {history: branches(searchedRefs), hides: true, readers: [][]string{{"base"}, {"other/extra"}}},
 }
 
-// fetchInto runs git fetch with flags and the names of branches, and returns a digest of all that the reader then has.
-func fetchInto(reader *gittest.Repo, arguments string) string {
+// fetchInto runs git fetch with flags and the names of branches, and returns all that the reader then has.
+func (s *stage) fetchInto(reader *gittest.Repo, arguments string) holdings {
 	args := []string{"-c", "fetch.unpackLimit=1", "fetch", "--quiet", "--no-tags", "--no-auto-gc", "origin"}
 	for word := range strings.FieldsSeq(arguments) {
 		switch {
@@ -184,11 +185,30 @@ func fetchInto(reader *gittest.Repo, arguments string) string {
 		args = append(args, word)
 	}
 	reader.Git(args...)
-	fetched, _ := os.ReadFile(filepath.Join(reader.Dir, ".git", "FETCH_HEAD")) // Without it, the listing below is empty.
-	tips := regexp.MustCompile(`\t.*`).ReplaceAll(fetched, nil)
-	listed := strings.Split(string(reader.Pipe(tips, "rev-list", "--stdin", "--parents", "--objects", "--missing=print")), "\n")
-	slices.Sort(listed)
-	return fmt.Sprintf("%d objects, %x", len(listed)-1, sha256.Sum256([]byte(strings.Join(listed, "\n"))))
+	return s.holdings(reader)
+}
+
+// holdings is what a reader has. Each list is sorted.
+type holdings struct{ refs, shallow, objects []string }
+
+func (s *stage) holdings(reader *gittest.Repo) holdings {
+	shallow, err := os.ReadFile(filepath.Join(reader.Dir, ".git", "shallow"))
+	if !errors.Is(err, os.ErrNotExist) {
+		require.NoError(s, err)
+	}
+	sorted := func(lines []byte) []string { return slices.Sorted(strings.Lines(string(lines))) }
+	return holdings{
+		refs: sorted(reader.Pipe(nil, "for-each-ref", "--format=%(refname) %(objectname)")), shallow: sorted(shallow),
+		objects: sorted(reader.Pipe(nil, "cat-file", "--batch-all-objects", "--batch-check=%(objectname) %(objecttype)")),
+	}
+}
+
+// String gives each list as a count and a digest, to keep a failure's message short.
+func (h holdings) String() string {
+	digest := func(lines []string) string {
+		return fmt.Sprintf("%d (%.6x)", len(lines), sha256.Sum256([]byte(strings.Join(lines, ""))))
+	}
+	return fmt.Sprintf("references %s, shallow commits %s, objects %s", digest(h.refs), digest(h.shallow), digest(h.objects))
 }
 
 // reader returns an empty repository whose origin is the stage's.
@@ -240,11 +260,13 @@ func (s *stage) server() *gittest.Repo {
 	return &server
 }
 
-func (s *stage) play(fetches []string) (digests []string) {
+func (s *stage) play(fetches []string, env ...string) (digests []string) {
 	reader := s.reader()
+	reader.Env = append(reader.Env, env...)
 	for _, arguments := range fetches {
-		digests = append(digests, fetchInto(reader, arguments))
-		require.NotRegexp(s, "^0 objects", digests[len(digests)-1])
+		held := s.fetchInto(reader, arguments)
+		require.NotEmpty(s, held.objects)
+		digests = append(digests, held.String())
 	}
 	require.NoError(s, os.RemoveAll(reader.Dir))
 	return digests
