@@ -72,6 +72,8 @@ type Session struct {
 	V2      bool
 	// Transfer says that an admin is importing or backing up.
 	Transfer bool
+	// MayWrite says that the client has the write scope, even if this session only reads.
+	MayWrite bool
 	// Writable is what the client's token or key confines a push to, and Prefixes what the client narrows it to, if anything.
 	Writable auth.Writable
 	Prefixes []string
@@ -136,6 +138,7 @@ func (s *Session) Grant(grant *auth.Grant, service, repo string) error {
 		return fmt.Errorf("%w: its name has just passed to another repository, so try again", ErrNoRepository)
 	}
 	s.Repo, s.Subject, s.Issuers, s.Authorized = repo, grant.Subject, grant.Issuers, time.Now()
+	s.MayWrite = grant.Allows(repo, auth.Write)
 	if service == ReceivePack {
 		s.Writable = grant.Writable(repo)
 	}

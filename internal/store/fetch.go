@@ -26,6 +26,12 @@ func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget
 
 // round answers a fork's reader, and one who may not see everything, as if what they cannot reach were not stored.
 func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached reachTest) (*pb.Fetched, error) {
+	request, unknown, err := v.confine(request, budget, unreached)
+	if err != nil {
+		return nil, err
+	} else if unknown != nil {
+		return &pb.Fetched{Unknown: unknown}, nil
+	}
 	hides := !request.SeeHidden && len(v.h.meta().GetSettings().GetHiddenFromFetch()) > 0
 	if !hides && !protocol.IsFork(v.h.meta()) {
 		return fetch.Round(v.h.source(), request, v, budget)

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
 
@@ -47,6 +46,9 @@ func (s *Server) listEvents(c *call) error {
 	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
 	page := types.EventPage{Generation: state.Meta.Generation, Position: uint64(place.At(state.Position)), Events: []types.Event{}}
 	next, updates := max(after, state.Born-1), 0
+	hidden := func(u types.Update) bool {
+		return protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(u.Ref))
+	}
 	room := func() bool { return next < state.Position && len(page.Events) < limit && updates < pageUpdates }
 	for room() {
 		entries, err := router.Entries(c.Context(), s.Cluster, place, next, min(uint64(limit), state.Position-next))
@@ -63,7 +65,7 @@ func (s *Server) listEvents(c *call) error {
 				if !c.admin() {
 					event.Options = nil // Pushers put secrets for CI there.
 				}
-				if c.admin() || leaveOutHidden(&event, state.Meta.Settings) {
+				if c.admin() || leaveOut(&event, hidden) {
 					page.Events, updates = append(page.Events, event), updates+len(event.Updates)
 				}
 			}
@@ -71,16 +73,13 @@ func (s *Server) listEvents(c *call) error {
 		}
 	}
 	page.Next = uint64(place.At(next))
+	if !c.token.Allows(c.repo, auth.Write) { // A writer needs the old values to undo a push.
+		page.Events, err = s.withholdUnreached(c, page.Events)
+		if err != nil {
+			return err
+		}
+	}
 	return reply(c, http.StatusOK, page)
-}
-
-// leaveOutHidden removes the updates that a reader may not see, and reports whether the event is still worth telling.
-func leaveOutHidden(event *types.Event, settings *pb.Settings) bool {
-	had := len(event.Updates)
-	event.Updates = slices.DeleteFunc(event.Updates, func(u types.Update) bool {
-		return protocol.HidesFromReaders(settings, types.UnescapeRef(u.Ref))
-	})
-	return had == 0 || len(event.Updates) > 0
 }
 
 // trimmed tells a reader where history begins, which is past gone.

@@ -11,4 +11,7 @@ const (
 	MaxInlinePackBytes = 512 << 10
 	// KeyLifetime is how long an idempotency key is honoured. History must be kept longer.
 	KeyLifetime = 24 * time.Hour
+	// ReadersGrace is how long a reader who may not write can still fetch a commit that was deleted or forced away.
+	// A fetch that races the push needs that, and so does a job that an earlier event has started.
+	ReadersGrace = 10 * time.Minute
 )

@@ -11,12 +11,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/config"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
+	gitfetch "quorate/internal/git/fetch"
 	"quorate/internal/git/wire"
 	"quorate/internal/reads"
 	"quorate/internal/reads/spool"
@@ -108,7 +110,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 // round has a current replica answer one round, and checks that the repository may answer q.
 // It also returns where to get the answer's Rest.
 func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, reads.Fetch, error) {
-	fetch.SeeHidden = s.Transfer
+	fetch.SeeHidden, fetch.Confined = s.Transfer, !s.MayWrite && !svc.asksForTips(s.Repo, fetch)
 	read := &pb.Read{}
 	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows)+len(fetch.Deepen.GetExcluded()) <= maxMessageIDs {
 		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
@@ -137,6 +139,12 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 		fetchesOnStreams.Inc()
 	}
 	return fetched, stream, err
+}
+
+// asksForTips reports whether a fetch asks only for what this gateway has lately seen references hold. No replica need then check that.
+func (svc *Service) asksForTips(repo string, fetch *pb.Fetch) bool {
+	view := svc.Repos.Refs.Recent(repo, protocol.ReadersGrace)
+	return view != nil && len(gitfetch.Unshallowed(fetch)) == 0 && view.HasValues(fetch.Wants)
 }
 
 // refuse tells the client and the log if the answer to a round is a refusal.

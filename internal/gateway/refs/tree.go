@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/wire"
@@ -49,6 +50,7 @@ type node struct {
 
 	compress sync.Once
 	deflated segment
+	filter   atomic.Pointer[idFilter]
 }
 
 // cutLine splits off the first packet of lines. No name contains a space or a newline.

@@ -16,6 +16,14 @@ import (
 // wholeHistory is the depth that git fetch --unshallow asks for.
 const wholeHistory = math.MaxInt32
 
+// Unshallowed returns the shallow commits whose history a request asks for, whether its wants reach them or not.
+func Unshallowed(request *pb.Fetch) [][]byte {
+	if request.Deepen.GetDepth() != wholeHistory {
+		return nil
+	}
+	return request.Shallows
+}
+
 // boundary is the end of a history.
 type boundary struct {
 	// last lists the commits whose parents are left out, and inner holds those whose parents are not.

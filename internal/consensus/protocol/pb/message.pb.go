@@ -1990,6 +1990,8 @@ type Fetch struct {
 	// The commits whose parents the reader lacks.
 	Shallows [][]byte `protobuf:"bytes,11,rep,name=shallows,proto3" json:"shallows,omitempty"`
 	Deepen   *Deepen  `protobuf:"bytes,12,opt,name=deepen,proto3" json:"deepen,omitempty"`
+	// The reader may not write, and asks for more than the values of references. So the commits that it asks for must be reached by one.
+	Confined bool `protobuf:"varint,13,opt,name=confined,proto3" json:"confined,omitempty"`
 	// The reader may see the references that are hidden from readers.
 	SeeHidden     bool `protobuf:"varint,50,opt,name=see_hidden,json=seeHidden,proto3" json:"see_hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2094,6 +2096,13 @@ func (x *Fetch) GetDeepen() *Deepen {
 		return x.Deepen
 	}
 	return nil
+}
+
+func (x *Fetch) GetConfined() bool {
+	if x != nil {
+		return x.Confined
+	}
+	return false
 }
 
 func (x *Fetch) GetSeeHidden() bool {
@@ -3745,7 +3754,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"\xcb\x02\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xe7\x02\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05wants\x18\x02 \x03(\fR\x05wants\x12\x14\n" +
 	"\x05haves\x18\x03 \x03(\fR\x05haves\x12\x12\n" +
@@ -3758,7 +3767,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x06filter\x18\n" +
 	" \x01(\tR\x06filter\x12\x1a\n" +
 	"\bshallows\x18\v \x03(\fR\bshallows\x120\n" +
-	"\x06deepen\x18\f \x01(\v2\x18.quorate.protocol.DeepenR\x06deepen\x12\x1d\n" +
+	"\x06deepen\x18\f \x01(\v2\x18.quorate.protocol.DeepenR\x06deepen\x12\x1a\n" +
+	"\bconfined\x18\r \x01(\bR\bconfined\x12\x1d\n" +
 	"\n" +
 	"see_hidden\x182 \x01(\bR\tseeHiddenJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"l\n" +
 	"\x06Deepen\x12\x14\n" +

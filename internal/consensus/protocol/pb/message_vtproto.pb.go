@@ -832,6 +832,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.WaitForDone = m.WaitForDone
 	r.Filter = m.Filter
 	r.Deepen = m.Deepen.CloneVT()
+	r.Confined = m.Confined
 	r.SeeHidden = m.SeeHidden
 	if rhs := m.Wants; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -3123,6 +3124,9 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 		}
 	}
 	if !this.Deepen.EqualVT(that.Deepen) {
+		return false
+	}
+	if this.Confined != that.Confined {
 		return false
 	}
 	if this.SeeHidden != that.SeeHidden {
@@ -5825,6 +5829,16 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Confined {
+		i--
+		if m.Confined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Deepen != nil {
 		size, err := m.Deepen.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8317,6 +8331,9 @@ func (m *Fetch) SizeVT() (n int) {
 	if m.Deepen != nil {
 		l = m.Deepen.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Confined {
+		n += 2
 	}
 	if m.SeeHidden {
 		n += 3
@@ -13181,6 +13198,26 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confined = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SeeHidden", wireType)

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/gittest"
+)
+
+func TestAConfinedReaderGetsWhatWasReplacedOnlyWithinTheGrace(t *testing.T) {
+	t.Parallel()
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	n.now = time.Now().Add(-2 * protocol.ReadersGrace)
+	n.create(demo, git.SHA1)
+	base := n.grow(demo, client, 1)
+	forceAway := func() (parent, tip git.ID) {
+		parent, tip = n.grow(demo, client, 1), n.grow(demo, client, 1)
+		client.Git("reset", "--hard", base.String())
+		n.run(demo, main, base, nil).commit()
+		return parent, tip
+	}
+	oldParent, old := forceAway()
+	client.Git("tag", "--message=deleted", "v1", base.String())
+	tag := client.ID("v1")
+	n.run(demo, "refs/tags/v1", tag, client.Pack("v1", "^"+base.String())).commit()
+	n.run(demo, "refs/tags/v1", git.ID{}, nil).commit()
+	n.now = time.Now().Add(-protocol.ReadersGrace / 2)
+	recentParent, recent := forceAway()
+	n.now = time.Now()
+	tip := n.grow(demo, client, 2)
+
+	ask := func(request *pb.Fetch) *pb.Fetched {
+		request.Done = true
+		whole := must(n.view(demo).Round(t.Context(), request, fetch.Budget{Objects: 1000, Bytes: 1 << 20}))
+		if small, err := n.view(demo).Fetch(request); err != nil {
+			require.ErrorIs(t, err, git.ErrLarge)
+		} else {
+			require.True(t, whole.EqualVT(small))
+		}
+		return whole
+	}
+	serves := func(id git.ID, confined bool) bool {
+		return len(ask(&pb.Fetch{Wants: rawIDs([]git.ID{id}), Confined: confined}).Pack) > 0
+	}
+	check := func(served, refused []git.ID) {
+		t.Helper()
+		for _, id := range served {
+			require.True(t, serves(id, true), "%s", id)
+		}
+		for _, id := range refused {
+			require.False(t, serves(id, true), "%s", id)
+			require.True(t, serves(id, false), "%s", id)
+		}
+	}
+	lazy := client.ID(old.String() + ":file")
+	check([]git.ID{tip, base, recent, recentParent, lazy}, []git.ID{old, oldParent, tag})
+	n.restart()
+	check([]git.ID{tip, base, recent, recentParent, lazy}, []git.ID{old, oldParent, tag})
+
+	unshallowed := ask(&pb.Fetch{
+		Wants: rawIDs([]git.ID{tip}), Shallows: rawIDs([]git.ID{old, tip}), Deepen: &pb.Deepen{Depth: math.MaxInt32}, Confined: true,
+	})
+	require.Equal(t, rawIDs([]git.ID{tip}), unshallowed.Unshallow)
+	reader := gittest.New(t, git.SHA1)
+	reader.Pipe(unshallowed.Pack, "unpack-objects", "-q")
+	require.NotContains(t, reader.Git("cat-file", "--batch-all-objects", "--batch-check"), oldParent.String())
+
+	n.now = time.Now().Add(24 * time.Hour)
+	_, ahead := forceAway()
+	check([]git.ID{base}, []git.ID{ahead})
+}
