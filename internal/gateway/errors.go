@@ -60,7 +60,7 @@ func OutcomeOf(err error) request.Outcome {
 		return request.Busy
 	case is(router.ErrNoQuorum):
 		return request.NoQuorum
-	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, auth.ErrNotFound, reads.ErrGeneration), ClientsFault(err):
+	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, auth.ErrNotFound, reads.ErrGeneration, reads.ErrTooCostly), ClientsFault(err):
 		return request.Rejected
 	}
 	return request.Failed

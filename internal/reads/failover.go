@@ -99,6 +99,8 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 				return err
 			case errors.Is(err, ErrGeneration):
 				return ErrGeneration
+			case errors.Is(err, ErrTooCostly):
+				return ErrTooCostly
 			case taken:
 				takenUp++
 			}

@@ -146,7 +146,9 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 	}
 	defer s.background.Go(func() { _ = dir.Close() }) // A stalled disk must not hold up the end of the answer.
 	err = packWithGit(ctx, w, dir, rest)
-	if err != nil && ctx.Err() == nil {
+	if errors.Is(err, ErrTooCostly) {
+		s.Views.Log.Warn("Git passed a limit while it made a pack", "repo", request.At.Repo, "error", err)
+	} else if err != nil && ctx.Err() == nil {
 		s.Views.Suspect(request.At.Repo, err)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -39,6 +40,9 @@ func (v *View) forStockGit() *View {
 	now := v.r.head.Load()
 	if now.wantsBitmap() {
 		_ = v.s.request(repackTask, v.r.name)
+	}
+	if slices.ContainsFunc(now.objects.Packs, objects.Pack.StopsGit) { // Until then each layout rewrites that pack.
+		_ = v.s.request(pruneTask, v.r.name)
 	}
 	h := *v.h
 	if now.era == h.era && now.storageID() == h.storageID() {
@@ -96,6 +100,12 @@ func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, t
 		base := filepath.Join(packs, p.Name)
 		if p.Thin() {
 			errs = append(errs, published.WriteCompleted(base, p, source.Cache))
+			continue
+		}
+		if p.StopsGit() {
+			alone := published.Only(p).Source(v.h.format())
+			alone.Cache = source.Cache
+			errs = append(errs, published.Only(p).WritePack(base, alone))
 			continue
 		}
 		errs = append(errs, pack.AsDamage(objects.Link(v.r.folder.Base(p), base, place)), p.Probe())

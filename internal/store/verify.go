@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,8 +11,8 @@ import (
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/git/fetch"
 	"quorate/internal/git/pack"
+	"quorate/internal/git/stock"
 	"quorate/internal/store/objects"
 )
 
@@ -101,42 +100,22 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	}
 	small := !published.Size().Exceeds(objects.Size{Objects: uint64(inProcess.Objects), Bytes: uint64(inProcess.Bytes)})
 	if small && !slices.ContainsFunc(published.Packs, func(p objects.Pack) bool { return !p.Thin() }) {
-		if err := v.verifySingles(tips); !errors.Is(err, git.ErrLarge) {
-			return err
-		}
+		return published.VerifyContents(ctx, v.h.format(), tips, pack.NewCache(privateCacheBytes))
 	}
 	dir, err := v.uncheckedGitDir()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return dir.Verify(ctx, tips)
-}
-
-// verifySingles is verifyObjects for a repository without packs of Git's, with no process.
-func (v *View) verifySingles(tips [][]byte) error {
-	source := v.h.source()
-	source.Cache = pack.NewCache(privateCacheBytes) // The store's cache could hide damage.
-	ids, err := v.h.published().IDs()
-	if err != nil {
+	err = dir.Verify(ctx, tips)
+	if !errors.Is(err, git.ErrDamaged) && !errors.Is(err, stock.ErrOverLimit) {
 		return err
 	}
-	for _, id := range ids {
-		object, err := source.Read(id)
-		if err != nil {
-			return err
-		}
-		if sum, err := source.Format().Hash(object.Kind, object.Data); err != nil || sum != id {
-			return fmt.Errorf("%w: object %s has other content", git.ErrDamaged, id)
-		}
+	// Git also stops at some objects that are just as they were pushed. It then does so on every
+	// replica, and to call that damage would set them all aside. Our own reader has the last word.
+	if damage := published.VerifyContents(ctx, v.h.format(), tips, pack.NewCache(privateCacheBytes)); damage != nil {
+		return damage
 	}
-	if len(tips) == 0 {
-		return nil
-	}
-	tips = slices.CompactFunc(slices.SortedFunc(slices.Values(tips), bytes.Compare), bytes.Equal)
-	fetched, err := fetch.Answer(source, &pb.Fetch{Wants: tips, Done: true}, nil, inProcess)
-	if len(fetched.GetUnknown()) > 0 {
-		return fmt.Errorf("%w: object %x is missing", git.ErrDamaged, fetched.Unknown)
-	}
-	return err
+	v.s.options.Log.Warn("Git cannot read a repository that is not damaged", "repo", v.r.name, "error", err)
+	return nil
 }

@@ -65,7 +65,7 @@ func (s *Server) browse(c *call, q *pb.Browse, held *admission.Reservation) (ans
 	reading, body, err := s.Repos.Browse(c.Context(), c.repo, q, held, c.readable)
 	if errors.Is(err, reads.ErrGeneration) {
 		err = errNoRepo
-	} else if errors.Is(err, reads.ErrGitStopped) {
+	} else if errors.Is(err, reads.ErrGitStopped) || errors.Is(err, reads.ErrTooCostly) {
 		err = problem(http.StatusUnprocessableEntity, "%v", err)
 	}
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 )
 
 // ErrOverLimit is wrapped by the error of a Git that passed one of its Limits. The same work would pass it on any replica.
-var ErrOverLimit = errors.New("the work is too much for Git")
+var ErrOverLimit = errors.New("these contents take Git more time or memory than a node allows")
 
 // Limits bounds one run of Git.
 type Limits struct {
