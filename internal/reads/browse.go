@@ -23,12 +23,14 @@ func AnswerBrowse(ctx context.Context, view *store.View, encoded []byte, w io.Wr
 		return err
 	}
 	defer answer.Close()
-	message, err := (&pb.Reading{State: view.Row().State, Browsed: answer.Browsed}).MarshalVT()
-	if err != nil {
+	reading := &pb.Reading{State: view.Row().State, Browsed: answer.Browsed}
+	size := reading.SizeVT()
+	message := binary.BigEndian.AppendUint32(make([]byte, 0, 4+size), uint32(size))[:4+size]
+	if _, err := reading.MarshalToSizedBufferVT(message[4:]); err != nil {
 		return err
 	}
 	view.Close() // An archive may take minutes, and a view holds up housekeeping.
-	_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...))
+	_, err = w.Write(message)
 	if err != nil || answer.Body == nil {
 		return err
 	}

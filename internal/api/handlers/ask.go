@@ -16,6 +16,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
+	"quorate/internal/git/browse"
 	"quorate/internal/reads"
 )
 
@@ -131,9 +132,11 @@ func (c *call) page(q *pb.Browse, usual, most int) error {
 	return nil
 }
 
-func (a answer) ids() string {
-	ids := make([]string, len(a.Resolved))
-	for i, id := range a.Resolved {
+func (a answer) ids() string { return joinIDs(a.Resolved) }
+
+func joinIDs(raw [][]byte) string {
+	ids := make([]string, len(raw))
+	for i, id := range raw {
 		ids[i] = hex.EncodeToString(id)
 	}
 	return strings.Join(ids, ".")
@@ -146,7 +149,7 @@ func (a answer) next() string {
 	return a.ids() + "." + strconv.Itoa(int(a.MoreAfter))
 }
 
-// askCached is ask for an answer that follows from the ids of its revisions, which are therefore its ETag.
+// askCached is ask for an answer that follows from a few ids, which are therefore its ETag.
 func (s *Server) askCached(c *call, q *pb.Browse, use func(answer) error) error {
 	tag, _, _ := strings.Cut(c.Header.Get("If-None-Match"), ",")
 	for text := range strings.SplitSeq(strings.Trim(tag, ` W/"`), ".") {
@@ -155,11 +158,11 @@ func (s *Server) askCached(c *call, q *pb.Browse, use func(answer) error) error 
 		}
 	}
 	return s.ask(c, q, func(a answer) error {
-		header := c.w.Header()
-		header.Set("ETag", `W/"`+a.ids()+`"`) // Weak, as the position in a body changes.
+		header, version := c.w.Header(), browse.Version(a.Browsed)
+		header.Set("ETag", `W/"`+joinIDs(version)+`"`) // Weak, as the position in a body changes.
 		header.Set("Vary", "Authorization")
 		header.Set("Cache-Control", "private, no-cache")
-		if slices.EqualFunc(q.Revs, a.Resolved, func(rev, id []byte) bool { return strings.EqualFold(string(rev), hex.EncodeToString(id)) }) {
+		if slices.EqualFunc(q.Revs, version, func(rev, id []byte) bool { return strings.EqualFold(string(rev), hex.EncodeToString(id)) }) {
 			header.Set("Cache-Control", cacheByID)
 		}
 		if a.Unchanged {

@@ -8,12 +8,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/text/encoding/ianaindex"
+	"unicode"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/browse"
 )
 
 // lastSecond ends the year 9999 in every time zone. RFC 3339 has no later one.
@@ -29,42 +29,26 @@ func (a answer) commits(objects []*pb.Browsed_Object) []types.Commit {
 	return commits
 }
 
-// commitOf makes what it can of any commit, as imported history holds malformed ones.
 func commitOf(format git.Format, o *pb.Browsed_Object) types.Commit {
-	header, _ := format.ParseCommit(o.Data)
+	header := browse.ListedHeader(format, o)
 	commit := types.Commit{ID: hex.EncodeToString(o.Id), Tree: header.Tree.String(), Parents: []string{}, Truncated: uint64(len(o.Data)) < o.Size}
 	for parent := range header.Parents() {
 		commit.Parents = append(commit.Parents, parent.String())
 	}
-	header.Rest = inUTF8(header)
 	_, message, _ := bytes.Cut(header.Rest, []byte("\n\n"))
-	commit.Author, commit.Committer, commit.Message = personIn(header, "author "), personIn(header, "committer "), types.EscapeRef(string(message))
+	commit.Author, commit.Committer = personIn(header, "author ", o.Author), personIn(header, "committer ", o.Committer)
+	commit.Message = types.EscapeRef(string(message))
 	return commit
 }
 
-// inUTF8 converts a commit that names another encoding, as git log does.
-func inUTF8(header git.CommitHeader) []byte {
-	line, _ := header.Field("encoding ")
-	if line == nil {
-		return header.Rest
+// personIn returns the person of a field, under the name that .mailmap gives if that is not nil.
+func personIn(header git.CommitHeader, field string, mapped *pb.Browsed_Person) types.Person {
+	name, email, when := header.Person(field)
+	if mapped != nil {
+		name, email = mapped.Name, mapped.Email
 	}
-	encoding, _ := ianaindex.IANA.Encoding(string(line[len("encoding "):]))
-	if encoding == nil {
-		return header.Rest
-	}
-	text, err := encoding.NewDecoder().Bytes(header.Rest)
-	if err != nil {
-		return header.Rest
-	}
-	return text
-}
-
-func personIn(header git.CommitHeader, field string) types.Person {
-	line, _ := header.Field(field)
-	name, rest, _ := strings.Cut(strings.TrimPrefix(string(line), field), "<")
-	email, _, _ := strings.Cut(rest, ">")
-	person := types.Person{Name: types.EscapeRef(strings.TrimRight(name, " \t\n")), Email: types.EscapeRef(email)}
-	date, zone, _ := strings.Cut(strings.TrimSpace(rest[strings.LastIndexByte(rest, '>')+1:]), " ")
+	person := types.Person{Name: types.EscapeRef(string(name)), Email: types.EscapeRef(string(email))}
+	date, zone, _ := strings.Cut(string(when), " ")
 	seconds, err := strconv.ParseInt(date, 10, 64)
 	if err != nil || seconds < 0 || seconds > lastSecond {
 		return person
@@ -99,18 +83,30 @@ func (c *call) authorship(author, committer *types.Person, message string) (*pb.
 	return &pb.Browse_Authorship{Author: authorLine, Committer: committerLine, Message: []byte(strings.TrimSuffix(message, "\n") + "\n")}, cmp.Or(authorErr, err)
 }
 
-const notInIdentity = "<>\n\x00"
+const (
+	notInIdentity = "<>\n\x00"
+	// maxIdentityBytes bounds a name and an email together, so that a listing shows a commit's header whole.
+	maxIdentityBytes = 1024
+)
 
 func identity(field string, p types.Person, when time.Time) (line []byte, err error) {
-	name := strings.TrimSpace(p.Name)
-	if name == "" || strings.ContainsAny(p.Name+p.Email, notInIdentity) {
+	trim := func(text string) string {
+		return strings.TrimFunc(text, func(c rune) bool { return c < ' ' || unicode.IsSpace(c) })
+	}
+	name, email := trim(p.Name), trim(p.Email)
+	// Git strips this punctuation from the ends of a name, and refuses a name that has nothing else.
+	if trim(strings.Trim(name, `,:;"'\ `)) == "" || strings.ContainsAny(p.Name+p.Email, notInIdentity) {
 		return nil, invalid("%s needs a name, and neither that nor the email may hold <, > or a line break", field)
+	}
+	if len(name)+len(email) > maxIdentityBytes {
+		return nil, invalid("the name and the email of %s may have at most %d bytes together", field, maxIdentityBytes)
 	}
 	if p.Date != "" {
 		when, err = time.Parse(time.RFC3339, p.Date)
 	}
-	if err != nil || when.Unix() < 0 {
+	const day = 24 * 60 * 60
+	if _, offset := when.Zone(); err != nil || when.Unix() < 0 || when.Unix() > lastSecond || max(offset, -offset) >= day {
 		return nil, invalid("%s.date must be like 2030-01-31T12:00:00+01:00, and not before 1970", field)
 	}
-	return fmt.Appendf(nil, "%s <%s> %d %s", name, p.Email, when.Unix(), when.Format("-0700")), nil
+	return fmt.Appendf(nil, "%s <%s> %d %s", name, email, when.Unix(), when.Format("-0700")), nil
 }

@@ -19,14 +19,15 @@ const (
 	ArchiveTimeout = time.Hour
 	// MaxArchiveBytes is the size, as Git writes it, at which an archive is broken off.
 	MaxArchiveBytes = 32 << 30
-	// MaxArchiveFiles bounds the files and folders in an archive, which Git holds in an index.
-	MaxArchiveFiles = 5_000_000
+	// MaxArchivePathBytes bounds the length of all the paths in an archive, which Git holds in an index.
+	MaxArchivePathBytes = 512 << 20
 )
 
 // ArchiveFormats maps the formats of archives to their media types.
 var ArchiveFormats = map[string]string{"tar": "application/x-tar", "tar.gz": "application/gzip", "zip": "application/zip"}
 
-func (r *reader) archive(rev object, p path, q *pb.Browse_Archive) error {
+func (r *reader) archive(rev object, p path, question *pb.Browse) error {
+	q := question.GetArchive()
 	prefix, err := splitPath(q.Prefix)
 	if err != nil {
 		return err
@@ -34,7 +35,7 @@ func (r *reader) archive(rev object, p path, q *pb.Browse_Archive) error {
 	if ArchiveFormats[q.Format] == "" {
 		return invalid("format must be tar.gz, tar or zip")
 	}
-	if err := r.checkArchive(rev, p); err != nil {
+	if err := r.prepareArchive(rev, p); err != nil || r.isCached(question) {
 		return err
 	}
 	g, err := r.git()
@@ -63,8 +64,8 @@ func (r *reader) archive(rev object, p path, q *pb.Browse_Archive) error {
 	return nil
 }
 
-// checkArchive finds what would make Git fail, while the caller can still be told.
-func (r *reader) checkArchive(rev object, p path) error {
+// prepareArchive finds what would make Git fail, while the caller can still be told.
+func (r *reader) prepareArchive(rev object, p path) error {
 	if rev.kind == git.Blob {
 		return invalid("%s is a blob, not a commit or a tree", rev.id)
 	}
@@ -78,34 +79,23 @@ func (r *reader) checkArchive(rev object, p path) error {
 		return git.ErrLarge
 	}
 	root, err := r.at(rev, nil) // Git reads all of it for attributes, whatever the path.
-	if err == nil {
-		_, err = r.countEntries(root.id, 0, map[git.ID]int{})
+	if err != nil {
+		return err
+	}
+	m := r.newMeasurer()
+	defer m.close()
+	all, err := m.measure(root.id, MaxPathBytes)
+	if err != nil {
+		return err
+	}
+	if all.pathBytes > MaxArchivePathBytes {
+		return overLimit("the paths of an archive may have at most %d MiB in all", MaxArchivePathBytes>>20)
+	}
+	substitutes, err := r.mentionsSubstitution(m.attributes)
+	if substitutes && rev.kind == git.Commit {
+		return r.showRefs(rev.id)
 	}
 	return err
-}
-
-// countEntries counts the files and folders below a tree, and reads a tree once however often it is named.
-func (r *reader) countEntries(tree git.ID, depth int, known map[git.ID]int) (int, error) {
-	if count, found := known[tree]; found {
-		return count, nil
-	}
-	if depth > MaxPathBytes/2 {
-		return 0, overLimit("an archive may hold no path of more than %d bytes", MaxPathBytes)
-	}
-	data, err := git.ReadAs(r, tree, git.Tree)
-	count := 0
-	for c := r.Format().Entries(data); err == nil && c.Exists(); c.Next() {
-		below := 0
-		if c.Kind() == git.Tree {
-			below, err = r.countEntries(c.ID(), depth+1, known)
-		}
-		count += 1 + below
-		if count > MaxArchiveFiles {
-			return 0, overLimit("a commit with more than %d files and folders cannot be archived", MaxArchiveFiles)
-		}
-	}
-	known[tree] = count
-	return count, err
 }
 
 func writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) error {

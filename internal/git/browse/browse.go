@@ -5,7 +5,7 @@
 //   - Every object in an answer is reached by a reference that the caller may see. Each question
 //     starts from revisions that resolve has checked, and follows only what they refer to.
 //   - An answer is the one that stock Git gives. What is cached changes only the cost.
-//   - The work and the size of an answer are bounded, whatever was pushed.
+//   - The memory and the size of an answer are bounded, whatever was pushed.
 package browse
 
 import (
@@ -19,6 +19,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/mailmap"
 	"quorate/internal/git/pack"
 )
 
@@ -80,12 +81,12 @@ func (a *Answer) Close() {
 	for _, free := range a.cleanup {
 		free()
 	}
+	a.cleanup = nil
 }
 
 // Small answers a question at once and without starting a process, or returns git.ErrLarge.
 func (repo *Repo) Small(question *pb.Browse) (*pb.Browsed, error) {
-	r := repo.newReader(context.Background(), smallBytes)
-	r.small = true
+	r := repo.newSmallReader()
 	defer r.Close()
 	if err := r.answer(question); err != nil {
 		return nil, err
@@ -98,7 +99,7 @@ func (repo *Repo) Small(question *pb.Browse) (*pb.Browsed, error) {
 
 // Answer answers any question. A fault of the question is part of the answer, and an error is this replica's.
 func (repo *Repo) Answer(ctx context.Context, question *pb.Browse) (*Answer, error) {
-	r := repo.newReader(ctx, maxParsedBytes)
+	r := repo.newReader(ctx)
 	if err := r.answer(question); err != nil {
 		r.Close()
 		return nil, err
@@ -115,20 +116,32 @@ type reader struct {
 	// small says that work beyond smallReads ends with git.ErrLarge.
 	small        bool
 	reads, steps int
+	// held is the memory that hold has counted.
+	held int
 	// writes says that Git needs a folder of its own to write to, and needs are the objects that it must find.
 	writes bool
 	needs  []git.ID
 	// index and dir are set on first use.
-	index *index
-	dir   string
+	index    *index
+	dir      string
+	workTree workTree
+	mailmap  mailmap.Map
 	// listed has the places of the commits in Browsed.Commits, and listedBytes their size.
 	listed      map[git.ID]uint32
 	listedBytes int
 }
 
-func (repo *Repo) newReader(ctx context.Context, maxObjectBytes uint64) *reader {
+// newReader returns a reader, which must be closed.
+func (repo *Repo) newReader(ctx context.Context) *reader {
 	r := &reader{Answer: &Answer{Browsed: &pb.Browsed{}}, repo: repo, ctx: ctx, source: *repo.Source}
-	r.source.MaxBytes, r.source.KeepBases = maxObjectBytes, true
+	r.source.MaxBytes, r.source.KeepBases = ordinaryObjectBytes, true
+	r.cleanup = append(r.cleanup, func() { r.drop(r.held); r.removeWorkTree() })
+	return r
+}
+
+func (repo *Repo) newSmallReader() *reader {
+	r := repo.newReader(context.Background())
+	r.small, r.source.MaxBytes = true, smallBytes
 	return r
 }
 
@@ -139,17 +152,6 @@ func (r *reader) Kind(id git.ID) (git.Kind, error) {
 		return git.None, err
 	}
 	return r.source.Kind(id)
-}
-
-func (r *reader) Read(id git.ID) (git.Object, error) {
-	if err := r.spend(); err != nil {
-		return git.Object{}, err
-	}
-	object, err := r.source.Read(id)
-	if !r.small && errors.Is(err, git.ErrLarge) {
-		err = overLimit("object %s is larger than %d MiB, and can only be read raw", id, maxParsedBytes>>20)
-	}
-	return object, err
 }
 
 // spend accounts for about one object's worth of work.
@@ -189,6 +191,11 @@ func (r *reader) answer(q *pb.Browse) error {
 }
 
 func (r *reader) dispatch(q *pb.Browse) error {
+	if listsCommits(q) {
+		if err := r.loadMailmap(); err != nil {
+			return err
+		}
+	}
 	switch what := q.What.(type) {
 	case *pb.Browse_Objects_:
 		return r.objects(q.Revs, what.Objects)
@@ -202,8 +209,7 @@ func (r *reader) dispatch(q *pb.Browse) error {
 	if err != nil {
 		return err
 	}
-	if len(q.Cached) > 0 && slices.EqualFunc(q.Cached, r.Resolved, slices.Equal) {
-		r.Unchanged = true
+	if r.isCached(q) {
 		return nil
 	}
 	path, err := splitPath(q.Path)
@@ -229,12 +235,26 @@ func (r *reader) dispatch(q *pb.Browse) error {
 	case *pb.Browse_Blame_:
 		return r.blame(revs[0], path, page)
 	case *pb.Browse_Archive_:
-		return r.archive(revs[0], path, what.Archive)
+		return r.archive(revs[0], path, q)
 	case *pb.Browse_Merge_:
 		return r.merge(revs, what.Merge)
 	default:
 		return errors.New("this node's version does not know the question")
 	}
+}
+
+// isCached reports whether the caller has the answer, by all that it is so far known to depend on, and notes that.
+func (r *reader) isCached(q *pb.Browse) bool {
+	r.Unchanged = len(q.Cached) > 0 && slices.EqualFunc(q.Cached, Version(r.Browsed), slices.Equal)
+	return r.Unchanged
+}
+
+// Version returns the ids from which an answer to a question about revisions follows.
+func Version(b *pb.Browsed) [][]byte {
+	if len(b.DependsOn) == 0 {
+		return b.Resolved
+	}
+	return append(slices.Clip(b.Resolved), b.DependsOn)
 }
 
 // page is part of a listing.

@@ -4,17 +4,27 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"quorate/internal/cache"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
+	"quorate/internal/git/mailmap"
 )
 
 const (
-	// lastCommitsShare is the part of a cache that holds folders' last commits.
+	// lastCommitsShare is the part of a cache that holds folders' last commits, and mailmapsShare that for mailmaps.
 	lastCommitsShare = 8
-	maxHints         = 1024
-	hintBytes        = 96
-	idBytes          = 33
+	mailmapsShare    = 32
+	// bytesPerPermit is how much of a cache a process has for each holding permit. It stands for 1 GiB of the memory budget.
+	bytesPerPermit = 40 << 20
+	// A commit with more than usualParents counts toward MaxOctopusParents.
+	usualParents = 64
+	// MaxOctopusParents bounds the parents of all such commits in a history. A few bytes of a pack can give a commit a million.
+	MaxOctopusParents = 250_000
+	maxHints          = 1024
+	hintBytes         = 96
+	idBytes           = 33
 )
 
 // Cache keeps what is costly to work out again, for all repositories of a process. It is bounded and
@@ -22,6 +32,9 @@ const (
 type Cache struct {
 	indexes     *cache.Cache[string, *index]
 	lastCommits *cache.Cache[folderAt, []git.ID]
+	mailmaps    *cache.Cache[git.ID, mailmap.Map]
+	// holding and loading are the permits for questions that take much memory.
+	holding, loading *semaphore.Weighted
 	// oversized is the last index that was larger than all of indexBytes. Keeping one
 	// takes less memory than having each of a busy repository's requests load its own.
 	oversized  atomic.Pointer[index]
@@ -36,9 +49,15 @@ type folderAt struct {
 
 // NewCache returns a cache of that many bytes.
 func NewCache(bytes int64) *Cache {
-	indexBytes := bytes - bytes/lastCommitsShare
+	indexBytes := bytes - bytes/lastCommitsShare - bytes/mailmapsShare
 	return &Cache{
 		indexBytes: indexBytes,
+		holding:    semaphore.NewWeighted(max(1, bytes/bytesPerPermit)),
+		loading:    semaphore.NewWeighted(max(2, 2*bytes/bytesPerPermit)),
+		mailmaps: cache.New(cache.Options[git.ID, mailmap.Map]{
+			Bytes: bytes / mailmapsShare,
+			Size:  func(_ git.ID, m mailmap.Map) int64 { return m.MemoryBytes() },
+		}),
 		indexes: cache.New(cache.Options[string, *index]{
 			Bytes: indexBytes,
 			Size:  func(name string, x *index) int64 { return int64(len(name)) + x.charged.Load() },
@@ -57,16 +76,18 @@ func (c *Cache) Age() {
 	}
 	c.indexes.Age()
 	c.lastCommits.Age()
+	c.mailmaps.Age()
 }
 
 // index is what is kept about one repository.
 type index struct {
 	// History is set by load.
 	*graph.History
-	load    sync.Once
-	name    string
-	charged atomic.Int64
-	idle    atomic.Bool
+	load           sync.Once
+	name           string
+	charged        atomic.Int64
+	idle           atomic.Bool
+	octopusParents atomic.Int64
 	// adding lets one request read a long history while the others wait for it.
 	adding sync.Mutex
 
@@ -141,5 +162,22 @@ func (r *reader) number(id git.ID) (graph.Commit, error) {
 		x.adding.Lock()
 		defer x.adding.Unlock()
 	}
-	return x.Add(r, id)
+	return x.Add(historySource{r}, id)
+}
+
+// historySource reads the commits that are added to a history.
+type historySource struct{ *reader }
+
+func (s historySource) Read(id git.ID) (git.Object, error) {
+	object, err := s.reader.Read(id)
+	lineBytes := len("parent \n") + 2*s.Format().Size()
+	if len(object.Data) < usualParents*lineBytes {
+		return object, err
+	}
+	header, _ := s.Format().ParseCommit(object.Data)
+	parents := (len(object.Data)-len(header.Rest))/lineBytes - 1
+	if parents > usualParents && s.index.octopusParents.Add(int64(parents)) > MaxOctopusParents {
+		return git.Object{}, overLimit("the merges of more than %d parents in this history have more than %d in all", usualParents, MaxOctopusParents)
+	}
+	return object, err
 }

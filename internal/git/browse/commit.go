@@ -3,7 +3,6 @@ package browse
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -15,6 +14,7 @@ import (
 const (
 	MaxEditedFolders = 100_000
 	MaxEditedEntries = 1_000_000
+	nodeBytes        = 128
 )
 
 func (r *reader) commit(revs []object, q *pb.Browse_Commit) error {
@@ -39,8 +39,11 @@ func (r *reader) commit(revs []object, q *pb.Browse_Commit) error {
 			return err
 		}
 	}
+	if err := r.addChanged(root); err != nil {
+		return err
+	}
 	m := r.newMade()
-	if err := m.write(root, 0); err != nil {
+	if err := m.write(root); err != nil {
 		return err
 	}
 	id, err := m.add(git.Commit, commitText(root.id, authored(q.Authorship), parents...))
@@ -56,6 +59,26 @@ type node struct {
 	// children is set in a folder that has been opened, and content in a file that has been written.
 	children map[string]*node
 	content  []byte
+	// changed says that a change has named it, and lengthened that a move has given it a longer path.
+	changed, lengthened bool
+}
+
+// names returns those of an open folder's entries in the order of a tree, where a folder sorts as if its name ended with a slash.
+func (n *node) names() []string {
+	keys := make([]string, 0, len(n.children))
+	for name, child := range n.children {
+		if child.kind == git.Tree {
+			name += "/"
+		}
+		keys = append(keys, name)
+	}
+	slices.Sort(keys)
+	for i, key := range keys {
+		if n.children[key] == nil {
+			keys[i] = strings.TrimSuffix(key, "/")
+		}
+	}
+	return keys
 }
 
 // editor applies the changes of one commit. No folder that it has opened is ever left empty, but for the root.
@@ -69,12 +92,12 @@ func (e *editor) open(n *node) error {
 	if n.children != nil {
 		return nil
 	}
-	data, err := git.ReadAs(e, n.id, git.Tree)
+	data, err := e.keep(n.id, git.Tree) // The names stay in memory.
 	e.folders, n.children = e.folders+1, map[string]*node{}
 	for c := e.Format().Entries(data); c.Exists() && err == nil && e.entries <= MaxEditedEntries; c.Next() {
 		n.children[string(c.Name())] = &node{version: versionOf(c.Entry)}
 		e.entries++
-		err = e.step()
+		err = cmp.Or(e.step(), e.hold(nodeBytes))
 	}
 	if e.folders > MaxEditedFolders || e.entries > MaxEditedEntries {
 		return overLimit("the changes are in more than %d folders, or in folders with more than %d entries: make smaller commits", MaxEditedFolders, MaxEditedEntries)
@@ -143,12 +166,16 @@ func (e *editor) apply(root *node, change *pb.Browse_Change) (err error) {
 		_, err := e.take(root, change.Path)
 		return err
 	}
+	if err := checkDestination(change.Path); err != nil {
+		return err
+	}
 	var n *node
 	if len(change.From) > 0 {
 		n, err = e.take(root, change.From)
 		if err != nil {
 			return err
 		}
+		n.lengthened = n.lengthened || len(bytes.Trim(change.Path, "/")) > len(bytes.Trim(change.From, "/"))
 	}
 	way, err := e.wayTo(root, change.Path)
 	if err != nil {
@@ -163,7 +190,7 @@ func (e *editor) apply(root *node, change *pb.Browse_Change) (err error) {
 		return conflict("%.200q does not exist", change.Path)
 	}
 	n = cmp.Or(n, &node{version: version{mode: git.ModeFile}})
-	at.in.children[at.name] = n
+	at.in.children[at.name], n.changed = n, true
 	return e.edit(n, change)
 }
 
@@ -178,10 +205,10 @@ func (r *reader) edit(n *node, change *pb.Browse_Change) error {
 		return invalid("the mode of %.200q must be 100644, 100755, 120000 or 160000", change.Path)
 	case mode == git.ModeSubmodule:
 		id, ok := r.Format().ParseID(bytes.TrimSpace(change.Content))
-		if !ok {
+		if !ok || bytes.Count(id.Bytes(), []byte{0}) == len(id.Bytes()) {
 			return invalid("the content of the submodule %.200q must be a commit's full id", change.Path)
 		}
-		n.id, n.content = id, nil
+		n.object, n.content = object{id, git.None}, nil
 	case change.Content != nil:
 		n.content = change.Content
 	case n.mode == git.ModeSubmodule:
@@ -192,31 +219,20 @@ func (r *reader) edit(n *node, change *pb.Browse_Change) error {
 }
 
 // write adds the objects of a node that has been edited, and sets its id.
-func (m *made) write(n *node, depth int) (err error) {
-	if depth > MaxPathBytes/2 { // Moves can nest what no one path names.
-		return overLimit("the changes would put a file more than %d folders deep", MaxPathBytes/2)
-	}
+func (m *made) write(n *node) (err error) {
 	if n.content != nil {
 		n.id, err = m.add(git.Blob, n.content)
 	}
 	if n.children == nil {
 		return err
 	}
-	keys := map[string]string{} // In a tree, a folder sorts as if its name ended with a slash.
-	for name, child := range n.children {
-		if child.kind == git.Tree {
-			keys[name+"/"] = name
-		} else {
-			keys[name] = name
-		}
-	}
 	var data []byte
-	for _, key := range slices.Sorted(maps.Keys(keys)) {
-		child := n.children[keys[key]]
-		if err := m.write(child, depth+1); err != nil {
+	for _, name := range n.names() {
+		child := n.children[name]
+		if err := m.write(child); err != nil {
 			return err
 		}
-		data = child.id.Append(append(data, strings.TrimPrefix(child.mode, "0")+" "+keys[key]+"\x00"...))
+		data = child.id.Append(append(data, strings.TrimPrefix(child.mode, "0")+" "+name+"\x00"...))
 	}
 	n.id, err = m.add(git.Tree, data)
 	return err

@@ -68,26 +68,40 @@ func (r *reader) setFiles(all []*pb.Browsed_File, page page) {
 	r.endPage(end, len(all))
 }
 
-// changedFiles lists the files in which two trees differ, and finds no renames.
-func (r *reader) changedFiles(before, after git.ID) ([]*pb.Browsed_File, error) {
-	c := &changeLister{r: r}
-	err := c.visit(before, after, nil)
-	return c.files, err
+// changedFiles lists the files in which two trees differ, and finds no renames. The question holds them from then on.
+func (r *reader) changedFiles(before, after git.ID) (files []*pb.Browsed_File, err error) {
+	err = (&changeWalk{r: r, each: func(name []byte, was, now version) error {
+		files = append(files, changedFile(name, was, now))
+		return r.hold(itemBytes + len(name))
+	}}).visit(before, after, nil)
+	return files, err
 }
 
-type changeLister struct {
-	r     *reader
-	files []*pb.Browsed_File
+// checkChanges refuses two trees that differ in more than Git should be given.
+func (r *reader) checkChanges(before, after git.ID) error {
+	return (&changeWalk{r: r, each: func([]byte, version, version) error { return nil }}).visit(before, after, nil)
+}
+
+// keepTrees is keepMade for two trees. The caller drops their lengths, even after an error.
+func (r *reader) keepTrees(a, b git.ID) (first, second []byte, err error) {
+	first, err = r.keepMade(object{a, git.Tree})
+	if err == nil {
+		second, err = r.keepMade(object{b, git.Tree})
+	}
+	return first, second, err
+}
+
+// changeWalk calls each for the files in which two trees differ.
+type changeWalk struct {
+	r    *reader
+	each func(name []byte, was, now version) error
 	// count and pathBytes include folders.
 	count, pathBytes int
 }
 
-func (c *changeLister) visit(before, after git.ID, prefix []byte) error {
-	old, err := git.ReadAs(c.r, before, git.Tree)
-	if err != nil {
-		return err
-	}
-	current, err := git.ReadAs(c.r, after, git.Tree)
+func (c *changeWalk) visit(before, after git.ID, prefix []byte) error {
+	old, current, err := c.r.keepTrees(before, after)
+	defer c.r.drop(len(old) + len(current))
 	if err != nil {
 		return err
 	}
@@ -106,11 +120,12 @@ func (c *changeLister) visit(before, after git.ID, prefix []byte) error {
 		case len(name) > MaxPathBytes:
 			return overLimit("the two sides differ at a path of more than %d bytes", MaxPathBytes)
 		case key.Kind() == git.Tree:
-			if err := c.visit(was.ID(), now.ID(), append(name, '/')); err != nil {
-				return err
-			}
+			err = c.visit(was.ID(), now.ID(), append(name, '/'))
 		case versionOf(was) != versionOf(now):
-			c.files = append(c.files, changedFile(name, versionOf(was), versionOf(now)))
+			err = c.each(name, versionOf(was), versionOf(now))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

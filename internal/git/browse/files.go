@@ -1,8 +1,11 @@
 package browse
 
 import (
+	"errors"
 	"io"
 	"runtime/debug"
+
+	"golang.org/x/sys/unix"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -16,13 +19,14 @@ const (
 	shortCommitBytes = 1 << 10
 )
 
-func described(id git.ID, o git.Object, maxBytes int) *pb.Browsed_Object {
-	return &pb.Browsed_Object{Id: id.Append(nil), Kind: uint32(o.Kind), Size: uint64(len(o.Data)), Data: o.Data[:min(len(o.Data), maxBytes)]}
-}
-
+// readDescribed returns an object with up to maxBytes of its content.
 func (r *reader) readDescribed(id git.ID, kind git.Kind, maxBytes int) (*pb.Browsed_Object, error) {
-	data, err := git.ReadAs(r, id, kind)
-	return described(id, git.Object{Kind: kind, Data: data}, maxBytes), err
+	o := &pb.Browsed_Object{Id: id.Append(nil), Kind: uint32(kind)}
+	err := r.visitAs(id, kind, func(b pack.Buffer) error {
+		o.Size, o.Data = uint64(len(b.Data)), part(b, 0, min(len(b.Data), maxBytes))
+		return nil
+	})
+	return o, err
 }
 
 // list adds a commit to those that the answer refers to, and returns its place there.
@@ -34,12 +38,15 @@ func (r *reader) list(id git.ID) (uint32, error) {
 	if r.listedBytes > MaxPageBytes {
 		maxBytes = shortCommitBytes
 	}
-	commit, err := r.readDescribed(id, git.Commit, maxBytes)
+	commit, err := r.readListed(id, maxBytes)
 	if r.listed == nil {
 		r.listed = map[git.ID]uint32{}
 	}
-	r.listed[id], r.listedBytes = uint32(len(r.Commits)), r.listedBytes+len(commit.Data)
+	r.listed[id], r.listedBytes = uint32(len(r.Commits)), r.listedBytes+commit.SizeVT()
 	r.Commits = append(r.Commits, commit)
+	if err == nil && r.small && r.listedBytes > smallBytes {
+		err = git.ErrLarge
+	}
 	return r.listed[id], err
 }
 
@@ -53,7 +60,7 @@ func (r *reader) raw(rev object, p path) error {
 		r.Objects = append(r.Objects, file)
 		return err
 	}
-	file, err := r.repo.Source.Load(id)
+	file, err := r.loadFile(id)
 	if err != nil {
 		return err
 	}
@@ -61,13 +68,15 @@ func (r *reader) raw(rev object, p path) error {
 	if file.Kind != git.Blob {
 		return git.Absent(id)
 	}
-	r.Objects = append(r.Objects, described(id, git.Object{Kind: git.Blob, Data: file.Data}, 0))
-	r.Objects[0].Data = nil // It must not point into a mapping.
+	r.Objects = append(r.Objects, &pb.Browsed_Object{Id: id.Append(nil), Kind: uint32(git.Blob), Size: uint64(len(file.Data))})
 	r.Body = func(w io.Writer) (err error) {
 		defer pack.Guard(debug.SetPanicOnFault(true), &err)
 		for piece := range pack.Pieces(file.Data) {
 			if _, err := w.Write(piece); err != nil {
 				return err
+			}
+			if file.Mapped {
+				_ = unix.Madvise(piece, unix.MADV_DONTNEED) // The pages that have been sent would count as the process's memory.
 			}
 		}
 		return nil
@@ -75,36 +84,46 @@ func (r *reader) raw(rev object, p path) error {
 	return nil
 }
 
+// loadFile loads a blob of any size. One that is too large for the heap goes to a scratch file, which may take long, and needs no permit.
+func (r *reader) loadFile(id git.ID) (pack.Loaded, error) {
+	file, err := r.source.Load(id)
+	if !errors.Is(err, git.ErrLarge) {
+		return file, err
+	}
+	size, err := r.size(id)
+	if err != nil {
+		return file, err
+	}
+	load := func() (err error) {
+		file, err = r.repo.Source.Load(id)
+		return err
+	}
+	if size > pack.MaxHeapBytes {
+		err = load()
+	} else {
+		err = r.loading(load)
+	}
+	return file, err
+}
+
 func (r *reader) tree(rev object, p path, page page, q *pb.Browse_Tree) error {
 	id, err := r.expect(rev, p, git.Tree)
 	if err != nil {
 		return err
 	}
-	tree, err := r.readDescribed(id, git.Tree, maxParsedBytes)
-	if err != nil {
+	var end int
+	err = r.visitAs(id, git.Tree, func(tree pack.Buffer) (err error) {
+		end, err = r.pageOfTree(id, tree, page)
 		return err
-	}
-	c, count := r.Format().Entries(tree.Data), 0
-	for ; count < page.skip && c.Exists(); count++ {
-		c.Next()
-	}
-	start, first := count, c.Rest
-	for ; count < page.skip+page.limit && c.Exists(); count++ {
-		c.Next()
-	}
-	if c.Exists() {
-		r.MoreAfter = uint32(count)
-	}
-	tree.Data = first[:len(first)-len(c.Rest)]
-	r.Objects = append(r.Objects, tree)
-	if !q.LastCommits {
-		return nil
+	})
+	if err != nil || !q.LastCommits {
+		return err
 	}
 	last, err := r.lastCommits(rev, p, id)
 	if err != nil {
 		return err
 	}
-	for _, id := range last[start:count] {
+	for _, id := range last[min(page.skip, end):end] {
 		place, err := r.list(id)
 		if err != nil {
 			return err
@@ -112,6 +131,28 @@ func (r *reader) tree(rev object, p path, page page, q *pb.Browse_Tree) error {
 		r.LastCommits = append(r.LastCommits, place)
 	}
 	return nil
+}
+
+// pageOfTree puts a page of a tree's entries in the answer, and returns the number of entries up to the page's end.
+func (r *reader) pageOfTree(id git.ID, tree pack.Buffer, page page) (count int, _ error) {
+	c := r.Format().Entries(tree.Data)
+	offset := func() int { return len(tree.Data) - len(c.Rest) }
+	for ; count < page.skip && c.Exists(); count++ {
+		c.Next()
+	}
+	start := offset()
+	for ; count < page.skip+page.limit && c.Exists() && offset()+len(c.Raw)-start <= MaxPageBytes; count++ {
+		c.Next()
+	}
+	if c.Exists() && offset() == start {
+		return 0, overLimit("a name in the folder has more than %d MiB", MaxPageBytes>>20)
+	}
+	if c.Exists() {
+		r.MoreAfter = uint32(count)
+	}
+	entries := part(tree, start, offset())
+	r.Objects = append(r.Objects, &pb.Browsed_Object{Id: id.Append(nil), Kind: uint32(git.Tree), Size: uint64(len(tree.Data)), Data: entries})
+	return count, nil
 }
 
 func (r *reader) objects(revs [][]byte, q *pb.Browse_Objects) error {
@@ -160,7 +201,7 @@ func (r *reader) describe(o object, maxBytes uint64) (*pb.Browsed_Object, error)
 	if o.kind == git.None {
 		return &pb.Browsed_Object{}, nil
 	}
-	size, err := r.repo.Source.Size(o.id)
+	size, err := r.size(o.id)
 	if err != nil || size > maxBytes {
 		return &pb.Browsed_Object{Id: o.id.Append(nil), Kind: uint32(o.kind), Size: size}, err
 	}

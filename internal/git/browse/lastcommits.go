@@ -23,13 +23,16 @@ func (r *reader) lastCommits(rev object, p path, tree git.ID) ([]git.ID, error) 
 	if last, found := r.repo.Cache.lastCommits.Get(key); found {
 		return last, nil
 	}
-	data, err := git.ReadAs(r, tree, git.Tree)
+	data, err := r.keep(tree, git.Tree)
 	if err != nil {
 		return nil, err
 	}
 	t := &tracer{r: r, h: r.history(), folder: r.follow(p), key: key.path, queue: r.history().ByGeneration(), waiting: map[graph.Commit][]int{}}
 	var all []int
 	for c := r.Format().Entries(data); c.Exists(); c.Next() {
+		if err := r.hold(itemBytes); err != nil {
+			return nil, err
+		}
 		all = append(all, len(t.entries))
 		t.entries = append(t.entries, traced{c.Entry, graph.NewPath(append(slices.Clip(p), c.Name()).bytes())})
 	}
@@ -40,6 +43,7 @@ func (r *reader) lastCommits(rev object, p path, tree git.ID) ([]git.ID, error) 
 			return nil, err
 		}
 	}
+	r.drop(len(data) + itemBytes*len(all))
 	r.repo.Cache.lastCommits.Add(key, t.last)
 	return t.last, nil
 }
@@ -118,7 +122,8 @@ func (t *tracer) match(c graph.Commit, entries []int, each func(entry, place int
 	if err != nil {
 		return err
 	}
-	data, err := git.ReadAs(t.r, v.tree(), git.Tree)
+	data, err := t.r.keep(v.tree(), git.Tree)
+	defer t.r.drop(len(data))
 	if err != nil {
 		return err
 	}

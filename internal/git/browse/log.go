@@ -32,17 +32,19 @@ func (r *reader) log(revs []object, p path, page page, q *pb.Browse_Log) error {
 		switch {
 		case err != nil:
 			return err
+		case r.small && size > smallBytes:
+			return git.ErrLarge
 		case !shown:
 			continue
 		case len(r.Objects) == page.limit || size >= MaxPageBytes:
 			r.MoreAfter = uint32(passed)
 			return nil
 		case passed >= page.skip:
-			commit, err := r.readDescribed(h.ID(c), git.Commit, MaxCommitBytes)
+			commit, err := r.readListed(h.ID(c), MaxCommitBytes)
 			if err != nil {
 				return err
 			}
-			r.Objects, size = append(r.Objects, commit), size+len(commit.Data)
+			r.Objects, size = append(r.Objects, commit), size+commit.SizeVT()
 		}
 		passed++
 	}

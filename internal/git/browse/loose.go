@@ -1,7 +1,7 @@
 package browse
 
 import (
-	"bytes"
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +22,8 @@ func (m *merger) collect(o object, formers []git.ID) error {
 	if m.has(o.id) || slices.Contains(formers, o.id) {
 		return nil
 	}
-	data, err := m.readMade(o)
+	data, err := m.r.keepMade(o)
+	defer m.r.drop(len(data))
 	if err != nil {
 		return err
 	}
@@ -31,7 +32,8 @@ func (m *merger) collect(o object, formers []git.ID) error {
 	}
 	var sides []git.Cursor
 	for _, id := range formers {
-		tree, err := m.readMade(object{id, git.Tree})
+		tree, err := m.r.keepMade(object{id, git.Tree})
+		defer m.r.drop(len(tree))
 		if err != nil {
 			return err
 		}
@@ -51,16 +53,19 @@ func (m *merger) collect(o object, formers []git.ID) error {
 	return err
 }
 
-func (m *merger) loosePath(id git.ID) string {
+func (r *reader) loosePath(id git.ID) string {
 	name := id.String()
-	return filepath.Join(m.r.dir, "objects", name[:2], name[2:])
+	return filepath.Join(r.dir, "objects", name[:2], name[2:])
 }
 
-// readMade reads an object that Git wrote, or did not write because the repository has it.
-func (m *merger) readMade(o object) ([]byte, error) {
-	file, err := os.Open(m.loosePath(o.id))
+// keepMade is keep for an object that Git may have written in this question.
+func (r *reader) keepMade(o object) ([]byte, error) {
+	if !r.writes || r.dir == "" || o.id.IsZero() {
+		return r.keep(o.id, o.kind)
+	}
+	file, err := os.Open(r.loosePath(o.id))
 	if errors.Is(err, fs.ErrNotExist) {
-		return m.readStored(o)
+		return r.keepStored(o)
 	} else if err != nil {
 		return nil, err
 	}
@@ -69,24 +74,34 @@ func (m *merger) readMade(o object) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.LimitReader(inflated, maxParsedBytes))
-	if len(data) == maxParsedBytes {
+	in, kind, size := bufio.NewReader(inflated), "", 0
+	if _, err := fmt.Fscanf(in, "%s %d\x00", &kind, &size); err != nil {
+		return nil, err
+	}
+	if size > maxParsedBytes {
 		return nil, overLimit("a merged file may have at most %d MiB", maxParsedBytes>>20)
 	}
-	_, content, _ := bytes.Cut(data, []byte{0})
-	return content, err
+	if err := r.hold(size); err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = io.ReadFull(in, data)
+	return data, err
 }
 
-// readStored does not take a missing object for damage: Git's folder may have packs that are newer than the view.
-func (m *merger) readStored(o object) ([]byte, error) {
-	if empty, _ := m.r.Format().Hash(git.Tree, nil); o.id == empty {
+// keepStored does not take a missing object for damage: Git's folder may have packs that are newer than the view.
+func (r *reader) keepStored(o object) ([]byte, error) {
+	if empty, _ := r.Format().Hash(git.Tree, nil); o.id == empty {
 		return nil, nil
 	}
-	stored, err := m.r.Read(o.id)
-	if err == nil && stored.Kind != o.kind {
+	kind, err := r.Kind(o.id)
+	if err == nil && kind != o.kind {
 		err = pack.ErrOutdated
 	}
-	return stored.Data, err
+	if err != nil {
+		return nil, err
+	}
+	return r.keep(o.id, o.kind)
 }
 
 // writeLoose gives Git an object that is not to be pushed.
@@ -95,7 +110,7 @@ func (m *merger) writeLoose(kind git.Kind, data []byte) (git.ID, error) {
 	if err != nil {
 		return git.ID{}, err
 	}
-	return id, writeFile(m.loosePath(id), pack.Deflate(fmt.Appendf(nil, "%s %d\x00%s", kind, len(data), data)))
+	return id, writeFile(m.r.loosePath(id), pack.Deflate(fmt.Appendf(nil, "%s %d\x00%s", kind, len(data), data)))
 }
 
 func writeFile(name string, data []byte) error {

@@ -2,6 +2,7 @@ package browse
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -38,7 +39,7 @@ func (m *made) add(kind git.Kind, data []byte) (git.ID, error) {
 	if m.bytes > MaxMadeBytes {
 		return git.ID{}, overLimit("this would make more than %d MiB of new objects: do it with git, and push", MaxMadeBytes>>20)
 	}
-	return id, nil
+	return id, m.r.hold(itemBytes + 2*len(packed.Deflated)) // The pack is a second copy.
 }
 
 // finish answers with a commit, and the pack of what has been added.
@@ -48,6 +49,7 @@ func (m *made) finish(commit git.ID) error {
 		return nil
 	}
 	var out bytes.Buffer
+	out.Grow(m.bytes + len(m.ids)*binary.MaxVarintLen64 + 64)
 	w := pack.NewWriter(&out, m.r.Format(), len(m.ids))
 	for _, id := range m.ids {
 		w.Packed(id, m.objects[id])

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"path/filepath"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -23,7 +22,6 @@ type merger struct {
 	q *pb.Browse_Merge
 	// ours is the branch's commit, and theirs the source's.
 	ours, theirs graph.Commit
-	prepared     bool
 }
 
 func (r *reader) merge(revs []object, q *pb.Browse_Merge) error {
@@ -69,7 +67,7 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	if d.Behind > 0 {
 		err := m.checkSize(d.Bases[0])
 		if err == nil {
-			tree, err = m.mergeTrees(ours, theirs, h.Tree(m.ours), h.Tree(m.theirs))
+			tree, err = m.mergeTrees(step{ours, h.Tree(m.ours)}, step{theirs, h.Tree(m.theirs)})
 		}
 		if err != nil {
 			return git.ID{}, err
@@ -92,33 +90,40 @@ func (m *merger) checkSize(base graph.Commit) error {
 	}
 	h := m.r.history()
 	for _, side := range []graph.Commit{m.ours, m.theirs} {
-		if _, err := m.r.changedFiles(h.Tree(base), h.Tree(side)); err != nil {
+		if err := m.r.checkChanges(h.Tree(base), h.Tree(side)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// mergeTrees merges two commits, adds the new objects, and returns the tree.
+// step is a commit with its tree.
+type step struct{ commit, tree git.ID }
+
+// mergeTrees merges two commits as in a checkout of ours, adds the new objects, and returns the tree.
 // The repository has the trees of the sides, or they have been added.
-func (m *merger) mergeTrees(ours, theirs git.ID, sides ...git.ID) (git.ID, error) {
-	if err := m.prepare(); err != nil {
+func (m *merger) mergeTrees(ours, theirs step) (git.ID, error) {
+	if err := m.r.useAttributes(ours.tree, theirs.tree); err != nil {
 		return git.ID{}, err
 	}
 	var output []byte
 	err := m.r.readGit(nil, func(out *bufio.Reader) (err error) {
-		output, err = io.ReadAll(out)
+		output, err = io.ReadAll(io.LimitReader(out, MaxConflicts*(2*MaxPathBytes)))
+		if err == nil {
+			_, err = io.Copy(io.Discard, out)
+		}
 		return err
-	}, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", "--allow-unrelated-histories", ours.String(), theirs.String())
-	fields := bytes.FieldsFunc(output, func(c rune) bool { return c == 0 })
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 && len(fields) > 0 {
+	}, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", "--allow-unrelated-histories",
+		ours.commit.String(), theirs.commit.String())
+	fields := bytes.SplitN(bytes.TrimSuffix(output, []byte{0}), []byte{0}, 2*MaxChanges)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 && len(output) > 0 {
 		return git.ID{}, conflictIn(fields[1:])
 	}
 	if err != nil {
 		return git.ID{}, err
 	}
 	tree, _ := m.r.Format().ParseID(bytes.TrimRight(output, "\x00"))
-	return tree, m.collect(object{tree, git.Tree}, sides)
+	return tree, m.collect(object{tree, git.Tree}, []git.ID{ours.tree, theirs.tree})
 }
 
 func conflictIn(paths [][]byte) error {
@@ -130,21 +135,4 @@ func conflictIn(paths [][]byte) error {
 		reason += fmt.Sprintf(" and %d more", len(paths)-named)
 	}
 	return &failure{kind: pb.Browsed_CONFLICT, reason: reason, conflicts: paths[:min(len(paths), MaxConflicts)]}
-}
-
-// prepare has Git heed the branch's root .gitattributes, which it would not read in a bare repository.
-func (m *merger) prepare() error {
-	if _, err := m.r.git(); err != nil || m.prepared {
-		return err
-	}
-	m.prepared = true
-	file, err := m.r.child(folder(m.r.history().Tree(m.ours)), []byte(".gitattributes"))
-	if err != nil || file.kind != git.Blob || file.mode == git.ModeSymlink {
-		return err
-	}
-	data, err := git.ReadAs(m.r, file.id, git.Blob)
-	if err != nil {
-		return err
-	}
-	return writeFile(filepath.Join(m.r.dir, "info", "attributes"), data)
 }

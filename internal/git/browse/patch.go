@@ -16,6 +16,9 @@ const MaxPatchBytes = 512 << 10
 
 // diff has Git find the renames between two trees, and perhaps the patches.
 func (r *reader) diff(before, after git.ID, page page, patches bool) error {
+	if err := r.useAttributes(after, before); err != nil {
+		return err
+	}
 	if before.IsZero() {
 		before, _ = r.Format().Hash(git.Tree, nil) // Git knows the empty tree without storing it.
 	}

@@ -166,13 +166,20 @@ func (a *additions) files(tree git.ID, former []git.ID, at path) error {
 		return nil
 	}
 	a.seen[tree] = true
-	data, err := git.ReadAs(a, tree, git.Tree)
+	frame := itemBytes * (1 + len(former)) // Trees can be stacked very deep.
+	if err := a.hold(frame); err != nil {
+		return err
+	}
+	defer a.drop(frame)
+	data, err := a.keep(tree, git.Tree)
+	defer a.drop(len(data))
 	if err != nil {
 		return err
 	}
 	cursors := make([]git.Cursor, len(former))
 	for i, id := range former {
-		before, err := git.ReadAs(a, id, git.Tree)
+		before, err := a.keep(id, git.Tree)
+		defer a.drop(len(before))
 		if err != nil {
 			return err
 		}
@@ -214,7 +221,7 @@ func (a *additions) list(o object, at path) error {
 	if err := a.spend(); err != nil {
 		return err
 	}
-	size, err := a.source.Size(o.id)
+	size, err := a.size(o.id)
 	added := &pb.Browsed_Added{Id: o.id.Append(nil), Kind: uint32(o.kind), Size: size, Path: at.bytes()}
 	a.Added, a.listedBytes = append(a.Added, added), a.listedBytes+added.SizeVT()
 	return err

@@ -19,14 +19,12 @@ const maxSearchedTrees = 2000
 // Unreached returns those of ids that no visible reference reaches, whether they are stored or not.
 // The answer is exact. Commits and references' values are judged in process.
 func (repo *Repo) Unreached(ctx context.Context, ids []git.ID) ([]git.ID, error) {
-	return repo.newReader(ctx, maxParsedBytes).unreachedIDs(ids)
+	return repo.newReader(ctx).unreachedIDs(ids)
 }
 
 // SmallUnreached is Unreached if that takes little work and no process. Otherwise it returns git.ErrLarge.
 func (repo *Repo) SmallUnreached(ids []git.ID) ([]git.ID, error) {
-	r := repo.newReader(context.Background(), smallBytes)
-	r.small = true
-	return r.unreachedIDs(ids)
+	return repo.newSmallReader().unreachedIDs(ids)
 }
 
 func (r *reader) unreachedIDs(ids []git.ID) ([]git.ID, error) {

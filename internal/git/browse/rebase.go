@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/git/charset"
 	"quorate/internal/git/graph"
 )
 
@@ -19,6 +20,10 @@ const MaxRebased = 1000
 func (m *merger) rebase(ours, theirs git.ID, base graph.Commit) (git.ID, error) {
 	deadline := time.Now().Add(GitTimeout)
 	if err := m.checkSize(base); err != nil {
+		return git.ID{}, err
+	}
+	// Git compares patches while the source is checked out, so its attributes say which files are binary.
+	if err := m.r.useAttributes(m.r.history().Tree(m.theirs), m.r.history().Tree(base)); err != nil {
 		return git.ID{}, err
 	}
 	var marked []string
@@ -42,9 +47,6 @@ func (m *merger) rebase(ours, theirs git.ID, base graph.Commit) (git.ID, error) 
 	}
 	return tip.commit, err
 }
-
-// step is the tip of a rebase so far.
-type step struct{ commit, tree git.ID }
 
 // parentTree returns the tree of a commit's first parent, or the zero ID for a root.
 func (m *merger) parentTree(c git.CommitHeader) (git.ID, error) {
@@ -72,7 +74,7 @@ func (m *merger) pick(onto step, id git.ID, twin bool) (step, error) {
 	case c.FirstParent() == onto.commit:
 		return step{id, c.Tree}, nil
 	case !empty: // A commit that was meant to be empty stays, and one that becomes empty goes.
-		if _, err := m.r.changedFiles(before, c.Tree); err != nil {
+		if err := m.r.checkChanges(before, c.Tree); err != nil {
 			return step{}, err
 		}
 		// Before version 2.40 Git cannot be told the merge base. A sibling of the commit has the right one.
@@ -80,19 +82,37 @@ func (m *merger) pick(onto step, id git.ID, twin bool) (step, error) {
 		if err != nil {
 			return step{}, err
 		}
-		tree, err = m.mergeTrees(sibling, id, onto.tree, c.Tree)
+		tree, err = m.mergeTrees(step{sibling, onto.tree}, step{id, c.Tree})
 		if err != nil || tree == onto.tree {
 			return onto, err
 		}
 	}
-	commit, err := m.add(git.Commit, commitText(tree, replayed(c, m.q.Authorship.GetCommitter()), onto.commit))
+	commit, err := m.replay(id, tree, onto.commit)
 	return step{commit, tree}, err
 }
 
-// replayed returns what follows the parents in a commit's replay. A signature would no longer hold.
-func replayed(c git.CommitHeader, committer []byte) []byte {
+// replay adds a commit with the author and the message of another, whose signature would no longer hold.
+// The committer is in UTF-8, so the rest is converted to that, as Git does.
+func (m *merger) replay(id, tree, parent git.ID) (git.ID, error) {
+	data, err := m.r.keep(id, git.Commit)
+	if err == nil {
+		err = m.r.hold(len(data))
+	}
+	if err != nil {
+		return git.ID{}, err
+	}
+	defer m.r.drop(2 * len(data))
+	c, _ := m.r.Format().ParseCommit(data)
+	c, converted := charset.InUTF8(c)
+	committer := m.q.Authorship.GetCommitter()
+	if !converted && charset.IsUTF8(charset.Of(c)) {
+		c.Rest, converted = charset.Mend(c.Rest), true
+	}
+	if !converted && !charset.IsPlain(committer) {
+		return git.ID{}, conflict("it cannot be converted from its encoding, %.40q: rebase it with git, or give a committer in ASCII", charset.Of(c))
+	}
 	author, _ := c.Field("author ")
 	encoding, _ := c.Field("encoding ")
 	_, message, _ := bytes.Cut(c.Rest, []byte("\n\n"))
-	return fmt.Appendf(nil, "%scommitter %s\n%s\n%s", author, committer, encoding, message)
+	return m.add(git.Commit, append(commitText(tree, fmt.Appendf(nil, "%scommitter %s\n%s\n", author, committer, encoding), parent), message...))
 }

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
+	"quorate/internal/git/pack"
 )
 
 const (
@@ -210,6 +211,9 @@ func versionOf(e git.Entry) version { return version{object{e.ID(), e.Kind()}, e
 
 func (v version) exists() bool { return v.mode != "" }
 
+// isFile reports whether it is a regular file.
+func (v version) isFile() bool { return v.mode == git.ModeFile || v.mode == git.ModeExecutable }
+
 // tree returns the id of a folder, or the zero ID, which reads as empty.
 func (v version) tree() git.ID {
 	if v.kind != git.Tree {
@@ -262,12 +266,22 @@ func (r *reader) descend(tree git.ID, p path) (v version, err error) {
 }
 
 // child returns the entry with that name in what may be a folder.
-func (r *reader) child(parent version, name []byte) (version, error) {
-	data, err := git.ReadAs(r, parent.tree(), git.Tree)
-	for c := r.Format().Entries(data); err == nil && c.Exists(); c.Next() {
+func (r *reader) child(parent version, name []byte) (v version, err error) {
+	if parent.tree().IsZero() {
+		return version{}, nil
+	}
+	err = r.visitAs(parent.id, git.Tree, func(tree pack.Buffer) error {
+		v = r.entryIn(tree.Data, name)
+		return nil
+	})
+	return v, err
+}
+
+func (r *reader) entryIn(tree, name []byte) version {
+	for c := r.Format().Entries(tree); c.Exists(); c.Next() {
 		if bytes.Equal(c.Name(), name) {
-			return versionOf(c.Entry), nil
+			return versionOf(c.Entry)
 		}
 	}
-	return version{}, err
+	return version{}
 }

@@ -17,29 +17,30 @@ import (
 // GitTimeout bounds one run of stock Git, other than for an archive.
 const GitTimeout = time.Minute
 
-// git returns a way to run stock Git on the repository's objects. It knows no references, so none can leak.
+// git returns a way to run stock Git on the repository's objects. It knows no references but those of showRefs, so none can leak.
 func (r *reader) git() (stock.Git, error) {
 	if r.small {
 		return stock.Git{}, git.ErrLarge
 	}
 	if r.dir == "" {
-		if err := r.openDir(); err != nil {
+		open := func() (string, io.Closer, error) { return r.repo.SharedGitDir(r.needs) }
+		if len(r.repo.Pushed) > 0 {
+			open = r.repo.GitDir
+		}
+		if err := r.openDir(open); err != nil {
 			return stock.Git{}, err
 		}
 	}
+	dir, err := filepath.Abs(r.dir) // Git may run in the work tree.
 	return stock.Git{
 		// One line of .gitattributes can have Git make gigabytes of a small file.
-		Dir: r.dir, Env: []string{"GIT_LITERAL_PATHSPECS=1", "GIT_ALLOC_LIMIT=1g"},
+		Dir: dir, Env: []string{"GIT_LITERAL_PATHSPECS=1", "GIT_ALLOC_LIMIT=1g"},
 		// A larger file is streamed, and is binary to a diff.
 		Config: []string{"core.fsync=none", "core.bigFileThreshold=32m"},
-	}, nil
+	}, err
 }
 
-func (r *reader) openDir() error {
-	open := func() (string, io.Closer, error) { return r.repo.SharedGitDir(r.needs) }
-	if len(r.repo.Pushed) > 0 {
-		open = r.repo.GitDir
-	}
+func (r *reader) openDir(open func() (string, io.Closer, error)) error {
 	objects, release, err := open()
 	if err != nil {
 		return err
@@ -74,6 +75,9 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	output, printed := io.Pipe()
 	cmd := g.Command(ctx, args...)
 	cmd.Stdin, cmd.Stdout = input, printed
+	if r.workTree.path != "" {
+		cmd.Dir, cmd.Env = r.workTree.path, append(cmd.Env, "GIT_WORK_TREE=.")
+	}
 	var running error
 	var ended sync.WaitGroup
 	ended.Go(func() {

@@ -110,6 +110,19 @@ func Decode(name string, text []byte) ([]byte, bool) {
 	return decoded, true
 }
 
+// Mend takes each byte of text that is not UTF-8 for Latin-1, as Git does when it writes a commit.
+func Mend(text []byte) []byte {
+	mended := make([]byte, 0, len(text))
+	for len(text) > 0 {
+		c, size := utf8.DecodeRune(text)
+		if size == 1 {
+			c = rune(text[0])
+		}
+		mended, text = utf8.AppendRune(mended, c), text[size:]
+	}
+	return mended
+}
+
 // Lacks reports whether an encoding is known not to have some character of text, which is in UTF-8.
 func Lacks(name string, text []byte) bool {
 	c, known := charsets[canonical(name)]
