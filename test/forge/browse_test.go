@@ -332,8 +332,10 @@ func TestContentsThatStopGitAreNotBlamedOnTheQuorum(t *testing.T) {
 	work.Commit("theirs", "file", "theirs\n")
 	work.Git("checkout", "-q", "main")
 	work.Commit("ours", "file", "ours\n", ".gitattributes", "file conflict-marker-size=500000000\n")
-	work.Git("push", "origin", "main", "topic")
-	api.Call("POST repos/app/-/commits", `{"branch": "odd", "old": "", "message": "m", "changes": [{"path": ".gitattributes", "content": "* working-tree-encoding"}]}`).Is(http.StatusOK)
+	file := gittest.Blob("* working-tree-encoding")
+	tree := gittest.Tree(gittest.Entry("100644 .gitattributes", gittest.Hash(work.Format, file)))
+	work.Pipe(gittest.Pack(work.Format, file, tree), "unpack-objects") // Neither git add nor the API would make this.
+	work.Git("push", "origin", "main", "topic", work.Git("commit-tree", "-m", "m", gittest.Hash(work.Format, tree).String())+":refs/heads/odd")
 
 	api.Call("GET repos/app/-/archive?rev=odd", "").Is(http.StatusUnprocessableEntity, ".gitattributes")
 	// The markers of this conflict would take 1.5 GB.

@@ -20,9 +20,11 @@ func parseBranch(branch string, old *string) (*pb.Update, error) {
 	if !strings.HasPrefix(update.Ref, "refs/") {
 		update.Ref = "refs/heads/" + update.Ref
 	}
-	switch {
+	switch id, _ := parseID(branch); {
 	case !git.ValidRefName(update.Ref) || branch == "HEAD":
 		return nil, invalid("branch must be a branch's name, such as main, or a reference's full name")
+	case !git.IDOf(id).IsZero(): // As a revision that would be an object, so a comparison and a merge would differ.
+		return nil, invalid("branch looks like an object's id: if a branch has that name, write refs/heads/ before it")
 	case old == nil:
 		return nil, invalid("old is missing: give the branch's expected value, or all zeros for a new branch")
 	}

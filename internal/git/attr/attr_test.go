@@ -32,13 +32,15 @@ func (g generator) pattern() string {
 	if strings.Contains(strings.ReplaceAll(pattern, "/**", ""), "**") {
 		return "**/" + g.of(1, "a", "*", "a/b")
 	}
-	return g.of(1, pattern, pattern, pattern, "*", `"`+pattern+`"`, `"`+pattern, `"a b"`, `"\351"`, `"\x61"`, "[attr]m", "[attr]n", "[attr]binary", "#a")
+	return g.of(1, pattern, pattern, pattern, "*", `"`+pattern+`"`, `"`+pattern, `"a b"`, `"\351"`, `"\x61"`,
+		"[attr]m", "[attr]n", "[attr]binary", "#a")
 }
 
 func (g generator) file() (text string) {
 	for range g.IntN(40) {
 		text += g.of(1, "", "", " ") + g.pattern() + g.of(1, " ", " ", " ", "\t", "") +
-			g.of(3, "merge ", "-merge ", "!merge ", "merge=union ", "-text=x ", "text ", "eol= ", "binary ", "-binary ", "m ", "n ", "-m ", "m=1 ", "x ") +
+			g.of(3, "merge ", "-merge ", "!merge ", "merge=union ", "-text=x ", "text ", "eol= ", "binary ",
+				"-binary ", "m ", "n ", "-m ", "m=1 ", "x ") +
 			g.of(1, "\n", "\n", "\n", "\n", "\r\n", "bad!\n", "\x00 merge\n", strings.Repeat(" ", maxLineBytes)+"\n")
 	}
 	return g.of(1, "", "\ufeff") + text

@@ -29,7 +29,8 @@ const (
 func checkDestination(text []byte) error {
 	p, err := splitPath(text)
 	if len(p.bytes()) > MaxCheckoutPathBytes || slices.ContainsFunc(p, func(name []byte) bool { return len(name) > MaxNameBytes }) {
-		return invalid("no checkout could hold %.200q: a name may have at most %d bytes, and a path %d", text, MaxNameBytes, MaxCheckoutPathBytes)
+		return invalid("no checkout could hold %.200q: a name may have at most %d bytes, and a path %d",
+			text, MaxNameBytes, MaxCheckoutPathBytes)
 	}
 	return err
 }
@@ -137,7 +138,7 @@ func (a *adder) file(n *node, path string) error {
 	if err != nil {
 		return err
 	}
-	if name := encoding.Value(); !charset.IsUTF8(name) && (!utf8.Valid(given) || bytes.Contains(given, []byte{0}) || charset.Lacks(name, given)) {
+	if name := encoding.Value(); !canEncode(given, name) {
 		return invalid("%.200q is checked out in %.40s, so its content must be text in UTF-8 that has a form in that encoding", path, name)
 	}
 	content, err := a.withEndings(n, given, endings)
@@ -149,6 +150,11 @@ func (a *adder) file(n *node, path string) error {
 	}
 	n.content = content
 	return a.hold(len(content))
+}
+
+// canEncode reports whether a checkout can convert a file to an encoding, as far as that is known. The repository has it in UTF-8.
+func canEncode(content []byte, encoding string) bool {
+	return charset.IsUTF8(encoding) || utf8.Valid(content) && !bytes.Contains(content, []byte{0}) && !charset.Lacks(encoding, content)
 }
 
 // endings is what Git does with the line endings of a file that it adds.

@@ -14,9 +14,12 @@ import (
 func TestContentIsStoredAsGitAddStoresIt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, git.SHA1)
-	settings := []string{"", "text", "-text", "text=auto", "eol=lf", "eol=crlf", "text=auto eol=crlf", "binary eol=lf", "crlf", "crlf=input", "text=x", "ident"}
+	settings := []string{
+		"", "text", "-text", "text=auto", "eol=lf", "eol=crlf", "text=auto eol=crlf", "binary eol=lf", "crlf", "crlf=input", "text=x", "ident",
+	}
 	contents := []string{
-		"a\r\nb\r\n", "a\nb\r\n", "a\rb\r\n", "a\r\r\n", "\x00\r\n", "\x01\r\n", "a\r\n\x1a", strings.Repeat("a", 128) + "\x01\r\n", "$Id: 1 $ $Id:\n$ $Id$\n", "",
+		"a\r\nb\r\n", "a\nb\r\n", "a\rb\r\n", "a\r\r\n", "\x00\r\n", "\x01\r\n", "a\r\n\x1a", strings.Repeat("a", 128) + "\x01\r\n",
+		"$Id: 1 $ $Id:\n$ $Id$\n", "",
 	}
 	var stored, files []string
 	for i, setting := range settings {

@@ -25,7 +25,8 @@ func (f *fixture) requireMergesAsGit() (conflicts int) {
 			require.Equal(f.t, f.ID("HEAD").String(), hexOf(answer.Made), "%v: %s", method, answer.Reason)
 			continue
 		}
-		require.Equal(f.t, fmt.Sprintf("%q", f.records("diff", "-z", "--name-only", "--diff-filter=U")), fmt.Sprintf("%q", answer.Conflicts), method)
+		unmerged := f.records("diff", "-z", "--name-only", "--diff-filter=U")
+		require.Equal(f.t, fmt.Sprintf("%q", unmerged), fmt.Sprintf("%q", answer.Conflicts), method)
 		f.Git(strings.Fields(commands[2])...)
 		conflicts++
 	}
@@ -51,7 +52,8 @@ func TestMergesHeedAttributesAsACheckoutDoes(t *testing.T) {
 		"added by the source":         {topic: []string{root, "file -merge"}, conflicts: 1},
 		"removed by the source":       {base: []string{inner, "* -merge"}, topic: []string{inner, ""}, conflicts: 1},
 		"merged from both sides": {
-			base: []string{inner, "#\n\n\n\n#\n"}, main: []string{inner, "#main\n\n\n\n#\n"}, topic: []string{inner, "#\n\n\n\n* -merge\n"}, conflicts: 1,
+			base: []string{inner, "#\n\n\n\n#\n"}, main: []string{inner, "#main\n\n\n\n#\n"},
+			topic: []string{inner, "#\n\n\n\n* -merge\n"}, conflicts: 1,
 		},
 		"a union": {base: []string{inner, "NEWS merge=union"}, main: []string{"a/b/NEWS", "main\n"}, topic: []string{"a/b/NEWS", "topic\n"}},
 	} {
@@ -87,7 +89,8 @@ func TestARebaseConvertsCommitsAsGitDoes(t *testing.T) {
 	f.Commit("base", "a", "a")
 	write := func(parent, name, headers string) string {
 		f.Commit("for its tree", fmt.Sprintf("%x", name), "new")
-		text := fmt.Appendf(nil, "tree %s\nparent %s\nauthor %s <a@b> 1 +0000\ncommitter C <c@d> 2 +0000\n%s\n%[3]s\n", f.ID("HEAD^{tree}"), parent, name, headers)
+		text := fmt.Appendf(nil, "tree %s\nparent %s\nauthor %s <a@b> 1 +0000\ncommitter C <c@d> 2 +0000\n%s\n%[3]s\n",
+			f.ID("HEAD^{tree}"), parent, name, headers)
 		return strings.TrimSpace(string(f.Pipe(text, "hash-object", "-w", "-t", "commit", "--stdin")))
 	}
 	tip := f.ID("main").String()
@@ -101,7 +104,7 @@ func TestARebaseConvertsCommitsAsGitDoes(t *testing.T) {
 
 	q := mergeQuestion(pb.Browse_Merge_REBASE, "main", "unknown")
 	f.ask(q)
-	q.GetMerge().Authorship = &pb.Browse_Authorship{Committer: []byte("Zoë <z@z> 1 +0000"), Author: authorship.Author, Message: authorship.Message}
+	q.GetMerge().Authorship = &pb.Browse_Authorship{Committer: []byte("Zoë <z@z> 1 +0000"), Author: authorship.Author}
 	f.fails(q, pb.Browsed_CONFLICT, "cannot be converted")
 }
 
@@ -114,7 +117,8 @@ func TestPatchesHeedTheHeadsAttributes(t *testing.T) {
 	}
 	f.Commit("base", append(files("1\n"), "src/deep/gone.min", "1\n")...)
 	f.Git("rm", "-q", "src/deep/gone.min")
-	f.Commit("head", append(files("2\n"), ".gitattributes", "lock -diff\n*.min binary\n", "src/.gitattributes", "*.py diff=python\ndata diff\n")...)
+	f.Commit("head", append(files("2\n"), ".gitattributes", "lock -diff\n*.min binary\n",
+		"src/.gitattributes", "*.py diff=python\ndata diff\n")...)
 	f.refresh()
 	var patches string
 	binary := map[string]bool{}
@@ -129,7 +133,8 @@ func TestPatchesHeedTheHeadsAttributes(t *testing.T) {
 func TestArchivesSubstituteFromTheVisibleReferences(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, git.SHA1)
-	f.Commit("first", "dir/.gitattributes", "version export-subst", "dir/version", "$Format:%(describe) (%D) %aN$", "tags", "$Format:%(describe:tags)$")
+	f.Commit("first", "dir/.gitattributes", "version export-subst", "dir/version", "$Format:%(describe) (%D) %aN$",
+		"tags", "$Format:%(describe:tags)$")
 	f.Git("tag", "-am", "v1", "v1")
 	old := f.Commit("second").String()
 	f.Git("branch", "release")
@@ -165,7 +170,8 @@ func TestPeopleAreMappedAsGitMapsThem(t *testing.T) {
 	f := newFixture(t, git.SHA1)
 	for _, who := range []string{"A <a@x>", "B <B@X>", "c <c@x>", "Other <c@x>", "D <d@x>", "E <>", "F <f@x>", "G <g@x>", "\xc8 <h@x>"} {
 		parent := f.Commit("base", "file", who)
-		text := fmt.Appendf(nil, "tree %s\nparent %s\nauthor %s 1 +0000\ncommitter %[3]s 2 +0000\nencoding cp1251\n\nm\n", f.ID("HEAD^{tree}"), parent, who)
+		text := fmt.Appendf(nil, "tree %s\nparent %s\nauthor %s 1 +0000\ncommitter %[3]s 2 +0000\nencoding cp1251\n\nm\n",
+			f.ID("HEAD^{tree}"), parent, who)
 		f.Git("reset", "-q", strings.TrimSpace(string(f.Pipe(text, "hash-object", "-w", "-t", "commit", "--stdin"))))
 	}
 	old := f.ID("HEAD").String()

@@ -140,7 +140,8 @@ func joinRuns(runs []run) (joined []run) {
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.Line, b.Line) })
 	var last run
 	for _, next := range runs {
-		if last.commit == next.commit && last.OriginalLine+last.Count == next.OriginalLine && bytes.Equal(last.OriginalPath, next.OriginalPath) {
+		if last.commit == next.commit && last.OriginalLine+last.Count == next.OriginalLine &&
+			bytes.Equal(last.OriginalPath, next.OriginalPath) {
 			last.Count += next.Count
 		} else {
 			joined, last = append(joined, next), next

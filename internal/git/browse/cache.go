@@ -177,7 +177,8 @@ func (s historySource) Read(id git.ID) (git.Object, error) {
 	header, _ := s.Format().ParseCommit(object.Data)
 	parents := (len(object.Data)-len(header.Rest))/lineBytes - 1
 	if parents > usualParents && s.index.octopusParents.Add(int64(parents)) > MaxOctopusParents {
-		return git.Object{}, overLimit("the merges of more than %d parents in this history have more than %d in all", usualParents, MaxOctopusParents)
+		return git.Object{}, overLimit("the merges of more than %d parents in this history have more than %d in all",
+			usualParents, MaxOctopusParents)
 	}
 	return object, err
 }

@@ -44,7 +44,8 @@ func (m *measurer) measure(tree git.ID, room int) (e extent, err error) {
 	return e, err
 }
 
-var errPathTooLong = overLimit("a path would have more than %d bytes or lie too many folders deep, so no checkout could hold it", MaxCheckoutPathBytes)
+var errPathTooLong = overLimit("a path would have more than %d bytes or lie too many folders deep, so no checkout could hold it",
+	MaxCheckoutPathBytes)
 
 func (m *measurer) read(tree git.ID, room int) (e extent, err error) {
 	data, err := m.r.keep(tree, git.Tree)

@@ -150,8 +150,9 @@ func (r *reader) pageOfTree(id git.ID, tree pack.Buffer, page page) (count int, 
 	if c.Exists() {
 		r.MoreAfter = uint32(count)
 	}
-	entries := part(tree, start, offset())
-	r.Objects = append(r.Objects, &pb.Browsed_Object{Id: id.Append(nil), Kind: uint32(git.Tree), Size: uint64(len(tree.Data)), Data: entries})
+	r.Objects = append(r.Objects, &pb.Browsed_Object{
+		Id: id.Append(nil), Kind: uint32(git.Tree), Size: uint64(len(tree.Data)), Data: part(tree, start, offset()),
+	})
 	return count, nil
 }
 

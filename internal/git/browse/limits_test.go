@@ -63,7 +63,9 @@ func TestRevisionsAreNamedAsInGit(t *testing.T) {
 	f.Git("branch", first.String())
 	f.Git("update-ref", "refs/pull/1/head", first.String())
 	f.refresh()
-	for rev, want := range map[string]git.ID{"": second, "HEAD": second, "tags/both": first, "heads/both": second, "pull/1/head": first, first.String(): first} {
+	for rev, want := range map[string]git.ID{
+		"": second, "HEAD": second, "tags/both": first, "heads/both": second, "pull/1/head": first, first.String(): first,
+	} {
 		require.Equal(t, want.Bytes(), f.ask(rawQuestion("a", rev)).Resolved[0], rev)
 	}
 	f.fails(rawQuestion("a", "both"), pb.Browsed_INVALID, "ambiguous")

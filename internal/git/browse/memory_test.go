@@ -131,7 +131,8 @@ func TestAPageOfBlameEndsWhenItsCommitsFillIt(t *testing.T) {
 	var script bytes.Buffer
 	for i := range lines {
 		subject, file := strings.Repeat("s", MaxCommitBytes), numberedUpTo(i)
-		fmt.Fprintf(&script, "commit refs/heads/main\ncommitter C <c> 1 +0000\ndata %d\n%s\nM 100644 inline f\ndata %d\n%s\n", len(subject), subject, len(file), file)
+		fmt.Fprintf(&script, "commit refs/heads/main\ncommitter C <c> 1 +0000\ndata %d\n%s\nM 100644 inline f\ndata %d\n%s\n",
+			len(subject), subject, len(file), file)
 	}
 	f.Pipe(script.Bytes(), "fast-import", "--quiet")
 	f.refresh()

@@ -19,7 +19,8 @@ func TestNoReferenceCanPassForAnother(t *testing.T) {
 	f.Git("checkout", "-q", "main")
 	absent := strings.Repeat("7", 40)
 	for _, ref := range []string{
-		"tags/main", "tags/heads/main", "tags/refs/heads/main", "heads/refs/heads/main", "refs/heads/main", "tags/refs/heads/gone", "tags/heads/gone",
+		"tags/main", "tags/heads/main", "tags/refs/heads/main", "heads/refs/heads/main", "refs/heads/main",
+		"tags/refs/heads/gone", "tags/heads/gone",
 		"HEAD", "tags/HEAD", "heads/HEAD", "tags/" + base.String(), "heads/" + absent, "tags/topic", "other",
 	} {
 		f.Git("update-ref", "refs/"+ref, topic.String())

@@ -61,7 +61,8 @@ func (r *reader) mapped(header git.CommitHeader, field string) *pb.Browsed_Perso
 	return nil
 }
 
-// ListedHeader parses a commit of a listing and, if it can, converts it to UTF-8. Imported history holds malformed commits, which come out empty.
+// ListedHeader parses a commit of a listing and, if it can, converts it to UTF-8.
+// Imported history holds malformed commits, which come out empty.
 func ListedHeader(format git.Format, commit *pb.Browsed_Object) git.CommitHeader {
 	header, _ := format.ParseCommit(commit.Data)
 	if charset.Of(header) == "" {

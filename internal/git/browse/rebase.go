@@ -109,10 +109,12 @@ func (m *merger) replay(id, tree, parent git.ID) (git.ID, error) {
 		c.Rest, converted = charset.Mend(c.Rest), true
 	}
 	if !converted && !charset.IsPlain(committer) {
-		return git.ID{}, conflict("it cannot be converted from its encoding, %.40q: rebase it with git, or give a committer in ASCII", charset.Of(c))
+		return git.ID{}, conflict("it cannot be converted from its encoding, %.40q: rebase it with git, or give a committer in ASCII",
+			charset.Of(c))
 	}
 	author, _ := c.Field("author ")
 	encoding, _ := c.Field("encoding ")
 	_, message, _ := bytes.Cut(c.Rest, []byte("\n\n"))
-	return m.add(git.Commit, append(commitText(tree, fmt.Appendf(nil, "%scommitter %s\n%s\n", author, committer, encoding), parent), message...))
+	header := commitText(tree, fmt.Appendf(nil, "%scommitter %s\n%s\n", author, committer, encoding), parent)
+	return m.add(git.Commit, append(header, message...))
 }

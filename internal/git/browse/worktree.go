@@ -19,7 +19,7 @@ const (
 	blockBytes = 4 << 10
 )
 
-// workTree is a folder with nothing but a tree's .gitattributes files. Before version 2.43 that is the only way to have Git read them.
+// workTree is a folder with nothing but a tree's .gitattributes files. Before version 2.41 that is the only way to have Git read them.
 type workTree struct {
 	// path is empty if there are no such files.
 	path  string
