@@ -19,6 +19,9 @@ const (
 	maxStoredDepth = 32
 	// maxRewrittenBytes bounds the memory that one push may take for that.
 	maxRewrittenBytes = 8 << 20
+	// At maxDeferredDepth an object is stored whole even so, or pushes could build a chain that readers take for a cycle.
+	// A thin pack's index records no depth over 255.
+	maxDeferredDepth = 250
 	// objectOverheadBytes is roughly what an object costs besides its bytes.
 	objectOverheadBytes = 200
 )
@@ -126,7 +129,7 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 {
 	content := buffer.Data
 	tooDeep := int(packed.Depth) > min(maxStoredDepth, 1+len(content)/bytesPerDelta)
-	if tooDeep && c.rewrittenBytes+len(content) <= maxRewrittenBytes {
+	if tooDeep && (c.rewrittenBytes+len(content) <= maxRewrittenBytes || packed.Depth >= maxDeferredDepth) {
 		c.rewrittenBytes += len(content)
 		packed = git.Packed{Kind: packed.Kind, Size: uint64(len(content)), Deflated: pack.Deflate(content)}
 		c.bytes += cap(packed.Deflated)

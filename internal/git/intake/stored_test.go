@@ -94,3 +94,11 @@ func TestWhatWouldOverwhelmReadersIsRefusedFromVersion3(t *testing.T) {
 	require.NoError(t, s.judge(newest(), octopus(intake.MaxParents)))
 	require.ErrorContains(t, s.judge(newest(), bomb(1, pack.MaxDeltaBytes>>20)), "send it whole")
 }
+
+func TestNoPushMakesAStoredChainOfDeltasLong(t *testing.T) {
+	s := emptyServer(t)
+	data, _ := gittest.Versions(git.SHA1, 1000, 300<<10) // Too much to store each that is deep as a whole object.
+	for _, packed := range s.accept(data).Objects() {
+		require.Less(t, packed.Depth, uint32(255))
+	}
+}

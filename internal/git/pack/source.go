@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// MaxChain is the longest chain of deltas that is not taken for a cycle.
+	// MaxChain is the longest chain of deltas that a pack may bring.
 	MaxChain = 1 << 16
+	// A chain longer than maxStoredChain is taken for a cycle. Older releases let small pushes add to one chain without end.
+	maxStoredChain = 1 << 18
 	// MaxObjectBytes is the largest size that is not taken for damage.
 	MaxObjectBytes = 1 << 40
 	// peekBytes are read with an entry's header. Most deltas and commits are no longer.
@@ -203,7 +205,7 @@ func (l *link) readHeader() error {
 // base locates the entry to which l, the one at that depth of a chain, is a delta.
 func (s *Source) base(l *link, depth int) (link, error) {
 	switch {
-	case depth > MaxChain:
+	case depth > maxStoredChain:
 		return link{}, l.damaged(errors.New("deltas form a cycle"))
 	case l.baseOffset != 0:
 		return linkAt(l.file, l.baseOffset), nil

@@ -82,10 +82,9 @@ func verifyReached(source *pack.Source, tips [][]byte) error {
 
 // eachLink calls each for what an object refers to, and fails if the object is not there.
 func eachLink(source *pack.Source, id git.ID, each func(fsck.Link)) error {
-	switch kind, err := source.Kind(id); {
-	case kind == git.None:
+	if kind, err := source.Kind(id); kind == git.None {
 		return cmp.Or(err, source.Explain(git.Absent(id)))
-	case kind == git.Blob:
+	} else if kind == git.Blob {
 		return nil
 	}
 	object, err := source.Load(id)
