@@ -12,23 +12,29 @@ var errNoRoom = fmt.Errorf("%w: requests in progress have used up this server's 
 // Budget shares out a number of bytes, and never makes anybody wait. A repository
 // gets more only while it leaves as much free as its other requests hold, so
 // a storm on one takes half, and storms on many still leave room for the quiet.
+// A client must also leave free a quarter of what its other requests hold, so it cannot use up a repository's share, or the rest.
 type Budget struct {
 	limit    int64
 	gauge    prometheus.Gauge
 	refusals prometheus.Counter
 
-	mu     sync.Mutex
-	used   int64
-	byRepo map[string]int64
+	mu               sync.Mutex
+	used             int64
+	byRepo, byHolder map[string]int64
 }
 
 // NewBudget returns a budget of limit bytes, which reports to those metrics.
 func NewBudget(limit int64, used prometheus.Gauge, refusals prometheus.Counter) *Budget {
-	return &Budget{limit: limit, gauge: used, refusals: refusals, byRepo: map[string]int64{}}
+	return &Budget{limit: limit, gauge: used, refusals: refusals, byRepo: map[string]int64{}, byHolder: map[string]int64{}}
 }
 
 // For returns an empty reservation for a request of repo.
 func (b *Budget) For(repo string) Reservation { return Reservation{budget: b, repo: repo} }
+
+// ForHolder is For where a client decides how long the request lasts.
+func (b *Budget) ForHolder(repo, holder string) Reservation {
+	return Reservation{budget: b, repo: repo, holder: holder}
+}
 
 // Used returns how many bytes are reserved.
 func (b *Budget) Used() int64 {
@@ -39,9 +45,9 @@ func (b *Budget) Used() int64 {
 
 // Reservation is one request's share of a Budget.
 type Reservation struct {
-	budget *Budget
-	repo   string
-	bytes  int64
+	budget       *Budget
+	repo, holder string
+	bytes        int64
 }
 
 // Take adds to the reservation, or returns ErrBusy.
@@ -60,7 +66,11 @@ func (r *Reservation) takeWithin(bytes, limit int64) bool {
 	b := r.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if others := b.byRepo[r.repo] - r.bytes; b.used+bytes > min(limit, b.limit-others) {
+	others := b.byRepo[r.repo] - r.bytes
+	if r.holder != "" {
+		others += (b.byHolder[r.holder] - r.bytes) / 4
+	}
+	if b.used+bytes > min(limit, b.limit-others) {
 		return false
 	}
 	r.change(bytes)
@@ -78,10 +88,15 @@ func (r *Reservation) change(bytes int64) {
 	b := r.budget
 	r.bytes += bytes
 	b.used += bytes
-	if held := b.byRepo[r.repo] + bytes; held > 0 {
-		b.byRepo[r.repo] = held
-	} else {
-		delete(b.byRepo, r.repo)
-	}
+	addHeld(b.byRepo, r.repo, bytes)
+	addHeld(b.byHolder, r.holder, bytes)
 	b.gauge.Set(float64(b.used))
+}
+
+func addHeld(held map[string]int64, key string, bytes int64) {
+	if sum := held[key] + bytes; sum > 0 {
+		held[key] = sum
+	} else {
+		delete(held, key)
+	}
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -39,6 +40,9 @@ type Token struct {
 	// ancestors are the tokens that it descends from. Revoking one of them revokes it.
 	ancestors []string
 }
+
+// Holder names the token where a gateway shares out its room. A forge's user has no token, and goes by its subject.
+func (t *Token) Holder() string { return cmp.Or(t.ID, t.Subject) }
 
 // chain returns the issuers of whatever t makes.
 func (t *Token) chain() []string { return append(slices.Clip(t.Issuers), t.Subject) }

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/feed"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/request"
 	"quorate/internal/inspect"
 	"quorate/internal/store"
@@ -127,6 +128,7 @@ func (s *Server) serve(c *call) (err error) {
 		return err
 	}
 	request.From(c.Context()).Subject = c.token.Subject
+	connlimit.Identify(c.Context(), c.token.Holder())
 	if err := protocol.ValidRepoName(c.repo); ofRepo && err != nil {
 		return invalid("%v", err)
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 func (s *Server) createCommit(c *call) error {
-	held, size := s.Memory.For(c.repo), c.ContentLength
+	held, size := s.Memory.ForHolder(c.repo, c.token.Holder()), c.ContentLength
 	defer held.Release()
 	if size < 0 {
 		size = maxCommitBodyBytes

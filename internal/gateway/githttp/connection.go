@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"quorate/internal/gateway/connlimit"
 )
 
 // Git makes its pack between a push's GET and its POST, and may run a hook. After pushGap the POST is no longer awaited.
@@ -34,7 +36,7 @@ func (cs *Connections) Attach(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
 		c := &connection{socket: socket, all: cs}
 		cs.open.Store(socket, c)
-		return context.WithValue(ctx, connectionKey{}, c)
+		return context.WithValue(connlimit.Context(ctx, socket), connectionKey{}, c)
 	}
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {

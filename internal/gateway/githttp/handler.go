@@ -17,6 +17,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
@@ -76,12 +77,13 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	record.Subject, record.Repo = token.Subject, repo
+	connlimit.Identify(ctx, token.Holder())
 	if route == nil && lfs {
 		h.serveLFS(ctx, w, r, &token.Grant, repo)
 		return
 	}
 	if err == nil {
-		err = h.serve(ctx, c, &token.Grant, repo)
+		err = h.serve(ctx, c, token, repo)
 	}
 	switch {
 	case errors.Is(err, wire.ErrNoRequest): // Git probes before a large POST.
@@ -120,8 +122,8 @@ func Begin(log *request.Log, w http.ResponseWriter, r *http.Request, operation r
 	return ctx, record
 }
 
-func (h *Handler) serve(ctx context.Context, c *httpConn, grant *auth.Grant, repo string) (err error) {
-	service, header := c.route.service, c.r.Header
+func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, repo string) (err error) {
+	service, header, grant := c.route.service, c.r.Header, &token.Grant
 	leave, err := h.Drain.Enter(c.route.operation)
 	if err != nil {
 		return err
@@ -129,7 +131,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, grant *auth.Grant, rep
 	defer leave()
 	s := &gateway.Session{
 		Ctx: ctx, V2: wire.WantsV2(strings.Join(header["Git-Protocol"], ":")),
-		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.For(repo), Conn: c,
+		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.ForHolder(repo, token.Holder()), Conn: c,
 	}
 	defer s.Memory.Release()
 	if err := s.Grant(grant, service, repo); err != nil {

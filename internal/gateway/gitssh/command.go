@@ -99,7 +99,7 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	s := c.session
 	c.began = time.Now()
 	err := c.Reauthorize(s)
-	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.For(s.Repo), cmp.Or(s.Repo, c.name)
+	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.ForHolder(s.Repo, s.Subject), cmp.Or(s.Repo, c.name)
 	defer s.Memory.Release()
 	if err == nil {
 		record.Subject = s.Subject

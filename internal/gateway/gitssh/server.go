@@ -13,6 +13,7 @@ import (
 	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
@@ -20,8 +21,8 @@ import (
 const (
 	// prefixesFlag is githttp.PrefixesHeader for SSH, as an option of git-receive-pack.
 	prefixesFlag = "--prefixes="
-	// keyExtension carries a client's key from the handshake to its commands.
-	keyExtension = "quorate-key"
+	// These carry a client's key and its subject out of the handshake.
+	keyExtension, subjectExtension = "quorate-key", "quorate-subject"
 	// maxChannels bounds the commands that one connection runs at a time.
 	maxChannels = 16
 	// lastWordTime is how long a client gets to take the reason why its connection is being closed.
@@ -70,11 +71,14 @@ func Serve(listener net.Listener, o Options) *Server {
 		if err := s.AwaitRights(); err != nil {
 			return nil, &ssh.BannerError{Err: err, Message: err.Error() + "\n"}
 		}
-		_, _, err := s.Access.AdmitSSH(key, "", auth.LogIn)
+		grant, _, err := s.Access.AdmitSSH(key, "", auth.LogIn)
 		if errors.Is(err, auth.ErrForgeFailed) {
 			err = &ssh.BannerError{Err: err, Message: err.Error() + "\n"}
 		}
-		return &ssh.Permissions{Extensions: map[string]string{keyExtension: string(key.Marshal())}}, err
+		if err != nil {
+			return nil, err
+		}
+		return &ssh.Permissions{Extensions: map[string]string{keyExtension: string(key.Marshal()), subjectExtension: grant.Subject}}, nil
 	}
 	go s.accept()
 	return s
@@ -109,6 +113,7 @@ func (s *Server) serve(socket net.Conn) {
 	if err != nil {
 		return
 	}
+	connlimit.Identify(connlimit.Context(ctx, socket), conn.Permissions.Extensions[subjectExtension])
 	go ssh.DiscardRequests(requests)
 
 	idle := s.IdleTime

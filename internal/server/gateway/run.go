@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"syscall"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/api/handlers"
@@ -22,6 +21,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
+	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/inspect"
@@ -152,7 +152,7 @@ func listen(address string, limits *config.Limits) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return netutil.LimitListener(listener, limits.MaxConnections), nil
+	return connlimit.Listen(listener, limits.MaxConnections), nil
 }
 
 // boundUnsent keeps the kernel from taking megabytes for each client that does not read.

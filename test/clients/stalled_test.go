@@ -1,0 +1,96 @@
+package clients
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+	"quorate/internal/gateway"
+	"quorate/test/harness"
+)
+
+// stall opens connections that send some text and then, if they trickle, a byte now and then. They end with the test.
+func stall(t *testing.T, address string, count int, trickle bool, text func(i int) string) {
+	for i := range count {
+		conn, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		_, err = io.WriteString(conn, text(i))
+		go func() {
+			for ; trickle && err == nil; time.Sleep(200 * time.Millisecond) {
+				_, err = io.WriteString(conn, "f")
+			}
+		}()
+	}
+}
+
+// requireServed pushes and lists. The stalled connections would outlast the test's patience.
+func requireServed(s *stage) {
+	s.commit(s.work, 1)
+	for _, command := range [][]string{{"push", "origin", "main"}, {"ls-remote"}} {
+		done := make(chan error, 1)
+		go func() {
+			_, err := s.work.Try(nil, command...)
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			require.NoError(s, err)
+		case <-time.After(harness.Timeout):
+			s.Fatal("the client is locked out")
+		}
+	}
+}
+
+func TestStalledConnectionsLockNobodyElseOut(t *testing.T) {
+	t.Parallel()
+	const limit = 40
+	f := newForge(t)
+	f.setLimits(t, func(l *config.Limits) {
+		l.MaxConnections, l.RequestMemoryBytes, l.GreetingTime = limit, 32*gateway.SessionBytes, l.IdleTime
+	})
+	web, secure := strings.TrimPrefix(f.URLs[0], "http://"), strings.TrimPrefix(f.SSH[0], "ssh://git@")
+	token := f.Quorate("token", "create", "--repo=*", "--scope=read")
+	fetchOf := func(repo string) string {
+		return "POST /" + repo + ".git/git-upload-pack HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer " + token +
+			"\r\nContent-Type: application/x-git-upload-pack-request\r\nContent-Length: 99999\r\n\r\nfff0"
+	}
+	t.Run("one token, on the same repository", func(t *testing.T) {
+		s := f.stage(t, way{version: 2})
+		stall(t, web, limit+8, false, func(int) string { return fetchOf(s.name) })
+		requireServed(s)
+	})
+	t.Run("one token that trickles, on many repositories", func(t *testing.T) {
+		s := f.stage(t, way{version: 2})
+		stall(t, web, limit+8, true, func(i int) string { return fetchOf(fmt.Sprint("other/", i)) })
+		requireServed(s)
+	})
+	t.Run("no token", func(t *testing.T) {
+		s := f.stage(t, way{version: 2})
+		stall(t, web, limit+8, true, func(int) string { return "GET /" })
+		requireServed(s)
+	})
+	t.Run("no key", func(t *testing.T) {
+		s := f.stage(t, way{ssh: true})
+		stall(t, secure, limit+8, false, func(int) string { return "SSH-2.0-stalled\r\n" })
+		requireServed(s)
+	})
+	t.Run("one key", func(t *testing.T) {
+		s := f.stage(t, way{ssh: true})
+		key, _ := newKey(t)
+		register(t, f.Cluster, key, auth.SSHKey{Grant: auth.Grant{Subject: "eve", Repo: "*", Scope: auth.Read}})
+		for range limit {
+			conn, err := dialSSH(secure, key)
+			require.NoError(t, err)
+			defer conn.Close()
+		}
+		requireServed(s)
+	})
+}
