@@ -88,6 +88,7 @@ func TestARequestThatIsHeldOpenDoesNotOutliveItsToken(t *testing.T) {
 	for path, body := range map[string]string{
 		"/app.git/git-receive-pack": string(wire.Append(nil, tip, " ", zero, " refs/heads/doomed\x00report-status")) + wire.FlushPacket,
 		"/app.git/git-upload-pack":  string(wire.Append(nil, "command=ls-refs")) + wire.FlushPacket,
+		"/api/v1/repos/app/-/refs":  fmt.Sprintf(`{"updates": [{"ref": "refs/heads/doomed", "old": %q, "new": %q}]}`, tip, zero),
 	} {
 		token := tokenFor(c, "write", "app")
 		// The gateway asks for the body only once it has admitted the request.

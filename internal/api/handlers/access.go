@@ -10,7 +10,34 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/gateway"
 )
+
+// rightsCheck is what it takes to check a call's credentials again.
+type rightsCheck struct {
+	access *auth.Access
+	scope  auth.Scope
+	at     time.Time
+}
+
+// checkRights is called after a wait that the client controls, during which its rights may have been taken away.
+func (c *call) checkRights() error {
+	was := c.admitted
+	if time.Since(was.at) < gateway.RightsHoldFor {
+		return nil
+	}
+	access := was.access.AsOf(was.at)
+	if c.repo == "" {
+		_, err := access.Authenticate(c.Request)
+		return err
+	}
+	token, _, err := access.Admit(c.Request, c.name, cmp.Or(was.scope, auth.Read))
+	if err != nil {
+		return err
+	}
+	c.token = token
+	return c.need(c.repo, was.scope)
+}
 
 // audit logs a change of access, which no repository's feed records.
 func (c *call) audit(what string, args ...any) {

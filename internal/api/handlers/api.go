@@ -143,6 +143,7 @@ func (s *Server) serve(c *call) (err error) {
 	if err := c.accept(chosen.takes); err != nil {
 		return err
 	}
+	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
 	return chosen.handle(c)
 }
 

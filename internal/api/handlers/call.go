@@ -26,6 +26,8 @@ type call struct {
 	*http.Request
 	w     http.ResponseWriter
 	token *auth.Token
+	// admitted is how the token was checked.
+	admitted rightsCheck
 	// name is the repository in the path, if there is one, and repo the valid name under which it is stored.
 	name, repo string
 	params     url.Values

@@ -32,6 +32,7 @@ func (s *Server) feedPage(c *call, cursor string) error {
 		limit = types.MaxPage
 	}
 	page, err := s.Feed.Read(c.Context(), cursor, limit, wait)
+	err = cmp.Or(c.checkRights(), err)
 	switch {
 	case errors.Is(err, feed.ErrBadCursor):
 		return invalid("%v", err)

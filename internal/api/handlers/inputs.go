@@ -80,6 +80,9 @@ func decodeUpTo[T any](c *call, maxBytes int64) (body T, err error) {
 		return body, invalid("reading the body: %v", err)
 	}
 	_ = deadlines.SetReadDeadline(time.Time{})
+	if err := c.checkRights(); err != nil {
+		return body, err
+	}
 	text = bytes.TrimSpace(text)
 	if len(text) == 0 {
 		return body, nil
