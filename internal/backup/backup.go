@@ -55,7 +55,8 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode) (R
 		return Report{}, err
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(saved, maps.Keys(live)))))
-	return t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
+	accessErr := retry(ctx, func() error { return t.saveAccess(ctx, f) }) // Its failure must not cost the repositories their backup.
+	report, err := t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
 		if _, listed := live[name]; listed {
 			now, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true})
 			if err == nil {
@@ -67,6 +68,10 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode) (R
 		// Only a tombstone says that a repository was deleted: an empty cluster must not empty its backup.
 		return f.keep(name, deleted[name].Deleted, mode)
 	})
+	if accessErr != nil {
+		report.Failed = append(report.Failed, Failure{wholeCluster, accessErr.Error()})
+	}
+	return report, err
 }
 
 func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[string]types.Summary, error) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -152,30 +153,49 @@ func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _
 	return copies, nil
 }
 
-// inBackup returns the manifests of a repository whose bundles have any of the objects.
+// inBackup returns the manifests whose bundles have any of the objects. It goes by the folder for a repository's relatives,
+// as the cluster no longer has the objects of one that was purged or rewritten.
 func inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ error) {
 	f, err := openFolder(dir, syscall.LOCK_SH)
 	if err != nil {
 		return nil, err
 	}
 	defer f.close()
-	paths, err := fs.Glob(f.FS(), fileOf(e.Repo, "manifest*.json"))
+	family := protocol.FamilyOf(e.Repo)
+	repos, err := f.folders(family)
 	if err != nil {
 		return nil, err
 	}
-	for _, path := range paths {
-		name, advice := filepath.Base(path), "delete them and the manifest"
-		if name == manifestName {
-			advice = "run quorate backup, which replaces them, or delete the folder if the repository is gone"
+	for _, repo := range slices.DeleteFunc(repos, func(repo string) bool { return protocol.FamilyOf(repo) != family }) {
+		entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
+		if err != nil {
+			return nil, err
 		}
-		switch held, err := f.holds(ctx, e.Repo, name, e.Objects); {
-		case err != nil:
-			copies = append(copies, Copy{filepath.Join(dir, path), fmt.Sprintf("its bundles cannot be searched: %v", err)})
-		case held:
-			copies = append(copies, Copy{filepath.Join(dir, path), "its bundles have the objects: " + advice})
+		for _, entry := range entries {
+			if why := f.searchFile(ctx, repo, entry.Name(), e); why != "" {
+				copies = append(copies, Copy{filepath.Join(dir, fileOf(repo, entry.Name())), why})
+			}
 		}
 	}
 	return copies, nil
+}
+
+// searchFile says what to do about a file that is a manifest with a copy of the objects, or returns nothing.
+func (f folder) searchFile(ctx context.Context, repo, name string, e Erasure) string {
+	if isManifest, _ := path.Match("manifest*.json", name); !isManifest {
+		return ""
+	}
+	switch held, err := f.holds(ctx, repo, name, e.Objects); {
+	case err != nil:
+		return fmt.Sprintf("its bundles cannot be searched: %v", err)
+	case !held:
+		return ""
+	case name != manifestName:
+		return "its bundles have the objects: delete them and the manifest"
+	case repo != e.Repo:
+		return "its bundles have the objects: erase them in " + repo + " and run quorate backup, or delete the folder if the repository is gone"
+	}
+	return "its bundles have the objects: run quorate backup, which replaces them, or delete the folder if the repository is gone"
 }
 
 // holds reports whether the bundles of a manifest have any of objects.

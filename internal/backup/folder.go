@@ -72,13 +72,25 @@ func openFolder(dir string, kind int) (f folder, err error) {
 		return f, err
 	}
 	f.lock, err = f.Open(".")
-	if err == nil && errors.Is(syscall.Flock(int(f.lock.Fd()), kind|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
-		err = fmt.Errorf("another backup or restore is using %s", dir)
+	if err == nil {
+		err = lockFailure(dir, kind, syscall.Flock(int(f.lock.Fd()), kind|syscall.LOCK_NB))
 	}
 	if err != nil {
 		f.close()
 	}
 	return f, err
+}
+
+// lockFailure lets a reader go on where there are no locks: it changes nothing, and checks what it reads.
+// Two writers would remove each other's bundles.
+func lockFailure(dir string, kind int, err error) error {
+	switch {
+	case errors.Is(err, syscall.EWOULDBLOCK):
+		return fmt.Errorf("another backup or restore is using %s", dir)
+	case err != nil && kind != syscall.LOCK_SH:
+		return fmt.Errorf("cannot lock %s, so two backups could damage it: %w", dir, err)
+	}
+	return nil
 }
 
 func (f folder) close() {
@@ -89,7 +101,16 @@ func (f folder) close() {
 func fileOf(repo, name string) string { return repo + repoSuffix + "/" + name }
 
 // repos lists the repositories that have a manifest, and whose names start with prefix.
-func (f folder) repos(prefix string) (names []string, _ error) {
+func (f folder) repos(prefix string) ([]string, error) {
+	names, err := f.folders(prefix)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, err := f.Stat(fileOf(name, manifestName))
+		return errors.Is(err, fs.ErrNotExist)
+	}), err
+}
+
+// folders lists the repositories that have a folder, and whose names start with prefix.
+func (f folder) folders(prefix string) (names []string, _ error) {
 	err := fs.WalkDir(f.FS(), ".", func(dir string, entry fs.DirEntry, err error) error {
 		if err != nil && dir == "lost+found" {
 			return fs.SkipDir
@@ -98,7 +119,7 @@ func (f folder) repos(prefix string) (names []string, _ error) {
 		if err != nil || !isRepo || !entry.IsDir() {
 			return err
 		}
-		if _, err := f.Stat(fileOf(name, manifestName)); !errors.Is(err, fs.ErrNotExist) && strings.HasPrefix(name, prefix) {
+		if strings.HasPrefix(name, prefix) {
 			names = append(names, name)
 		}
 		return fs.SkipDir
@@ -136,17 +157,21 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 }
 
 func (f folder) putManifest(m manifest, name string) error {
-	return f.put(m.Name, func(w io.Writer) (string, error) {
+	return putJSON(f, m.Name+repoSuffix, name, m)
+}
+
+func putJSON[T manifest | accessFile](f folder, dir, name string, value T) error {
+	return f.put(dir, func(w io.Writer) (string, error) {
 		encoder := json.NewEncoder(w)
 		encoder.SetIndent("", "  ")
-		return name, encoder.Encode(m)
+		return name, encoder.Encode(value)
 	})
 }
 
-// put durably adds a file to a repository's folder, under the name that write returns.
-func (f folder) put(repo string, write func(io.Writer) (string, error)) error {
-	partial := fileOf(repo, partialPrefix+rand.Text())
-	if err := f.makeDurably(path.Dir(partial)); err != nil {
+// put durably adds a file to dir, under the name that write returns.
+func (f folder) put(dir string, write func(io.Writer) (string, error)) error {
+	partial := path.Join(dir, partialPrefix+rand.Text())
+	if err := f.makeDurably(dir); err != nil {
 		return err
 	}
 	file, err := f.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -157,13 +182,13 @@ func (f folder) put(repo string, write func(io.Writer) (string, error)) error {
 	name, err := write(buffered)
 	err = errors.Join(err, buffered.Flush(), file.Sync(), file.Close())
 	if err == nil {
-		err = f.Rename(partial, fileOf(repo, name))
+		err = f.Rename(partial, path.Join(dir, name))
 	}
 	if err != nil {
 		_ = f.Remove(partial) // Or the next run will.
 		return err
 	}
-	return f.sync(path.Dir(partial))
+	return f.sync(dir)
 }
 
 func (f folder) makeDurably(dir string) error {
@@ -202,7 +227,7 @@ func (f folder) putBundle(m manifest, format git.Format, all refs, needs []strin
 	if id := all[types.UnescapeRef(m.Head)]; id != "" {
 		header = fmt.Appendf(header, "%s HEAD\n", id)
 	}
-	err := f.put(m.Name, func(file io.Writer) (string, error) {
+	err := f.put(m.Name+repoSuffix, func(file io.Writer) (string, error) {
 		sum, size := sha256.New(), newCounter()
 		w := io.MultiWriter(file, sum, size)
 		_, err := w.Write(append(header, '\n'))

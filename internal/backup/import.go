@@ -86,6 +86,9 @@ func (i *importer) run(ctx context.Context, source string) error {
 		if err := i.adopt(there.Summary); err != nil {
 			return err
 		}
+		if there.Head == policy.RestoringHead {
+			return errors.New("its restore has not finished: run quorate restore again")
+		}
 		// HEAD may be at the source's branch only for want of the default one, which this import may bring.
 		i.head = policy.Branches + types.UnescapeRef(*there.Settings.DefaultBranch)
 		i.present, err = i.refs(ctx)
@@ -134,6 +137,9 @@ func (i *importer) adopt(there types.Summary) (err error) {
 
 // mirror makes the cluster's repository like from, and then compares the two.
 func (i *importer) mirror(ctx context.Context, from local, goal contents) error {
+	if goal.head == policy.RestoringHead {
+		return fmt.Errorf("the source's HEAD is %s, which marks an unfinished restore", goal.head)
+	}
 	if i.head == "" {
 		created, err := i.Client.Create(ctx, i.name, types.CreateRequest{DefaultBranch: types.EscapeRef(goal.head), ObjectFormat: goal.format.String()})
 		if err != nil {

@@ -50,17 +50,64 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 	if err != nil {
 		return Report{}, err
 	}
+	var hooks types.Webhooks
+	err = retry(ctx, func() (err error) {
+		hooks, err = t.restoreAccess(ctx, f, len(selection.Names) == 0 && selection.Prefix == "" && !selection.Deleted)
+		return err
+	})
+	if err != nil {
+		return Report{}, err
+	}
+	awaitsHooks := hooks != types.Webhooks{}
+	report, err := t.eachSaved(ctx, f, names, func(ctx context.Context, r restorer) (bool, error) {
+		r.staysBlocked = awaitsHooks
+		return r.run(ctx, tombstones[r.to.name])
+	})
+	if err != nil || !awaitsHooks {
+		return report, err
+	}
+	return t.openBehind(ctx, f, hooks, names, report)
+}
+
+func (t *Transfer) eachSaved(ctx context.Context, f folder, names []string, do restoreStep) (Report, error) {
 	return t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
 		m, err := f.manifest(name)
 		if err != nil {
 			return false, err
 		}
-		r, err := t.remote(m.Name, m.ObjectFormat)
+		to, err := t.remote(m.Name, m.ObjectFormat)
 		if err != nil {
 			return false, err
 		}
-		return restorer{r, f, m}.run(ctx, tombstones[name])
+		return do(ctx, restorer{to: to, from: f, saved: m})
 	})
+}
+
+type restoreStep func(context.Context, restorer) (changed bool, err error)
+
+// openBehind turns on the cluster's webhooks, and then opens the repositories that have been filled.
+// So no client's push escapes the webhooks, and they are not asked about history that they passed long ago.
+func (t *Transfer) openBehind(ctx context.Context, f folder, hooks types.Webhooks, names []string, filled Report) (Report, error) {
+	err := retry(ctx, func() error {
+		_, err := t.Client.ChangeWebhooks(ctx, hooks)
+		return err
+	})
+	if err != nil {
+		return filled, fmt.Errorf("the repositories stay blocked, as the cluster's webhooks could not be set: %w", err)
+	}
+	var failed []string
+	for _, failure := range filled.Failed {
+		failed = append(failed, failure.Name)
+	}
+	opened, err := t.eachSaved(ctx, f, missing(names, failed), func(ctx context.Context, r restorer) (bool, error) {
+		there, err := r.describe(ctx)
+		if err != nil || there.Head != policy.RestoringHead {
+			return false, err
+		}
+		return true, r.applySettings(ctx)
+	})
+	filled.Changed, filled.Failed = max(filled.Changed-len(opened.Failed), 0), append(filled.Failed, opened.Failed...)
+	return filled, err
 }
 
 var errNotSaved = errors.New("there is no such repository to restore")
@@ -93,6 +140,12 @@ type restorer struct {
 	to    remote
 	from  folder
 	saved manifest
+	// staysBlocked leaves the last step for later.
+	staysBlocked bool
+}
+
+func (r restorer) describe(ctx context.Context) (types.Description, error) {
+	return r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{Secrets: true})
 }
 
 // run makes the cluster's repository like the saved one. Tombstone is zero unless the name was deleted there.
@@ -101,7 +154,7 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 	if err != nil {
 		return false, err
 	}
-	there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{Secrets: true})
+	there, err := r.describe(ctx)
 	if absent(err) {
 		return r.restoreAbsent(ctx, tombstone, goal)
 	}
@@ -113,7 +166,11 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 	if err != nil {
 		return false, err
 	}
-	updates, sameSettings := present.changes(goal), reflect.DeepEqual(there.Settings, r.saved.Settings)
+	settings := restoredSettings(there.Settings, r.saved.Settings)
+	if !reflect.DeepEqual(settings, r.saved.Settings) {
+		r.to.note(r.to.name, "it keeps settings that differ from the backup's, as a restore lifts no restriction: see quorate repo settings")
+	}
+	updates, sameSettings := present.changes(goal), reflect.DeepEqual(there.Settings, settings)
 	resumes := there.Head == policy.RestoringHead && !slices.ContainsFunc(updates, func(u update) bool { return u.old != "" && !isSlice(u) })
 	switch {
 	case len(updates) == 0 && sameSettings:
@@ -122,7 +179,7 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 		return false, r.needsForce("it exists, and differs from the backup in " + difference(updates, sameSettings))
 	case r.to.DryRun:
 		return r.plan("would overwrite " + difference(updates, sameSettings))
-	case len(updates) > 0:
+	case len(updates) > 0 || r.staysBlocked:
 		if err := r.closeToClients(ctx); err != nil {
 			return false, err
 		}
@@ -159,6 +216,11 @@ func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, go
 	}
 	if created.Head != policy.RestoringHead {
 		return false, fmt.Errorf("it was created meanwhile: %w", errTransient)
+	}
+	if *r.saved.Settings.StaleReads { // The last step would take its absence for an admin's choice.
+		if _, err := r.to.Client.Configure(ctx, r.to.name, types.Settings{StaleReads: new(true)}); err != nil {
+			return false, err
+		}
 	}
 	return true, r.fill(ctx, nil, goal)
 }
@@ -208,15 +270,12 @@ func (r restorer) checkFormat(there types.Summary) error {
 }
 
 // closeToClients lets the restore alone write, and any reference, with none of the repository's webhooks hearing of it.
-// It changes nothing unless the bundles are sound.
+// The cluster keeps the settings that this suspends. It changes nothing unless the bundles are sound.
 func (r restorer) closeToClients(ctx context.Context) error {
 	if err := r.from.check(r.saved, Checked); err != nil {
 		return err
 	}
-	_, err := r.to.Client.Configure(ctx, r.to.name, types.Settings{
-		DefaultBranch: new(policy.RestoringHead), ReadOnly: new(false), Blocked: new(true), QuotaBytes: new(uint64(0)),
-		Protections: &[]types.Protection{}, PreReceive: &types.Webhook{}, PostReceive: &types.Webhook{},
-	})
+	_, err := r.to.Client.Configure(ctx, r.to.name, types.Settings{DefaultBranch: new(policy.RestoringHead)})
 	return err
 }
 
@@ -230,7 +289,18 @@ func (r restorer) fill(ctx context.Context, present, goal refs) error {
 			return err
 		}
 	}
-	_, err := r.to.Client.Configure(ctx, r.to.name, r.saved.Settings)
+	if r.staysBlocked {
+		return nil
+	}
+	return r.applySettings(ctx)
+}
+
+// applySettings ends the restore. It reads the repository's settings again, as an admin may have changed them meanwhile.
+func (r restorer) applySettings(ctx context.Context) error {
+	there, err := r.describe(ctx)
+	if err == nil {
+		_, err = r.to.Client.Configure(ctx, r.to.name, restoredSettings(there.Settings, r.saved.Settings))
+	}
 	return err
 }
 

@@ -156,16 +156,25 @@ func persist(ctx context.Context, name string, do job) (changed bool, err error)
 	if err := cmp.Or(ctx.Err(), protocol.ValidRepoName(name)); err != nil {
 		return false, err
 	}
-	_, err = backoff.Retry(ctx, func() (struct{}, error) {
+	err = retry(ctx, func() error {
 		more, err := do(ctx, name)
 		changed = changed || more
+		return err
+	})
+	return changed, err
+}
+
+// retry repeats do while its failure is transient.
+func retry(ctx context.Context, do func() error) error {
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		err := do()
 		if !transient(err) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err
 	}, backoff.WithBackOff(&backoff.ExponentialBackOff{InitialInterval: firstRetry, Multiplier: 2, MaxInterval: time.Minute}),
 		backoff.WithMaxTries(maxAttempts), backoff.WithMaxElapsedTime(0))
-	return changed, err
+	return err
 }
 
 func transient(err error) bool {

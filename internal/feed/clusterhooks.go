@@ -36,9 +36,12 @@ func NewClusterHooks(control *clustermap.Client) *ClusterHooks {
 
 // Get never blocks.
 func (c *ClusterHooks) Get() Hooks {
-	hooks, _ := c.table.Get(hooksRow)
+	hooks, _ := c.Lookup()
 	return hooks
 }
+
+// Lookup is Get that also reports whether the webhooks have ever been set.
+func (c *ClusterHooks) Lookup() (Hooks, bool) { return c.table.Get(hooksRow) }
 
 // Change stores what edit makes of the webhooks. A post-receive webhook that it turns on hears of what follows.
 func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) error {

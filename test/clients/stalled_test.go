@@ -16,9 +16,11 @@ import (
 	"quorate/test/harness"
 )
 
-// stall opens connections that send some text and then, if they trickle, a byte now and then. They end with the test.
-func stall(t *testing.T, address string, count int, trickle bool, text func(i int) string) {
-	for i := range count {
+const connectionLimit = 40
+
+// stall opens too many connections, which send some text and then, if they trickle, a byte now and then. They end with the test.
+func stall(t *testing.T, address string, trickle bool, text func(i int) string) {
+	for i := range connectionLimit + 8 {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
@@ -51,10 +53,9 @@ func requireServed(s *stage) {
 
 func TestStalledConnectionsLockNobodyElseOut(t *testing.T) {
 	t.Parallel()
-	const limit = 40
 	f := newForge(t)
 	f.setLimits(t, func(l *config.Limits) {
-		l.MaxConnections, l.RequestMemoryBytes, l.GreetingTime = limit, 32*gateway.SessionBytes, l.IdleTime
+		l.MaxConnections, l.RequestMemoryBytes, l.GreetingTime = connectionLimit, 32*gateway.SessionBytes, l.IdleTime
 	})
 	web, secure := strings.TrimPrefix(f.URLs[0], "http://"), strings.TrimPrefix(f.SSH[0], "ssh://git@")
 	token := f.Quorate("token", "create", "--repo=*", "--scope=read")
@@ -64,29 +65,29 @@ func TestStalledConnectionsLockNobodyElseOut(t *testing.T) {
 	}
 	t.Run("one token, on the same repository", func(t *testing.T) {
 		s := f.stage(t, way{version: 2})
-		stall(t, web, limit+8, false, func(int) string { return fetchOf(s.name) })
+		stall(t, web, false, func(int) string { return fetchOf(s.name) })
 		requireServed(s)
 	})
 	t.Run("one token that trickles, on many repositories", func(t *testing.T) {
 		s := f.stage(t, way{version: 2})
-		stall(t, web, limit+8, true, func(i int) string { return fetchOf(fmt.Sprint("other/", i)) })
+		stall(t, web, true, func(i int) string { return fetchOf(fmt.Sprint("other/", i)) })
 		requireServed(s)
 	})
 	t.Run("no token", func(t *testing.T) {
 		s := f.stage(t, way{version: 2})
-		stall(t, web, limit+8, true, func(int) string { return "GET /" })
+		stall(t, web, true, func(int) string { return "GET /" })
 		requireServed(s)
 	})
 	t.Run("no key", func(t *testing.T) {
 		s := f.stage(t, way{ssh: true})
-		stall(t, secure, limit+8, false, func(int) string { return "SSH-2.0-stalled\r\n" })
+		stall(t, secure, false, func(int) string { return "SSH-2.0-stalled\r\n" })
 		requireServed(s)
 	})
 	t.Run("one key", func(t *testing.T) {
 		s := f.stage(t, way{ssh: true})
 		key, _ := newKey(t)
 		register(t, f.Cluster, key, auth.SSHKey{Grant: auth.Grant{Subject: "eve", Repo: "*", Scope: auth.Read}})
-		for range limit {
+		for range connectionLimit {
 			conn, err := dialSSH(secure, key)
 			require.NoError(t, err)
 			defer conn.Close()

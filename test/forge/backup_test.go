@@ -57,6 +57,7 @@ func TestBackupAndRestore(t *testing.T) {
 		"deleted-and-made-anew":               deletedAndMadeAnew,
 		"newer-data-is-spared":                newerDataIsSpared,
 		"damage-is-found-and-restore-resumes": damageIsFoundAndRestoreResumes,
+		"newer-restrictions-stay":             newerRestrictionsStay,
 		"names-are-exact":                     namesAreExact,
 		"a-flipped-bit-is-found":              aFlippedBitIsFound,
 		"a-prune-reaches-the-backup":          aPruneReachesTheBackup,
@@ -107,7 +108,7 @@ func settingsComeBackLast(b backups) {
 	b.from.Quorate("repo", "create", b.repo+"/empty", "--default-branch=dev", "--object-format=sha256")
 	hook := &types.Webhook{URL: "http://127.0.0.1:" + strings.Split(b.to.URLs[0], ":")[2] + "/healthz", Secret: hookSecret}
 	_, err := b.from.API.Configure(b.Context(), b.repo, types.Settings{
-		Landing: new(true), ReadOnly: new(true), Blocked: new(true), Hidden: &[]string{"refs/pull/"}, PreReceive: hook, PostReceive: hook,
+		Landing: new(true), StaleReads: new(true), ReadOnly: new(true), Blocked: new(true), Hidden: &[]string{"refs/pull/"}, PreReceive: hook, PostReceive: hook,
 		Protections: &[]types.Protection{{Pattern: "refs/*", Pushers: []string{"nobody"}}},
 	})
 	require.NoError(b, err)
@@ -164,7 +165,7 @@ func newerDataIsSpared(b backups) {
 	for _, newer := range []func(){
 		func() { source.Git("push", remote, "trunk:refs/heads/newer") },
 		func() { source.Git("push", remote, ":old/topic") },
-		func() { b.to.Quorate("repo", "settings", b.repo, "--read-only") },
+		func() { b.to.Quorate("repo", "settings", b.repo, "--landing") },
 		func() {
 			source.Git("push", remote, "trunk:main")
 			b.to.Quorate("repo", "protect", b.repo, "refs/*", "--no-force")

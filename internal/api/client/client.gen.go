@@ -10,6 +10,18 @@ import (
 	"quorate/internal/api/types"
 )
 
+// ShowAccess calls GET /access. Get what a backup keeps of the cluster itself, with the webhooks' secrets.
+func (c *Client) ShowAccess(ctx context.Context, headers ...Header) (types.Access, error) {
+	r := call{method: "GET", path: expand("/access"), headers: headers}
+	return fetch[types.Access](ctx, c, r)
+}
+
+// RestoreRights calls POST /access. Add a backup's revocations and retirements, and those of its SSH keys that the cluster has never had.
+func (c *Client) RestoreRights(ctx context.Context, body types.Rights, headers ...Header) error {
+	r := call{method: "POST", path: expand("/access"), headers: headers, body: body}
+	return c.do(ctx, r)
+}
+
 // ForgetProcess calls DELETE /control/processes. Stop expecting a gateway that is retired.
 func (c *Client) ForgetProcess(ctx context.Context, name string, headers ...Header) error {
 	r := call{method: "DELETE", path: expand("/control/processes"), headers: headers, query: url.Values{}}

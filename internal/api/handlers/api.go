@@ -140,10 +140,10 @@ func (s *Server) serve(c *call) (err error) {
 	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
 		return err
 	}
+	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
 	if err := c.accept(chosen.takes); err != nil {
 		return err
 	}
-	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
 	return chosen.handle(c)
 }
 

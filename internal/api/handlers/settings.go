@@ -25,7 +25,7 @@ const (
 )
 
 func describeSettings(meta *pb.Meta) types.Settings {
-	s := cmp.Or(meta.Settings, &pb.Settings{})
+	s := ownSettings(meta)
 	protections := []types.Protection{}
 	for _, p := range s.Protections {
 		protections = append(protections, types.Protection{Pattern: types.EscapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
@@ -33,7 +33,7 @@ func describeSettings(meta *pb.Meta) types.Settings {
 	return types.Settings{
 		DefaultBranch: new(strings.TrimPrefix(types.EscapeRef(meta.Head), branches)),
 		Landing:       &s.Landing, LandingStrict: &s.LandingStrict, LandingMergeCommits: &s.LandingMergeCommits,
-		ReadOnly: &s.ReadOnly, Blocked: &s.Blocked, StaleReads: &s.StaleReads,
+		ReadOnly: &s.ReadOnly, Blocked: new(meta.Settings.GetBlocked()), StaleReads: &s.StaleReads,
 		Hidden: describePrefixes(s.Hidden), HiddenFromFetch: describePrefixes(s.HiddenFromFetch), QuotaBytes: &s.QuotaBytes,
 		Protections: &protections, LFSURL: &s.LfsUrl,
 		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
@@ -121,13 +121,14 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 			return errNoRepo
 		}
 		old := cmp.Or(state.Meta.Settings, &pb.Settings{})
-		change := &pb.Meta{Settings: old.CloneVT()}
+		change := &pb.Meta{Settings: ownSettings(state.Meta)}
 		if err := edit(change); err != nil {
 			return err
 		}
 		if change.Settings.SizeVT() > maxSettingsBytes {
 			return invalid("the settings would be larger than %d bytes", maxSettingsBytes)
 		}
+		change.Settings = c.inForce(state.Meta, change)
 		generation = cmp.Or(generation, state.Meta.Generation)
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old}
 		answer, err := s.submit(c, push, nil)

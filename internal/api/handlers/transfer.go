@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"context"
 	"encoding/hex"
 	"net/http"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/control/clustermap"
 )
 
 func (s *Server) describeRepo(c *call) error {
@@ -31,8 +34,36 @@ func (s *Server) describeRepo(c *call) error {
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
 	}
-	if settings := state.Meta.Settings; secrets {
+	settings := ownSettings(state.Meta)
+	d.Settings.Blocked = &settings.Blocked
+	if secrets {
 		d.Settings.PreReceive.Secret, d.Settings.PostReceive.Secret = settings.GetPreReceive().GetSecret(), settings.GetPostReceive().GetSecret()
 	}
 	return reply(c, http.StatusOK, d)
+}
+
+func (s *Server) showAccess(c *call) error {
+	// The last change may have been made through another gateway. If control is down, a backup takes the cached copy.
+	ctx, cancel := context.WithTimeout(c.Context(), clustermap.AttemptTimeout)
+	defer cancel()
+	_, _ = s.Control.Fresh(ctx)
+	access := types.Access{Rights: s.Access.Rights()}
+	if hooks, set := s.Hooks.Lookup(); set {
+		whole := func(hook *pb.Webhook) *types.Webhook {
+			return &types.Webhook{URL: hook.GetUrl(), Secret: hook.GetSecret()}
+		}
+		access.Webhooks = &types.Webhooks{PreReceive: whole(hooks.PreReceive), PostReceive: whole(hooks.PostReceive)}
+	}
+	return reply(c, http.StatusOK, access)
+}
+
+func (s *Server) restoreRights(c *call) error {
+	saved, err := decode[auth.Rights](c)
+	if err == nil {
+		err = s.Access.Restore(c.Context(), c.token, saved)
+	}
+	if err == nil {
+		c.audit("rights restored", "ssh_keys", len(saved.SSHKeys), "revoked", len(saved.Revoked), "retired_keys", saved.RetiredKeys)
+	}
+	return c.done(err)
 }

@@ -449,6 +449,20 @@ paths:
       x-scope: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Certificates"}}}}
       responses: *done
+  /access:
+    get:
+      operationId: showAccess
+      summary: Get what a backup keeps of the cluster itself, with the webhooks' secrets.
+      x-scope: admin
+      responses:
+        "200": {description: The rights and webhooks., content: {application/json: {schema: {$ref: "#/components/schemas/Access"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: restoreRights
+      summary: Add a backup's revocations and retirements, and those of its SSH keys that the cluster has never had.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rights"}}}}
+      responses: *done
   /status:
     get:
       operationId: getStatus
@@ -1021,7 +1035,7 @@ components:
         subject: {type: string, description: Who is recorded as the pusher.}
         repo: {type: string, description: "A glob, in which * matches any run of characters."}
         scope: {$ref: "#/components/schemas/Scope"}
-        refs: &refPrefixes {type: array, items: {type: string}, description: "With the write scope, the prefixes of the only references that may be written."}
+        refs: &refPrefixes {type: array, items: {type: string}, description: "With the write scope, the only references that may be written. An entry that ends in / - _ . or * is the start of names. Leave it out to allow all; it may not be empty."}
         also:
           type: array
           description: What is allowed over other globs.
@@ -1091,6 +1105,22 @@ components:
             public_key: {type: string, description: As in id_ed25519.pub.}
             authority: {type: boolean, description: "It signs user certificates, whose first principal is the pusher."}
             fingerprint: {type: string, description: Set by the server.}
+    Rights:
+      type: object
+      x-go-type: auth.Rights
+      additionalProperties: false
+      properties:
+        ssh_keys: {type: array, nullable: true, items: {$ref: "#/components/schemas/SSHKey"}}
+        removed_ssh_keys: {type: array, items: {type: string}, description: Fingerprints. A restore ignores them.}
+        revoked: {type: array, nullable: true, items: {type: string}, description: The ids of tokens and the names of SSH certificates.}
+        retired_keys: {type: array, nullable: true, items: {type: string}, description: The ids of signing keys.}
+    Access:
+      type: object
+      additionalProperties: false
+      required: [rights]
+      properties:
+        rights: {$ref: "#/components/schemas/Rights"}
+        webhooks: {allOf: [{$ref: "#/components/schemas/Webhooks"}], description: Absent if they were never set., x-go-type: Webhooks, x-go-type-skip-optional-pointer: false}
     SSHKeyPage:
       type: object
       additionalProperties: false

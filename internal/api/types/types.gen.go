@@ -8,6 +8,14 @@ import (
 	"quorate/internal/auth"
 )
 
+// Access defines model for Access.
+type Access struct {
+	Rights Rights `json:"rights"`
+
+	// Webhooks Absent if they were never set.
+	Webhooks *Webhooks `json:"webhooks,omitempty"`
+}
+
 // BlamePage defines model for BlamePage.
 type BlamePage struct {
 	// Commits Each commit of the ranges once.
@@ -679,6 +687,9 @@ type RevokeRequest struct {
 	// Token The token, or its id.
 	Token string `json:"token"`
 }
+
+// Rights defines model for Rights.
+type Rights = auth.Rights
 
 // SSHKey defines model for SSHKey.
 type SSHKey = auth.SSHKey

@@ -727,7 +727,9 @@ type Settings struct {
 	// Prefixes that are hidden from readers as well as from pushers.
 	HiddenFromFetch []string `protobuf:"bytes,50,rep,name=hidden_from_fetch,json=hiddenFromFetch,proto3" json:"hidden_from_fetch,omitempty"`
 	// If not zero, a pack is refused if it would take the repository past this size.
-	QuotaBytes    uint64 `protobuf:"varint,51,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	QuotaBytes uint64 `protobuf:"varint,51,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// The repository's own settings, while those of a restore are in force. Only the API reads them.
+	Suspended     *Settings `protobuf:"bytes,60,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *Settings) GetQuotaBytes() uint64 {
 		return x.QuotaBytes
 	}
 	return 0
+}
+
+func (x *Settings) GetSuspended() *Settings {
+	if x != nil {
+		return x.Suspended
+	}
+	return nil
 }
 
 // Meta is all that a repository is besides its references and objects.
@@ -2252,7 +2261,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\apushers\x18\x04 \x03(\tR\apushers\"3\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x8f\x04\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xc9\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\alanding\x18\x01 \x01(\bR\alanding\x12\x16\n" +
 	"\x06hidden\x18\x02 \x03(\tR\x06hidden\x12>\n" +
@@ -2269,7 +2278,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x15landing_merge_commits\x18\x15 \x01(\bR\x13landingMergeCommits\x12*\n" +
 	"\x11hidden_from_fetch\x182 \x03(\tR\x0fhiddenFromFetch\x12\x1f\n" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
-	"quotaBytes\"\x80\x03\n" +
+	"quotaBytes\x128\n" +
+	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\"\x80\x03\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2478,42 +2488,43 @@ var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	8,  // 4: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
 	9,  // 5: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
 	9,  // 6: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
-	0,  // 7: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
-	10, // 8: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	11, // 9: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	14, // 10: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 11: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	16, // 12: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	17, // 13: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	18, // 14: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	11, // 15: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	10, // 16: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	21, // 17: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	20, // 18: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	2,  // 19: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	13, // 20: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	13, // 21: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	16, // 22: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	11, // 23: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	21, // 24: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	16, // 25: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	15, // 26: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	19, // 27: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	21, // 28: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	22, // 29: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	6,  // 30: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	23, // 31: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	12, // 32: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	24, // 33: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	12, // 34: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	13, // 35: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	23, // 36: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	14, // 37: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	10, // 7: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
+	0,  // 8: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
+	10, // 9: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
+	11, // 10: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	14, // 11: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 12: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	16, // 13: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	17, // 14: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	18, // 15: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	11, // 16: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	10, // 17: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	21, // 18: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	20, // 19: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	2,  // 20: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	13, // 21: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	13, // 22: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	16, // 23: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	11, // 24: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	21, // 25: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	16, // 26: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	15, // 27: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	19, // 28: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	21, // 29: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	22, // 30: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	6,  // 31: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	23, // 32: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	12, // 33: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	24, // 34: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	12, // 35: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	13, // 36: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	23, // 37: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	14, // 38: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }

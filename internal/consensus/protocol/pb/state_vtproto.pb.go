@@ -201,6 +201,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.LandingStrict = m.LandingStrict
 	r.LandingMergeCommits = m.LandingMergeCommits
 	r.QuotaBytes = m.QuotaBytes
+	r.Suspended = m.Suspended.CloneVT()
 	if rhs := m.Hidden; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1019,6 +1020,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		}
 	}
 	if this.QuotaBytes != that.QuotaBytes {
+		return false
+	}
+	if !this.Suspended.EqualVT(that.Suspended) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2136,6 +2140,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspended != nil {
+		size, err := m.Suspended.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.QuotaBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
@@ -3762,6 +3778,10 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.QuotaBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
+	}
+	if m.Suspended != nil {
+		l = m.Suspended.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5621,6 +5641,42 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Suspended == nil {
+				m.Suspended = &Settings{}
+			}
+			if err := m.Suspended.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

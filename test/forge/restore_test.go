@@ -1,0 +1,155 @@
+package forge_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/git"
+	"quorate/test/harness"
+)
+
+func (b backups) configure(c *harness.Cluster, settings types.Settings) {
+	_, err := c.API.Configure(b.Context(), b.repo, settings)
+	require.NoError(b, err)
+}
+
+func (b backups) settings() types.Settings {
+	described, err := b.to.API.Describe(b.Context(), b.repo, types.DescribeRepoParams{Secrets: true})
+	require.NoError(b, err)
+	return described.Settings
+}
+
+// restoreWithoutPushes runs a forced restore that stops after it has closed the repository.
+func (b backups) restoreWithoutPushes() {
+	gateway, err := url.Parse(b.to.URLs[0])
+	require.NoError(b, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "git-receive-pack") {
+			_, _ = io.Copy(io.Discard, r.Body)
+			http.Error(w, "interrupted", http.StatusBadRequest)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	harness.Run(b, []string{"QUORATE_URL=" + proxy.URL, "QUORATE_TOKEN=" + b.to.Token}, "restore", b.dir, "--force").Fails(b, "interrupted")
+}
+
+func newerRestrictionsStay(b backups) {
+	source := b.imported(git.SHA1)
+	b.configure(b.from, types.Settings{
+		StaleReads: new(true), Hidden: &[]string{"refs/old/"},
+		Protections: &[]types.Protection{{Pattern: "refs/heads/*", NoDelete: true}, {Pattern: "refs/tags/*", NoForce: true}},
+	})
+	b.save()
+	b.to.Quorate("restore", b.dir)
+	source.Git("push", b.to.Remote(0, b.repo), "trunk:refs/heads/newer")
+	// The gateways may not call this address, so the webhook would refuse the restore if it were asked.
+	hook := &types.Webhook{URL: b.to.URLs[0] + "/healthz", Secret: hookSecret}
+	b.configure(b.to, types.Settings{
+		ReadOnly: new(true), Blocked: new(true), StaleReads: new(false), QuotaBytes: new(uint64(1)), PreReceive: hook, PostReceive: hook,
+		Hidden: &[]string{"refs/new/"}, HiddenFromFetch: &[]string{"refs/secret/"},
+		Protections: &[]types.Protection{{Pattern: "refs/heads/*", NoForce: true, Pushers: []string{"ci"}}},
+	})
+	want := b.settings()
+	want.Hidden = &[]string{"refs/new/", "refs/old/"}
+	want.Protections = &[]types.Protection{
+		{Pattern: "refs/heads/*", NoForce: true, NoDelete: true, Pushers: []string{"ci"}},
+		{Pattern: "refs/meanwhile/*", NoForce: true},
+		{Pattern: "refs/tags/*", NoForce: true},
+	}
+
+	b.restoreWithoutPushes()
+	b.to.Quorate("repo", "protect", b.repo, "refs/meanwhile/*", "--no-force")
+	b.to.Try("import", b.repo, source.Dir, "--force").Fails(b, "its restore has not finished")
+	b.to.Quorate("restore", b.dir, "--force")
+	require.Equal(b, want, b.settings())
+	require.Equal(b, 1, report(b.T, b.to, "restore", b.dir).Unchanged)
+	b.to.Quorate("repo", "settings", b.repo, "--no-blocked")
+	b.requireRestored(source)
+
+	// An admin who gives up on a restore loses no setting either, and the repository stays closed.
+	b.configure(b.to, types.Settings{ReadOnly: new(false), PreReceive: &types.Webhook{}, QuotaBytes: new(uint64(1 << 30))})
+	source.Git("push", b.to.Remote(0, b.repo), "trunk:refs/tags/newer")
+	want = b.settings()
+	b.restoreWithoutPushes()
+	b.configure(b.to, types.Settings{DefaultBranch: want.DefaultBranch})
+	want.Blocked = new(true)
+	require.Equal(b, want, b.settings())
+}
+
+func addKey(t *testing.T, c *harness.Cluster, flags ...string) (fingerprint string) {
+	private, err := auth.NewTokenKey()
+	require.NoError(t, err)
+	signer, err := ssh.ParsePrivateKey(private)
+	require.NoError(t, err)
+	file := writeFile(t, ssh.MarshalAuthorizedKey(signer.PublicKey()))
+	return c.Quorate(append([]string{"ssh-key", "add", file, "--subject=ada", "--repo=*", "--scope=write"}, flags...)...)
+}
+
+func TestANewClusterGetsTheOldOnesKeysRevocationsAndWebhooks(t *testing.T) {
+	t.Parallel()
+	small := []string{"--nodes=1", "--replicas=1", "--gateways=1"}
+	from, to, other, dir := harness.Start(t, small...), harness.Start(t, small...), harness.Start(t, small...), t.TempDir()
+	configure(t, to, "[webhooks]", allowLoopback, "gateway1")
+	var asked atomic.Int32
+	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		http.Error(w, "frozen", http.StatusForbidden)
+	}))
+	defer hook.Close()
+	work := from.NewRepo("app")
+	work.Commit("first")
+	work.Git("push", "origin", "main")
+	_, err := from.API.ChangeWebhooks(t.Context(), types.Webhooks{PreReceive: &types.Webhook{URL: hook.URL, Secret: hookSecret}})
+	require.NoError(t, err)
+	kept, removed := addKey(t, from, "--ref=refs/heads/main"), addKey(t, from)
+	from.Quorate("ssh-key", "revoke", "--authority", addKey(t, from, "--authority"), "--serial=42")
+	from.Quorate("token", "revoke", tokenFor(from, "read", "*"))
+	from.Quorate("backup", dir)
+	from.Quorate("ssh-key", "remove", removed)
+	from.Quorate("restore", dir, "--force")
+	require.NotContains(t, from.Quorate("ssh-key", "list"), removed, "a restore brought back a key that was removed since")
+	from.Quorate("backup", dir)
+	to.Quorate("backup", dir) // As its timer might, before the restore.
+
+	to.Quorate("restore", dir, "--dry-run")
+	require.NotContains(t, to.Quorate("ssh-key", "list"), kept)
+	to.Quorate("restore", dir, "app")
+	require.Zero(t, asked.Load())
+	access := func(c *harness.Cluster) types.Access {
+		access := harness.Decode[types.Access](c.REST(c.Token, 0).Call("GET access", "").Is(http.StatusOK))
+		access.Rights.RemovedSSHKeys = nil
+		return access
+	}
+	require.Equal(t, access(from), access(to))
+	require.Len(t, access(to).Rights.SSHKeys, 2)
+	require.Len(t, access(to).Rights.Revoked, 2)
+	_, err = work.Try(nil, "push", to.Remote(0, "app"), "main:unchecked")
+	require.ErrorContains(t, err, "frozen")
+	to.REST(tokenFor(to, "admin", "app"), 0).Call("GET access", "").Is(http.StatusForbidden)
+
+	// A cluster that only takes in one repository does not open its own to those keys.
+	other.Quorate("repo", "create", "own")
+	require.Contains(t, other.Try("restore", dir, "app").Stderr, "only a restore of everything")
+	require.Empty(t, access(other).Rights.SSHKeys)
+	require.Len(t, access(other).Rights.Revoked, 2)
+
+	require.NoError(t, os.Remove(filepath.Join(dir, "@cluster.json")))
+	older := other.Try("restore", dir)
+	older.OK(t)
+	require.Contains(t, older.Stderr, "brings back no SSH key")
+}
