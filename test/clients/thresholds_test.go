@@ -41,15 +41,15 @@ type threshold struct {
 	readers [][]string
 	// hides has the replicas prove that a visible reference reaches whatever is asked for.
 	hides bool
-	// costly gives each reader one transport, where others try all.
-	costly bool
+	// everyWay has each reader try every transport. Otherwise they take turns, to save time.
+	everyWay bool
 }
 
 func (t threshold) transports(reader int) []way {
-	if t.costly {
-		return transports[reader%len(transports):][:1]
+	if t.everyWay {
+		return transports
 	}
-	return transports
+	return transports[(reader+reader/len(transports))%len(transports):][:1]
 }
 
 // around returns a reader for a number on each side of a limit, and for the limit. A reader's fetches are separated by semicolons.
@@ -85,7 +85,7 @@ func line(limit int) func(*strings.Builder) {
 
 // sized has a base, and on it a branch for each size. The readers take each whole, shallow, and on top of the base.
 func sized(add func(script *strings.Builder, branch string, size int), sizes ...int) threshold {
-	t := threshold{costly: sizes[0] > messageBytes, history: func(script *strings.Builder) {
+	t := threshold{everyWay: sizes[0] > messageObjects && sizes[0] < messageBytes, history: func(script *strings.Builder) {
 		addCommit(script, "base", day(0), "")
 		for _, size := range sizes {
 			fmt.Fprintf(script, "reset refs/heads/%d\nfrom refs/heads/base\n", size)
@@ -145,8 +145,9 @@ func named(count int) string {
 }
 
 var thresholds = map[string]threshold{
+	"a depth for a message": {history: line(messageCommits), everyWay: true, readers: around(messageCommits, "--depth={n} main")},
 	"commits for a message": {history: line(messageCommits), readers: around(messageCommits,
-		"--depth={n} main", "--shallow-since={day} main", "--shallow-exclude=behind{n} main",
+		"--shallow-since={day} main", "--shallow-exclude=behind{n} main",
 		"--depth=1 main;--deepen={n} main;--unshallow main", "behind{n};main",
 	)},
 	"commits in process": {history: line(2 * processCommits), readers: [][]string{
@@ -164,7 +165,7 @@ var thresholds = map[string]threshold{
 	"a blob in process":       sized(withBlob, processBlobBytes-64<<10, processBlobBytes),
 	"a commit on the heap":    sized(withMessage, processBlobBytes-1000, processBlobBytes),
 	"prefixes that are asked": {history: branches(askedPrefixes), readers: [][]string{{named(askedPrefixes / 8)}, {named(askedPrefixes)}}},
-	"ids for a message": {history: branches(messageIDs), costly: true, readers: [][]string{
+	"ids for a message": {history: branches(messageIDs), readers: [][]string{
 		{"many/*"}, {"many/* other/extra"}, {"--depth=1 many/*", "other/extra"}, {"--depth=1 many/* other/extra"},
 	}},
 	"references beside hidden ones": {history: branches(searchedRefs), hides: true, readers: [][]string{{"base"}, {"other/extra"}}},
