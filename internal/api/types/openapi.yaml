@@ -990,7 +990,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         options: {type: array, items: {type: string}, description: "The push options. A repository's own feed shows them only to an admin."}
         head: {type: string, description: "The new default branch, if the write set one."}
-        updates: {type: array, items: {$ref: "#/components/schemas/Update"}}
+        updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "For read scope, an update to an id that no reference reaches now is left out, and such an old value is empty."}
     FeedEvent:
       allOf:
         - $ref: "#/components/schemas/Event"

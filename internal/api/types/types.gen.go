@@ -244,7 +244,9 @@ type Event struct {
 	Position Count    `json:"position"`
 	Pusher   string   `json:"pusher"`
 	Time     Time     `json:"time,omitzero"`
-	Updates  []Update `json:"updates"`
+
+	// Updates For read scope, an update to an id that no reference reaches now is left out, and such an old value is empty.
+	Updates []Update `json:"updates"`
 }
 
 // EventPage defines model for EventPage.
