@@ -37,6 +37,8 @@ type repo struct {
 	claimed, completing []objects.Pack
 	// pruning is set while a prune is under way. Writing guards it.
 	pruning *pruning
+	// pruneLost says that the last prune was dropped, as a push relied on what it left out. Repacking guards it.
+	pruneLost bool
 
 	pins atomic.Int32
 	// written is the log address after its last write. Until that is applied, only the head has it.

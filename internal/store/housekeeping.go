@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/admission"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/memory"
@@ -42,6 +44,11 @@ func (t task) String() string {
 const (
 	// retryAfter is how long a task waits after it has failed, or was overtaken.
 	retryAfter = 15 * time.Second
+	// failedRest is how many times as long as a failed attempt took its task waits, if that is longer.
+	failedRest = 4
+	// A task that has run for patience, or a purge's repack for purgePatience, no longer keeps other repositories waiting.
+	patience      = 2 * time.Minute
+	purgePatience = 5 * time.Second
 	// restStep is how long reading through the log rests between segments while live work is slowSlowdown times slower than usual.
 	restStep     = 50 * time.Millisecond
 	slowSlowdown = 2
@@ -60,6 +67,8 @@ func (d notYet) Error() string { return "it must wait for " + time.Duration(d).S
 // keeper is the state of maintenance.
 type keeper struct {
 	queues [tasks]*maintenance.Queue
+	// prunes has the repositories whose purge needs a repack.
+	prunes *maintenance.Queue
 	// stuck says when cleaning last failed to empty a zone.
 	stuck map[uint64]time.Time
 	// floors has each repository's logFloor from its last eviction. One that has written
@@ -72,6 +81,9 @@ type keeper struct {
 	mu      sync.Mutex
 	retired []retiredPack
 	purges  map[string]*db.StoredPurge
+	// interrupts can end each running repack.
+	interrupts map[string]context.CancelCauseFunc
+	failures   map[job]int
 }
 
 // retiredPack is deleted once the log is durable up to end, and no view needs it.
@@ -83,7 +95,12 @@ type retiredPack struct {
 func (k *keeper) init() {
 	for t := range tasks {
 		k.queues[t] = maintenance.NewQueue(choresWaiting.WithLabelValues(t.String()))
+		k.queues[t].Patience = patience
 	}
+	k.prunes = maintenance.NewQueue(choresWaiting.WithLabelValues("prune"))
+	// Forks go one at a time, as each may link to what the one before has packed.
+	k.prunes.Family, k.prunes.Patience, k.queues[relinkTask].Family = protocol.FamilyOf, purgePatience, protocol.FamilyOf
+	k.interrupts, k.failures = map[string]context.CancelCauseFunc{}, map[job]int{}
 	k.stuck, k.floors = map[uint64]time.Time{}, map[string]uint64{}
 	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*db.StoredPurge{}
 }
@@ -135,6 +152,9 @@ func (s *Store) startHousekeeping() {
 	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*head).wantsBitmap) })
 	s.serve(pruneTask, 1, func(name string) error { return s.repackIfDue(name, func(*head) bool { return true }) })
 	s.serve(relinkTask, 1, s.relinkIfDue)
+	for range heavyWorkers {
+		s.workers.Go(func() { s.keeper.prunes.Serve(s.ctx, s.pruneForPurge) })
+	}
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
 	s.every(time.Second, "measure", s.measureSpace)
@@ -152,8 +172,11 @@ func (s *Store) inTurn(name string, work func(name string) error) error {
 	if err != nil {
 		return err
 	}
-	defer turn.Release()
-	if err := work(name); err != nil {
+	release := sync.OnceFunc(turn.Release)
+	defer release()
+	overrun := time.AfterFunc(patience, release)
+	err = work(name)
+	if inTime := overrun.Stop(); err != nil || !inTime {
 		return err
 	}
 	return turn.Yield(s.ctx)
@@ -161,7 +184,8 @@ func (s *Store) inTurn(name string, work func(name string) error) error {
 
 func (s *Store) serve(t task, workers int, work func(name string) error) {
 	attempt := func(name string) time.Duration {
-		err := s.run(t.String(), name, func() error { return work(name) })
+		began := time.Now()
+		err := s.runJob(job{t.String(), name}, func() error { return work(name) })
 		if wait, waits := errors.AsType[notYet](err); waits {
 			return time.Duration(wait)
 		}
@@ -173,10 +197,14 @@ func (s *Store) serve(t task, workers int, work func(name string) error) {
 				return nil
 			})
 		}
-		if err != nil {
+		switch {
+		case err == nil:
+			return 0
+		case overtaken(err):
 			return retryAfter
+		default:
+			return max(retryAfter, failedRest*time.Since(began))
 		}
-		return 0
 	}
 	for range workers {
 		s.workers.Go(func() { s.keeper.queues[t].Serve(s.ctx, attempt) })
@@ -220,6 +248,15 @@ func (s *Store) run(chore, repo string, work func() error) error {
 		s.options.Unsound(repo)
 	}
 	_ = s.sleep(restStep) // The next may fail alike.
+	return err
+}
+
+// runJob is run for work that is tried until it succeeds. Damage does not count as its failure, as repair deals with that.
+func (s *Store) runJob(j job, work func() error) error {
+	err := s.run(j.kind, j.repo, work)
+	if !overtaken(err) && !errors.As(err, new(notYet)) {
+		s.keeper.noteResult(j, err != nil && !errors.Is(err, git.ErrDamaged))
+	}
 	return err
 }
 

@@ -249,17 +249,26 @@ func (s *Store) eachFork(family string, each func(*View) error) error {
 	return err
 }
 
-// purgeLinks has the forks that link to a repository's packs replace those links. The others may have links that they do not list.
-func (s *Store) purgeLinks(origin string) error {
-	if err := s.searchLinks(origin); err != nil {
-		return err
+// purgeLinks has the forks that link to the packs which a family's purges destroy replace those links.
+// It sweeps the other forks, which may have links that they do not list.
+func (s *Store) purgeLinks(family string, due map[string]*db.StoredPurge) error {
+	searched := false
+	for origin, purge := range due {
+		if !purge.Moved && !purge.Inherited {
+			searched = true
+			if err := s.searchLinks(origin); err != nil {
+				return err
+			}
+		}
 	}
-	// Not under the family's lock: a sweep waits for a repack, which takes that.
-	return s.eachFork(protocol.FamilyOf(origin), func(v *View) error {
-		if v.h.linksTo(origin) {
+	if !searched {
+		return nil
+	}
+	return s.eachFork(family, func(v *View) error {
+		if s.purgeOf(v.r.name) != nil { // That ends with a sweep.
 			return nil
 		}
-		return s.sweep(v.r.name)
+		return s.sweepForPurge(v.r.name)
 	})
 }
 

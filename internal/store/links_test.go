@@ -162,7 +162,7 @@ func TestAForkTakesNoDestroyedPacksFromAnotherFork(t *testing.T) {
 	n.proposeFork().commit()
 	n.orderPrune()
 	require.NoError(t, n.repack(demo, n.purgeOf(demo)))
-	require.NoError(t, n.purgeLinks(demo))
+	require.NoError(t, n.searchLinks(demo))
 
 	from, err := n.donorFor(demo+"~second", &pb.Meta{ForkOf: demoFork}, func(*View) (bool, error) { return true, nil })
 	require.NoError(t, err)

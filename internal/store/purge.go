@@ -1,15 +1,17 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,11 +24,21 @@ import (
 	"quorate/internal/wake"
 )
 
+// A purge has two steps. If it keeps the repository, a repack first replaces the packs. Each family's
+// repacks run apart from the others'. The second step deletes files and erases the log, for all repositories that are ready.
+
+const (
+	purgeChore = "purge"
+	// pruneAgainAfter is how long a purge's repack waits after it was overtaken.
+	pruneAgainAfter = time.Second
+)
+
 func (s *Store) loadPurges() error {
 	return s.db.Scan([]byte{db.PurgeKeys}, func(name, value []byte) error {
 		purge := &db.StoredPurge{}
+		err := s.db.Decode(value, purge)
 		s.notePurge(string(name), purge)
-		return s.db.Decode(value, purge)
+		return err
 	})
 }
 
@@ -35,12 +47,42 @@ func (s *Store) notePurge(name string, purge *db.StoredPurge) {
 	defer s.keeper.mu.Unlock()
 	s.keeper.purges[name] = purge
 	s.countPurges()
-	wake.Signal(s.keeper.purgeDue)
+	s.keeper.interrupt(name)
+	if purge.Prune {
+		s.keeper.prunes.Add(name)
+	} else {
+		wake.Signal(s.keeper.purgeDue)
+	}
+}
+
+// interrupt ends a repository's repack, if one runs. It needs the keeper's lock.
+func (k *keeper) interrupt(name string) {
+	if cancel := k.interrupts[name]; cancel != nil {
+		cancel(errOvertaken)
+	}
+}
+
+// untilPurge returns the context of a repack for a purge, which may be nil. It ends as soon as another purge needs the repository.
+func (s *Store) untilPurge(name string, purge *db.StoredPurge) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	k := &s.keeper
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.interrupts[name] = cancel
+	if k.purges[name] != purge {
+		k.interrupt(name)
+	}
+	return ctx, func() {
+		cancel(nil)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		delete(k.interrupts, name)
+	}
 }
 
 // countPurges needs the keeper's lock.
 func (s *Store) countPurges() {
-	choresWaiting.WithLabelValues("purge").Set(float64(len(s.keeper.purges)))
+	choresWaiting.WithLabelValues(purgeChore).Set(float64(len(s.keeper.purges)))
 }
 
 func (s *Store) purgeOf(name string) *db.StoredPurge {
@@ -54,33 +96,67 @@ func destroyedAStorageID(state *pb.State) bool {
 	return state.GetBorn() > 1 || state.GetBorn() == 1 && state.Meta.StorageId == 0
 }
 
-// purge finishes all the destruction that is due and possible. The database
-// holds no object's bytes, so it is the files and the log that matter.
+// pruneForPurge takes a purge's first step, and returns zero or when to try again.
+func (s *Store) pruneForPurge(name string) time.Duration {
+	purge := s.purgeOf(name)
+	if !purge.GetPrune() {
+		return 0
+	}
+	switch err := s.runJob(job{purgeChore, name}, func() error { return s.repack(name, purge) }); {
+	case err == nil:
+		wake.Signal(s.keeper.purgeDue)
+		return 0
+	case overtaken(err):
+		return pruneAgainAfter
+	default:
+		return retryAfter
+	}
+}
+
+// purge takes the second step of every purge that is ready for it. One that fails or must wait stays due, and holds up no other family's.
 func (s *Store) purge() error {
+	families := map[string]map[string]*db.StoredPurge{}
 	s.keeper.mu.Lock()
-	names := slices.Sorted(maps.Keys(s.keeper.purges)) // A parent comes before its forks.
-	s.keeper.mu.Unlock()
-	due, before := map[string]*db.StoredPurge{}, map[string]uint64{}
-	for _, name := range names {
-		if purge := s.purgeOf(name); purge.Prune {
-			_ = s.run("prune", name, func() error { return s.repack(name, purge) }) // It stays due.
-		}
-		if purge := s.purgeOf(name); !purge.Prune {
-			if !purge.Moved && !purge.Inherited {
-				if err := s.purgeLinks(name); err != nil {
-					return err
-				}
+	for name, purge := range s.keeper.purges {
+		if family := protocol.FamilyOf(name); !purge.Prune {
+			if families[family] == nil {
+				families[family] = map[string]*db.StoredPurge{}
 			}
-			due[name], before[name] = purge, purge.Before
+			families[family][name] = purge
 		}
 	}
+	s.keeper.mu.Unlock()
+	ready := map[string]*db.StoredPurge{}
+	var failures error
+	for family, due := range families {
+		links := s.purgeLinks(family, due)
+		for name, purge := range due {
+			err := s.runJob(job{purgeChore, name}, func() error {
+				return cmp.Or(links, errors.Join(s.sweepForPurge(name), s.staged.Purge(name, purge.TimeMs, s.guardStaged)))
+			})
+			if err == nil {
+				ready[name] = purge
+			} else if !overtaken(err) {
+				failures = errors.Join(failures, err)
+			}
+		}
+	}
+	return errors.Join(failures, s.finishPurges(ready))
+}
+
+// finishPurges deletes what is set aside, and erases the log. The database holds no object's bytes.
+func (s *Store) finishPurges(due map[string]*db.StoredPurge) error {
 	if len(due) == 0 {
 		return nil
+	}
+	before := map[string]uint64{}
+	for name, purge := range due {
+		before[name] = purge.Before
 	}
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.purgeFiles(due), s.db.Flush(s.ctx)); err != nil {
+	if err := errors.Join(s.purgeQuarantine(due), s.db.Flush(s.ctx)); err != nil {
 		return err
 	}
 	if err := wal.Erase(s.options.fs, s.path(logDir), before, s.pace); err != nil {
@@ -105,8 +181,8 @@ func (s *Store) purge() error {
 	return nil
 }
 
-// purgeFiles deletes the repositories' unlisted packs, staged packs and set-aside copies.
-func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
+// purgeQuarantine deletes the repositories' set-aside copies.
+func (s *Store) purgeQuarantine(due map[string]*db.StoredPurge) error {
 	doomed, destroyed, families := map[string]bool{}, map[string]uint64{}, map[string]bool{}
 	for name, purge := range due {
 		if !purge.Moved && !s.irreplaceable(name) {
@@ -114,9 +190,6 @@ func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
 			if !purge.Inherited {
 				families[protocol.FamilyOf(name)] = true
 			}
-		}
-		if err := errors.Join(s.sweep(name), s.staged.Purge(name, purge.TimeMs, s.guardStaged)); err != nil {
-			return err
 		}
 	}
 	forks, err := s.quarantinedForks(families)
@@ -145,8 +218,25 @@ func (s *Store) purgeFiles(due map[string]*db.StoredPurge) error {
 	return err
 }
 
-// sweep deletes the files in a repository's folder that it does not list, and then the folder if that is empty.
+// sweep is sweepUnlessBusy for the scrub, which comes round again.
 func (s *Store) sweep(name string) error {
+	if err := s.sweepUnlessBusy(name); !errors.Is(err, errOvertaken) {
+		return err
+	}
+	return nil
+}
+
+// sweepForPurge is sweepUnlessBusy, and ends the repack that may be in the way of the next attempt.
+func (s *Store) sweepForPurge(name string) error {
+	s.keeper.mu.Lock()
+	s.keeper.interrupt(name)
+	s.keeper.mu.Unlock()
+	return s.sweepUnlessBusy(name)
+}
+
+// sweepUnlessBusy deletes the files in a repository's folder that it does not list, and then the folder
+// if that is empty. It returns errOvertaken during a repack or a merge, which may take any time.
+func (s *Store) sweepUnlessBusy(name string) error {
 	r, err := s.pin(name)
 	if err != nil {
 		return err
@@ -156,10 +246,14 @@ func (s *Store) sweep(name string) error {
 	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for _, lock := range []*sync.Mutex{&r.repacking, &r.merging, &r.folding} {
-		lock.Lock()
+	for _, lock := range []*sync.Mutex{&r.repacking, &r.merging} {
+		if !lock.TryLock() {
+			return errOvertaken
+		}
 		defer lock.Unlock()
 	}
+	r.folding.Lock()
+	defer r.folding.Unlock()
 	r.writing.Lock()
 	children, err := os.ReadDir(folder)
 	h := r.head.Load()

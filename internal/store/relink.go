@@ -1,7 +1,7 @@
 package store
 
 import (
-	"errors"
+	"context"
 	"path/filepath"
 	"slices"
 
@@ -116,42 +116,8 @@ func (s *Store) relinkForks(r *repo) error {
 	})
 }
 
-// repacked returns the packs that replace the view's, durable but not yet listed. The donor may be nil.
-func (v *View) repacked(from *donor) (packs []objects.Pack, err error) {
-	defer func() {
-		if err != nil {
-			v.discard(packs)
-		}
-	}()
-	write := v.writeReachable
-	if from != nil {
-		packs, err = from.linkInto(&v.h.objects, v.h.storageID(), nil)
-		if err != nil {
-			return packs, err
-		}
-		write = func(base string) error { return v.writeRemainder(base, packs) }
-	}
-	p, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), write)
-	if err != nil {
-		return packs, err
-	}
-	if p.Objects == 0 {
-		v.discard([]objects.Pack{p})
-		return packs, nil
-	}
-	p.Remainder = from != nil
-	return append(packs, p), nil
-}
-
-// discard deletes packs that were never listed.
-func (v *View) discard(packs []objects.Pack) {
-	for _, p := range packs {
-		v.s.objects.Remove(v.r.folder.Base(p))
-	}
-}
-
 // writeRemainder is writeReachable without what the linked packs have.
-func (v *View) writeRemainder(base string, linked []objects.Pack) error {
+func (v *View) writeRemainder(ctx context.Context, base string, linked []objects.Pack) error {
 	own := v.h.unlinked()
 	if err := v.s.space.AdmitUpkeep(own.Size().Bytes); err != nil {
 		return err
@@ -167,9 +133,9 @@ func (v *View) writeRemainder(base string, linked []objects.Pack) error {
 	for _, p := range linked {
 		flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
 	}
-	name, err := v.packReachable(dir, filepath.Join(dir.Path, "new"), flags)
+	name, err := v.packReachable(ctx, dir, filepath.Join(dir.Path, "new"), flags)
 	if err != nil {
-		return errors.Join(err, v.verifyReachable(v.s.ctx)) // Which tells whether damage is the cause.
+		return err
 	}
 	return objects.Link(filepath.Join(dir.Path, "new-"+name), base, v.s.disk.FS.Link)
 }

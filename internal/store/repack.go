@@ -3,8 +3,8 @@ package store
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,8 +20,6 @@ import (
 const (
 	// bitmapObjects is the size from which a repository has a bitmap and a commit-graph.
 	bitmapObjects = 20_000
-	// maxSearchedBytes bounds a merged pack whose deltas a repack finds anew, which takes about 15 s of CPU for 100 MB.
-	maxSearchedBytes = 1 << 30
 	// borrowedLifetime is how long a peer's objects are safe from a prune before a reference names them.
 	borrowedLifetime = 30 * time.Minute
 	// turnLength is how long one replica may start repacks before the next does.
@@ -117,7 +115,8 @@ func (h *head) borrowingFor() (wait time.Duration) {
 // repack has stock Git rewrite a repository as one pack, which leaves out what
 // neither a reference nor a kept entry reaches. Entries from before the last purge keep nothing.
 //
-// Pushes go on meanwhile. The result is used only if it has all that they rely on.
+// Pushes go on meanwhile. If they rely on objects that it left out, the result is dropped, as the next attempt may do
+// without those. If that happens twice in a row the objects are kept, or a pusher could put off the prune for ever.
 func (s *Store) repack(name string, purge *db.StoredPurge) error {
 	r, err := s.pin(name)
 	if err != nil {
@@ -135,13 +134,15 @@ func (s *Store) repack(name string, purge *db.StoredPurge) error {
 	if err := s.completePrune(v, purge, folded); err != nil {
 		return err
 	}
+	r.pruneLost = false
 	return s.relinkForks(r)
 }
 
 // completePrune replaces the packs of the view that beginPrune gave.
 func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) (err error) {
+	ctx, stop := s.untilPurge(v.r.name, purge)
+	defer stop()
 	var from *donor
-	var result []objects.Pack
 	if protocol.IsFork(v.h.meta()) {
 		from, err = s.donorFor(v.r.name, v.h.meta(), usefulTo(v))
 	}
@@ -151,32 +152,44 @@ func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) (er
 			return errOvertaken
 		}
 	}
-	if err == nil && len(v.h.published().Packs) > 0 {
-		result, err = v.repacked(from)
-	}
 	if err != nil {
 		return err
 	}
-	err = from.unlessSearched(func() error { return s.replacePacks(v, result, purge, folded) })
+	result, err := v.repacked(ctx, from, purge != nil)
+	err = cmp.Or(context.Cause(ctx), err)
+	if err == nil && v.r.pruneLost { // Now, so that little is left to add while the repository's writes wait.
+		v.r.writing.Lock()
+		relied := v.r.pruning.reliedOn()
+		v.r.writing.Unlock()
+		result, err = v.extend(ctx, result, relied, anyCount)
+	}
+	if err == nil {
+		err = from.unlessSearched(func() error { return s.replacePacks(v, &result, purge, folded) })
+	}
 	if err != nil {
 		v.discard(result)
 	}
 	return err
 }
 
-// replacePacks lists result in place of the view's packs, unless that would lose what later pushes rely on.
-func (s *Store) replacePacks(v *View, result []objects.Pack, purge *db.StoredPurge, folded uint64) error {
+// replacePacks lists result in place of the view's packs, with what later pushes rely on. It may add a pack to result.
+func (s *Store) replacePacks(v *View, result *[]objects.Pack, purge *db.StoredPurge, folded uint64) error {
 	r, name := v.r, v.r.name
-	return s.update(name, lazily, func(c *change) error {
-		c.objectChange.ReplacePacks(objects.Among(v.h.objects.Packs), result...) // Those of other storage ids were never installed.
-		c.era = s.eras.Add(1)
-		// A later pack may have a copy of such an object, as a delta's base, without what it refers to.
-		kept := v.h.objects.Only(result...).Source(v.h.format())
-		for id := range r.pruning.relied {
-			if held, err := kept.Has(id); !held {
-				return cmp.Or(err, errOvertaken)
-			}
+	return s.update(name, lazily, func(c *change) (err error) {
+		limit := 0
+		if r.pruneLost {
+			limit = anyCount
 		}
+		// A later pack may have a copy of such an object, as a delta's base, without what it refers to.
+		*result, err = v.extend(s.ctx, *result, r.pruning.reliedOn(), limit)
+		if errors.Is(err, git.ErrLarge) {
+			r.pruneLost = true
+			return errOvertaken
+		} else if err != nil {
+			return err
+		}
+		c.objectChange.ReplacePacks(objects.Among(v.h.objects.Packs), *result...) // Those of other storage ids were never installed.
+		c.era = s.eras.Add(1)
 		if r.pruning.spoiled || c.isForking() || purge != nil && s.purgeOf(name) != purge {
 			return errOvertaken
 		}
@@ -234,68 +247,6 @@ func (s *Store) endPrune(r *repo) {
 	if r.head.Load().wantsMerge() { // A merge may have passed over the claimed packs.
 		_ = s.request(mergeTask, r.name) // Or the next pack asks again.
 	}
-}
-
-// writeReachable writes a pack of what the references and the history reach.
-func (v *View) writeReachable(base string) error {
-	size := v.h.published().Size()
-	if err := v.s.space.AdmitUpkeep(size.Bytes); err != nil {
-		return err
-	}
-	dir, err := v.checkedGitDir()
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	ctx, large := v.s.ctx, size.Objects >= bitmapObjects
-	var flags []string
-	if large {
-		flags = []string{"--write-bitmap-index"}
-	}
-	var name string
-	err = v.searchMerged(dir)
-	if err == nil {
-		name, err = v.packReachable(dir, filepath.Join(dir.Path, "new"), flags)
-	}
-	if err != nil {
-		return errors.Join(err, v.verifyReachable(ctx)) // Which tells whether damage is the cause.
-	}
-	made := filepath.Join(dir.Path, "new-"+name)
-	if large {
-		if err := dir.WriteCommitGraph(ctx, made+objects.GraphExt); err != nil {
-			return err
-		}
-	}
-	return objects.Link(made, base, v.s.disk.FS.Link)
-}
-
-// searchMerged replaces the packs in dir that were made of pushes by one with deltas found anew.
-// They hold many whole copies of the files that change often, and Git tries no
-// delta between whole objects of one pack: it takes that for done.
-func (v *View) searchMerged(dir *gitdir.Dir) error {
-	packs, flags := filepath.Join(dir.Path, "objects", "pack"), []string{"--no-reuse-delta"}
-	var merged []string
-	for _, p := range v.h.published().Packs {
-		if (p.Merged || p.Thin()) && p.Bytes <= maxSearchedBytes {
-			merged = append(merged, filepath.Join(packs, p.Name))
-		} else {
-			flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
-		}
-	}
-	if merged == nil {
-		return nil
-	}
-	_, err := v.packReachable(dir, filepath.Join(packs, "pack"), flags)
-	for _, base := range merged {
-		v.s.objects.Remove(base)
-	}
-	return err
-}
-
-// packReachable has Git pack what the references and the history reach, and returns what it adds to the name base.
-func (v *View) packReachable(dir *gitdir.Dir, base string, flags []string) (string, error) {
-	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
-	return dir.RunOn(v.s.ctx, v.writeNamed, slices.Concat(args, flags, []string{base})...)
 }
 
 func (v *View) writeNamed(w *bufio.Writer) error {

@@ -835,7 +835,10 @@ type Usage struct {
 	Groups     []uint32 `protobuf:"varint,14,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	GroupSizes []uint32 `protobuf:"varint,15,rep,packed,name=group_sizes,json=groupSizes,proto3" json:"group_sizes,omitempty"`
 	// The groups that used a notable part of its processors.
-	Heat          []*Heat `protobuf:"bytes,20,rep,name=heat,proto3" json:"heat,omitempty"`
+	Heat []*Heat `protobuf:"bytes,20,rep,name=heat,proto3" json:"heat,omitempty"`
+	// How much of its maintenance is overdue, and the first few, such as "purge of team/app".
+	Overdue       uint32   `protobuf:"varint,30,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	OverdueNames  []string `protobuf:"bytes,31,rep,name=overdue_names,json=overdueNames,proto3" json:"overdue_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +925,20 @@ func (x *Usage) GetGroupSizes() []uint32 {
 func (x *Usage) GetHeat() []*Heat {
 	if x != nil {
 		return x.Heat
+	}
+	return nil
+}
+
+func (x *Usage) GetOverdue() uint32 {
+	if x != nil {
+		return x.Overdue
+	}
+	return 0
+}
+
+func (x *Usage) GetOverdueNames() []string {
+	if x != nil {
+		return x.OverdueNames
 	}
 	return nil
 }
@@ -1050,7 +1067,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\x8c\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xcb\x02\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -1064,7 +1081,9 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x06groups\x18\x0e \x03(\rR\x06groups\x12\x1f\n" +
 	"\vgroup_sizes\x18\x0f \x03(\rR\n" +
 	"groupSizes\x12)\n" +
-	"\x04heat\x18\x14 \x03(\v2\x15.quorate.control.HeatR\x04heat\"\x85\x01\n" +
+	"\x04heat\x18\x14 \x03(\v2\x15.quorate.control.HeatR\x04heat\x12\x18\n" +
+	"\aoverdue\x18\x1e \x01(\rR\aoverdue\x12#\n" +
+	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\"\x85\x01\n" +
 	"\x06Report\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +

@@ -273,6 +273,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.TotalBytes = m.TotalBytes
 	r.ReadOnly = m.ReadOnly
 	r.Reopenings = m.Reopenings
+	r.Overdue = m.Overdue
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -289,6 +290,11 @@ func (m *Usage) CloneVT() *Usage {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Heat = tmpContainer
+	}
+	if rhs := m.OverdueNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OverdueNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -723,6 +729,18 @@ func (this *Usage) EqualVT(that *Usage) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if this.Overdue != that.Overdue {
+		return false
+	}
+	if len(this.OverdueNames) != len(that.OverdueNames) {
+		return false
+	}
+	for i, vx := range this.OverdueNames {
+		vy := that.OverdueNames[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1469,6 +1487,24 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OverdueNames) > 0 {
+		for iNdEx := len(m.OverdueNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OverdueNames[iNdEx])
+			copy(dAtA[i:], m.OverdueNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OverdueNames[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.Overdue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Overdue))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Heat) > 0 {
 		for iNdEx := len(m.Heat) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Heat[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1939,6 +1975,15 @@ func (m *Usage) SizeVT() (n int) {
 	if len(m.Heat) > 0 {
 		for _, e := range m.Heat {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Overdue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Overdue))
+	}
+	if len(m.OverdueNames) > 0 {
+		for _, s := range m.OverdueNames {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3964,6 +4009,57 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 			if err := m.Heat[len(m.Heat)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
+			}
+			m.Overdue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Overdue |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OverdueNames = append(m.OverdueNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"quorate/internal/api/types"
@@ -51,6 +52,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	}
 	s.diagnoseProcesses(known)
 	s.diagnoseNodes(f)
+	s.diagnoseMaintenance(known)
 	switch busy := s.Groups.Moving + s.Groups.Waiting; {
 	case busy > 0:
 		s.problem(fmt.Sprintf("groups moving: %d, and waiting to move: %d", s.Groups.Moving, s.Groups.Waiting), "Wait. Pushes and reads go on meanwhile.")
@@ -129,5 +131,22 @@ func (s diagnosis) diagnoseNodes(f *fleet) {
 			what += ", such as " + report.Few(names)
 		}
 		s.problem(what, "Wait for repair. If the number does not fall, read those nodes' logs.")
+	}
+}
+
+func (s diagnosis) diagnoseMaintenance(known knowledge) {
+	var count uint32
+	var names []string
+	for _, n := range s.Nodes {
+		if usage := known.reports[n.Name].GetUsage(); n.Up {
+			count += usage.GetOverdue()
+			for _, name := range usage.GetOverdueNames() {
+				names = append(names, name+" on "+n.Name)
+			}
+		}
+	}
+	if count > 0 {
+		s.problem(fmt.Sprintf("overdue maintenance: %d, such as %s", count, strings.Join(names[:min(len(names), report.ShownNames)], ", ")),
+			`Look for "housekeeping failed" in those nodes' logs. Erased objects stay on a node until its purge has ended.`)
 	}
 }

@@ -69,3 +69,26 @@ func TestPacerRestsLessTheLaterTheWorkIs(t *testing.T) {
 	require.Zero(t, restOfASecond(maxLateness))
 	require.Equal(t, maxRest, NewPacer(due).Rest(due.Add(-2*time.Second), due), "the disk stalled")
 }
+
+func TestFamiliesTakeTurnsAndARunThatNeverEndsHoldsUpOnlyItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(prometheus.NewGauge(prometheus.GaugeOpts{Name: "length"}))
+		q.Family, q.Patience = func(repo string) string { return repo[:1] }, time.Minute
+		for _, repo := range []string{"a1", "a2", "a3", "a", "stuck", "s2", "b"} {
+			q.Add(repo)
+		}
+		began := make(chan string, 8)
+		go q.Serve(t.Context(), func(repo string) time.Duration {
+			began <- repo
+			if repo == "stuck" {
+				<-t.Context().Done()
+			}
+			return 0
+		})
+		for _, repo := range []string{"a", "stuck", "b", "a1", "a2", "a3"} {
+			require.Equal(t, repo, <-began)
+		}
+		synctest.Wait()
+		require.ElementsMatch(t, []string{"stuck", "s2"}, q.DueBefore(time.Now()))
+	})
+}

@@ -4,6 +4,7 @@ package maintenance
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 
 	"quorate/internal/wake"
 )
+
+// maxOverruns is how many runs of one queue may go on beside its workers, once they have outlasted its patience.
+const maxOverruns = 3
 
 type state int
 
@@ -24,21 +28,36 @@ const (
 	runningAgain
 )
 
-// Queue holds the repositories that wait for one task, in order. It has each
-// once, and gives none to two workers at a time. It is safe for concurrent use.
+// Queue holds the repositories that wait for one task. It has each once, and
+// gives none to two workers at a time. It is safe for concurrent use.
 type Queue struct {
-	length prometheus.Gauge
-	wake   chan struct{}
+	// Family, unless nil, groups repositories. Families take turns, and one runs one task at a time.
+	// The repository with the family's own name goes first, and the others in the order in which they came.
+	Family func(repo string) string
+	// Patience, unless zero, is how long a worker waits for a run before it goes on to the next repository.
+	Patience time.Duration
 
-	mu     sync.Mutex
-	order  []string
+	length   prometheus.Gauge
+	wake     chan struct{}
+	overruns chan struct{}
+
+	mu sync.Mutex
+	// order has the families that wait and do not run.
+	order []string
+	// lines has the waiting repositories of each family that waits or runs.
+	lines  map[string][]string
 	states map[string]state
+	// since says when each repository came, or last had its task done.
+	since map[string]time.Time
 }
 
 // NewQueue returns an empty queue, which keeps a gauge at the number of repositories that it has.
 func NewQueue(length prometheus.Gauge) *Queue {
 	length.Set(0)
-	return &Queue{length: length, wake: make(chan struct{}, 1), states: map[string]state{}}
+	return &Queue{
+		length: length, wake: make(chan struct{}, 1), overruns: make(chan struct{}, maxOverruns),
+		lines: map[string][]string{}, states: map[string]state{}, since: map[string]time.Time{},
+	}
 }
 
 // Add has the task run for a repository at some time after this call.
@@ -47,6 +66,7 @@ func (q *Queue) Add(repo string) {
 	defer q.mu.Unlock()
 	switch q.states[repo] {
 	case absent:
+		q.since[repo] = time.Now()
 		q.push(repo)
 	case running:
 		q.states[repo] = runningAgain
@@ -67,17 +87,56 @@ func (q *Queue) Len() int {
 	return len(q.states)
 }
 
+// DueBefore returns the repositories whose task has been due since before a time.
+func (q *Queue) DueBefore(limit time.Time) (repos []string) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for repo, since := range q.since {
+		if since.Before(limit) {
+			repos = append(repos, repo)
+		}
+	}
+	return repos
+}
+
+func (q *Queue) familyOf(repo string) string {
+	if q.Family == nil {
+		return repo
+	}
+	return q.Family(repo)
+}
+
 func (q *Queue) push(repo string) {
-	q.states[repo], q.order = waiting, append(q.order, repo)
+	family := q.familyOf(repo)
+	line, known := q.lines[family]
+	place := len(line)
+	if repo == family {
+		place = 0
+	}
+	q.states[repo], q.lines[family] = waiting, slices.Insert(line, place, repo)
 	q.length.Set(float64(len(q.states)))
+	if !known {
+		q.offer(family)
+	}
+}
+
+func (q *Queue) offer(family string) {
+	q.order = append(q.order, family)
 	wake.Signal(q.wake)
 }
 
 // Serve is one worker, until ctx ends. Work returns zero, or how long to wait before it is tried again.
 func (q *Queue) Serve(ctx context.Context, work func(repo string) time.Duration) {
+	var runs sync.WaitGroup
+	defer runs.Wait()
 	for ctx.Err() == nil {
 		if repo, found := q.take(); found {
-			q.finish(repo, work(repo))
+			done := make(chan struct{})
+			runs.Go(func() {
+				defer close(done)
+				q.finish(repo, work(repo))
+			})
+			q.await(done)
 			continue
 		}
 		select {
@@ -87,14 +146,36 @@ func (q *Queue) Serve(ctx context.Context, work func(repo string) time.Duration)
 	}
 }
 
+// await returns once a run is done, or counts as an overrun.
+func (q *Queue) await(done <-chan struct{}) {
+	var outlasted <-chan time.Time
+	if q.Patience > 0 {
+		outlasted = time.After(q.Patience)
+	}
+	select {
+	case <-done:
+		return
+	case <-outlasted:
+	}
+	select {
+	case <-done:
+	case q.overruns <- struct{}{}:
+		go func() {
+			<-done
+			<-q.overruns
+		}()
+	}
+}
+
 func (q *Queue) take() (repo string, found bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.order) == 0 {
 		return "", false
 	}
-	repo, q.order = q.order[0], q.order[1:]
-	q.states[repo] = running
+	family := q.order[0]
+	repo = q.lines[family][0]
+	q.order, q.lines[family], q.states[repo] = q.order[1:], q.lines[family][1:], running
 	if len(q.order) > 0 {
 		wake.Signal(q.wake) // For another worker.
 	}
@@ -113,9 +194,16 @@ func (q *Queue) finish(repo string, retryAfter time.Duration) {
 			q.push(repo)
 		})
 	case q.states[repo] == runningAgain:
+		q.since[repo] = time.Now()
 		q.push(repo)
 	default:
 		delete(q.states, repo)
+		delete(q.since, repo)
 		q.length.Set(float64(len(q.states)))
+	}
+	if family := q.familyOf(repo); len(q.lines[family]) > 0 {
+		q.offer(family)
+	} else {
+		delete(q.lines, family)
 	}
 }

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quorate/internal/git"
+	"quorate/internal/store/gitdir"
+	"quorate/internal/store/objects"
+)
+
+// This file makes the packs of a repack. Repack.go decides when, and lists them.
+
+const (
+	// maxSearchedBytes bounds a merged pack whose deltas a repack finds anew, which takes about 15 s of CPU for 100 MB.
+	maxSearchedBytes = 1 << 30
+	// purgeGitTime is how long a purge waits for Git to repack the smallest repository.
+	purgeGitTime = 10 * time.Second
+	// maxOwnRemainder is how many objects of its own a fork may have for a purge to pack them without Git.
+	maxOwnRemainder = 2000
+)
+
+var errGitFailed = errors.New("git could not repack")
+
+// repacked returns the packs that replace the view's, durable but not yet listed. The donor may be nil.
+// It returns those that it has made after an error too.
+func (v *View) repacked(ctx context.Context, from *donor, purge bool) (packs []objects.Pack, err error) {
+	if err := context.Cause(ctx); err != nil || len(v.h.published().Packs) == 0 {
+		return nil, err
+	}
+	if from != nil {
+		packs, err = from.linkInto(&v.h.objects, v.h.storageID(), nil)
+		if err != nil {
+			return packs, err
+		}
+	}
+	if purge {
+		return v.extendForPurge(ctx, packs)
+	}
+	packs, err = v.extendByGit(ctx, packs)
+	if errors.Is(err, errGitFailed) && ctx.Err() == nil {
+		err = errors.Join(err, v.verifyReachable(ctx)) // Which tells whether damage is the cause.
+	}
+	return packs, err
+}
+
+// extendForPurge is extendByGit for a repack that must end whatever Git does.
+func (v *View) extendForPurge(ctx context.Context, linked []objects.Pack) ([]objects.Pack, error) {
+	if len(linked) > 0 { // A purge may reach thousands of forks, most of which have little of their own.
+		if packs, err := v.extendToHistory(ctx, linked, maxOwnRemainder); !errors.Is(err, git.ErrLarge) {
+			return packs, err
+		}
+	}
+	size := v.h.published().Size()
+	limit := purgeGitTime + time.Duration(size.Bytes>>20)*time.Second + time.Duration(size.Objects)*time.Millisecond/2
+	timed, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	packs, err := v.extendByGit(timed, linked)
+	if !errors.Is(err, errGitFailed) || ctx.Err() != nil {
+		return packs, err
+	}
+	v.s.options.Log.Warn("repacking without Git for a purge", "repo", v.r.name, "error", err)
+	return v.extendToHistory(ctx, linked, anyCount)
+}
+
+// extendByGit adds to the linked packs, if there are any, one of whatever else the references and the history reach.
+func (v *View) extendByGit(ctx context.Context, linked []objects.Pack) ([]objects.Pack, error) {
+	p, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
+		if len(linked) > 0 {
+			return v.writeRemainder(ctx, base, linked)
+		}
+		return v.writeReachable(ctx, base)
+	})
+	if err != nil {
+		return linked, err
+	}
+	if p.Objects == 0 {
+		v.discard([]objects.Pack{p})
+		return linked, nil
+	}
+	p.Remainder = len(linked) > 0
+	return append(linked, p), nil
+}
+
+// discard deletes packs that were never listed.
+func (v *View) discard(packs []objects.Pack) {
+	for _, p := range packs {
+		v.s.objects.Remove(v.r.folder.Base(p))
+	}
+}
+
+// writeReachable writes a pack of what the references and the history reach.
+func (v *View) writeReachable(ctx context.Context, base string) error {
+	size := v.h.published().Size()
+	if err := v.s.space.AdmitUpkeep(size.Bytes); err != nil {
+		return err
+	}
+	dir, err := v.checkedGitDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	large := size.Objects >= bitmapObjects
+	var flags []string
+	if large {
+		flags = []string{"--write-bitmap-index"}
+	}
+	var name string
+	err = v.searchMerged(ctx, dir)
+	if err == nil {
+		name, err = v.packReachable(ctx, dir, filepath.Join(dir.Path, "new"), flags)
+	}
+	if err != nil {
+		return err
+	}
+	made := filepath.Join(dir.Path, "new-"+name)
+	if large {
+		if err := dir.WriteCommitGraph(ctx, made+objects.GraphExt); err != nil {
+			v.s.options.Log.Warn("some reads are slower, as a repack wrote no commit-graph", "repo", v.r.name, "error", err)
+		}
+	}
+	return objects.Link(made, base, v.s.disk.FS.Link)
+}
+
+// searchMerged replaces the packs in dir that were made of pushes by one with deltas found anew.
+// They hold many whole copies of the files that change often, and Git tries no
+// delta between whole objects of one pack: it takes that for done.
+func (v *View) searchMerged(ctx context.Context, dir *gitdir.Dir) error {
+	packs, flags := filepath.Join(dir.Path, "objects", "pack"), []string{"--no-reuse-delta"}
+	var merged []string
+	for _, p := range v.h.published().Packs {
+		if (p.Merged || p.Thin()) && p.Bytes <= maxSearchedBytes {
+			merged = append(merged, filepath.Join(packs, p.Name))
+		} else {
+			flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
+		}
+	}
+	if merged == nil {
+		return nil
+	}
+	_, err := v.packReachable(ctx, dir, filepath.Join(packs, "pack"), flags)
+	for _, base := range merged {
+		v.s.objects.Remove(base)
+	}
+	return err
+}
+
+// packReachable has Git pack what the references and the history reach, and returns what it adds to the name base.
+func (v *View) packReachable(ctx context.Context, dir *gitdir.Dir, base string, flags []string) (string, error) {
+	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
+	name, err := dir.RunOn(ctx, v.writeNamed, slices.Concat(args, flags, []string{base})...)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", errGitFailed, err)
+	}
+	return name, nil
+}

@@ -1,0 +1,17 @@
+package store
+
+import (
+	"maps"
+	"slices"
+)
+
+// purge takes both steps of each purge that is due, which housekeeping takes apart.
+func (n *node) purge() error {
+	n.keeper.mu.Lock()
+	names := slices.Sorted(maps.Keys(n.keeper.purges))
+	n.keeper.mu.Unlock()
+	for _, name := range names {
+		n.pruneForPurge(name)
+	}
+	return n.Store.purge()
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/fsck"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/objects"
+)
+
+// This file packs reachable objects without stock Git. It reads each commit and tree once, searches
+// for no deltas and writes no bitmap. So it ends for any history, and starts no process.
+
+// anyCount is a limit on objects that no repository reaches.
+const anyCount = math.MaxInt
+
+// keptRoots returns the values of the references, and the replaced values that the history keeps.
+func (v *View) keptRoots() ([]git.ID, error) {
+	if err := v.verifyRefs(); err != nil {
+		return nil, err
+	}
+	tips, err := v.h.tips()
+	if err != nil {
+		return nil, err
+	}
+	roots := parseIDs(tips)
+	err = v.eachReplaced(func(id git.ID) { roots = append(roots, id) })
+	return roots, err
+}
+
+// extendToHistory is extend for all that a repack keeps.
+func (v *View) extendToHistory(ctx context.Context, packs []objects.Pack, limit int) ([]objects.Pack, error) {
+	if err := v.s.space.AdmitUpkeep(v.h.unlinked().Size().Bytes); err != nil {
+		return packs, err
+	}
+	roots, err := v.keptRoots()
+	if err != nil {
+		return packs, err
+	}
+	return v.extend(ctx, packs, roots, limit)
+}
+
+// extend adds to packs, which have all that their objects refer to, an unlisted one of whatever else roots reach.
+// It returns git.ErrLarge if that is over limit objects. After any error, packs are returned as they were.
+func (v *View) extend(ctx context.Context, packs []objects.Pack, roots []git.ID, limit int) ([]objects.Pack, error) {
+	source := v.h.source()
+	source.Cache, source.KeepBases = pack.NewCache(privateCacheBytes), true
+	source.Meter = func(uint64) error { return context.Cause(ctx) }
+	ids, err := reachedOutside(source, v.h.objects.Only(packs...).Source(v.h.format()), roots, limit)
+	if err != nil || len(ids) == 0 {
+		return packs, source.Explain(err)
+	}
+	p, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
+		return objects.WritePack(v.s.disk, base, source, ids)
+	})
+	if err != nil {
+		return packs, source.Explain(err)
+	}
+	p.Remainder = slices.ContainsFunc(packs, objects.Pack.Linked)
+	return append(packs, p), nil
+}
+
+// reachedOutside returns the objects of source that roots reach and that known lacks.
+func reachedOutside(source, known *pack.Source, roots []git.ID, limit int) (ids []git.ID, _ error) {
+	var pending []fsck.Link
+	seen := map[git.ID]bool{}
+	meet := func(link fsck.Link) {
+		if !seen[link.ID] {
+			seen[link.ID], pending = true, append(pending, link)
+		}
+	}
+	for _, id := range roots {
+		meet(fsck.Link{ID: id})
+	}
+	for len(pending) > 0 {
+		next := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		held, err := known.Has(next.ID)
+		if err == nil && !held {
+			ids, err = append(ids, next.ID), eachLink(source, next, meet)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(ids) > limit {
+			return nil, git.ErrLarge
+		}
+	}
+	return ids, nil
+}
+
+// eachLink calls each for what an object refers to. It does not read one that is known to be a blob.
+func eachLink(source *pack.Source, from fsck.Link, each func(fsck.Link)) error {
+	if from.Kind == git.Blob {
+		return nil
+	}
+	object, err := source.Load(from.ID)
+	if err != nil {
+		return err
+	}
+	defer object.Free()
+	if object.Kind == git.None || fsck.Links(source.Format(), git.Object{Kind: object.Kind, Data: object.Data}, nil, each) != nil {
+		return git.Absent(from.ID)
+	}
+	return nil
+}
+
+// reliedOn returns the objects that pushes have relied on since the prune began. The caller holds the repository's writing lock.
+func (p *pruning) reliedOn() []git.ID { return slices.Collect(maps.Keys(p.relied)) }
