@@ -19,6 +19,10 @@ import (
 // MaxBlameBytes is the size of the largest file that is blamed.
 const MaxBlameBytes = 16 << 20
 
+// blameGitBytes is the memory that git blame gets. It looks for a rename among all the files that a commit
+// removed, and a few trees can name a billion. Which commits it will look at is not known beforehand.
+const blameGitBytes = 512 << 20
+
 func (r *reader) blame(rev object, p path, page page) error {
 	if rev.kind != git.Commit {
 		return invalid("%s is a %s, not a commit", rev.id, rev.kind)
@@ -39,6 +43,7 @@ func (r *reader) blame(rev object, p path, page page) error {
 	if start == end {
 		return nil
 	}
+	r.gitBytes = blameGitBytes
 	b := &blamed{r: r, paths: map[string][]byte{}}
 	err = r.readGit(nil, b.read, "blame", "--incremental", fmt.Sprintf("-L%d,%d", start+1, end), rev.id.String(), "--", string(p.bytes()))
 	if err != nil {

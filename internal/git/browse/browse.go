@@ -121,6 +121,8 @@ type reader struct {
 	// writes says that Git needs a folder of its own to write to, and needs are the objects that it must find.
 	writes bool
 	needs  []git.ID
+	// gitBytes, unless zero, lowers the memory that Git gets, apart from what it needs for each object.
+	gitBytes uint64
 	// index and dir are set on first use.
 	index    *index
 	dir      string

@@ -168,8 +168,8 @@ func TestChangedFilesAndPatchesAreGits(t *testing.T) {
 			}
 			require.Equal(t, want, append([]string{}, names...))
 			if i%4 < 2 && !cut {
-				require.Equal(t, string(f.Pipe(nil, "diff", "--full-index", from, revs[0])), string(patches))
-				for j, line := range f.lines("diff", "--numstat", from, revs[0]) {
+				require.Equal(t, string(f.Pipe(nil, f.inCheckout(revs[0], "diff", "--full-index", from, revs[0])...)), string(patches))
+				for j, line := range f.lines(f.inCheckout(revs[0], "diff", "--numstat", from, revs[0])...) {
 					require.True(t, strings.HasPrefix(line, counts[j]), "%q does not start with %q", line, counts[j])
 				}
 			}

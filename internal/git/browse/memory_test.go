@@ -152,3 +152,25 @@ func numberedUpTo(last int) (text string) {
 	}
 	return text
 }
+
+func TestBlameStopsAtACommitThatRemovedABillionFiles(t *testing.T) {
+	t.Parallel()
+	f, file := newFixture(t, git.SHA1), gittest.Blob("text\n")
+	objects := []git.Object{gittest.Blob("x")}
+	for _, mode := range append([]string{"100644"}, slices.Repeat([]string{"40000"}, 9)...) {
+		var entries [][]byte
+		for i := range 10 {
+			name := fmt.Sprint(mode, " ", strings.Repeat("n", 200), i)
+			entries = append(entries, gittest.Entry(name, gittest.Hash(f.Format, objects[len(objects)-1])))
+		}
+		objects = append(objects, gittest.Tree(entries...))
+	}
+	bomb := gittest.Commit(gittest.Hash(f.Format, objects[len(objects)-1]), 1, "bomb")
+	tree := gittest.Tree(gittest.Entry("100644 file", gittest.Hash(f.Format, file)))
+	tip := gittest.Commit(gittest.Hash(f.Format, tree), 2, "file", gittest.Hash(f.Format, bomb))
+	f.Pipe(gittest.Pack(f.Format, append(objects, bomb, file, tree, tip)...), "index-pack", "--stdin")
+	f.Git("update-ref", "refs/heads/main", gittest.Hash(f.Format, tip).String())
+	f.open()
+	_, err := f.repo.Answer(t.Context(), about(&pb.Browse{Limit: 9, What: &pb.Browse_Blame_{Blame: &pb.Browse_Blame{}}}, "file", "main"))
+	require.ErrorContains(t, err, "over 512 MiB of memory")
+}

@@ -75,6 +75,9 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	output, printed := io.Pipe()
 	cmd := g.Command(ctx, args...)
 	cmd.Stdin, cmd.Stdout = input, printed
+	if r.gitBytes > 0 {
+		cmd.Limits.MemoryBytes = r.gitBytes + itemBytes*stock.SizeOf(r.dir).Objects
+	}
 	if r.workTree.path != "" {
 		cmd.Dir, cmd.Env = r.workTree.path, append(cmd.Env, "GIT_WORK_TREE=.")
 	}

@@ -31,11 +31,11 @@ func (f *fixture) requireWhole(answer *pb.Browsed, sides ...string) {
 func TestMergesAreGits(t *testing.T) {
 	eachHistory(t, func(t *testing.T, f *fixture) {
 		merges, outcomes := f.lines("rev-list", "--all", "--min-parents=2", "--max-parents=2"), map[pb.Browsed_Failure]int{}
-		checkout := t.TempDir()
 		for range 2 * *samples {
 			sides := f.lines("rev-parse", pick(f, merges)+"^@")
 			answer, _ := f.try(mergeQuestion(pb.Browse_Merge_MERGE, sides...))
-			output, err := f.mergeTree(checkout, sides...)
+			output, err := f.Try(nil, f.inCheckout(sides[0],
+				"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", sides[0], sides[1])...)
 			want := strings.FieldsFunc(string(output), func(c rune) bool { return c == 0 })
 			outcomes[answer.Failure]++
 			switch {
@@ -56,17 +56,15 @@ func TestMergesAreGits(t *testing.T) {
 	})
 }
 
-// mergeTree runs git merge-tree in a checkout of the first side's .gitattributes files, as Git reads none without one.
-func (f *fixture) mergeTree(checkout string, sides ...string) ([]byte, error) {
-	require.NoError(f.t, os.RemoveAll(checkout))
-	require.NoError(f.t, os.Mkdir(checkout, 0o700))
-	for _, name := range f.records("ls-tree", "-rz", "--name-only", sides[0]) {
+// inCheckout returns the arguments that run Git in a checkout of a commit's .gitattributes files, as Git reads none without one.
+func (f *fixture) inCheckout(commit string, args ...string) []string {
+	checkout := f.t.TempDir()
+	for _, name := range f.records("ls-tree", "-rz", "--name-only", commit) {
 		if filepath.Base(name) == ".gitattributes" {
-			require.NoError(f.t, writeFile(filepath.Join(checkout, name), f.Pipe(nil, "cat-file", "blob", sides[0]+":"+name)))
+			require.NoError(f.t, writeFile(filepath.Join(checkout, name), f.Pipe(nil, "cat-file", "blob", commit+":"+name)))
 		}
 	}
-	return f.Try(nil, "-C", checkout, "--git-dir="+f.Git("rev-parse", "--absolute-git-dir"), "--work-tree=.",
-		"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", sides[0], sides[1])
+	return append([]string{"-C", checkout, "--git-dir=" + f.Git("rev-parse", "--absolute-git-dir"), "--work-tree=."}, args...)
 }
 
 func numbered(name string, changes map[int]string) string {

@@ -23,7 +23,7 @@ func TestCommitsAreConvertedAsGitConvertsThem(t *testing.T) {
 		"cp866": single, "IBM437": single, "latin1": "\xe9\x93", "latin-1": single, "ISO_8859-1:1987": single,
 		"iso8859-2": single, "ISO-8859-15": "\xa4",
 		"TIS-620": single, "macintosh": "\xc6\x8e", "utf8": "é", "ISO-2022-JP": "\x1b$B$\"!A\x1b(B",
-		"SJIS": "\x83\x5c\x81\x60\\~\xb1", "Shift_JIS": "\x93\xfa\x96\x7b", "CP932": "\x81\x60\x87\x40\\",
+		"SJIS": "\x83\x5c\x81\x60\\~\xb1", "Shift_JIS": "\x93\xfa\x96\x7b", "CP932": "\x93\xfa\x87\x40\\",
 		"eucJP": "\xa1\xc1" + double, "EUC-JP": double,
 		"GBK": double, "gb2312": "\xa1\xa4" + double, "GB18030": "\x81\x30\x81\x30", "cp936": double,
 		"Big5": double, "EUC-KR": double, "cp949": "\x81\x41",
