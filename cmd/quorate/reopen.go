@@ -96,7 +96,8 @@ func printReopening(w io.Writer, r *types.Reopening) {
 		fmt.Fprintf(w, "The disks of these nodes can never be used again: %s\n", report.Few(r.Lost))
 	}
 	if len(r.Returnable) > 0 && !r.Done {
-		fmt.Fprintf(w, "These nodes started on an empty or old disk. If their volumes were only unmounted, mount them and restart the nodes instead: %s\n",
+		fmt.Fprintf(w, "These nodes started on an empty or old disk. "+
+			"If their volumes were only unmounted, mount them and restart the nodes instead: %s\n",
 			report.Few(r.Returnable))
 	}
 	if len(r.Silent) > 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -131,7 +132,13 @@ func (f *forge) putBack(name, disk string) {
 // reopenOnNode1 accepts the loss of the pushes that node1 missed, and makes another in their place.
 func (f *forge) reopenOnNode1(lost ...string) {
 	f.Resume("node1")
-	f.Quorate(append([]string{"control", "reopen", "--accept-loss"}, lost...)...)
+	reopen := append([]string{"control", "reopen", "--accept-loss", "--apply-all"}, lost...)
+	result := f.Try(reopen...)
+	// If node1 was killed before it had written down that its last pushes were committed, they are unsettled.
+	if listing := regexp.MustCompile(`--listing \w+`).FindString(result.Stderr); listing != "" {
+		result = f.Try(append(reopen, strings.Fields(listing)...)...)
+	}
+	result.OK(f.t)
 	f.awaitQuorum()
 	f.work.Git("reset", "--hard", "HEAD~2")
 	f.work.Env = []string{"GIT_AUTHOR_NAME=Another"}

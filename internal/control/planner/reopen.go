@@ -167,7 +167,8 @@ func (a *Admin) Reopen(ctx context.Context, request types.ReopenRequest) (*types
 	wait, cancel := context.WithTimeout(ctx, quietFor)
 	defer cancel()
 	if a.Await(wait, func(v *clustermap.View) bool { return !v.Recovery().GetWaiting() }) != nil {
-		return nil, fmt.Errorf("%w: the disks are now lost, but control is waiting for other nodes; see `quorate status`, and then run this again", clustermap.ErrUnavailable)
+		return nil, fmt.Errorf("%w: the disks are now lost, but control is waiting for other nodes; "+
+			"see `quorate status`, and then run this again", clustermap.ErrUnavailable)
 	}
 	err = a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return supposing(v).reopen(plans) })
 	r.Done = err == nil
@@ -182,11 +183,13 @@ func (a *Admin) planReopening(ctx context.Context, request types.ReopenRequest) 
 	}
 	closed := f.closedGroups()
 	if len(closed) == 0 {
-		return nil, nil, fmt.Errorf("%w: every group would still have a majority; name all the nodes that are gone, or use `quorate nodes remove`", clustermap.ErrRefused)
+		return nil, nil, fmt.Errorf("%w: every group would still have a majority; "+
+			"name all the nodes that are gone, or use `quorate nodes remove`", clustermap.ErrRefused)
 	}
 	described, unlisted := a.describeClosed(ctx, f, closed, holdingsTimeout)
 	if len(unlisted) > 0 {
-		return nil, nil, fmt.Errorf("%w: these nodes may have the best copy of a group with no survivor, but did not list their repositories: %s; start them, or name them as lost",
+		return nil, nil, fmt.Errorf("%w: these nodes may have the best copy of a group with no survivor, "+
+			"but did not list their repositories: %s; start them, or name them as lost",
 			clustermap.ErrUnavailable, report.Few(unlisted))
 	}
 	plans, err := f.bequeath(described)

@@ -166,7 +166,8 @@ func choose(entries []unsettled, request types.ReopenRequest) error {
 		}
 	}
 	if len(choices) > 0 {
-		return fmt.Errorf("%w: these repositories have no unsettled pushes: %q", clustermap.ErrRefused, report.Few(slices.Sorted(maps.Keys(choices))))
+		unknown := slices.Sorted(maps.Keys(choices))
+		return fmt.Errorf("%w: these repositories have no unsettled pushes: %q", clustermap.ErrRefused, report.Few(unknown))
 	}
 	return nil
 }

@@ -17,7 +17,8 @@ import (
 // recordedAt returns a row that has recorded one push after a position. The entry's id is the pusher's name.
 func recordedAt(position uint64, pusher string) *pb.Row {
 	push := &pb.Push{Pusher: pusher, Updates: []*pb.Update{{Ref: "refs/heads/main", Old: []byte{1}, New: []byte{2}}}}
-	entry := &pb.Entry{Position: position + 1, Id: []byte(pusher), Pushes: []*pb.Voted{{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}}}
+	voted := &pb.Voted{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}
+	entry := &pb.Entry{Position: position + 1, Id: []byte(pusher), Pushes: []*pb.Voted{voted}}
 	return &pb.Row{State: &pb.State{Position: position}, Recorded: &pb.Recorded{Epoch: &pb.Epoch{Version: 1, Round: 1}, Entry: entry}}
 }
 
