@@ -52,7 +52,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := renamePacks(out, v.h.format()); err != nil {
 		return Exported{}, err
 	}
-	if v.h.hasLinks() {
+	if protocol.IsFork(v.h.meta()) { // Even without links, as a repair may have brought a relative's object as a delta's base.
 		if err := s.dropUnreached(out); err != nil {
 			return Exported{}, err
 		}

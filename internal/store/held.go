@@ -107,7 +107,7 @@ func (v *View) checkHeld(push *pb.Push, inline []byte) (*checked, error) {
 // writeHeld makes a pack of Git's of a held push's objects.
 func (v *View) writeHeld(one *checked, base string) error {
 	if one.file != nil {
-		return objects.Link(pack.Sibling(one.file.Path(), ""), base, v.s.disk.FS.Link)
+		return objects.Link(pack.Sibling(one.file.Path(), ""), base, v.s.linkOrCopy)
 	}
 	return objects.WritePack(v.s.disk, base, one.Source(), slices.Collect(maps.Keys(maps.Collect(one.Objects()))))
 }

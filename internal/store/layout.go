@@ -70,7 +70,7 @@ func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
 		largest = max(largest, p.Bytes)
 	}
 	dir := &gitdir.Dir{Path: v.s.path(tempDir, disk.UniqueName()), ScatteredBytes: published.Size().Bytes - largest}
-	if err := v.layOut(dir.Path, refs, v.s.disk.FS.Link); err != nil {
+	if err := v.layOut(dir.Path, refs, v.link); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
 	return dir, nil

@@ -134,7 +134,7 @@ func (d *donor) linkInto(set *objects.Set, storageID uint64, present []objects.P
 		if p.Thin() || slices.ContainsFunc(present, func(q objects.Pack) bool { return q.OriginName == name }) {
 			continue
 		}
-		if err := add(origin, name, func(base string) error { return objects.Link(d.r.folder.Base(p), base, d.s.disk.FS.Link) }); err != nil {
+		if err := add(origin, name, func(base string) error { return objects.Link(d.r.folder.Base(p), base, d.linkForFork) }); err != nil {
 			return made, err
 		}
 	}
@@ -205,7 +205,7 @@ func (s *Store) findDonor(repo string, meta *pb.Meta, suits func(*View) (bool, e
 	}
 	tried := 0
 	listing := s.Repos(family+"~", "", func(name string, row *pb.Row) bool {
-		if row.State.Meta.GetStorageId() == 0 {
+		if !protocol.IsFork(row.State.Meta) { // A purged one is none.
 			return true
 		}
 		tried++

@@ -110,7 +110,7 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 func (s *Store) quarantine(r *repo, h *head) error {
 	dir := quarantinePath(s.path(), disk.NameOf(r.name))
 	v := &View{s: s, r: r, h: h}
-	err := v.layOut(dir, v.writeRefs, os.Link)
+	err := v.layOut(dir, v.writeRefs, s.linkOrCopy)
 	if errors.Is(err, git.ErrDamaged) {
 		err = nil
 	}

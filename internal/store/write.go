@@ -213,7 +213,7 @@ func (c *change) publishStaged(one *checked) error {
 		return nil
 	}
 	p, err := c.objects.NewPack(c.storageID(), c.format(), func(base string) error {
-		return objects.Link(pack.Sibling(one.file.Path(), ""), base, c.s.disk.FS.Link)
+		return objects.Link(pack.Sibling(one.file.Path(), ""), base, c.s.linkOrCopy)
 	})
 	if errors.Is(err, fs.ErrNotExist) { // The staged files have gone.
 		return replica.ErrRecheck
