@@ -7,12 +7,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 )
 
+// Builds of Git have different iconv libraries, so the texts keep to characters on which those agree.
 func TestCommitsAreConvertedAsGitConvertsThem(t *testing.T) {
 	t.Parallel()
 	repo := gittest.New(t, git.SHA1)
@@ -22,7 +24,7 @@ func TestCommitsAreConvertedAsGitConvertsThem(t *testing.T) {
 		"koi8-r": single, "KOI8-U": "\xa4\xae",
 		"cp866": single, "IBM437": single, "latin1": "\xe9\x93", "latin-1": single, "ISO_8859-1:1987": single,
 		"iso8859-2": single, "ISO-8859-15": "\xa4",
-		"TIS-620": single, "macintosh": "\xc6\x8e", "utf8": "é", "ISO-2022-JP": "\x1b$B$\"!A\x1b(B",
+		"TIS-620": single, "macintosh": "\x8e", "utf8": "é", "ISO-2022-JP": "\x1b$B$\"!A\x1b(B",
 		"SJIS": "\x83\x5c\x81\x60\\~\xb1", "Shift_JIS": "\x93\xfa\x96\x7b", "CP932": "\x93\xfa\x87\x40\\",
 		"eucJP": "\xa1\xc1" + double, "EUC-JP": double,
 		"GBK": double, "gb2312": "\xa1\xa4" + double, "GB18030": "\x81\x30\x81\x30", "cp936": double,
@@ -34,7 +36,7 @@ func TestCommitsAreConvertedAsGitConvertsThem(t *testing.T) {
 		id := repo.Pipe(data, "hash-object", "-w", "-t", "commit", "--stdin")
 		header, _ := git.SHA1.ParseCommit(data)
 		got, _ := Decode(Of(header), []byte(text))
-		require.Equal(t, repo.Git("log", "--format=%s", string(id[:len(id)-1])), string(got), name)
+		assert.Equal(t, repo.Git("log", "--format=%s", string(id[:len(id)-1])), string(got), name)
 	}
 }
 
