@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -273,7 +274,11 @@ type repoProtect struct {
 	Pusher   []string `placeholder:"SUBJECT" help:"Allow only these pushers, in place of any earlier list."`
 }
 
-func (c *repoProtect) Run(s *session) error {
+func (c *repoProtect) Run(s *session, line *kong.Context) error {
+	given := slices.ContainsFunc(line.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "pusher" })
+	if given && len(c.Pusher) == 0 {
+		return errors.New("--pusher is empty: name a subject, or leave the flag out")
+	}
 	return s.printSettings(s.Protect(s.ctx, c.Name, types.Protection{Pattern: string(c.Pattern), NoForce: c.NoForce, NoDelete: c.NoDelete, Pushers: c.Pusher}))
 }
 

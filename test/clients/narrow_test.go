@@ -62,6 +62,10 @@ func TestAnEmptyLimitIsNeverTakenForNone(t *testing.T) {
 		require.NotZero(t, c.Try("token", "create", "--repo=a", "--scope=write", flag, "").Code, flag)
 		require.NotZero(t, c.Try("token", "create", "--repo=a", "--scope=write", flag+"=").Code, flag)
 	}
+	c.Quorate("repo", "create", "app")
+	c.Try("repo", "protect", "app", "refs/heads/*", "--no-force", "--pusher", "").Fails(t, "empty")
+	admin.Call("PATCH repos/app/-/settings", `{"protections": [{"pattern": "refs/heads/*", "no_force": true, "pushers": []}]}`).
+		Is(http.StatusBadRequest, "pushers is empty")
 	c.Try("restore", t.TempDir(), "--force", "--prefix", "").Fails(t, "empty")
 }
 

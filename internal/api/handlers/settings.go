@@ -89,7 +89,7 @@ func (s *Server) tighten(c *call) error {
 				continue
 			}
 			rule.NoForce, rule.NoDelete = rule.NoForce || old.NoForce, rule.NoDelete || old.NoDelete
-			if len(rule.Pushers) == 0 {
+			if rule.Pushers == nil {
 				rule.Pushers = old.Pushers
 			}
 		}
@@ -216,6 +216,8 @@ func (c *call) addProtection(s *pb.Settings, p types.Protection) error {
 	switch {
 	case !git.ValidRefName(strings.ReplaceAll(pattern, "*", "x")):
 		return invalid("a protection's pattern must be a reference's full name, with * for any run of characters, such as refs/heads/release/*")
+	case p.Pushers != nil && len(p.Pushers) == 0:
+		return invalid("pushers is empty, which could mean nobody or everybody: list some subjects, or leave it out to allow all")
 	case !p.NoForce && !p.NoDelete && len(p.Pushers) == 0:
 		return invalid("the rule for %s restricts nothing: set no_force, no_delete or pushers", p.Pattern)
 	case len(s.Protections) >= types.MaxPage:
