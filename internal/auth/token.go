@@ -94,6 +94,9 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 	return &Access{tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now}, nil
 }
 
+// UseClock has credentials expire by now, in place of this machine's clock. Call it before the first request.
+func (a *Access) UseClock(now func() time.Time) { a.now = now }
+
 // Verify checks a token's signature once, and its expiry and revocation every time.
 func (a *Access) Verify(secret string) (*Token, error) {
 	t, ok := a.verified.Get(secret)
@@ -125,7 +128,7 @@ func (a *Access) revoked(id string) bool { return a.tables.Revoked.Had(id) }
 // It is for checking a slow request again: that may outlast its credentials, but not their revocation.
 func (a *Access) AsOf(began time.Time) *Access {
 	earlier := *a
-	earlier.now = func() time.Time { return began }
+	earlier.now = func() time.Time { return a.now().Add(-time.Since(began)) }
 	return &earlier
 }
 

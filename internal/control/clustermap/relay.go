@@ -29,6 +29,8 @@ const (
 	relayNodes = 5
 	// relayGrace is how long the others are waited for once a copy is confirmed, since one of them may know more.
 	relayGrace = 100 * time.Millisecond
+	// clockRow is in a node's answer and is never stored. Its version is the node's time in milliseconds.
+	clockRow = "clock"
 )
 
 // ErrUnconfirmed says that nobody could be asked whether rights have changed.
@@ -57,18 +59,18 @@ func (v *View) tables() (rows []*Row, digest uint64) {
 	return rows, digest
 }
 
-// Tables takes in the rows that a gateway offers, if any. It returns this process's
-// copy of every Table, or nothing if the gateway's digest shows that it has the same.
+// Tables takes in the rows that a gateway offers, if any. It returns this process's time and, unless
+// the gateway's digest shows that it has the same, the cluster's row and this process's copy of every Table.
 func (c *Client) Tables(theirs uint64, offered []byte) []byte {
 	if view, err := parseSnapshot(offered); err == nil {
 		rows, _ := view.tables()
 		c.publish(rows...)
 	}
-	rows, digest := c.View().tables()
-	if digest == theirs {
-		return nil
+	answer := []*Row{{Key: clockRow, Version: uint64(time.Now().UnixMilli())}}
+	if rows, digest := c.View().tables(); digest != theirs {
+		answer = append(append(answer, &Row{Key: ClusterRow}), rows...)
 	}
-	return frame(append(rows, &Row{Key: ClusterRow})) // A snapshot needs a row, and the tables may have none.
+	return frame(answer)
 }
 
 // pull takes in control's rows whose keys start with prefix.
@@ -96,12 +98,19 @@ type Relay struct {
 	Up func(node string) bool
 
 	rounds singleflight.Group
+	clock  clock
+}
+
+// Now returns the time by which credentials expire.
+func (r *Relay) Now() time.Time {
+	now, _ := r.clock.now()
+	return now
 }
 
 // Run asks for the tables whenever the watch fails to confirm them, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
 	for {
-		if r.Client.synced.Load() == nil || !r.Client.confirmed.within(checkEvery+relayEvery/2) {
+		if r.Client.synced.Load() == nil || !r.Client.confirmed.within(checkEvery+relayEvery/2) || r.clock.due() {
 			_, _ = r.join() // A request that needs the answer asks again.
 		}
 		if wake.After(ctx, relayEvery) != nil {
@@ -135,31 +144,53 @@ func (r *Relay) join() (time.Time, error) {
 	return began.(time.Time), err
 }
 
+// answer is what control or one node said in a round.
+type answer struct {
+	// weight is the number of nodes that it counts for, which is zero if it failed.
+	weight int
+	// clock is zero unless a node told its time.
+	clock time.Time
+}
+
 // round asks control and some nodes at once. Both are asked, as either may have gone back in time.
 func (r *Relay) round() (confirmed bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), tablesLease)
 	defer cancel()
 	nodes := r.choose()
 	majority := len(nodes)/2 + 1
-	// Each answer is sent as the number of nodes that it counts for.
-	answers := make(chan int, 1+len(nodes))
-	ask := func(weight int, do func() error) {
-		if do() != nil {
-			weight = 0
+	answers := make(chan answer, 1+len(nodes))
+	go func() {
+		var control answer
+		if r.Client.pull(ctx, valueRows) == nil {
+			control.weight = majority
 		}
-		answers <- weight
-	}
-	go ask(majority, func() error { return r.Client.pull(ctx, valueRows) })
+		answers <- control
+	}()
 	for _, node := range nodes {
-		go ask(1, func() error { return r.exchange(ctx, node) })
+		go func() { answers <- r.exchange(ctx, node) }()
 	}
-	heard, patience := 0, time.NewTimer(tablesLease)
-	for awaited := cap(answers); awaited > 0; awaited-- {
+	heard, clocks := gather(answers, majority)
+	if len(clocks) >= majority {
+		r.clock.compare(clocks)
+	}
+	if heard == 0 {
+		return false, ErrUnconfirmed
+	}
+	return heard >= majority, nil
+}
+
+// gather waits for every answer, but the more it has heard, the less long.
+func gather(answers <-chan answer, majority int) (heard int, clocks []time.Time) {
+	patience := time.NewTimer(tablesLease)
+	for range cap(answers) {
 		select {
-		case weight := <-answers:
-			heard += weight
+		case a := <-answers:
+			heard += a.weight
+			if !a.clock.IsZero() {
+				clocks = append(clocks, a.clock)
+			}
 		case <-patience.C:
-			awaited = 0
+			return heard, clocks
 		}
 		if heard >= majority {
 			patience.Reset(relayGrace)
@@ -167,10 +198,7 @@ func (r *Relay) round() (confirmed bool, _ error) {
 			patience.Reset(relayEvery)
 		}
 	}
-	if heard == 0 {
-		return false, ErrUnconfirmed
-	}
-	return heard >= majority, nil
+	return heard, clocks
 }
 
 // choose draws the nodes to ask, from those that are up if there are enough.
@@ -189,23 +217,30 @@ func (r *Relay) choose() []string {
 
 // exchange leaves this gateway and a node each with the newer of their rows.
 // If control failed just after a change, the gateway that made it may be the only one to know.
-func (r *Relay) exchange(ctx context.Context, node string) error {
+func (r *Relay) exchange(ctx context.Context, node string) answer {
 	_, digest := r.Client.View().tables()
 	data, err := r.Ask(ctx, node, digest, nil)
-	if err != nil || len(data) == 0 {
-		return err
+	if err != nil {
+		return answer{}
+	}
+	heard := answer{weight: 1}
+	if len(data) == 0 { // An earlier version says nothing if it has the same.
+		return heard
 	}
 	theirs, err := parseSnapshot(data)
 	if err != nil {
 		r.Client.log.Error("cannot read a node's tables", "node", node, "error", err)
-		return err
+		return answer{}
+	}
+	if row := theirs.Row(clockRow); row != nil {
+		heard.clock = time.UnixMilli(int64(row.Version))
 	}
 	rows, _ := theirs.tables()
 	_, view := r.Client.publish(rows...)
 	rows, digest = view.tables()
 	rows = slices.DeleteFunc(rows, func(row *Row) bool { return theirs.Like(row).GetVersion() >= row.Version })
-	if len(rows) > 0 {
+	if len(rows) > 0 && theirs.Row(ClusterRow) != nil {
 		_, _ = r.Ask(ctx, node, digest, frame(rows)) // The next round offers them again.
 	}
-	return nil
+	return heard
 }

@@ -84,6 +84,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	inspector := inspect.NewClient(nodes)
 	relay := &clustermap.Relay{Client: ctl, Ask: inspector.Tables, Up: up}
 	go relay.Run(ctx)
+	access.UseClock(relay.Now)
 	awaitRights := func() error {
 		if err := relay.Await(); err != nil {
 			return fmt.Errorf("%w: %w", router.ErrNoQuorum, err)

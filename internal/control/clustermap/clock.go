@@ -1,0 +1,56 @@
+package clustermap
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// clockTolerance is how far a gateway's own clock may be from the others' and still be used.
+	clockTolerance = time.Minute
+	// compareEvery catches a clock that drifts. One that is set is noticed at once.
+	compareEvery = 10 * time.Minute
+)
+
+// clock is the time by which credentials expire. It is the median of several machines', so one wrong clock extends nobody's rights.
+type clock struct{ last atomic.Pointer[comparison] }
+
+// comparison is the others' time at a moment of this process's monotonic clock.
+type comparison struct{ at, agreed time.Time }
+
+// now also reports whether the time is this machine's own.
+func (c *clock) now() (_ time.Time, own bool) {
+	local, last := time.Now(), c.last.Load()
+	if last == nil {
+		return local, true
+	}
+	agreed := last.agreed.Add(local.Sub(last.at))
+	if agreed.Sub(local).Abs() <= clockTolerance {
+		return local, true
+	}
+	return agreed, false
+}
+
+// due reports whether the clocks should be compared again.
+func (c *clock) due() bool {
+	last := c.last.Load()
+	_, own := c.now()
+	return last == nil || !own || time.Since(last.at) > compareEvery
+}
+
+// compare takes the times that nodes have just told. It takes two of them to outvote this machine.
+func (c *clock) compare(others []time.Time) {
+	_, wasOwn := c.now()
+	at := time.Now()
+	agreed := at.Round(0) // Without its monotonic reading, it is compared as a date.
+	if len(others) >= 2 {
+		all := slices.SortedFunc(slices.Values(append(others, agreed)), time.Time.Compare)
+		agreed = all[len(all)/2]
+	}
+	c.last.Store(&comparison{at, agreed})
+	if _, own := c.now(); wasOwn && !own {
+		slog.Warn("this machine's clock is wrong, so credentials expire by the nodes' time", "theirs", agreed)
+	}
+}

@@ -1,0 +1,92 @@
+package clustermap
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+)
+
+// withoutControl opens the client of a gateway that has three nodes in its saved map, and whose control hangs up.
+func withoutControl(t *testing.T) *Client {
+	control, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { control.Close() })
+	go func() {
+		for conn, err := control.Accept(); err == nil; conn, err = control.Accept() {
+			conn.Close()
+		}
+	}()
+	file := filepath.Join(t.TempDir(), "map")
+	require.NoError(t, os.WriteFile(file, placed(3, 6).Snapshot(), 0o600))
+	c, err := Open(Options{Endpoints: []string{control.Addr().String()}, File: file, Process: types.Process{Role: string(auth.Gateway)}})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+// relayOf returns a relay whose nodes, in the order in which they are asked, answer with these rows. Nil is no answer.
+func relayOf(c *Client, answers ...[]*Row) *Relay {
+	var asked atomic.Int32
+	return &Relay{Client: c, Up: func(string) bool { return true }, Ask: func(context.Context, string, uint64, []byte) ([]byte, error) {
+		rows := answers[int(asked.Add(1)-1)%len(answers)]
+		if rows == nil {
+			return nil, errors.New("down")
+		}
+		return frame(rows), nil
+	}}
+}
+
+func clockAt(skew time.Duration) []*Row {
+	return []*Row{{Key: clockRow, Version: uint64(time.Now().Add(skew).UnixMilli())}}
+}
+
+func TestOneWrongClockDecidesNoExpiry(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	for _, c := range []struct {
+		nodes [][]*Row
+		skew  time.Duration
+	}{
+		{[][]*Row{clockAt(-day), clockAt(-day), clockAt(-day)}, -day},
+		{[][]*Row{clockAt(day), clockAt(day), nil}, day},
+		{[][]*Row{clockAt(day), clockAt(0), clockAt(0)}, 0},
+		{[][]*Row{clockAt(-day), clockAt(0), nil}, 0},
+		{[][]*Row{clockAt(day), nil, nil}, 0},
+	} {
+		relay := relayOf(withoutControl(t), c.nodes...)
+		eventually(t, "compared", func() bool {
+			_, err := relay.join()
+			return err == nil && time.Until(relay.Now()).Round(day) == c.skew
+		})
+	}
+}
+
+func TestAGatewayWithAStalledDiskStillLearnsOfARevocation(t *testing.T) {
+	t.Parallel()
+	c := withoutControl(t)
+	// Opening a pipe that has no reader blocks, as a write to a stalled disk does.
+	stalled := c.options.File + ".new"
+	require.NoError(t, syscall.Mkfifo(stalled, 0o600))
+	defer func() {
+		reader, err := os.OpenFile(stalled, os.O_RDWR, 0)
+		require.NoError(t, err)
+		c.Close()
+		reader.Close()
+	}()
+	revoked := NewTable[auth.Revocation](c, "revoked")
+	require.ErrorIs(t, relayOf(c, nil).Await(), ErrUnconfirmed)
+	// An earlier version deleted this revocation.
+	require.NoError(t, relayOf(c, []*Row{{Key: valueRows + "revoked/token", Version: 2}}).Await())
+	require.True(t, revoked.Had("token"))
+}
