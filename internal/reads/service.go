@@ -48,7 +48,9 @@ type Service struct {
 
 // NewService returns a service, which must be closed.
 func NewService(v *views.Opener, q *admission.Queue, cacheBytes int64) *Service {
-	return &Service{Views: v, Queue: q, packs: spool.InDir(v.Store.TempDir(), keepPacksFor, cacheBytes)}
+	packs := spool.InDir(v.Store.TempDir(), keepPacksFor, cacheBytes)
+	packs.Take = v.Store.TakeSpare
+	return &Service{Views: v, Queue: q, packs: packs}
 }
 
 // Register implements streams.Service.

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/git/browse"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 // Browse implements replica.View.
@@ -36,7 +37,15 @@ func (v *View) BrowseLarge(ctx context.Context, question *pb.Browse) (*browse.An
 			return nil, err
 		}
 	}
-	return repo.Answer(ctx, question)
+	if question.GetMerge() == nil {
+		return repo.Answer(ctx, question)
+	}
+	var answer *browse.Answer
+	err := v.s.space.Watch(ctx, space.Upkeep, func(ctx context.Context) (err error) { // Git writes the objects that it merges.
+		answer, err = repo.Answer(ctx, question)
+		return err
+	})
+	return answer, err
 }
 
 // Unreached returns those of ids that no reference reaches, or none that is shown to readers.

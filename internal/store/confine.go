@@ -79,7 +79,7 @@ func (v *View) Foreign(result replica.Checked) ([][]byte, error) {
 
 // CheckFork implements replica.View.
 func (v *View) CheckFork(push *pb.Push, meta *pb.Meta) (replica.Checked, error) {
-	if err := v.s.space.Admit(0); err != nil {
+	if err := v.s.admit(v.h, push); err != nil {
 		return nil, err
 	}
 	v.r.expectPublication()

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 // Exported describes what Export wrote.
@@ -46,7 +47,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if !protocol.Exists(row.State) {
 		return Exported{}, fmt.Errorf("%s holds no repository %q", dir, repo)
 	}
-	if err := v.layOut(out, v.writeRefs, func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }); err != nil {
+	if err := v.downTo(space.None).layOut(out, v.writeRefs, func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }); err != nil {
 		return Exported{}, err
 	}
 	if err := renamePacks(out, v.h.format()); err != nil {

@@ -1,13 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 // foldSize is the most recent objects that a repository has before they are folded. It bounds the cost of loading it.
 var foldSize = objects.Size{Objects: 1024, Bytes: 8 << 20}
+
+// newFilesBytes stands for the blocks that a few new files and folders take beyond their bytes.
+const newFilesBytes = 32 << 10
 
 func (s *Store) foldIfDue(name string) error {
 	return s.foldIf(name, func(h *head) bool { return h.objects.RecentSize().Exceeds(foldSize) })
@@ -25,7 +30,7 @@ func (s *Store) foldIf(name string, due func(*head) bool) error {
 	if !due(h) {
 		return nil
 	}
-	if _, err := s.fold(r, h); err != nil {
+	if _, err := s.fold(r, h, space.Growth); err != nil {
 		return err
 	}
 	return s.trim(name)
@@ -33,15 +38,16 @@ func (s *Store) foldIf(name string, due func(*head) bool) error {
 
 // fold moves a head's recent objects into a thin pack, and returns that head's packs as they then are.
 // The caller has held r.folding since h was the newest.
-func (s *Store) fold(r *repo, h *head) ([]objects.Pack, error) {
+func (s *Store) fold(r *repo, h *head, floor space.Floor) ([]objects.Pack, error) {
 	size := h.objects.RecentSize()
 	if size.Objects == 0 {
 		return h.objects.Packs, nil
 	}
-	if err := s.space.AdmitUpkeep(size.Bytes); err != nil {
+	if err := cmp.Or(s.space.Expect(floor, size.Bytes+newFilesBytes), s.space.Take(floor, newFilesBytes)); err != nil {
 		return nil, err
 	}
-	thin, err := h.objects.Fold(h.storageID(), h.format(), objects.Among(slices.Concat(r.claimed, r.completing)))
+	set := h.objects.DownTo(floor)
+	thin, err := set.Fold(h.storageID(), h.format(), objects.Among(slices.Concat(r.claimed, r.completing)))
 	if err != nil {
 		return nil, h.source().Explain(err)
 	}

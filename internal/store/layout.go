@@ -18,10 +18,14 @@ import (
 	"quorate/internal/store/disk"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 // maxTemporaryPack is the most in a thin pack that is rewritten for each run of stock Git. A larger one is completed for good.
 var maxTemporaryPack = objects.Size{Objects: 2048, Bytes: 8 << 20}
+
+// A folder for stock Git that needs no more copied than this may use the reserve, so that a full node still serves most clones.
+const smallLayoutBytes = 1 << 20
 
 func largeThinPack(p objects.Pack) bool { return p.Size().Exceeds(maxTemporaryPack) }
 
@@ -70,6 +74,14 @@ func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
 		largest = max(largest, p.Bytes)
 	}
 	dir := &gitdir.Dir{Path: v.s.path(tempDir, disk.UniqueName()), ScatteredBytes: published.Size().Bytes - largest}
+	dir.Space, dir.Floor = &v.s.space, published.Floor()
+	copied := published.Where(objects.Pack.Thin).Size().Bytes
+	if copied <= smallLayoutBytes {
+		v = v.downTo(space.Purge)
+	}
+	if err := v.s.space.Expect(v.h.objects.Floor(), copied); err != nil {
+		return nil, err
+	}
 	if err := v.layOut(dir.Path, refs, v.link); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
@@ -86,11 +98,15 @@ func (s *Store) Touch() {
 
 // layOut makes dir a bare repository. It goes on past damage, so that what is sound can be set aside.
 func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, to string) error) error {
+	if err := v.s.space.Take(v.h.objects.Floor(), newFilesBytes); err != nil {
+		return err
+	}
 	head, headErr := v.h.headBranch()
 	if err := stock.Init(dir, v.h.format(), cmp.Or(head, "refs/heads/main")); err != nil {
 		return err
 	}
-	if err := v.s.disk.Create(filepath.Join(dir, "packed-refs"), refs); err != nil {
+	metered := func(file io.Writer) error { return refs(v.h.objects.Scratch().Metered(file)) }
+	if err := v.s.disk.Create(filepath.Join(dir, "packed-refs"), metered); err != nil {
 		return err
 	}
 	errs := []error{headErr}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"quorate/internal/store/disk"
+	"quorate/internal/store/space"
 )
 
 // A file system limits the hard links to one file, ext4 to 65,000. A repository that meets the limit replaces
@@ -32,13 +33,13 @@ func (s *Store) copyFile(from, to string) error {
 	defer file.Close()
 	info, err := file.Stat()
 	if err == nil {
-		err = s.space.AdmitUpkeep(uint64(info.Size()))
+		err = s.space.Expect(space.Upkeep, uint64(info.Size()))
 	}
 	if err != nil {
 		return err
 	}
 	return s.disk.Create(to, func(out io.Writer) error {
-		_, err := io.Copy(out, file)
+		_, err := io.Copy(s.objects.Scratch[space.Upkeep].Metered(out), file)
 		return err
 	})
 }

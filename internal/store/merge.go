@@ -10,6 +10,7 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 const (
@@ -111,8 +112,9 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 
 // rewrite replaces some of the view's packs by one of Git's. The caller holds r.merging.
 func (v *View) rewrite(inputs []objects.Pack) error {
+	v = v.downTo(space.Growth)
 	set := v.h.objects.Only(inputs...)
-	if err := v.s.space.Admit(set.Size().Bytes); err != nil {
+	if err := v.s.space.Expect(space.Growth, set.Size().Bytes); err != nil {
 		return err
 	}
 	made, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {

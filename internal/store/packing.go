@@ -22,6 +22,8 @@ const (
 	purgeGitTime = 10 * time.Second
 	// maxOwnRemainder is how many objects of its own a fork may have for a purge to pack them without Git.
 	maxOwnRemainder = 2000
+	// maxObjectsWithoutRoom bounds the memory of a purge that does without Git for lack of space.
+	maxObjectsWithoutRoom = 1 << 21
 )
 
 var errGitFailed = errors.New("git could not repack")
@@ -60,7 +62,10 @@ func (v *View) extendForPurge(ctx context.Context, linked []objects.Pack) ([]obj
 	timed, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	packs, err := v.extendByGit(timed, linked)
-	if !errors.Is(err, errGitFailed) || ctx.Err() != nil {
+	if errors.Is(err, ErrFull) && size.Objects <= maxObjectsWithoutRoom { // Git first needs a copy of the thin packs, with their garbage.
+		return v.extendToHistory(ctx, linked, anyCount)
+	}
+	if !errors.Is(err, errGitFailed) || errors.Is(err, ErrFull) || ctx.Err() != nil {
 		return packs, err
 	}
 	v.s.options.Log.Warn("repacking without Git for a purge", "repo", v.r.name, "error", err)
@@ -96,14 +101,14 @@ func (v *View) discard(packs []objects.Pack) {
 // writeReachable writes a pack of what the references and the history reach.
 func (v *View) writeReachable(ctx context.Context, base string) error {
 	size := v.h.published().Size()
-	if err := v.s.space.AdmitUpkeep(size.Bytes); err != nil {
-		return err
-	}
 	dir, err := v.checkedGitDir()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
+	if err := v.expectRepack(ctx, dir, size.Bytes); err != nil {
+		return err
+	}
 	large := size.Objects >= bitmapObjects
 	var flags []string
 	if large {
@@ -139,7 +144,8 @@ func (v *View) searchMerged(ctx context.Context, dir *gitdir.Dir) error {
 			flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
 		}
 	}
-	if merged == nil {
+	roomy := v.s.space.Admit(2*v.h.published().Size().Bytes) == nil // The search takes a second copy, and only saves some bytes.
+	if merged == nil || !roomy {
 		return nil
 	}
 	_, err := v.packReachable(ctx, dir, filepath.Join(packs, "pack"), flags)

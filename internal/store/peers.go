@@ -15,6 +15,7 @@ import (
 	"quorate/internal/git/stock"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 // inProcess bounds the work that is done for a peer or a check without stock Git.
@@ -23,9 +24,21 @@ var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 // Import durably adds a peer's pack, which may be thin, to a storage id, which need
 // not be the published one. It fails unless all that the pack refers to is in it or on that storage id.
 func (s *Store) Import(ctx context.Context, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader) error {
+	return s.importDownTo(ctx, space.Growth, repo, storageID, format, data)
+}
+
+// ImportForPurge is Import for a snapshot that brings a purge. It may use the reserve, or a
+// replica that fell behind when its disk filled could never reach the purge that frees it.
+func (s *Store) ImportForPurge(ctx context.Context, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader) error {
+	return s.importDownTo(ctx, space.Purge, repo, storageID, format, data)
+}
+
+func (s *Store) importDownTo(
+	ctx context.Context, floor space.Floor, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader,
+) error {
 	raw := s.path(tempDir, disk.UniqueName())
 	defer s.objects.Remove(raw)
-	if _, err := s.staged.Spool(raw+objects.PackExt, 0, data); err != nil {
+	if _, err := s.staged.Spool(floor, raw+objects.PackExt, 0, data); err != nil {
 		return err
 	}
 	v, err := s.Read(repo)
@@ -35,6 +48,7 @@ func (s *Store) Import(ctx context.Context, repo string, storageID uint64, forma
 	defer v.Close()
 	source := v.h.objectsOn(storageID).Source(git.Format(format))
 	checker := s.intake(repo, source)
+	source.Scratch = s.objects.Scratch[floor]
 	if err := checker.Stage(ctx, intake.Trusted, raw+objects.PackExt); err != nil {
 		return err
 	}

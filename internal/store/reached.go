@@ -34,9 +34,6 @@ func (v *View) keptRoots() ([]git.ID, error) {
 
 // extendToHistory is extend for all that a repack keeps.
 func (v *View) extendToHistory(ctx context.Context, packs []objects.Pack, limit int) ([]objects.Pack, error) {
-	if err := v.s.space.AdmitUpkeep(v.h.unlinked().Size().Bytes); err != nil {
-		return packs, err
-	}
 	roots, err := v.keptRoots()
 	if err != nil {
 		return packs, err

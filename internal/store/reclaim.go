@@ -3,12 +3,14 @@ package store
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"quorate/internal/store/db"
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 	"quorate/internal/store/wal"
 )
 
@@ -43,7 +45,7 @@ func (s *Store) logCutoff() time.Time {
 }
 
 // cleanLog removes the zones from before a time that are less than half in
-// use. Grace is how long views have to finish with the objects that it moved.
+// use, or seven eighths on a tight disk. Grace is how long views have to finish with the objects that it moved.
 func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 	zones := s.log.Zones(before)
 	if len(zones) == 0 {
@@ -58,12 +60,17 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 		return err
 	}
 	// The counts only choose. What a zone holds is read from the zone itself.
-	zones = slices.DeleteFunc(zones, func(z wal.Zone) bool {
-		return live[z.Number] >= int64(s.options.zoneBytes/2) || s.keeper.stuck[z.Number].After(before)
-	})
-	for round := range slices.Chunk(zones, 16) {
+	maxLive, perRound := int64(s.options.zoneBytes/2), 16
+	if s.space.Tight() { // Each zone then gives its space back before the next takes any.
+		maxLive, perRound = int64(s.options.zoneBytes/8*7), 1
+	}
+	zones = slices.DeleteFunc(zones, func(z wal.Zone) bool { return live[z.Number] >= maxLive || s.keeper.stuck[z.Number].After(before) })
+	for round := range slices.Chunk(zones, perRound) {
 		var emptied []wal.Zone
 		for _, zone := range round {
+			if live[zone.Number] > 0 && s.space.Expect(space.Purge, uint64(live[zone.Number])) != nil {
+				continue // A zone that is half emptied frees nothing.
+			}
 			if empty, err := s.emptyZone(zone, before); err != nil {
 				return err
 			} else if empty {
@@ -83,7 +90,7 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 
 // emptyZone evicts a zone's owners. It rests in between, unless room is short or a purge waits.
 func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err error) {
-	if err := errors.Join(s.pace(), s.space.AdmitSmall()); err != nil {
+	if err := errors.Join(s.pace(), s.space.Allows(space.Last, 0)); err != nil {
 		return false, err
 	}
 	owners, err := s.ownersOf(zone)
@@ -166,15 +173,27 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 		return errOvertaken
 	case !h.objects.UsesLog(zone.From, zone.To):
 		return nil
-	case h.objects.RecentSize().Exceeds(maxMovedSize):
-		if _, err := s.fold(r, h); err != nil {
-			return err
-		}
-		return s.trim(name)
-	}
-	return s.update(name, lazily, func(c *change) error {
+	case !h.objects.RecentSize().Exceeds(maxMovedSize):
 		// Those in later zones come too, or each of these would rewrite the list again.
-		return c.objectChange.MoveRecents(zone.From, func(data []byte) (uint64, error) { return s.log.Put(name, data) })
+		return s.moveRecents(name, zone.From, math.MaxUint64)
+	}
+	if _, err := s.fold(r, h, space.Growth); errors.Is(err, ErrFull) {
+		return s.moveRecents(name, zone.From, zone.To) // Unlike a fold, that takes less room than the zone gives back.
+	} else if err != nil {
+		return err
+	}
+	return s.trim(name)
+}
+
+// moveRecents writes the recent objects between two addresses to the end of the log.
+func (s *Store) moveRecents(name string, from, to uint64) error {
+	return s.update(name, lazily, func(c *change) error {
+		return c.objectChange.MoveRecents(from, to, func(data []byte) (uint64, error) {
+			if err := s.space.Take(space.Purge, uint64(len(data))); err != nil {
+				return 0, err
+			}
+			return s.log.Put(name, data)
+		})
 	})
 }
 

@@ -118,10 +118,6 @@ func (s *Store) relinkForks(r *repo) error {
 
 // writeRemainder is writeReachable without what the linked packs have.
 func (v *View) writeRemainder(ctx context.Context, base string, linked []objects.Pack) error {
-	own := v.h.unlinked()
-	if err := v.s.space.AdmitUpkeep(own.Size().Bytes); err != nil {
-		return err
-	}
 	both := *v.h
 	both.objects = v.h.objects.Only(slices.Concat(v.h.objects.Packs, linked)...)
 	dir, err := v.of(&both).checkedGitDir()
@@ -129,6 +125,9 @@ func (v *View) writeRemainder(ctx context.Context, base string, linked []objects
 		return err
 	}
 	defer dir.Close()
+	if err := v.expectRepack(ctx, dir, v.h.unlinked().Size().Bytes); err != nil {
+		return err
+	}
 	flags := []string{"--use-bitmap-index"}
 	for _, p := range linked {
 		flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/store/db"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 const (
@@ -225,13 +226,17 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 	if h.row.Diverged || h.isForking() || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowingFor() > 0 {
 		return nil, 0, errOvertaken
 	}
-	packs, err := s.fold(r, &h)
+	floor := space.Upkeep
+	if purge {
+		floor = space.Purge
+	}
+	packs, err := s.fold(r, &h, floor)
 	if err != nil {
 		return nil, 0, err
 	}
 	v := r.view()
 	// Later objects are left out, and only a change of era, which voids the prune, can have taken any of these packs away.
-	h.objects, v.h, r.claimed = v.h.objects.Only(packs...), &h, packs
+	h.objects, v.h, r.claimed = v.h.objects.Only(packs...).DownTo(floor), &h, packs
 	return v, folded, nil
 }
 

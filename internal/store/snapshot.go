@@ -9,6 +9,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/store/db"
+	"quorate/internal/store/space"
 )
 
 // historyPageBytes of entries are read at a time. A busy repository keeps gigabytes.
@@ -67,7 +68,11 @@ func (v *View) AddedHistory(last uint64, each func([]*pb.Entry) error) error {
 
 // Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
 func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
-	if err := s.space.AdmitSmall(); err != nil {
+	floor := space.Purge
+	if len(snapshot.Refs) == 0 {
+		floor = space.Last
+	}
+	if err := s.space.Allows(floor, 0); err != nil {
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {

@@ -1,14 +1,74 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"os"
+	"slices"
+	"strconv"
 	"time"
 
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git/pack"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/gitdir"
 	"quorate/internal/store/space"
 	"quorate/internal/store/staged"
 )
+
+// meterWrites has scratch files and packs counted as they are written.
+func (s *Store) meterWrites() {
+	s.space.Measure = s.measureSpace
+	for floor := range space.Floors {
+		s.objects.Scratch[floor] = pack.Scratch{Dir: s.temp, Take: func(bytes uint64) error { return s.space.Take(floor, bytes) }}
+	}
+}
+
+// TakeSpare counts bytes that are about to be written to TempDir, or refuses them if they would eat into the reserve.
+func (s *Store) TakeSpare(bytes uint64) error { return s.space.Take(space.Growth, bytes) }
+
+// admit returns an error unless there is room to record a push. On a full disk that leaves those that help to free space.
+func (s *Store) admit(h *head, push *pb.Push) error {
+	if s.space.Admit(0) == nil {
+		return nil
+	}
+	floor := space.Growth
+	switch recorded := h.row.Recorded.GetEntry().GetPushes(); {
+	case slices.ContainsFunc(recorded, func(v *pb.Voted) bool { return bytes.Equal(v.Push.Id, push.Id) }):
+		floor = space.Last // It takes no more room, and nothing can be deleted until it is settled.
+	case len(push.Updates) == 0 && push.Op == pb.Op_OP_CREATE:
+		floor = space.Upkeep
+	case len(push.Updates) == 0:
+		floor = space.Last
+	case push.Pack == nil && !slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return len(u.New) > 0 }):
+		floor = space.Purge
+	}
+	return s.space.Allows(floor, 0)
+}
+
+// downTo returns the view for work that may fill the disk down to a floor. It needs no closing, and is valid while v is.
+func (v *View) downTo(floor space.Floor) *View {
+	h := *v.h
+	h.objects = h.objects.DownTo(floor)
+	return v.of(&h)
+}
+
+// expectRepack returns an error unless there is room for a pack of what is reachable in dir, which takes at most so many bytes.
+func (v *View) expectRepack(ctx context.Context, dir *gitdir.Dir, atMost uint64) error {
+	full := v.s.space.Expect(v.h.objects.Floor(), atMost)
+	if !errors.Is(full, ErrFull) || v.s.space.Allows(v.h.objects.Floor(), 0) != nil {
+		return full
+	}
+	// The garbage may be what fills the disk.
+	output, err := dir.RunOn(ctx, v.writeNamed, "rev-list", "--objects", "--disk-usage", "--all", "--stdin")
+	if err != nil {
+		return err
+	}
+	reachable, err := strconv.ParseUint(output, 10, 64)
+	return cmp.Or(err, v.s.space.Expect(v.h.objects.Floor(), reachable))
+}
 
 func (s *Store) measureSpace() error {
 	usage, err := s.options.fs.GetDiskUsage(s.path())

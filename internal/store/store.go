@@ -111,8 +111,9 @@ func Open(options Options) (*Store, error) {
 	}
 	s.temp, s.disk = s.path(tempDir), disk.New(s.options.fs)
 	s.objects = &objects.Shared{
-		Disk: s.disk, Log: logReader{s}, ZoneBytes: s.options.zoneBytes, Cache: pack.NewCache(memory.Objects.Bytes()), Scratch: pack.Scratch(s.temp),
+		Disk: s.disk, Log: logReader{s}, ZoneBytes: s.options.zoneBytes, Cache: pack.NewCache(memory.Objects.Bytes()),
 	}
+	s.meterWrites()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
 	s.repos = s.newRepoCache()
@@ -277,7 +278,7 @@ func (s *Store) Promise(group uint32, epoch *pb.Epoch) error {
 }
 
 func (s *Store) setDurably(key []byte, value db.Record) error {
-	if err := s.space.AdmitSmall(); err != nil {
+	if err := s.space.Allows(space.Last, 0); err != nil {
 		return err
 	}
 	return s.write(durably, func(b db.Batch) error { b.Put(key, value); return nil })

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 	"quorate/internal/store/staged"
 )
 
@@ -82,7 +83,9 @@ func (v *View) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
 	return v.h.tables.Refs.Each(prefix, from, each)
 }
 
+// intake returns a checker, whose scratch files leave the reserve alone.
 func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
+	source.Scratch = s.objects.Scratch[space.Growth]
 	return intake.Repo{Name: repo, Source: source, Graph: s.graph}
 }
 
@@ -113,7 +116,7 @@ func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
 	// A vote for what cannot be recorded would make the push unknown, where it should be refused.
 	if len(push.Updates) > 0 {
-		if err := v.s.space.Admit(0); err != nil {
+		if err := v.s.admit(v.h, push); err != nil {
 			return nil, err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"unsafe"
 
 	"quorate/internal/consensus/protocol"
@@ -16,18 +15,20 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 // Record implements replica.Store.
 func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Checked) error {
-	admit := s.space.AdmitSmall()
-	if slices.ContainsFunc(recorded.Entry.Pushes, func(v *pb.Voted) bool { return len(v.Push.Updates) > 0 }) {
-		admit = s.space.Admit(0)
-	}
-	if admit != nil {
-		return admit
+	if err := s.space.Allows(space.Last, 0); err != nil {
+		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
+		for _, v := range recorded.Entry.Pushes {
+			if err := s.admit(c.was, v.Push); err != nil {
+				return err
+			}
+		}
 		own, packs, err := c.takeIn(recorded.Entry, checks)
 		if err == nil {
 			c.setRow(&pb.Row{State: c.row.State, Recorded: recorded, Diverged: c.row.Diverged}, packs, own)
@@ -38,7 +39,7 @@ func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Chec
 
 // Publish implements replica.Store.
 func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []replica.Checked) error {
-	if err := s.space.AdmitSmall(); err != nil {
+	if err := s.space.Allows(space.Last, 0); err != nil {
 		return err
 	}
 	return s.update(repo, lazily, func(c *change) error {

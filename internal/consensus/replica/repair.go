@@ -27,6 +27,8 @@ const (
 	// seekFor is how long a replica seeks a position that no peer can supply. It
 	// may be gone with a lost majority; if not, the next comparison names it again.
 	seekFor = time.Minute
+	// fullSnapshotGap spaces the snapshots that a replica with a full disk asks for.
+	fullSnapshotGap = 10 * time.Second
 	// retryPause follows a round in which no source could help.
 	retryPause = 50 * time.Millisecond
 )
@@ -35,6 +37,8 @@ const (
 type repairState struct {
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
+	// skippedAt is when skipIfFull last asked for a snapshot.
+	skippedAt time.Time
 	// pulling is set from when a pull is sent, or a snapshot decided on, until the queue lets the repair run.
 	pulling  bool
 	nextPage *nextPage
@@ -141,6 +145,14 @@ func (p *repo) startRepair() {
 		p.pull(p.nextSource(sources), p.published(), maxPageBytes, len(sources))
 	default:
 		p.pull(p.nextSource(sources), p.published(), firstPageBytes, len(sources))
+	}
+}
+
+// skipIfFull tries a snapshot in place of a committed entry that has no room. A purge that would make room may lie behind it.
+func (p *repo) skipIfFull(o *offer) {
+	if now := p.env.Now(); o.committed && !p.replica.Store.Writable() && now.Sub(p.repair.skippedAt) >= fullSnapshotGap {
+		p.repair.needSnapshot, p.repair.skippedAt = true, now
+		p.discard(o)
 	}
 }
 

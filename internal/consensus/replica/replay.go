@@ -58,6 +58,7 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 			p.discard(o)
 		default:
 			p.entryFailed("run", o, err)
+			p.skipIfFull(o)
 		}
 	})
 	all := shares(o.Entry)

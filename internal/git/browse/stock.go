@@ -49,7 +49,7 @@ func (r *reader) openDir(open func() (string, io.Closer, error)) error {
 	if !r.writes {
 		return nil
 	}
-	own, err := os.MkdirTemp(string(r.source.Scratch), "merge-")
+	own, err := os.MkdirTemp(r.source.Scratch.Dir, "merge-")
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (r *reader) useAttributes(tree, other git.ID) error {
 	if len(search.found) == 0 {
 		return nil
 	}
-	dir, err := os.MkdirTemp(string(r.source.Scratch), "attributes-")
+	dir, err := os.MkdirTemp(r.source.Scratch.Dir, "attributes-")
 	if err != nil {
 		return err
 	}
@@ -60,6 +60,9 @@ func (r *reader) fillWorkTree(room int) error {
 		room -= len(data)
 		if err == nil && room < 0 {
 			err = errAttributesTooLarge
+		}
+		if take := r.source.Scratch.Take; err == nil && take != nil {
+			err = take(uint64(len(data) + blockBytes*(1+strings.Count(name, "/"))))
 		}
 		if err == nil {
 			err = cmp.Or(root.MkdirAll(filepath.Dir(name), 0o700), root.WriteFile(name, data, 0o600))

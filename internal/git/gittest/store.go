@@ -27,7 +27,7 @@ type Store struct {
 // NewStore returns an empty store with a cache.
 func NewStore(t testing.TB, format git.Format) *Store {
 	s := &Store{records: map[git.ID]git.Packed{}, t: t}
-	s.Source = pack.Source{ObjectFormat: format, Cache: pack.NewCache(128 << 20), Scratch: pack.Scratch(t.TempDir())}
+	s.Source = pack.Source{ObjectFormat: format, Cache: pack.NewCache(128 << 20), Scratch: pack.Scratch{Dir: t.TempDir()}}
 	s.Recent = func(id git.ID) (git.Packed, bool) {
 		s.Lookups.Add(1)
 		packed, found := s.records[id]

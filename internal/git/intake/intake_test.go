@@ -203,7 +203,7 @@ func TestASmallPackThatExpandsHugelyTakesLittleMemory(t *testing.T) {
 	require.ErrorContains(t, s.judge(nil, refused), "max_expanded_bytes")
 	runtime.ReadMemStats(&after)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16<<20))
-	left, err := os.ReadDir(string(s.Scratch))
+	left, err := os.ReadDir(s.Scratch.Dir)
 	require.NoError(t, err)
 	require.Empty(t, left)
 }

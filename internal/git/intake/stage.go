@@ -61,7 +61,7 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	} else if err != nil {
 		return err
 	}
-	return writeFile(pack.Sibling(path, ".edge"), func(out io.Writer) error { return writeEdge(out, original, j) })
+	return j.writeFile(pack.Sibling(path, ".edge"), func(out io.Writer) error { return writeEdge(out, original, j) })
 }
 
 func (j *job) finishStaged(file *pack.File) error {
@@ -111,13 +111,13 @@ func (j *job) complete(path string, original origin) error {
 			return err
 		}
 	}
-	return writeFile(pack.Sibling(path, ".idx"), func(out io.Writer) error {
+	return j.writeFile(pack.Sibling(path, ".idx"), func(out io.Writer) error {
 		return pack.WriteIndex(out, j.format, places.all, checksum)
 	})
 }
 
 func (j *job) appendBases(file *os.File, places []pack.Place, bases []git.ID) (_ []pack.Place, checksum []byte, err error) {
-	out := bufio.NewWriter(io.NewOffsetWriter(file, int64(len(j.data))))
+	out := bufio.NewWriter(j.scratch.Metered(io.NewOffsetWriter(file, int64(len(j.data)))))
 	w := pack.Extend(out, j.format, j.mapping.Need(j.data), places, len(bases))
 	for _, id := range bases {
 		object, err := j.source.Load(id)
@@ -135,12 +135,12 @@ func (j *job) appendBases(file *os.File, places []pack.Place, bases []git.ID) (_
 	return w.Places(), checksum, errors.Join(err, out.Flush())
 }
 
-func writeFile(path string, write func(io.Writer) error) error {
+func (j *job) writeFile(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(file), file.Close())
+	return errors.Join(write(j.scratch.Metered(file)), file.Close())
 }
 
 // CheckStaged is Check for a pack that Stage has accepted, and that the caller

@@ -11,7 +11,7 @@ import (
 func TestALargeObjectIsNeverWrittenThroughAMapping(t *testing.T) {
 	base := bytes.Repeat([]byte("large\n"), MaxHeapBytes/5)
 	target := append([]byte("new\n"), base...)
-	scratch := Scratch(t.TempDir())
+	scratch := Scratch{Dir: t.TempDir()}
 	inflated, err := scratch.Inflate(uint64(len(base)), Deflate(base))
 	require.NoError(t, err)
 	defer inflated.Free()
@@ -27,6 +27,6 @@ func TestALargeObjectIsNeverWrittenThroughAMapping(t *testing.T) {
 
 	_, err = scratch.Patch(target, Diff(base, target, 10))
 	require.ErrorIs(t, err, errDelta)
-	_, err = (scratch + "/absent").Patch(base, Diff(base, target, 10))
+	_, err = Scratch{Dir: scratch.Dir + "/absent"}.Patch(base, Diff(base, target, 10))
 	require.ErrorIs(t, err, ErrScratch)
 }

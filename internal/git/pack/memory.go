@@ -62,8 +62,38 @@ func Guard(before bool, err *error) {
 }
 
 // Scratch is a folder for nameless files, which hold what is too large for
-// memory: the kernel can write their pages out. Empty is the system's folder.
-type Scratch string
+// memory: the kernel can write their pages out. An empty Dir is the system's folder.
+type Scratch struct {
+	Dir string
+	// Take, unless nil, is asked before bytes are written to the folder's disk. Its error fails the write.
+	Take func(bytes uint64) error
+}
+
+// Metered returns a writer that asks Take, for any file on the folder's disk.
+func (s Scratch) Metered(file io.Writer) io.Writer {
+	if s.Take == nil {
+		return file
+	}
+	return metered{file, s.Take}
+}
+
+type metered struct {
+	file io.Writer
+	take func(bytes uint64) error
+}
+
+func (m metered) Write(p []byte) (written int, _ error) {
+	for piece := range Pieces(p) {
+		if err := m.take(uint64(len(piece))); err != nil {
+			return written, err
+		}
+		n, err := m.file.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
 
 // keep returns what fill writes. It is mapped only to be read, as a write to a mapping
 // could wait in a page fault for a stalled disk. Its pages are fresh, and need no Need.
@@ -87,13 +117,13 @@ func (s Scratch) Spill(size int) (Buffer, error) {
 var ErrScratch = errors.New("no scratch file")
 
 func (s Scratch) mapped(access int, fill func(io.Writer) error) (Buffer, error) {
-	file, err := os.CreateTemp(string(s), "scratch-")
+	file, err := os.CreateTemp(s.Dir, "scratch-")
 	if err != nil {
 		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)
 	}
 	defer file.Close()
 	removing := os.Remove(file.Name())
-	out := bufio.NewWriterSize(file, 32<<10) // Keeps its first error for Flush.
+	out := bufio.NewWriterSize(s.Metered(file), 32<<10) // Keeps its first error for Flush.
 	filling := fill(out)
 	writing := out.Flush()
 	if writing == nil && filling != nil {

@@ -34,6 +34,8 @@ type Key [sha256.Size]byte
 type Spool struct {
 	// IdleFor, unless zero, ends an answer that has had no reader for so long. Set it before the first Open.
 	IdleFor time.Duration
+	// Take, unless nil, is asked before bytes go to a file, and its error counts as a lack of room. Set it before the first Open.
+	Take func(bytes uint64) error
 
 	dir     string
 	keepFor time.Duration

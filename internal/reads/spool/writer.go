@@ -60,7 +60,10 @@ func (a *answer) store(p []byte, room int64) bool {
 	file := a.file
 	s.mu.Unlock()
 	var err error
-	if file == nil {
+	if s.Take != nil {
+		err = s.Take(uint64(n))
+	}
+	if err == nil && file == nil {
 		file, err = os.CreateTemp(s.dir, "answer-")
 		if err == nil {
 			err = os.Remove(file.Name())

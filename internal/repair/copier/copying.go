@@ -25,6 +25,15 @@ type copying struct {
 	format    pb.ObjectFormat
 	// linked is commits that a fork has from a relative.
 	linked [][]byte
+	// purging says that the objects are for a snapshot which brings a purge.
+	purging bool
+}
+
+func (c *copying) importPack(ctx context.Context, data io.Reader) error {
+	if c.purging {
+		return c.store.ImportForPurge(ctx, c.repo, c.storageID, c.format, data)
+	}
+	return c.store.Import(ctx, c.repo, c.storageID, c.format, data)
 }
 
 func (c *copying) copySnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
@@ -107,7 +116,7 @@ func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 		return err
 	}
 	if len(plan.Pack) > 0 {
-		return c.store.Import(ctx, c.repo, c.storageID, c.format, bytes.NewReader(plan.Pack))
+		return c.importPack(ctx, bytes.NewReader(plan.Pack))
 	}
 	rest := request.Wants
 	for _, slice := range cut(plan.Items, c.sliceBytes) {
@@ -155,7 +164,7 @@ func (c *copying) fetch(ctx context.Context, request *copierpb.ObjectsRequest) e
 	} else if err != nil {
 		return err
 	}
-	return pack.Explain(c.store.Import(ctx, c.repo, c.storageID, c.format, pack))
+	return pack.Explain(c.importPack(ctx, pack))
 }
 
 // tips returns the values of this replica's references, if they are on the storage id.

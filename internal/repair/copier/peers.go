@@ -93,6 +93,10 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		}
 		meta := snapshot.State.GetMeta()
 		c := copying{peers: p, stub: stub, repo: repo, storageID: meta.GetStorageId(), format: meta.GetFormat()}
+		c.purging = bringsPurge(mine.GetState().GetMeta(), meta)
+		if !c.purging && !mine.GetDiverged() && len(snapshot.Refs) > 0 && !p.store.Writable() {
+			return store.ErrFull // This spares the source the packing.
+		}
 		fresh := mine.GetDiverged() || mine.GetState().GetMeta().GetStorageId() != c.storageID
 		if !protocol.IsFork(meta) || !fresh || len(snapshot.Refs) == 0 {
 			return c.copySnapshot(ctx, snapshot)
@@ -106,4 +110,9 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		return nil, err
 	}
 	return snapshot, nil
+}
+
+// bringsPurge reports whether a replica must destroy objects on its way from one state to another.
+func bringsPurge(from, to *pb.Meta) bool {
+	return from.GetStorageId() != 0 && (to.GetStorageId() != from.StorageId || to.GetPurgedMs() > from.PurgedMs)
 }

@@ -61,7 +61,7 @@ func (c *copying) copyStep(ctx context.Context, step *copierpb.ObjectsRequest, e
 		return err
 	}
 	if len(plan.GetPack()) > 0 {
-		err = c.store.Import(ctx, c.repo, c.storageID, c.format, bytes.NewReader(plan.Pack))
+		err = c.importPack(ctx, bytes.NewReader(plan.Pack))
 	}
 	if err == nil {
 		step.Wants, err = c.lacks(step.Wants)

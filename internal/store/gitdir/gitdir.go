@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/space"
 )
 
 // Dir has one view's references, HEAD and objects. Its packs are hard links, so housekeeping cannot take them away.
@@ -20,6 +21,9 @@ type Dir struct {
 	Path string
 	// ScatteredBytes is the size of all packs but the largest. Git looks for deltas only between packs.
 	ScatteredBytes uint64
+	// Space, unless nil, stops a Git that writes to the folder once the free space falls under Floor.
+	Space *space.Meter
+	Floor space.Floor
 }
 
 // Close removes it.
@@ -40,10 +44,19 @@ func (d *Dir) RunOn(ctx context.Context, write func(*bufio.Writer) error, args .
 		return "", err
 	}
 	var output strings.Builder
-	cmd := d.Git().Command(ctx, args...)
-	cmd.Stdin, cmd.Stdout = input, &output
-	err = stock.RunNice(cmd)
+	err = d.watched(ctx, func(ctx context.Context) error {
+		cmd := d.Git().Command(ctx, args...)
+		cmd.Stdin, cmd.Stdout = input, &output
+		return stock.RunNice(cmd)
+	})
 	return strings.TrimSpace(output.String()), err
+}
+
+func (d *Dir) watched(ctx context.Context, work func(context.Context) error) error {
+	if d.Space == nil {
+		return work(ctx)
+	}
+	return d.Space.Watch(ctx, d.Floor, work)
 }
 
 // WriteID writes a line. Flush returns the first error.
@@ -53,6 +66,10 @@ func WriteID(w *bufio.Writer, id git.ID) {
 
 // WriteCommitGraph writes one of all that the references reach to path. There is none without commits.
 func (d *Dir) WriteCommitGraph(ctx context.Context, path string) error {
+	return d.watched(ctx, func(ctx context.Context) error { return d.writeCommitGraph(ctx, path) })
+}
+
+func (d *Dir) writeCommitGraph(ctx context.Context, path string) error {
 	// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
 	graph := stock.Git{Dir: d.Path, Config: []string{"commitGraph.generationVersion=1"}}
 	written := filepath.Join(d.Path, "objects", "info", "commit-graph")

@@ -183,13 +183,13 @@ func (c *Change) dropRecents(before uint64) {
 	c.set.version++
 }
 
-// MoveRecents has put write the recent objects from an address on to the log again, and lists them there.
-func (c *Change) MoveRecents(from uint64, put func(data []byte) (address uint64, err error)) error {
+// MoveRecents has put write the recent objects between two addresses to the log again, and lists them there.
+func (c *Change) MoveRecents(from, to uint64, put func(data []byte) (address uint64, err error)) error {
 	objects := slices.Clone(c.set.recents.objects)
 	var data []byte
 	var moved []*Single
 	for i := range objects {
-		if o := &objects[i]; o.Address >= from {
+		if o := &objects[i]; o.Address >= from && o.Address < to {
 			stream, err := o.read(c.set.folder.shared.Log)
 			if err != nil {
 				return err

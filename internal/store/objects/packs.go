@@ -166,11 +166,11 @@ func (s Set) WritePack(base string, source *pack.Source) error {
 	return WritePack(s.folder.shared.Disk, base, source, ids)
 }
 
-// WritePack writes some objects of source as a pack of Git's, with its index.
+// WritePack writes some objects of source as a pack of Git's, with its index, down to the floor of the source's scratch files.
 func WritePack(d *disk.Disk, base string, source *pack.Source, ids []git.ID) error {
 	return d.Create(base+PackExt, func(packOut io.Writer) error {
 		return d.Create(base+IndexExt, func(indexOut io.Writer) error {
-			_, err := pack.Complete(source, ids, packOut, indexOut)
+			_, err := pack.Complete(source, ids, source.Scratch.Metered(packOut), source.Scratch.Metered(indexOut))
 			return err
 		})
 	})

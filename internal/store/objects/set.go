@@ -25,6 +25,7 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/space"
 )
 
 // Shared is what the repositories of a store have in common.
@@ -34,7 +35,8 @@ type Shared struct {
 	Log       io.ReaderAt
 	ZoneBytes uint64
 	Cache     *pack.Cache
-	Scratch   pack.Scratch
+	// Scratch counts what is written against each floor.
+	Scratch [space.Floors]pack.Scratch
 }
 
 // Folder is the place of one repository's packs, which exists only once it has one.
@@ -95,7 +97,21 @@ type Set struct {
 	folder  *Folder
 	// version rises whenever objects leave a place.
 	version uint64
+	// floor is how far work on the set may fill the disk.
+	floor space.Floor
 }
+
+// DownTo returns the set for work that may fill the disk down to a floor. The default is space.Upkeep.
+func (s Set) DownTo(floor space.Floor) Set {
+	s.floor = floor
+	return s
+}
+
+// Floor returns what DownTo was given.
+func (s Set) Floor() space.Floor { return s.floor }
+
+// Scratch counts the writes of work on the set.
+func (s Set) Scratch() pack.Scratch { return s.folder.shared.Scratch[s.floor] }
 
 // NewSet returns a set that is empty until it is given what the database has.
 func (f *Folder) NewSet() Set { return Set{folder: f, recents: newRecents(0)} }
@@ -172,7 +188,7 @@ func (s *Set) MemoryBytes() int {
 
 // Source returns the objects, which have that format.
 func (s Set) Source(format git.Format) *pack.Source {
-	source := &pack.Source{ObjectFormat: format, Singles: &s, Cache: s.folder.shared.Cache, Scratch: s.folder.shared.Scratch}
+	source := &pack.Source{ObjectFormat: format, Singles: &s, Cache: s.folder.shared.Cache, Scratch: s.Scratch()}
 	for _, p := range slices.Backward(s.Packs) {
 		if !p.Thin() {
 			source.Files = append(source.Files, p.file)

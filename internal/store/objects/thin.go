@@ -286,7 +286,8 @@ func (s *Set) appendTo(p Pack) (Pack, error) {
 		return Pack{}, err
 	}
 	x := &thinIndex{StoredIndex: &db.StoredIndex{Offset: p.Bytes}, file: d.File(path), format: format}
-	end, err := d.Extend(path, int64(p.Bytes), func(out io.Writer) error {
+	end, err := d.Extend(path, int64(p.Bytes), func(file io.Writer) error {
+		out := s.Scratch().Metered(file)
 		added := make([]byte, 0, len(recent)*recordBytes(format))
 		err := eachStream(s.folder.shared.Log, recent, func(logged *Single, stream []byte) error {
 			o := *logged

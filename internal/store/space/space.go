@@ -1,26 +1,55 @@
-// Package space refuses a store's writes before the disk is really full, as the database cannot work there.
+// Package space keeps a store from filling its disk, on which it could not even delete.
 //
-// Pushes stop at the reserve, housekeeping that copies objects at half of it, and all other writes at a quarter.
+// Every write has a Floor, the free space that it must leave. Writes that add data for good leave
+// the whole reserve. What is under it is for work that gives its space back, or frees more.
 package space
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"quorate/internal/wake"
 )
 
 // ErrFull is wrapped by a write that was refused for lack of space.
 var ErrFull = errors.New("the disk is full")
 
-// minOpenBytes is for the files that the database writes as it opens. It ends the process if it cannot.
-const minOpenBytes = 1 << 20
+// Floor is a kind of write, by how much free space it must leave.
+type Floor uint8
+
+const (
+	// Upkeep leaves half of the reserve. It is for repacks, the scratch files of reads, and copies that are set aside.
+	Upkeep Floor = iota
+	// Growth leaves the reserve. It is for pushes and copies with their scratch files, folds, merges and cached answers.
+	Growth
+	// Purge is for what must be written before much more can be deleted.
+	Purge
+	// Last is for promises, and for entries that bring no data or were let in earlier.
+	Last
+	// None is for writes to another disk.
+	None
+	// Floors is how many there are.
+	Floors
+)
+
+const (
+	// purgeBytes leaves room for the database's flushes.
+	purgeBytes = 32 << 20
+	// lastBytes is for the files that the database writes as it opens. It ends the process if it cannot.
+	lastBytes = 1 << 20
+	// watchGap is how often Watch measures. Stock Git writes a few megabytes in that time.
+	watchGap = 10 * time.Millisecond
+)
 
 // Meter knows the free space: as last measured, less what has been written since. It is safe for concurrent use.
 type Meter struct {
-	// Refusal is the answer to every write of a read-only store. It is set before the meter is shared.
+	// Measure calls Set. Refusal is the answer to every write of a read-only store. Both are set before the meter is shared.
+	Measure              func() error
 	Refusal              error
 	free, total, reserve atomic.Int64
 }
@@ -41,21 +70,62 @@ func (m *Meter) FreeBytes() uint64 { return uint64(max(m.free.Load(), 0)) }
 // TotalBytes returns the size of the disk.
 func (m *Meter) TotalBytes() uint64 { return uint64(m.total.Load()) }
 
-// Admit allows a write of that many bytes.
-func (m *Meter) Admit(bytes uint64) error { return m.above(m.reserve.Load(), bytes) }
+// Allows returns an error unless there is room for that many bytes now. It keeps no room for them, and never waits for the disk.
+func (m *Meter) Allows(floor Floor, bytes uint64) error {
+	left := m.reserve.Load()
+	switch floor {
+	case None:
+		return nil
+	case Upkeep:
+		left /= 2
+	case Purge:
+		left = min(left/4, purgeBytes)
+	case Last:
+		left = min(left/4, lastBytes)
+	}
+	return cmp.Or(m.Refusal, m.has(left+int64(min(bytes, 1<<62))))
+}
 
-// AdmitUpkeep allows housekeeping to copy that many bytes, which may free more.
-func (m *Meter) AdmitUpkeep(bytes uint64) error { return m.above(m.reserve.Load()/2, bytes) }
+// Admit is Allows for Growth.
+func (m *Meter) Admit(bytes uint64) error { return m.Allows(Growth, bytes) }
 
-// AdmitSmall allows a write that brings no objects, so that a full node can still promise, publish, delete and tidy up.
-func (m *Meter) AdmitSmall() error { return m.above(m.reserve.Load()/4, 0) }
+// Expect is Allows, but it measures again before it refuses, as the meter does not hear of files that are deleted.
+func (m *Meter) Expect(floor Floor, bytes uint64) error {
+	if m.Allows(floor, bytes) == nil {
+		return nil
+	}
+	return cmp.Or(m.Measure(), m.Allows(floor, bytes))
+}
+
+// Take is Expect for bytes that are about to be written, and counts them. So writers that run at once share one floor.
+func (m *Meter) Take(floor Floor, bytes uint64) error {
+	err := m.Expect(floor, bytes)
+	if err == nil {
+		m.Spend(int64(bytes))
+	}
+	return err
+}
+
+// Watch runs work whose writes cannot be counted, such as stock Git's, and ends its context if the free space falls under the floor.
+func (m *Meter) Watch(ctx context.Context, floor Floor, work func(context.Context) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for wake.After(ctx, watchGap) == nil {
+			if m.Measure() == nil && m.Allows(floor, 0) != nil {
+				stop(fmt.Errorf("%w: %d bytes are free", ErrFull, m.FreeBytes()))
+			}
+		}
+	}()
+	err := work(ctx)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrFull) {
+		return cause
+	}
+	return err
+}
 
 // AllowsOpening returns an error unless there is room to open a store for writing.
-func (m *Meter) AllowsOpening() error { return m.has(max(m.reserve.Load()/4, minOpenBytes)) }
-
-func (m *Meter) above(floor int64, bytes uint64) error {
-	return cmp.Or(m.Refusal, m.has(floor+int64(min(bytes, 1<<62))))
-}
+func (m *Meter) AllowsOpening() error { return m.has(lastBytes) }
 
 func (m *Meter) has(need int64) error {
 	if free := m.free.Load(); free < need {

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/space"
 )
 
 // spoolStepBytes of a pack are synced at a time. One sync of gigabytes would
@@ -120,7 +121,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 }
 
 func (p *Pack) receive(described *pb.Pack, offset uint64, data io.Reader) error {
-	if err := p.area.Space.Admit(described.Size - offset); err != nil {
+	if err := p.area.Space.Expect(space.Growth, described.Size-offset); err != nil {
 		return err
 	}
 	path, hash := p.partial+objects.PackExt, sha256.New()
@@ -128,7 +129,7 @@ func (p *Pack) receive(described *pb.Pack, offset uint64, data io.Reader) error 
 	if _, err := io.CopyN(hash, io.NewSectionReader(p.area.Files.Disk.File(path), 0, int64(offset)), int64(offset)); err != nil {
 		return fmt.Errorf("the start of the pack is gone: %w", err)
 	}
-	size, err := p.area.Spool(path, int64(offset), io.TeeReader(io.LimitReader(data, int64(described.Size-offset)+1), hash))
+	size, err := p.area.Spool(space.Growth, path, int64(offset), io.TeeReader(io.LimitReader(data, int64(described.Size-offset)+1), hash))
 	if err != nil {
 		return err
 	}
@@ -138,23 +139,22 @@ func (p *Pack) receive(described *pb.Pack, offset uint64, data io.Reader) error 
 	return os.Truncate(path, int64(described.Size)) // An earlier source may have sent too much.
 }
 
-// Spool copies a pack to a scratch file, from an offset in the file on, for as long as there is space.
-func (a *Area) Spool(path string, offset int64, data io.Reader) (size uint64, _ error) {
+// Spool copies a pack to a scratch file, from an offset in the file on, down to a floor of free space.
+func (a *Area) Spool(floor space.Floor, path string, offset int64, data io.Reader) (size uint64, _ error) {
 	file, err := a.Files.Disk.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	for out := io.NewOffsetWriter(file, offset); ; {
+	for out := a.Files.Scratch[floor].Metered(io.NewOffsetWriter(file, offset)); ; {
 		n, err := io.CopyN(out, data, spoolStepBytes)
 		if err == nil {
 			err = file.SyncData()
 		}
 		size += uint64(n)
-		a.Space.Spend(n)
 		if err == io.EOF { //nolint:errorlint // Only the bare error is the stream's end.
 			return size, nil
-		} else if err := errors.Join(err, a.Space.Admit(0)); err != nil {
+		} else if err != nil {
 			return size, err
 		}
 	}

@@ -1,0 +1,79 @@
+//go:build root
+
+package disks_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/test/faults/trial"
+	"quorate/test/harness"
+)
+
+// spaceOf returns what is free on a node's disk, and the reserve that it has by default.
+func spaceOf(c *trial.Trial, node string) (free, reserve int64) {
+	var disk syscall.Statfs_t
+	require.NoError(c.T, syscall.Statfs(c.Process(node).Data, &disk))
+	return int64(disk.Bavail) * disk.Bsize, int64(disk.Blocks) * disk.Bsize / 20
+}
+
+// shrink leaves a node that many bytes above its reserve.
+func shrink(c *trial.Trial, node string, spare int64) {
+	filler, err := os.Create(filepath.Join(c.Process(node).Data, "filler"))
+	require.NoError(c.T, err)
+	defer filler.Close()
+	free, reserve := spaceOf(c, node)
+	require.NoError(c.T, syscall.Fallocate(int(filler.Fd()), 0, 0, free-reserve-spare))
+}
+
+func TestFullDisksKeepTheirReserveAndAreFreedByAPurge(t *testing.T) {
+	for name, free := range map[string]func(*trial.Trial){
+		"of the repository": func(c *trial.Trial) { c.Quorate("repo", "purge", "large", "--yes") },
+		"of a deleted branch": func(c *trial.Trial) {
+			tip := c.Git.Git("ls-remote", c.Remote(0, "large"), "junk")[:40]
+			c.Git.Git("push", c.Remote(0, "large"), ":refs/heads/junk")
+			c.Quorate("repo", "erase", "large", tip, "--yes", "--timeout", harness.Timeout.String())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := trial.New(t)
+			mountImages(c, "512M")
+			other, work := c.NewRepo("other"), c.NewRepo("large")
+			work.Commit("first", "file", "text")
+			work.Git("push", "origin", "main")
+			for i, node := range trial.Nodes { // The first falls behind, and the last never fills.
+				shrink(c, node, int64(56+12*i)<<20)
+			}
+			// The last pushes are small, so they go to the log, and are folded.
+			for _, size := range []int{10 << 20, 480 << 10} {
+				for pushed := 0; size < 1<<20 || pushed < 40<<20; pushed += size {
+					noise := make([]byte, size)
+					_, _ = rand.Read(noise)
+					work.Commit("junk", "noise", string(noise))
+					if _, err := work.Try(nil, "push", "origin", "main:junk"); err != nil {
+						require.Regexp(t, trial.NoQuorum, err.Error())
+						break
+					}
+				}
+			}
+			for _, node := range trial.Nodes {
+				free, reserve := spaceOf(c, node)
+				require.Greater(t, free, reserve-2<<20, node)
+			}
+
+			free(c)
+			c.AwaitHealth()
+			c.Stop("node3")
+			other.Commit("after", "file", "text")
+			other.Git("push", "origin", "main")
+			c.Up()
+			c.AwaitHealth()
+			c.Quorate("verify")
+		})
+	}
+}
