@@ -65,6 +65,9 @@ A repeated key must come with the same updates. A repeated merge makes a commit 
 the request, which is compared in place of the updates, and a request that cannot be computed is still sent to the replicas as rejected, to learn its key's first answer. Fixing the date from the key was no cure, as it does
 nothing for the deleted source.
 
+That rejection lost the values that it had seen on its way, and replicas keep a lost race only with those. So a 409 was not kept, and the retry could apply. The API now stores its own answer whole, status
+and body, as an `ANSWERED` outcome. It does so too after a verdict that replicas cannot keep, such as a missing object.
+
 ## Bugs found on the way
 
 - An admin's push with a pack was taken for an import, and checked leniently. A commit through the API could have added `.git/config`.
