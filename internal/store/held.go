@@ -60,7 +60,7 @@ func (v *View) addPush(repo *browse.Repo, id string, small bool) error {
 	} else if err != nil {
 		return err
 	}
-	repo.Push, repo.Source = &browse.Push{Updates: push.Updates, Published: repo.Source}, one.Source()
+	repo.Push, repo.Source = &browse.Push{Updates: push.Updates, Published: repo.Source, InPack: one.InPack}, one.Source()
 	for _, u := range push.Updates {
 		if len(u.New) > 0 {
 			repo.Pushed = append(repo.Pushed, git.IDOf(u.New))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
@@ -37,7 +38,7 @@ func newSecret(work *gittest.Repo, name string) secret {
 
 // hide starts a cluster in which app hides s, app~fork was forked from it since, and app~again had s before it was purged.
 func hide(t *testing.T, work *gittest.Repo, s secret) *harness.Cluster {
-	c := harness.Start(t, "--gateways=1")
+	c := harness.Start(t)
 	c.NewRepo("app")
 	c.NewRepo("hidden-" + s.name)
 	c.NewRepo("source")
@@ -63,7 +64,7 @@ func hide(t *testing.T, work *gittest.Repo, s secret) *harness.Cluster {
 type probe struct{ name, method, path, body, protocol string }
 
 // varying matches what differs between two clusters whatever they hold.
-var varying = regexp.MustCompile(`"(generation|request_id|coordinator)":("[^"]*"|\d+)|\(request [0-9a-f-]+\)`)
+var varying = regexp.MustCompile(`"generation":\d+`)
 
 func (p probe) send(t *testing.T, c *harness.Cluster, token, repo string) string {
 	path := strings.ReplaceAll(p.path, "REPO", repo)
@@ -300,4 +301,46 @@ func TestNoAnswerConfirmsAGuessAtWhatIsHidden(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAnAdminSeesSumsOverWhatIsHidden(t *testing.T) {
+	t.Parallel()
+	work := gittest.New(t, git.SHA1)
+	work.Commit("public", "file", "public")
+	s := newSecret(work, "right")
+	c := hide(t, work, s)
+	writer, admin := c.REST(tokenFor(c, "write", "app", "app~*", "source"), 0), c.REST(c.Token, 0)
+	for name, shown := range map[string]struct{ size, digest bool }{"source": {true, true}, "app~fork": {false, true}, "app": {}} {
+		repo := harness.Decode[types.Repo](writer.Call("GET repos/"+name, "").Is(http.StatusOK))
+		require.Equal(t, shown.size, repo.SizeBytes != nil, name)
+		require.Equal(t, shown.digest, repo.Replicas[0].Digest != "", name)
+		repo = harness.Decode[types.Repo](admin.Call("GET repos/"+name, "").Is(http.StatusOK))
+		require.NotNil(t, repo.SizeBytes)
+		require.NotEmpty(t, repo.Replicas[0].Digest)
+	}
+
+	// An admin may name a hidden commit, and a writer may bring it from a repository that shows it.
+	update := fmt.Sprintf(`"updates": [{"ref": "refs/heads/private/copy", "new": "%s"}]}`, s.commit)
+	admin.Call("POST repos/app/-/refs", "{"+update).Is(http.StatusOK)
+	work.Git("push", c.Remote(0, "source"), s.commit.String()+":refs/heads/known")
+	writer.Call("POST repos/app/-/refs", `{"from": "source", `+strings.Replace(update, "private/", "", 1)).Is(http.StatusOK)
+}
+
+func TestAForksWebhookReadsAllThatAPushSendsWhateverItsParentHas(t *testing.T) {
+	t.Parallel()
+	work := gittest.New(t, git.SHA1)
+	work.Commit("public", "file", "public")
+	g := &guesses{secret: newSecret(work, "right"), work: work}
+	c := hide(t, work, g.secret)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	sent := []git.Object{g.object(g.blob), gittest.Blob("the password is wrong")}
+	push := func() error {
+		rawPush(t, c, "app~fork", work.ID("main").String(), gittest.Pack(git.SHA1, sent...))
+		return nil
+	}
+	require.NoError(t, newScanner(t, c, "app~fork").during(t, push, http.StatusForbidden, func(api harness.REST) {
+		for _, blob := range sent {
+			api.Call("GET repos/app~fork/-/raw?rev="+gittest.Hash(git.SHA1, blob).String(), "").Is(http.StatusOK, string(blob.Data))
+		}
+	}))
 }

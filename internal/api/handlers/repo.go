@@ -190,8 +190,24 @@ func (s *Server) showRepo(c *call) error {
 	}
 	slices.SortFunc(repo.Replicas, func(a, b types.Replica) int { return strings.Compare(a.Node, b.Node) })
 	repo.Summary = s.summarize(c.repo, state, cmp.Or(head.GetName(), state.Meta.Head))
+	if !c.admin() {
+		leaveOutSums(&repo, state.Meta)
+	}
 	c.tag(state)
 	return reply(c, http.StatusOK, repo)
+}
+
+// leaveOutSums removes what is summed over things that a reader may not see. A digest would confirm a guess at a
+// hidden reference. A size would confirm one at an object, as it does not grow when that is pushed again.
+func leaveOutSums(repo *types.Repo, meta *pb.Meta) {
+	if protocol.StoresUnreadable(meta) {
+		repo.SizeBytes = nil
+	}
+	if len(meta.Settings.GetHiddenFromFetch()) > 0 || meta.Settings.GetBlocked() {
+		for i := range repo.Replicas {
+			repo.Replicas[i].Digest = ""
+		}
+	}
 }
 
 func (s *Server) describe(repo, node string, state *pb.State) types.Replica {

@@ -26,6 +26,11 @@ func MakesFork(push *pb.Push) bool {
 	return push.Op == pb.Op_OP_CREATE && IsFork(push.Meta) && len(push.Updates) > 0
 }
 
+// StoresUnreadable reports whether a repository may store objects that only an admin, or only a relative's readers, may read.
+func StoresUnreadable(meta *pb.Meta) bool {
+	return IsFork(meta) || len(meta.GetSettings().GetHiddenFromFetch()) > 0
+}
+
 // Confines reports whether the repository may store objects that a push must find missing.
 func Confines(meta *pb.Meta, push *pb.Push) bool { return IsFork(meta) || HidesObjectsFrom(meta, push) }
 

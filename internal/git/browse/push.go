@@ -19,14 +19,21 @@ type Push struct {
 	Updates []*pb.Update
 	// Published is Repo.Source without the push's objects.
 	Published *pack.Source
+	// InPack reports whether the push's pack has an object, whether or not that is published too.
+	InPack func(git.ID) (bool, error)
 }
 
-// brings reports whether a stored object is there only because of the push, if there is one.
-func (r *reader) brings(id git.ID) (bool, error) {
+// inPack reports whether there is a push that has sent an object.
+func (r *reader) inPack(id git.ID) (bool, error) {
 	if r.repo.Push == nil {
 		return false, nil
 	}
-	published, err := r.repo.Push.Published.Has(id)
+	return r.repo.Push.InPack(id)
+}
+
+// brings reports whether a stored object is there only because of the push.
+func (a *additions) brings(id git.ID) (bool, error) {
+	published, err := a.repo.Push.Published.Has(id)
 	return !published && err == nil, err
 }
 

@@ -70,7 +70,7 @@ func (s objectSet) has(kinds ...git.Kind) bool {
 func (r *reader) unreached(objects []object) (objectSet, error) {
 	left := objectSet{}
 	for _, o := range objects {
-		near, err := r.brings(o.id)
+		near, err := r.inPack(o.id)
 		if err == nil && !near {
 			near, err = r.isNear(o)
 		}

@@ -187,6 +187,15 @@ func (c *Checked) Objects() iter.Seq2[git.ID, git.Packed] {
 	}
 }
 
+// InPack reports whether the push's pack has an object. Whether that was stored already makes no difference.
+func (c *Checked) InPack(id git.ID) (bool, error) {
+	if c.staged != nil {
+		return c.staged.Has(id)
+	}
+	_, own := c.index[id]
+	return own || slices.Contains(c.resent, id), nil
+}
+
 // Source reads the push's objects, and all that they may refer to.
 func (c *Checked) Source() *pack.Source { return &c.all }
 
