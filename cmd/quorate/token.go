@@ -25,7 +25,7 @@ type tokenCommand struct {
 type grantFlags struct {
 	Repo  []string `sep:"none" placeholder:"GLOB" help:"The repositories, required unless the scope is status. * matches any run of characters, / too. It may be repeated."`
 	Scope once     `required:"" enum:"read,write,admin,status" placeholder:"read|write|admin|status" help:"What may be done, to all of them."`
-	Ref   []string `sep:"none" placeholder:"REF" help:"With the write scope, write only this reference, or those that start so if it ends in / or *. It may be repeated."`
+	Ref   []string `sep:"none" placeholder:"REF" help:"Write only this reference, or with a final / or *, this prefix. It may be repeated."`
 }
 
 // AfterApply is called by kong.

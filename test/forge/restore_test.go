@@ -106,15 +106,20 @@ func TestANewClusterGetsTheOldOnesKeysRevocationsAndWebhooks(t *testing.T) {
 	from, to, other, dir := harness.Start(t, small...), harness.Start(t, small...), harness.Start(t, small...), t.TempDir()
 	configure(t, to, "[webhooks]", allowLoopback, "gateway1")
 	var asked atomic.Int32
-	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		asked.Add(1)
-		http.Error(w, "frozen", http.StatusForbidden)
+	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/pre" {
+			asked.Add(1)
+			http.Error(w, "frozen", http.StatusForbidden)
+		}
 	}))
 	defer hook.Close()
 	work := from.NewRepo("app")
 	work.Commit("first")
 	work.Git("push", "origin", "main")
-	_, err := from.API.ChangeWebhooks(t.Context(), types.Webhooks{PreReceive: &types.Webhook{URL: hook.URL, Secret: hookSecret}})
+	_, err := from.API.ChangeWebhooks(t.Context(), types.Webhooks{
+		PreReceive:  &types.Webhook{URL: hook.URL + "/pre", Secret: hookSecret},
+		PostReceive: &types.Webhook{URL: hook.URL + "/post", Secret: hookSecret},
+	})
 	require.NoError(t, err)
 	kept, removed := addKey(t, from, "--ref=refs/heads/main"), addKey(t, from)
 	from.Quorate("ssh-key", "revoke", "--authority", addKey(t, from, "--authority"), "--serial=42")
