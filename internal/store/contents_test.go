@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,4 +78,24 @@ func TestAnObjectThatGitCannotParseIsNoDamage(t *testing.T) {
 
 	absent := gittest.Hash(git.SHA1, gittest.Blob("absent"))
 	require.ErrorIs(t, v.verifyObjects(t.Context(), [][]byte{tip.Bytes(), absent.Bytes()}), git.ErrDamaged)
+}
+
+// leaver is a pusher that hangs up once it has sent its pack.
+type leaver func()
+
+func (hangUp leaver) Read([]byte) (int, error) {
+	hangUp()
+	return 0, io.EOF
+}
+
+func TestTheCheckOfAStagedPackEndsWhenItsPusherLeaves(t *testing.T) {
+	n, _ := started(t, Options{})
+	data, ids := gittest.Versions(git.SHA1, 20, 17<<20)
+	push := n.pushOf(demo, "refs/tags/last", ids[len(ids)-1], data)
+	push.Pack.Staged = true
+	ctx, hangUp := context.WithCancel(t.Context())
+	require.ErrorIs(t, n.Stage(ctx, demo, push, io.MultiReader(bytes.NewReader(data), leaver(hangUp))), context.Canceled)
+	require.Empty(t, n.glob("tmp/*"))
+
+	require.NoError(t, n.Stage(t.Context(), demo, push, bytes.NewReader(data)))
 }

@@ -1,0 +1,32 @@
+package reads
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/dev/nodetest"
+	"quorate/internal/git/stock"
+	"quorate/internal/store"
+)
+
+func TestWorkThatPassesGitsLimitsIsNotTriedOnAnotherReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	var attempts atomic.Int32
+	for _, service := range c.services {
+		service.Answer = func(ctx context.Context, _ *store.View, _ []byte, _ io.Writer) error {
+			attempts.Add(1)
+			cmd := stock.Git{Config: []string{"alias.linger=!sleep 600"}}.Command(ctx, "linger")
+			cmd.Limits.Deadline = time.Millisecond
+			return stock.Run(cmd)
+		}
+	}
+	_, err := c.client.Compute(t.Context(), Question{From: c.source("a", "b"), Generation: 1}, c.spool(nodetest.Unlimited))
+	require.ErrorIs(t, err, ErrTooCostly)
+	require.EqualValues(t, 1, attempts.Load())
+}
