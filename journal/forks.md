@@ -1,3 +1,5 @@
+These decisions stand.
+
 # Forks
 
 ## The problem
@@ -50,6 +52,24 @@ that it builds on, which leaves only those commits to judge. For an ordinary pus
 
 What a fork's history reaches can differ between replicas, as they trim old entries at different times. The verdict is therefore "missing object", which blames no replica,
 and a replica that replays a push which a majority accepted does not check again.
+
+## Refusals that tell nothing
+
+The first check replaced a refusal by "missing object" if the push had read a relative's object. A test that sends about 250 requests to two clusters, of which one
+hides the guessed secret, found that the answers still differed: in which id was named, in "referred to as what it is not", and in which of two faults came first.
+With the same requests to a repository that has `hidden_from_fetch`, and to a fork that had been purged and made again, 336 answers differed.
+
+| Option | Why not, or why |
+|---|---|
+| One reason for every refusal | Pushers lose the true cause, and the verdicts still differ |
+| Conceal each refusal where it arises | Tried first. Each new check, such as that of a tree's depth, needs its own, and the order of faults still shows |
+| Always check with the foreign objects masked | Every push would pay for a test of reachability, which for an old file runs `git rev-list` |
+| **Check as usual, and take any refusal from a second check with those objects masked** | Chosen. The answer is by construction that of a repository without them, and an accepted push pays nothing more |
+
+A staged pack is always checked with the mask, as staging changes the file.
+
+What remains follows from storing an object once. Storing a pushed object again would hide it only until the next repack, which a writer can bring about,
+and two concurrent pushes could make a cycle of deltas.
 
 ## Bringing a commit to the parent
 
