@@ -68,10 +68,8 @@ shorten a chain or hide a cycle on that replica alone, so the check then starts 
 
 ## Limits of the limits
 
-- `max_tree_depth` counts the nesting of the folders that a push changes. Counting stored ones would mean
-  walking them. Several pushes can so build a deeper tree. Our own walkers have bounds of their own;
-  for stock Git's, see `real-git.md`.
+- `max_tree_depth` at first counted only the folders that a push changes. `stored-content.md` says how it came to count them all.
 - The default for `max_expanded_bytes` is 4 GiB plus 1,000 times the pack's size. A fixed figure
   high enough for a large first push would let a pack of a few kilobytes take minutes.
 - Objects that are stored already are compared by content, on one core. Pushing all of Git's history a
-  second time took 24 s.
+  second time took 24 s. That work has since been bounded by `max_expanded_bytes`.

@@ -8,6 +8,7 @@ a load of 35 or more, clients included. Read them as sizes; `scripts/real-git` r
 
 Nodes check pushes themselves and leave clones, repacks and verification to stock Git. Input that we take and
 Git cannot is the same on every replica, so replication is no defence. There were three such inputs.
+[stored-content.md](stored-content.md) has more, and has since limited the whole depth of a tree and given Git deadlines.
 
 **Trees stacked past `max_tree_depth`.** The limit counts what one push adds. After 19 pushes of 2,000
 levels, a repack under Git 2.56 said "exceeded maximum allowed tree depth". That counted as damage, and within a

@@ -186,6 +186,9 @@ func (o *oddities) requireReadable() {
 	path := filepath.Join(g.Dir, "objects", "pack", "pack-odd.pack")
 	require.NoError(o.t, os.WriteFile(path, o.packOf(o.entries...), 0o600))
 	require.NoError(o.t, newServer(o.t, gittest.NewStore(o.t, o.ObjectFormat)).Stage(o.t.Context(), o.rules, path))
+	if o.rules.Lenient {
+		o.mend(path)
+	}
 	var ids []byte
 	for _, id := range o.ids {
 		ids = append(id.AppendHex(ids), '\n')
@@ -203,4 +206,18 @@ func (o *oddities) requireReadable() {
 	sent := run("pack-objects", "--revs", "--stdout")
 	client.Pipe(sent, "unpack-objects", "-n")
 	client.Pipe(sent, "index-pack", "--stdin", "--check-self-contained-and-connected")
+}
+
+// mend rewrites a pack that has an empty delta, as the store does for Git.
+func (o *oddities) mend(path string) {
+	alone := gittest.NewStore(o.t, o.ObjectFormat)
+	found, err := alone.Open(path).HasEmptyDelta()
+	require.NoError(o.t, err)
+	if found {
+		var data, index bytes.Buffer
+		_, err := pack.Complete(&alone.Source, o.ids, &data, &index)
+		require.NoError(o.t, err)
+		require.NoError(o.t, os.WriteFile(path, data.Bytes(), 0o600))
+		require.NoError(o.t, os.WriteFile(pack.Sibling(path, ".idx"), index.Bytes(), 0o600))
+	}
 }

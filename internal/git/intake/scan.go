@@ -197,7 +197,7 @@ func (s *scanner) delta(e pack.Entry, head []byte) (first *int32, _ error) {
 	switch {
 	case err != nil || !s.limits.version3:
 		return first, err
-	case size == 0:
+	case size == 0 && !s.limits.lenient: // An old backup may have one, and Git cannot mend it. The store does, before Git sees it.
 		return nil, corrupt(s.offset, errors.New("a delta makes an empty object, which Git cannot read"))
 	case max(baseSize, size) > pack.MaxDeltaBytes:
 		return nil, git.Invalid("an object over the fixed limit of %d is part of a delta: send it whole, as Git does by default", pack.MaxDeltaBytes)
