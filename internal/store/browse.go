@@ -10,7 +10,6 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
-	"quorate/internal/git/pack"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
@@ -92,14 +91,10 @@ func (v *View) readCommitGraph(path string) []byte {
 	if path == "" {
 		return nil
 	}
-	if v.s.run("graph", v.r.name, v.h.published().VerifyIndexes) != nil { // Which has damage repaired.
-		return nil
+	data, err := v.h.objects.ReadIndex(path, v.h.format())
+	if errors.Is(err, git.ErrDamaged) {
+		v.s.options.Log.Error("found damage", "repo", v.r.name, "error", err)
+		v.s.options.Unsound(v.r.name)
 	}
-	file := v.s.disk.File(path)
-	size, err := file.Size()
-	if err != nil {
-		return nil
-	}
-	data, _ := pack.ReadFull(file, 0, int(size))
 	return data
 }

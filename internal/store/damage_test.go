@@ -18,6 +18,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 )
@@ -73,6 +74,7 @@ func TestNoFlippedBitChangesAnAnswer(t *testing.T) {
 		t.Run(ext, func(t *testing.T) {
 			t.Parallel()
 			n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+			n.objects.Cache = pack.NewCache(1 << 20) // A large one takes long to empty.
 			n.create(demo, git.SHA1)
 			// Stored as they are, these entries take 16 bytes each. So one bit of an offset leads to another.
 			plain(client)
@@ -107,13 +109,17 @@ func TestNoFlippedBitChangesAnAnswer(t *testing.T) {
 	}
 }
 
-func TestAnIndexThatIsDamagedWhileInUseHidesNoObject(t *testing.T) {
-	n, client := started(t, Options{})
-	var files []string
-	for i := range 400 { // Too many for the index to be kept in memory.
+// manyFiles are too many for their index, or the order of their entries, to be in memory at the first read.
+func manyFiles() (files []string) {
+	for i := range 400 {
 		files = append(files, fmt.Sprint("many/", i), fmt.Sprint(i))
 	}
-	older := client.Commit("many", files...)
+	return files
+}
+
+func TestAnIndexThatIsDamagedWhileInUseHidesNoObject(t *testing.T) {
+	n, client := started(t, Options{})
+	older := client.Commit("many", manyFiles()...)
 	client.Commit("newer")
 	n.stageHead(demo, client).commit()
 	v := n.view(demo)
@@ -190,6 +196,34 @@ func TestStockGitIsGivenNoDamagedFile(t *testing.T) {
 				require.True(t, n.row(demo).Diverged)
 			})
 		}
+	}
+}
+
+func TestAReadDoesWithoutADamagedCommitGraphAndReportsIt(t *testing.T) {
+	var unsound []string
+	n, _ := started(t, Options{Unsound: func(repo string) { unsound = append(unsound, repo) }})
+	n.withEveryIndex()
+	log := browsing(&pb.Browse{Revs: [][]byte{n.ref(demo, main).AppendHex(nil)}, Limit: 1, What: &pb.Browse_Log_{Log: &pb.Browse_Log{}}})
+	sound := must(n.cold(log))
+	require.Empty(t, unsound)
+	flip(t, n.glob("packs/*/*.graph")[0], middle)
+	require.Equal(t, sound, must(n.cold(log)))
+	require.Equal(t, []string{demo}, unsound)
+}
+
+func TestAnEntryIsNotCopiedAsAnotherKind(t *testing.T) {
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	t.Parallel()
+	n.create(demo, git.SHA1)
+	tip := client.Commit("many", manyFiles()...)
+	n.stageHead(demo, client).commit()
+	path := n.glob("packs/*/*.pack")[0]
+	data := must(os.ReadFile(path))
+	data[pack.HeaderBytes] ^= 0x20 // The first entry is the commit, which this makes a blob.
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	for _, read := range []reading{fetching(tip), rawAt("main", "many/1")} {
+		_, err := n.cold(read)
+		require.ErrorIs(t, err, git.ErrDamaged)
 	}
 }
 

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,6 +53,26 @@ func (s Set) VerifyFiles() error {
 		return errors.Join(p.Probe(), p.file.VerifyIndex(),
 			s.verifyUnlessTrusted(p, &p.trust.indexes, indexExts...), s.verifyUnlessTrusted(p, &p.trust.pack, PackExt))
 	})
+}
+
+// ReadIndex returns the whole of a file beside a pack, checked, or nothing if the pack has no such file.
+func (s Set) ReadIndex(path string, format git.Format) ([]byte, error) {
+	file := s.folder.shared.Disk.File(path)
+	size, err := file.Size()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var data []byte
+	if err == nil {
+		data, err = pack.ReadFull(file, 0, int(size))
+	}
+	if err == nil {
+		err = pack.VerifyTrailer(bytes.NewReader(data), size, format)
+	}
+	if err != nil {
+		return nil, s.explain(fmt.Errorf("%s: %w", path, pack.AsDamage(err)))
+	}
+	return data, nil
 }
 
 func (s Set) eachGitPack(check func(Pack) error) error {

@@ -4,6 +4,8 @@ package disks_test
 
 import (
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
 )
@@ -76,4 +79,30 @@ func TestFullDisksKeepTheirReserveAndAreFreedByAPurge(t *testing.T) {
 			c.Quorate("verify")
 		})
 	}
+}
+
+func TestAFullDiskThatIsBehindStillPurges(t *testing.T) {
+	c := trial.New(t)
+	mountImages(c, "512M")
+	pushNoise(c, "large")
+	shrink(c, "node1", -1<<20)
+	// These bring no pack, whose loss would send the replica to a snapshot anyway.
+	tip, branches := c.Git.Git("ls-remote", c.Remote(0, "large"), "main")[:40], 0
+	harness.Eventually(t, func() error {
+		branches++
+		_, err := c.API.UpdateRefs(t.Context(), "large", "", types.Update{Ref: fmt.Sprint("refs/heads/", branches), New: &tip})
+		if err == nil && c.Count("quorate_replica_failures_total", "node1") == 0 {
+			return errors.New("node1 has not noticed that it is full")
+		}
+		return err
+	})
+	c.AwaitReplica("large", "node1", types.Stale)
+	c.Quorate("repo", "purge", "large", "--yes")
+	harness.Eventually(t, func() error {
+		if free, reserve := spaceOf(c, "node1"); free < reserve {
+			return fmt.Errorf("%d bytes are free", free)
+		}
+		return nil
+	})
+	c.AwaitHealth()
 }
