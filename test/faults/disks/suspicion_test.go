@@ -9,20 +9,48 @@ import (
 	"testing"
 
 	"quorate/test/faults/trial"
+	"quorate/test/harness"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestGitFailingOnEveryNodeDuringAVerifyStopsNothingForGood(t *testing.T) {
+func TestGitFailingOnEveryNodeDuringAVerifyBlamesNoReplica(t *testing.T) {
 	c := trial.New(t)
 	pushNoise(c, "app")
-	broken := filepath.Join(t.TempDir(), "broken")
-	wrapGit(c, fmt.Sprintf("case $* in *rev-list*|*index-pack*) [ -e '%s' ] && exit 128;; esac", broken))
+	wrapGit(c, "case $* in *rev-list*|*index-pack*) exit 128;; esac")
+	c.Quorate("verify", "app")
+	require.Zero(t, c.Count("quorate_replica_wrong_total", trial.Nodes...))
+}
 
-	require.NoError(t, os.WriteFile(broken, nil, 0o600))
+func TestAFalseAlarmOnEveryNodeStopsNothingForGood(t *testing.T) {
+	c := trial.New(t)
+	pushNoise(c, "app")
+	var packs []*os.File
+	for _, node := range trial.Nodes {
+		paths, err := filepath.Glob(filepath.Join(c.Process(node).Data, "packs", "*", "*.pack"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		pack, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer pack.Close()
+		packs = append(packs, pack)
+	}
+	beginWith := func(signature string) {
+		for _, pack := range packs {
+			_, err := pack.WriteAt([]byte(signature), 0)
+			require.NoError(t, err)
+		}
+	}
+
+	beginWith("JUNK")
 	require.NotZero(t, c.Try("verify", "app").Code)
-	require.GreaterOrEqual(t, c.Count("quorate_replica_wrong_total", trial.Nodes...), len(trial.Nodes))
-	require.NoError(t, os.Remove(broken))
+	harness.Eventually(t, func() error {
+		if alarms := c.Count("quorate_replica_wrong_total", trial.Nodes...); alarms < len(trial.Nodes) {
+			return fmt.Errorf("%d replicas are marked", alarms)
+		}
+		return nil
+	})
+	beginWith("PACK")
 
 	c.AwaitHealth()
 	c.Git.Commit("after", "file", "text")
