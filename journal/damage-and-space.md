@@ -26,7 +26,8 @@ One flipped bit in an index made `main` answer 404. Git's formats have no checks
 - **Check the result.** Hash what is loaded, and confirm an absence only when a user is about to be told of it. We chose this.
 
 A hash also catches what an index's checksum cannot: an entry's kind is outside its zlib checksum, and one bit turns a commit into a blob.
-The cost falls on reads from a Git pack that miss the cache. A push's own objects are absent from every index, so pushes confirm nothing.
+The cost falls on reads from a Git pack that miss the cache: on Git's own history and a busy machine, about 19 µs for a commit
+where it was 14, and 155 µs for any object where it was 145. A push's own objects are absent from every index, so pushes confirm nothing.
 
 ## Free space
 
@@ -38,3 +39,6 @@ Writers asked a meter that was refreshed once a second, and most never told it w
 
 We first thought that a prune needed only room for what it keeps. On real disks it still failed, as Git must first be given a copy of the thin packs
 with their garbage. A purge now packs in process when that copy does not fit.
+
+Under 400 pushes a second to 200 repositories, three disks of 1 GB stopped at their reserve of 48 MB. Cleaning the log took them down to 20 MB
+for some seconds at a time. Purging half of the repositories then left 100 MB or more free on each.
