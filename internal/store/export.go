@@ -47,7 +47,8 @@ func Export(dir, repo, out string) (Exported, error) {
 	if !protocol.Exists(row.State) {
 		return Exported{}, fmt.Errorf("%s holds no repository %q", dir, repo)
 	}
-	if err := v.downTo(space.None).layOut(out, v.writeRefs, func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }); err != nil {
+	copyFile := func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }
+	if err := v.downTo(space.None).layOut(out, v.writeRefs, copyFile); err != nil {
 		return Exported{}, err
 	}
 	if err := renamePacks(out, v.h.format()); err != nil {
