@@ -319,6 +319,10 @@ func TestOnlyAnAdminSeesSumsOverWhatIsHidden(t *testing.T) {
 		require.NotEmpty(t, repo.Replicas[0].Digest)
 	}
 
+	c.Quorate("repo", "settings", "app~fork", "--quota=1KiB")
+	report := rawPush(t, c, "app~fork", s.commit.String(), gittest.Pack(git.SHA1, gittest.Blob(noise(2000))))
+	require.Contains(t, report, "over quota: the repository may hold 1.0 KiB, and this push would add")
+
 	// An admin may name a hidden commit, and a writer may bring it from a repository that shows it.
 	update := fmt.Sprintf(`"updates": [{"ref": "refs/heads/private/copy", "new": "%s"}]}`, s.commit)
 	admin.Call("POST repos/app/-/refs", "{"+update).Is(http.StatusOK)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
@@ -23,7 +24,11 @@ func (svc *Service) checkQuota(ctx context.Context, w *write, view *refs.View) e
 	if err != nil || size+added <= quota {
 		return err
 	}
+	used := fmt.Sprintf("the repository has %s of its %s", humanize.IBytes(size), humanize.IBytes(quota))
+	if protocol.StoresUnreadable(view.State.Meta) { // The size would tell whether an earlier push's objects were stored already.
+		used = "the repository may hold " + humanize.IBytes(quota)
+	}
 	return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: fmt.Sprintf(
-		"over quota: the repository has %s of its %s, and this push would add %s; push less, or have an admin raise the quota or prune deleted branches",
-		humanize.IBytes(size), humanize.IBytes(quota), humanize.IBytes(added))}
+		"over quota: %s, and this push would add %s; push less, or have an admin raise the quota or prune deleted branches",
+		used, humanize.IBytes(added))}
 }
