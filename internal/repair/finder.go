@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"log/slog"
 	"maps"
 	"slices"
@@ -65,6 +66,8 @@ type Options struct {
 	Log     *slog.Logger
 	Disk    Disk
 	Replica Replica
+	// Awaited returns the peers that the node waits for since its start, and how many groups wait.
+	Awaited func() (peers []string, groups int)
 }
 
 // Finder compares a node with its peers, one digest a group, and lists only the groups that differ.
@@ -227,7 +230,7 @@ func (f *Finder) ask(c *comparison) {
 	})
 }
 
-// differences tells the replica of each listed repository in which the peer is ahead.
+// differences tells the replica of each listed repository in which the peer is ahead, or has another entry at the same position.
 func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 	var ahead []*pb.Summary
 	var err error
@@ -250,7 +253,7 @@ func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 }
 
 func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead []*pb.Summary, err error) {
-	listed, mine := map[uint32]bool{}, map[string]uint64{}
+	listed, mine := map[uint32]bool{}, map[string]*pb.Summary{}
 	for _, s := range theirs {
 		if group := f.Map.Group(s.Repo); !listed[group] {
 			listed[group] = true
@@ -259,10 +262,10 @@ func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead []*pb.Summary, err err
 				return nil, err
 			}
 			for _, own := range repos {
-				mine[own.Repo] = own.Position
+				mine[own.Repo] = own
 			}
 		}
-		if s.Position > mine[s.Repo] {
+		if own := mine[s.Repo]; s.Position > own.GetPosition() || s.Position == own.GetPosition() && !bytes.Equal(s.Id, own.GetId()) {
 			ahead = append(ahead, s)
 		}
 	}

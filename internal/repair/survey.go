@@ -45,7 +45,9 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 		maps.Copy(targets, f.Replica.Unsettled())
 		report := func() {
 			stale := slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(repo string) bool { return f.Replica.Reached(repo, targets[repo]) })
+			awaited, waiting := f.Awaited()
 			answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{
+				Awaited: awaited, WaitingGroups: uint32(waiting),
 				Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
 				SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.Env.Health(peer).IsLastinglySlow() }),
 			}})

@@ -216,7 +216,7 @@ func (s *Store) loadRows() error {
 
 // account keeps up what depends on every repository's state.
 func (s *Store) account(name string, from, to *pb.State) {
-	s.digests[s.group(name)].Add(protocol.GroupTerm(name, to.GetPosition()) - protocol.GroupTerm(name, from.GetPosition()))
+	s.digests[s.group(name)].Add(protocol.GroupTerm(name, to) - protocol.GroupTerm(name, from))
 	if protocol.Exists(to) && !protocol.Exists(from) {
 		s.existing.Add(1)
 		s.byGroup[s.group(name)].Add(1)
@@ -316,7 +316,7 @@ func (s *Store) Promises() map[uint32]*pb.Epoch {
 	return maps.Clone(s.promises)
 }
 
-// GroupDigest sums protocol.GroupTerm over a group's published positions. It never blocks.
+// GroupDigest sums protocol.GroupTerm over a group's published states. It never blocks.
 func (s *Store) GroupDigest(group uint32) uint64 {
 	if group >= s.options.Groups {
 		return 0

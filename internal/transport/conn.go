@@ -204,9 +204,25 @@ func (c *conn) read() error {
 			if !c.toNode && !fromClient(m) {
 				return errImpersonation
 			}
-			opts.Receive(from, m)
+			if !c.deliver(from, m) {
+				return errReplaced
+			}
 		}
 		c.midBatch.Store(false)
+	}
+}
+
+// deliver hands on a message, unless the connection has been closed. A peer that restarts replaces its
+// connections, so no message of its earlier run arrives after one of the next (rule 20).
+func (c *conn) deliver(from protocol.Peer, m *pb.Message) bool {
+	c.peer.delivering.Lock()
+	defer c.peer.delivering.Unlock()
+	select {
+	case <-c.socket.closed:
+		return false
+	default:
+		c.peer.t.opts.Receive(from, m)
+		return true
 	}
 }
 

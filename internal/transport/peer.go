@@ -57,6 +57,9 @@ type peer struct {
 	// peer sees it rise, and so knows that both directions work.
 	heard atomic.Uint64
 
+	// delivering is held while one of the peer's messages is delivered.
+	delivering sync.Mutex
+
 	mu         sync.Mutex
 	queue      []queued
 	queueBytes int

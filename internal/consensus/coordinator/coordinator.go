@@ -11,6 +11,7 @@
 //	entry.go   a majority records it, and it is answered    (rules 8, 9)
 //
 // When nothing contends, oneround.go has the last three steps share one round trip (rule 18).
+// acks.go says which acknowledgements count (rule 20),
 // resolve.go tells what became of a push whose answer was lost (rule 11), and
 // move.go brings new members up to date (rule 15). The rules are those of
 // docs/protocol.md.
@@ -36,6 +37,8 @@ type Options struct {
 	Moved func(*pb.Config)
 	// Holds reports whether the node's replica has any repository of a group. It must not block.
 	Holds func(group uint32) bool
+	// Excluded returns the members that the node has declared absent. It must not block.
+	Excluded func(*pb.Config) []string
 }
 
 // Coordinator coordinates some of a node's groups. Call it only from its Env's events.
@@ -43,6 +46,8 @@ type Coordinator struct {
 	Options
 	calls *call.Table
 	terms map[uint32]*term
+	// restarts counts, for each node, the restarts that it has told of.
+	restarts map[string]uint64
 	// arrivals counts submissions, so that a round knows which came before it.
 	arrivals uint64
 	// heldBytes is the size of all unanswered submissions.
@@ -60,7 +65,7 @@ type Coordinator struct {
 // New returns a coordinator that leads nothing until it is asked to.
 func New(o Options) *Coordinator {
 	return &Coordinator{
-		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
+		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{}, restarts: map[string]uint64{},
 		moves: moves{groups: map[uint32]bool{}}, pace: pace{late: map[string]bool{}},
 	}
 }
@@ -90,6 +95,8 @@ func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) 
 		c.lagging(req)
 	case *pb.Message_Advance:
 		c.advance(req)
+	case *pb.Message_Restarted:
+		c.restarted(req)
 	default:
 		c.calls.Deliver(from, m)
 	}

@@ -40,12 +40,6 @@ type proposal struct {
 	ballots []*ballot
 	sentAt  time.Time
 
-	acked []protocol.Peer
-	// ownAck waits here until another node has heard of the write. Were the
-	// disk put back to before it, nobody could otherwise tell (rule 16).
-	ownAck []protocol.Peer
-	// witnesses lists the nodes that are being asked to hear of it.
-	witnesses []string
 	// needPacks lists the nodes that have not run the pushes, and disagreeing those that refused the entry while it was unvoted.
 	needPacks, disagreeing []string
 }
@@ -113,67 +107,18 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 			e.poll.ask(from.Node)
 		}
 		return false
-	case from.Node == c.Self && e.repo.term.needsOthers():
-		e.ownAck = []protocol.Peer{from}
-	default:
-		e.acked = append(e.acked, from)
+	case from.Node != c.Self:
 		delete(c.pace.late, from.Node)
 		if e.origin == unvoted {
 			c.pace.observe(c.Env.Now().Sub(e.sentAt))
 			e.confirmed(from.Node)
 		}
 	}
-	e.tally()
-	return true
-}
-
-// needsOthers reports whether a majority takes more than one member. If it does not, no other is sure to answer.
-func (t *term) needsOthers() bool {
-	return len(t.config.Members) > 1 || protocol.IsJoint(t.config) && len(t.nodes) > 1
-}
-
-// tally commits on a majority. It asks for a witness only when the own
-// acknowledgement would complete one, or will have to as a member is down.
-func (e *proposal) tally() {
-	t := e.repo.term
-	down := func(node string) bool { return t.env.UpFor(node) == 0 }
-	switch {
-	case e.repo.proposal != e || t.ended:
-	case protocol.IsQuorum(t.config, e.acked):
+	e.poll.acknowledge(from, m.GetDone())
+	if e.poll.isDurable() {
 		e.commit()
-	case e.ownAck == nil:
-	case protocol.IsQuorum(t.config, slices.Concat(e.acked, e.ownAck)):
-		for _, p := range e.acked {
-			e.askWitness(p.Node)
-		}
-	case slices.ContainsFunc(t.nodes, down):
-		for _, node := range t.nodes {
-			if node != t.coordinator.Self && !down(node) {
-				e.askWitness(node)
-			}
-		}
 	}
-}
-
-// askWitness counts the own acknowledgement once node has heard the disk's write count. Any message carries the count.
-func (e *proposal) askWitness(node string) {
-	if slices.Contains(e.witnesses, node) {
-		return
-	}
-	e.witnesses = append(e.witnesses, node)
-	recall := &pb.Message{
-		To: pb.Role_WITNESS, From: pb.Role_COORDINATOR,
-		Body: &pb.Message_Recall{Recall: &pb.Recall{Disk: e.ownAck[0].Disk}},
-	}
-	e.repo.coordinator.calls.Ask(node, recall, firstResend, func(answer *pb.Message) {
-		if answer == nil {
-			e.witnesses = without(e.witnesses, node)
-			e.repo.env.After(firstRetry, e.tally)
-			return
-		}
-		e.acked, e.ownAck = append(e.acked, e.ownAck...), nil
-		e.tally()
-	})
+	return true
 }
 
 func (e *proposal) commit() {

@@ -212,9 +212,8 @@ func (c *copying) secure(r *repo) {
 			done()
 		},
 	}
-	c.term.gather(p, func(holders []protocol.Peer) bool {
-		holds := func(m *pb.Member) bool { return protocol.IsAmong(m, holders) }
-		return protocol.IsMajority(protocol.Target(c.term.config), holds) &&
-			!slices.ContainsFunc(protocol.Additions(c.term.config), func(m *pb.Member) bool { return !holds(m) })
+	c.term.gather(p, func(p *poll) bool {
+		return p.isDurableOn(protocol.Target(c.term.config)) &&
+			!slices.ContainsFunc(protocol.Additions(c.term.config), func(m *pb.Member) bool { return p.ackOf(m) == nil })
 	}, done)
 }

@@ -34,6 +34,7 @@ type poll struct {
 	// hedge, if set, is called once: when its wait is over, or sooner if a member abstains, comes or goes.
 	hedge func()
 
+	acks     []ack
 	awaited  []string
 	inFlight []string // The awaited nodes that have not abstained since they were asked.
 	resendAt time.Time
@@ -132,6 +133,7 @@ func (p *poll) late() {
 	if p.resend > stuckAfter {
 		p.stepAside()
 	}
+	p.awaitBetterAcks()
 	for _, node := range p.awaited {
 		if t.env.UpFor(node) == 0 {
 			p.inFlight = without(p.inFlight, node) // Ask as soon as it is back.
@@ -142,15 +144,14 @@ func (p *poll) late() {
 	t.coordinator.calls.Wait(&p.Call, min(p.resendAt.Sub(now), p.deadline.Sub(now)))
 }
 
-// gather asks every member for a plain yes, and calls done once enough have said it.
-func (t *term) gather(p *poll, enough func([]protocol.Peer) bool, done func()) {
-	var agreed []protocol.Peer
+// gather asks every member to make something durable, and calls done once enough have.
+func (t *term) gather(p *poll, enough func(*poll) bool, done func()) {
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		if m.GetDone() == nil {
 			return false
 		}
-		agreed = append(agreed, from)
-		if enough(agreed) {
+		p.acknowledge(from, m.GetDone())
+		if enough(p) {
 			p.close()
 			done()
 		}

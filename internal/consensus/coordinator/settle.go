@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"bytes"
+	"slices"
+
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -41,14 +43,40 @@ func (r *repo) settle() {
 		if r.passesOver(from, answer.Row.Recorded.GetEntry()) {
 			return true
 		}
+		if i := slices.Index(members, from); i >= 0 {
+			members, answers = slices.Delete(members, i, i+1), slices.Delete(answers, i, i+1)
+		}
 		members, answers = append(members, from), append(answers, answer)
-		if protocol.IsQuorum(r.term.config, members) {
-			p.close()
-			r.conclude(answers)
+		published, orphan := protocol.Newest(rowsOf(answers))
+		if !protocol.HasMajority(r.term.config, func(m *pb.Member) bool {
+			i := slices.IndexFunc(members, func(member protocol.Peer) bool { return member.Is(m) })
+			return i >= 0 && reaches(published, orphan, answers[i].MayHaveHeld)
+		}) {
+			return answer.MayHaveHeld == nil
+		}
+		p.close()
+		switch {
+		case orphan == nil:
+			r.phase, r.state = settled, published
+			r.proceed()
+		case protocol.Discards(r.term.config, orphan):
+			r.discard(published, orphan.Entry)
+		default:
+			r.adopt(published, withPacks(orphan.Entry, answers))
 		}
 		return true
 	}
 	r.term.open(p)
+}
+
+// reaches reports whether the answers have come as far as an entry that a restarted member may have lost (rule 20).
+// If that entry committed, an entry of a later epoch at its position is the same one.
+func reaches(published *pb.State, recorded *pb.Recorded, held *pb.Held) bool {
+	if held.GetPosition() <= published.Position {
+		return true
+	}
+	return recorded.GetEntry().GetPosition() == held.Position &&
+		(bytes.Equal(recorded.Entry.Id, held.Id) || held.RecordedIn != nil && protocol.CompareEpochs(recorded.Epoch, held.RecordedIn) > 0)
 }
 
 // passesOver reports whether to settle without a member, as its recorded entry could not be adopted last time.
@@ -61,21 +89,12 @@ func (r *repo) passesOver(member protocol.Peer, recorded *pb.Entry) bool {
 	return protocol.HasMajority(r.term.config, func(m *pb.Member) bool { return !member.Is(m) && r.env.UpFor(m.Node) > 0 })
 }
 
-// conclude settles the repository on a majority's answers.
-func (r *repo) conclude(answers []*pb.Settled) {
+func rowsOf(answers []*pb.Settled) []*pb.Row {
 	rows := make([]*pb.Row, len(answers))
 	for i, a := range answers {
 		rows[i] = a.Row
 	}
-	switch published, orphan := protocol.Newest(rows); {
-	case orphan == nil:
-		r.phase, r.state = settled, published
-		r.proceed()
-	case protocol.Discards(r.term.config, orphan):
-		r.discard(published, orphan.Entry)
-	default:
-		r.adopt(published, withPacks(orphan.Entry, answers))
-	}
+	return rows
 }
 
 func withPacks(entry *pb.Entry, answers []*pb.Settled) *pb.Parcel {
@@ -94,7 +113,7 @@ func (r *repo) discard(published *pb.State, orphan *pb.Entry) {
 	t := r.term
 	p := t.termPoll(&pb.Message_SetAside{SetAside: &pb.SetAside{BeforeVersion: t.config.Reopening.Version}})
 	p.repo, p.deadline = r.name, r.env.Now().Add(timeoutOf(orphan))
-	t.gather(p, func(done []protocol.Peer) bool { return protocol.IsQuorum(t.config, done) }, func() {
+	t.gather(p, (*poll).isDurable, func() {
 		empty, next := protocol.NextEntry(published, nil, r.env.Now().UnixMilli())
 		(&proposal{repo: r, parcel: &pb.Parcel{Entry: empty}, next: next}).record()
 	})

@@ -72,7 +72,7 @@ func (c *Coordinator) lead(req request) {
 		c.refuse(req, pb.Why_NOT_COORDINATOR, "")
 	case !slices.Contains(protocol.NodesOf(config), c.Self):
 		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_OUTDATED, Config: config}})
-	case !protocol.Reachable(config, c.Env):
+	case !c.reachable(config):
 		if req.Epoch.GetNode() == c.Self {
 			c.abdicate(config, req.Epoch)
 		}
@@ -149,7 +149,7 @@ func (t *term) preVote(highest *pb.Epoch) {
 
 func (t *term) claim(highest *pb.Epoch) {
 	t.epoch = &pb.Epoch{Version: t.config.Version, Round: highest.GetRound() + 1, Node: t.coordinator.Self, Nonce: t.env.Random()}
-	t.gather(t.termPoll(&pb.Message_Claim{Claim: &pb.Claim{Config: t.config}}), func(yes []protocol.Peer) bool { return protocol.IsQuorum(t.config, yes) }, func() {
+	t.gather(t.termPoll(&pb.Message_Claim{Claim: &pb.Claim{Config: t.config}}), (*poll).isDurable, func() {
 		claims.Inc()
 		t.leading = true
 		for _, req := range t.askers {
@@ -173,7 +173,7 @@ func (t *term) termPoll(body protocol.Body) *poll {
 // sound ends the term if it has lost its majority or its configuration, and
 // reports whether it goes on.
 func (t *term) sound() bool {
-	if !t.ended && t.coordinator.current(t.config.Group, nil) != nil && !protocol.Reachable(t.config, t.coordinator.Env) {
+	if !t.ended && t.coordinator.current(t.config.Group, nil) != nil && !t.coordinator.reachable(t.config) {
 		t.end(pb.Why_NO_QUORUM)
 	}
 	return !t.ended

@@ -54,12 +54,20 @@ func IsQuorum(c *pb.Config, peers []Peer) bool {
 	return HasMajority(c, func(m *pb.Member) bool { return IsAmong(m, peers) })
 }
 
-// Reachable reports whether a majority seems to be up. A disk that is being replaced is not, though its node is.
-func Reachable(c *pb.Config, env Env) bool {
+// Reachable reports whether a majority seems to be up, without some nodes. A disk that is being replaced is not, though its node is.
+func Reachable(c *pb.Config, env Env, without ...string) bool {
 	return HasMajority(c, func(m *pb.Member) bool {
 		replaced := slices.ContainsFunc(Target(c), func(next *pb.Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
-		return !replaced && env.UpFor(m.Node) > 0
+		return !replaced && env.UpFor(m.Node) > 0 && !slices.Contains(without, m.Node)
 	})
+}
+
+// Voters returns the members that count toward a majority: in a joint configuration, the old and the new.
+func Voters(c *pb.Config) []*pb.Member {
+	if IsJoint(c) {
+		return slices.Concat(c.Members, c.Next)
+	}
+	return c.GetMembers()
 }
 
 // HasMember reports whether p is an old or a new member. A learner is a new one.

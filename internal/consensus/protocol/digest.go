@@ -60,12 +60,20 @@ func MatchesDigest(s *pb.State, refs []*pb.Ref) bool {
 }
 
 // GroupTerm is a repository's share of its group's digest, which is the sum of these.
-func GroupTerm(repo string, position uint64) uint64 {
-	if position == 0 {
+// The id names the whole history, so two replicas with different entries at one position have different digests.
+func GroupTerm(repo string, state *pb.State) uint64 {
+	if state.GetPosition() == 0 {
 		return 0
 	}
 	var buf [128]byte
-	return xxhash.Sum64(binary.BigEndian.AppendUint64(append(buf[:0], repo...), position))
+	return xxhash.Sum64(append(append(buf[:0], repo...), state.Id...))
+}
+
+// ShortID returns enough of an entry's id to tell it from another at its position.
+func ShortID(id []byte) uint64 {
+	var start [8]byte
+	copy(start[:], id)
+	return binary.BigEndian.Uint64(start[:])
 }
 
 // DescribesPack reports whether data is the pack that p describes.

@@ -138,7 +138,7 @@ func (p *repo) foundSound(state *pb.State) {
 }
 
 // dissent deals with a vote that differed from others'. With no majority to
-// say who has diverged, the digest does.
+// say who has diverged, the digest does, or the other members' histories.
 func (p *repo) dissent(d *pb.Dissent) {
 	now := p.env.Now()
 	switch {
@@ -147,6 +147,7 @@ func (p *repo) dissent(d *pb.Dissent) {
 		p.markDiverged("outvoted")
 	case now.Sub(p.doubt.refsCheckedAt) >= recheckGap:
 		p.doubt.refsCheckedAt = now
+		p.questionHistory()
 		look(p, digestOf, func(protocol.Digest, error) { p.advance() })
 	}
 }

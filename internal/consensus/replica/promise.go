@@ -43,7 +43,7 @@ func (g *group) obeys(req request) bool {
 	switch {
 	case protocol.CompareEpochs(req.Epoch, g.promised) < 0, req.Epoch.Version < g.replica.Map.Config(g.id).GetVersion() && !g.member():
 		g.replica.refuse(req, pb.Why_OUTDATED)
-	case g.leaving:
+	case g.leaving || !g.replica.mayAcknowledge(req):
 		g.replica.abstain(req)
 	case protocol.CompareEpochs(req.Epoch, g.durable) == 0:
 		return true
@@ -97,12 +97,18 @@ func (g *group) preVote(req request) {
 		!protocol.Avoids(g.replica.Map.Config(g.id), g.env, present):
 		g.env.Ping(present) // The asker may have noticed a silence first, and will ask again.
 		g.replica.refuse(req, pb.Why_LOYAL)
+	case !g.replica.mayAcknowledge(req):
+		g.replica.abstain(req)
 	default:
 		g.replica.answer(req, protocol.Yes)
 	}
 }
 
 func (g *group) list(req request) {
+	if g.replica.Recovery.IsIncomplete(g.id) {
+		g.replica.abstain(req)
+		return
+	}
 	work(g.replica, func() ([]*pb.Summary, error) { return g.replica.Store.List(g.id) }, func(repos []*pb.Summary, err error) {
 		if err != nil {
 			g.replica.failed("list", "", err)
@@ -116,7 +122,7 @@ func (g *group) list(req request) {
 // settle tells a new coordinator what is published and recorded. A replica
 // that is stale answers too, and one that has lost a pack still names the entry.
 func (p *repo) settle(req request) {
-	settled := &pb.Settled{Row: p.row}
+	settled := &pb.Settled{Row: p.row, MayHaveHeld: p.mayHaveHeld()}
 	answer := func() { p.replica.answer(req, &pb.Message_Settled{Settled: settled}) }
 	if p.row.Recorded == nil {
 		answer()
@@ -136,7 +142,7 @@ func (p *repo) secure(req request, s *pb.Secure) {
 			if err != nil {
 				p.replica.abstain(req)
 			} else {
-				p.replica.answer(req, protocol.Yes)
+				p.replica.acknowledge(req)
 			}
 		})
 	})

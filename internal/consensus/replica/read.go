@@ -24,8 +24,13 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 			p.replica.refuse(req, pb.Why_OUTDATED)
 			return
 		}
+		if p.replica.Recovery.Waits(p.group.id) {
+			p.replica.abstain(req)
+			return
+		}
 		p.replica.answer(req, &pb.Message_Standing{Standing: &pb.Standing{
-			Position: p.published(), Recorded: p.row.Recorded != nil, Stale: p.stale(), Unwritable: !p.replica.Store.Writable(), Reading: reading,
+			Position: p.published(), Id: protocol.ShortID(p.row.State.GetId()), Recorded: p.row.Recorded != nil,
+			MayHaveHeld: p.mayHaveHeld().GetPosition(), Stale: p.stale(), Unwritable: !p.replica.Store.Writable(), Reading: reading,
 		}})
 	}
 	serve := func() {

@@ -12,8 +12,9 @@
 //	chase.go    catching up with a storm                (rule 13)
 //	source.go   serving a peer that catches up          (rule 13)
 //	diverged.go  being outvoted or found damaged         (rules 7, 13)
-//	fork.go     a history that differs from a peer's    (rule 13)
+//	contradiction.go  a history that differs from a peer's (rule 13)
 //	aside.go    an entry that a reopening discards      (rule 17)
+//	recovery.go what it may have lost before its start  (rule 20)
 //
 // The rules are those of docs/protocol.md.
 package replica
@@ -26,6 +27,7 @@ import (
 	"quorate/internal/consensus/call"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/memory"
 	"quorate/internal/repair"
 )
@@ -45,10 +47,12 @@ type Options struct {
 	Log   *slog.Logger
 	Store Store
 	Peers Peers
-	// Promises and Unfinished are what the store held when it opened: each
+	// Recovery says what the replica may have lost before its start.
+	Recovery *recovery.Recovery
+	// Promises and UnfinishedAtStart are what the store held when it opened: each
 	// group's promise, and the repositories with a recorded entry or the diverged flag.
-	Promises   map[uint32]*pb.Epoch
-	Unfinished []string
+	Promises          map[uint32]*pb.Epoch
+	UnfinishedAtStart []string
 	// Load is told how long records take. It and RepairPolicy say how many repairs run, and are served, at once.
 	Load         *admission.Load
 	RepairPolicy admission.Policy
@@ -95,7 +99,7 @@ func New(o Options) *Replica {
 	for id, epoch := range o.Promises {
 		r.groups[id] = &group{replica: r, env: r.Env, id: id, promised: epoch, durable: epoch}
 	}
-	for _, name := range o.Unfinished {
+	for _, name := range o.UnfinishedAtStart {
 		r.repo(name).watch()
 	}
 	return r
@@ -125,7 +129,7 @@ func (r *Replica) Receive(from protocol.Peer, m *pb.Message) {
 	case *pb.Message_Claim:
 		r.Map.Learn(m.GetClaim().Config)
 		if r.group(m.Group).obeys(req) {
-			r.answer(req, protocol.Yes)
+			r.acknowledge(req)
 		}
 	case *pb.Message_List:
 		if g := r.group(m.Group); g.obeys(req) {

@@ -127,6 +127,7 @@ func (p *repo) published() uint64 { return p.row.GetState().GetPosition() }
 // setRow takes note of a finished write, and wakes those who waited for it.
 func (p *repo) setRow(row *pb.Row) {
 	p.row, p.changedAt = row, p.env.Now()
+	p.replica.Recovery.Published(p.name, p.published())
 	if row.Recorded != nil {
 		p.watch()
 	}

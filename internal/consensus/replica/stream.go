@@ -63,7 +63,7 @@ func (p *repo) acknowledge(req request, held bool) {
 	switch {
 	case req.Message == nil:
 	case held:
-		p.replica.answer(req, protocol.Yes)
+		p.replica.acknowledge(req)
 	case req.GetRecord().Unvoted:
 		p.replica.refuse(req, pb.Why_DISAGREES)
 	default:
@@ -183,8 +183,8 @@ func (p *repo) step() {
 		p.replica.refuse(o.takeAsker(), pb.Why_OUTDATED)
 	case !o.committed && protocol.CompareEpochs(p.row.Recorded.GetEpoch(), o.asker.Epoch) == 0:
 		p.acknowledge(o.takeAsker(), bytes.Equal(p.row.Recorded.Entry.Id, o.Entry.Id))
-	case !o.committed && o.asker.GetRecord().Unsettled && p.row.Recorded != nil:
-		// What it holds may have committed.
+	case !o.committed && o.asker.GetRecord().Unsettled && (p.row.Recorded != nil || p.mayHaveHeld() != nil):
+		// What it holds, or may have lost, may have committed.
 		p.acknowledge(o.takeAsker(), false)
 	case !bytes.Equal(o.Entry.Parent, p.row.State.GetId()):
 		p.acknowledge(o.takeAsker(), false)
@@ -250,7 +250,7 @@ func (p *repo) record(o *offer) {
 		p.setRow(&pb.Row{State: state, Recorded: recorded, Diverged: p.row.Diverged})
 		p.replica.Load.Observe(p.changedAt, admission.Push, p.changedAt.Sub(since))
 		if o.asker.Message != nil && protocol.CompareEpochs(o.asker.Epoch, recorded.Epoch) == 0 {
-			p.replica.answer(o.takeAsker(), protocol.Yes)
+			p.replica.acknowledge(o.takeAsker())
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/consensus/coordinator"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/router"
 	"quorate/internal/repair"
@@ -41,6 +42,8 @@ type Options struct {
 
 	Disk  Disk
 	Peers replica.Peers
+	// Recovery needs no Env, Self, Map, Log or Disk.
+	Recovery recovery.Options
 	// Load and RepairPolicy are those of replica.Options.
 	Load         *admission.Load
 	RepairPolicy admission.Policy
@@ -56,6 +59,7 @@ type Set struct {
 	Coordinator *coordinator.Coordinator
 	Replica     *replica.Replica
 	Finder      *repair.Finder
+	Recovery    *recovery.Recovery
 	// Client lets the node itself push and read, as a gateway does.
 	Client *router.Client
 }
@@ -63,19 +67,25 @@ type Set struct {
 // Start starts the roles, once the node's disk has been examined.
 func Start(o Options) *Set {
 	s := &Set{Options: o, Client: router.New(o.ClientLoop, o.Map)}
+	o.Recovery.Env, o.Recovery.Self, o.Recovery.Map, o.Recovery.Log, o.Recovery.Disk = o.ReplicaLoop, o.Self, o.Map, o.Log, o.Disk
+	s.Recovery = recovery.New(o.Recovery)
 	s.Coordinator = coordinator.New(coordinator.Options{
-		Env: o.CoordinatorLoop, Self: o.Self, Map: o.Map, Log: o.Log, Moved: o.Moved,
+		Env: o.CoordinatorLoop, Self: o.Self, Map: o.Map, Log: o.Log, Moved: o.Moved, Excluded: s.Recovery.Excluded,
 		Holds: func(group uint32) bool { return o.Disk.GroupDigest(group) != 0 },
 	})
 	o.ReplicaLoop.Do(func() {
 		s.Replica = replica.New(replica.Options{
 			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, Load: o.Load, RepairPolicy: o.RepairPolicy,
-			Promises: o.Disk.Promises(), Unfinished: o.Disk.Unfinished(), Damaged: o.Damaged,
+			Promises: o.Disk.Promises(), UnfinishedAtStart: o.Disk.Unfinished(), Damaged: o.Damaged, Recovery: s.Recovery,
 			Advance: func(repo string, position uint64) {
 				o.ClientLoop.Do(func() { s.Client.Advance(repo, position, func() {}) })
 			},
 		})
-		s.Finder = repair.NewFinder(repair.Options{Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Disk: o.Disk, Replica: s.Replica})
+		s.Recovery.Replica = s.Replica
+		s.Recovery.Review()
+		s.Finder = repair.NewFinder(repair.Options{
+			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Disk: o.Disk, Replica: s.Replica, Awaited: s.Recovery.Awaited,
+		})
 	})
 	return s
 }
@@ -97,6 +107,8 @@ func (s *Set) Receive(from protocol.Peer, m *pb.Message) {
 		s.ReplicaLoop.Do(func() { s.Replica.Receive(from, m) })
 	case pb.Role_REPAIR:
 		s.ReplicaLoop.Do(func() { s.Finder.Receive(from, m) })
+	case pb.Role_RECOVERY:
+		s.ReplicaLoop.Do(func() { s.Recovery.Receive(from, m) })
 	case pb.Role_CLIENT:
 		s.ClientLoop.Do(func() { s.Client.Receive(from, m) })
 	}
@@ -133,6 +145,7 @@ func (s *Set) Changed(node string, up bool) {
 	s.ClientLoop.Do(func() { s.Client.Changed(node, up) })
 	s.ReplicaLoop.Do(func() {
 		s.Replica.Changed(node, up)
+		s.Recovery.Changed(node, up)
 		s.Finder.Changed(node, up)
 	})
 }
@@ -148,6 +161,7 @@ func (s *Set) MapChanged(groups []uint32) {
 	s.CoordinatorLoop.Do(func() { s.Coordinator.MapChanged(groups) })
 	s.ReplicaLoop.Do(func() {
 		s.Finder.MapChanged()
+		s.Recovery.MapChanged()
 		for _, group := range groups {
 			s.Replica.Leave(group, s.Disk.GroupDigest(group) != 0)
 		}

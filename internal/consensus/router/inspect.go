@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -80,9 +81,25 @@ func summarize(replicas []Replica, lastCoordinator string) Inspection {
 		}
 	}
 	for i, r := range replicas {
-		replicas[i].Stale = r.Stale || !r.Down && r.State.GetPosition()+liveLag < newest
+		replicas[i].Diverged = r.Diverged || isContradicted(r, replicas)
+		replicas[i].Stale = r.Stale || replicas[i].Diverged || !r.Down && r.State.GetPosition()+liveLag < newest
 	}
 	return inspection
+}
+
+// isContradicted reports whether some replica has another entry at r's position, and no majority has r's.
+func isContradicted(r Replica, all []Replica) bool {
+	same, other := 0, 0
+	for _, peer := range all {
+		switch {
+		case r.State.GetPosition() == 0 || peer.State.GetPosition() != r.State.Position:
+		case bytes.Equal(peer.State.Id, r.State.Id):
+			same++
+		case peer.Member:
+			other++
+		}
+	}
+	return other > 0 && 2*same <= len(all)
 }
 
 // Survey has a node compare itself with its peers now. One that falls silent
@@ -93,7 +110,10 @@ func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)
 	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
 		c.calls.Close(asked)
 		if s := answer.GetSurveyed(); s != nil {
-			done(Survey{Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Health: c.env.Health(node), SlowPeers: s.SlowPeers, Digests: s.Digests}, nil)
+			done(Survey{
+				Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Health: c.env.Health(node), SlowPeers: s.SlowPeers,
+				WaitingGroups: int(s.WaitingGroups), Awaited: s.Awaited, Digests: s.Digests,
+			}, nil)
 		} else {
 			done(Survey{}, ErrNoAnswer)
 		}

@@ -53,6 +53,9 @@ type probe struct {
 	// awaited is the position that would end the probe, once a majority has answered.
 	awaited   uint64
 	advancing bool
+	// split is set once two replicas have shown different entries at one position, and outvoted lists those that a majority contradicts.
+	split    bool
+	outvoted []string
 }
 
 // locator is one call of Locate.
@@ -65,8 +68,9 @@ type locator struct {
 type standing struct {
 	protocol.Peer
 	// reach is the last position that it had recorded or published when it first answered.
-	reach             uint64
-	published         uint64
+	reach uint64
+	// published is how far it has published, and id the start of that entry's id.
+	published, id     uint64
 	stale, unwritable bool
 }
 
@@ -98,6 +102,7 @@ func (c *Client) newProbe(repo string) *probe {
 func (p *probe) open(wait time.Duration) {
 	p.client.calls.Close(&p.call)
 	p.config, p.standings, p.awaited, p.early = p.client.cluster.Config(p.client.cluster.Group(p.repo)), nil, 0, Early{}
+	p.split, p.outvoted = false, nil
 	p.sentAt, p.call.Among = p.client.env.Now(), protocol.NodesOf(p.config)
 	p.client.calls.Open(&p.call, p.client.slowAfter(wait))
 }
@@ -186,8 +191,13 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 		if answer.Recorded {
 			p.standings[i].reach++
 		}
+		p.standings[i].reach = max(p.standings[i].reach, answer.MayHaveHeld)
 	}
-	p.standings[i].published, p.standings[i].stale, p.standings[i].unwritable = answer.Position, answer.Stale, answer.Unwritable
+	s := &p.standings[i]
+	s.published, s.id, s.stale, s.unwritable = answer.Position, answer.Id, answer.Stale, answer.Unwritable
+	if p.isSplit() {
+		return
+	}
 
 	var published, reach uint64
 	for _, s := range p.standings {
@@ -241,7 +251,7 @@ func (p *probe) late() {
 	case len(p.waiting) == 0:
 		p.end(Place{})
 		return
-	case p.outdated():
+	case p.outdated() || p.split:
 		p.start()
 		return
 	case p.awaited > 0 && !p.advancing:
@@ -282,8 +292,14 @@ func (p *probe) makeWay() {
 
 func (p *probe) found(position uint64) {
 	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: protocol.NodesOf(p.config), Early: p.early}
+	if p.split {
+		place.Early, place.Nodes = Early{}, slices.DeleteFunc(place.Nodes, func(node string) bool { return slices.Contains(p.outvoted, node) })
+	}
 	first := 0
 	for _, s := range p.standings {
+		if s.published == position {
+			place.ID = s.id
+		}
 		// In a move from one of its disks to another, a node may have answered from each.
 		if i := slices.Index(place.Nodes, s.Node); i >= first && s.published == position && !s.stale {
 			place.Nodes[first], place.Nodes[i] = place.Nodes[i], place.Nodes[first]

@@ -61,6 +61,8 @@ type Place struct {
 	Repo     string
 	Position uint64
 	Lineage  uint64
+	// ID is protocol.ShortID of the entry at Position, or zero if that is not known.
+	ID uint64
 	// Nodes lists the group's nodes, those known to be at Position first.
 	Nodes []string
 	// Avoid lists those of them that are down, slow or stale.
@@ -117,6 +119,9 @@ type Survey struct {
 	// Health is the node's, as the asker finds it, and SlowPeers names the peers that the node finds slow.
 	Health    protocol.Health
 	SlowPeers []string
+	// WaitingGroups counts the groups in which it does not count yet since its start. Awaited names the peers that it needs and are down.
+	WaitingGroups int
+	Awaited       []string
 	// Digests answers a survey of the digests alone, by peer.
 	Digests map[string]uint64
 }

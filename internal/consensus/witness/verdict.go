@@ -23,6 +23,8 @@ type Record struct {
 	// Reopened says that some group has been reopened, or is about to be without
 	// this node. A disk of unknown age may then hold a history that has been given up.
 	Reopened bool
+	// Absences are those of the node's last report (rule 20).
+	Absences []*pb.Absence
 }
 
 // MayReturn reports whether a former disk may serve again, given the groups that have been reopened

@@ -33,7 +33,7 @@ const maxFormer = 8
 func (v *View) Record(node string) witness.Record { return v.recordOf(v.Node(node), nil) }
 
 func (v *View) recordOf(node *Node, report *Report) witness.Record {
-	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0}
+	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0, Absences: report.GetAbsences()}
 	for _, former := range v.Returnable(node) {
 		r.Usable = append(r.Usable, former.Watermark)
 	}
@@ -110,6 +110,19 @@ func ParseReports(found Entries) (map[string]*Report, error) {
 	return reports, nil
 }
 
+// ReportsOf returns the last reports of some nodes.
+func (c *Client) ReportsOf(ctx context.Context, nodes []string) (map[string]*Report, error) {
+	reports := map[string]*Report{}
+	for _, node := range nodes {
+		s, err := c.readNode(ctx, node)
+		if err != nil {
+			return reports, err
+		}
+		reports[node] = s.report
+	}
+	return reports, nil
+}
+
 // Recorded returns control's record of a node, or ErrRemoved. It fails at once if control's processes are down.
 func (c *Client) Recorded(ctx context.Context, node string) (witness.Record, error) {
 	s, err := c.readNode(ctx, node)
@@ -123,7 +136,13 @@ func (c *Client) Recorded(ctx context.Context, node string) (witness.Record, err
 // node calls it at its start, every few seconds, and as it stops. The first
 // report adds the node. Another disk id takes the place of the present one.
 func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark, usage *Usage) error {
-	if err := c.admit(info, watermark); err != nil {
+	return c.ReportWithAbsences(ctx, info, usage, func() ([]*pb.Absence, *pb.Watermark) { return nil, watermark })
+}
+
+// ReportWithAbsences is Report for a node that serves. It calls current only once control has answered,
+// so that an outage of control puts no absence on record (rule 20).
+func (c *Client) ReportWithAbsences(ctx context.Context, info *Info, usage *Usage, current func() ([]*pb.Absence, *pb.Watermark)) error {
+	if err := c.admit(info); err != nil {
 		return err
 	}
 	c.reporter.Store(&info.Name)
@@ -131,6 +150,10 @@ func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark
 		s, err := c.readNode(ctx, info.Name)
 		if err != nil {
 			return err
+		}
+		absences, watermark := current()
+		if watermark.GetDisk() == 0 {
+			return fmt.Errorf("%w: it needs a disk id", ErrUnfit)
 		}
 		view := c.View()
 		if old := s.row.GetNode(); slices.Contains(old.GetDead(), watermark.Disk) {
@@ -144,6 +167,7 @@ func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark
 		if err != nil {
 			return err
 		}
+		report.Absences = absences
 		key, reportKey := NodeRows+info.Name, ReportKeys+info.Name
 		ops := []etcd.Op{etcd.OpPut(reportKey, encode(report))}
 		if !node.EqualVT(s.row.GetNode()) {
@@ -157,10 +181,10 @@ func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark
 	}
 }
 
-func (c *Client) admit(info *Info, watermark *pb.Watermark) error {
+func (c *Client) admit(info *Info) error {
 	switch {
-	case info.GetName() == "" || info.Address == "" || watermark.GetDisk() == 0:
-		return fmt.Errorf("%w: it needs a name, an address and a disk id", ErrUnfit)
+	case info.GetName() == "" || info.Address == "":
+		return fmt.Errorf("%w: it needs a name and an address", ErrUnfit)
 	case !(info.Weight >= 0) || math.IsInf(info.Weight, 0):
 		return fmt.Errorf("%w: its weight must be a positive number", ErrUnfit)
 	case info.Rules < c.Rules():

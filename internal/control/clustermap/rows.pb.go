@@ -381,7 +381,9 @@ type Node struct {
 	DrainBeganMs int64  `protobuf:"varint,6,opt,name=drain_began_ms,json=drainBeganMs,proto3" json:"drain_began_ms,omitempty"`
 	DrainGroups  uint32 `protobuf:"varint,7,opt,name=drain_groups,json=drainGroups,proto3" json:"drain_groups,omitempty"`
 	// The last few disks that it left behind without an operator's word, the latest last.
-	Former        []*FormerDisk `protobuf:"bytes,8,rep,name=former,proto3" json:"former,omitempty"`
+	Former []*FormerDisk `protobuf:"bytes,8,rep,name=former,proto3" json:"former,omitempty"`
+	// An operator has said that the disk lost nothing before this start, so the node waits for no peer that is down.
+	Trusted       *pb.Watermark `protobuf:"bytes,40,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *Node) GetDrainGroups() uint32 {
 func (x *Node) GetFormer() []*FormerDisk {
 	if x != nil {
 		return x.Former
+	}
+	return nil
+}
+
+func (x *Node) GetTrusted() *pb.Watermark {
+	if x != nil {
+		return x.Trusted
 	}
 	return nil
 }
@@ -949,7 +958,8 @@ type Report struct {
 	Watermark *pb.Watermark          `protobuf:"bytes,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	Usage     *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The planner's term in which the node last compared its rows with control's.
-	Term          string `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	Term          string        `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	Absences      []*pb.Absence `protobuf:"bytes,4,rep,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1015,13 @@ func (x *Report) GetTerm() string {
 	return ""
 }
 
+func (x *Report) GetAbsences() []*pb.Absence {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
 var File_internal_control_clustermap_rows_proto protoreflect.FileDescriptor
 
 const file_internal_control_clustermap_rows_proto_rawDesc = "" +
@@ -1034,7 +1051,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\tR\amachine\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05rules\x18\x06 \x01(\rR\x05rules\"\x99\x02\n" +
+	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xd0\x02\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +
@@ -1043,7 +1060,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12$\n" +
 	"\x0edrain_began_ms\x18\x06 \x01(\x03R\fdrainBeganMs\x12!\n" +
 	"\fdrain_groups\x18\a \x01(\rR\vdrainGroups\x123\n" +
-	"\x06former\x18\b \x03(\v2\x1b.quorate.control.FormerDiskR\x06former\"g\n" +
+	"\x06former\x18\b \x03(\v2\x1b.quorate.control.FormerDiskR\x06former\x125\n" +
+	"\atrusted\x18( \x01(\v2\x1b.quorate.protocol.WatermarkR\atrusted\"g\n" +
 	"\n" +
 	"FormerDisk\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1e\n" +
@@ -1083,11 +1101,12 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"groupSizes\x12)\n" +
 	"\x04heat\x18\x14 \x03(\v2\x15.quorate.control.HeatR\x04heat\x12\x18\n" +
 	"\aoverdue\x18\x1e \x01(\rR\aoverdue\x12#\n" +
-	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\"\x85\x01\n" +
+	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\"\xbc\x01\n" +
 	"\x06Report\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\tR\x04term*.\n" +
+	"\x04term\x18\x03 \x01(\tR\x04term\x125\n" +
+	"\babsences\x18\x04 \x03(\v2\x19.quorate.protocol.AbsenceR\babsences*.\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -1124,6 +1143,7 @@ var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(*Report)(nil),       // 12: quorate.control.Report
 	(*pb.Config)(nil),    // 13: quorate.protocol.Config
 	(*pb.Watermark)(nil), // 14: quorate.protocol.Watermark
+	(*pb.Absence)(nil),   // 15: quorate.protocol.Absence
 }
 var file_internal_control_clustermap_rows_proto_depIdxs = []int32{
 	2,  // 0: quorate.control.Row.cluster:type_name -> quorate.control.Cluster
@@ -1135,16 +1155,18 @@ var file_internal_control_clustermap_rows_proto_depIdxs = []int32{
 	3,  // 6: quorate.control.Node.info:type_name -> quorate.control.Info
 	0,  // 7: quorate.control.Node.state:type_name -> quorate.control.State
 	5,  // 8: quorate.control.Node.former:type_name -> quorate.control.FormerDisk
-	14, // 9: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
-	1,  // 10: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
-	8,  // 11: quorate.control.Usage.heat:type_name -> quorate.control.Heat
-	14, // 12: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
-	11, // 13: quorate.control.Report.usage:type_name -> quorate.control.Usage
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 9: quorate.control.Node.trusted:type_name -> quorate.protocol.Watermark
+	14, // 10: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
+	1,  // 11: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
+	8,  // 12: quorate.control.Usage.heat:type_name -> quorate.control.Heat
+	14, // 13: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
+	11, // 14: quorate.control.Report.usage:type_name -> quorate.control.Usage
+	15, // 15: quorate.control.Report.absences:type_name -> quorate.protocol.Absence
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_clustermap_rows_proto_init() }

@@ -189,7 +189,7 @@ func (w *world) quorate(o *op) bool {
 	sound := func(member *pb.Member) bool {
 		m := w.named[member.Node]
 		s := m.disk.current().copies[o.index]
-		return m.healthy() && m.watermark().Disk == member.Disk && !s.damaged && !s.row.Diverged
+		return m.healthy() && m.watermark().Disk == member.Disk && !s.damaged && !s.row.Diverged && m.countsIn(o.repo, maps[len(maps)-1])
 	}
 	return w.turmoil == 0 && o.gateway.healthy() &&
 		!slices.ContainsFunc(maps, func(c *pb.Config) bool { return !protocol.HasMajority(c, sound) })

@@ -19,8 +19,6 @@ type control struct {
 	// down and slow count the faults that stop control, and that delay its maps.
 	down, slow int
 	lastDisk   uint64
-	// finishedMoves holds the watermark with which each disk id last finished a move.
-	finishedMoves map[uint64]*pb.Watermark
 	// waiting holds the calls that wait for control to come back.
 	waiting []func()
 }
@@ -34,6 +32,8 @@ type record struct {
 	dead   []uint64
 	former []formerDisk
 	lost   bool
+	// absences are those of its last report.
+	absences []*pb.Absence
 }
 
 type formerDisk struct {
@@ -54,7 +54,7 @@ func (r record) watermarkOf(disk uint64) *pb.Watermark {
 func (c *control) evidence(node *machine) witness.Record {
 	r := c.records[node.index]
 	reopened := slices.DeleteFunc(c.configs(), func(config *pb.Config) bool { return config.Lineage == 0 })
-	e := witness.Record{Replaced: r.dead, Reopened: r.lost || c.reopenings() > 0}
+	e := witness.Record{Replaced: r.dead, Reopened: r.lost || c.reopenings() > 0, Absences: r.absences}
 	for _, f := range r.former {
 		if witness.MayReturn(protocol.Peer{Node: node.name, Disk: f.watermark.Disk}, f.heeded, reopened) {
 			e.Usable = append(e.Usable, f.watermark)
@@ -67,7 +67,7 @@ func (c *control) evidence(node *machine) witness.Record {
 }
 
 func (c *control) place(w *world, groups, replicas int) {
-	c.w, c.versions, c.finishedMoves = w, make([][]*pb.Config, groups), map[uint64]*pb.Watermark{}
+	c.w, c.versions = w, make([][]*pb.Config, groups)
 	for group := range c.versions {
 		c.versions[group] = []*pb.Config{{Group: uint32(group), Version: 1, Members: membersOf(shuffled(w, w.nodes)[:replicas])}}
 		w.tracef("control", "%s", configText{c.config(uint32(group))})
@@ -212,7 +212,6 @@ func (c *control) moved(p *process, config *pb.Config) {
 	members, next := protocol.NextStage(config)
 	if next == nil {
 		c.w.counts["moves finished"]++
-		c.finishedMoves[p.watermark().Disk] = p.watermark()
 	} else {
 		c.w.counts["moves whose learners caught up"]++
 	}

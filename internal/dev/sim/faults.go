@@ -58,7 +58,8 @@ func maskable() []fault {
 func allFaults() []fault {
 	return append(maskable(), []fault{
 		{"unmounted disks", blow.unmount}, {"foreign disk", blow.exchange}, {"forgetful witness", blow.forget}, {"reopening", blow.reopen},
-		{"old disk without control", blow.rollBackUnwatched},
+		{"old disk without control", blow.rollBackUnwatched}, {"old disk without witnesses", blow.rollBackUnwitnessed},
+		{"long silence", blow.longSilence},
 		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie}, {"throttle", blow.throttle},
 		{"false alarm", blow.falseAlarm}, {"clock jump", blow.jump}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
 	}...)
@@ -286,7 +287,7 @@ func (w *world) bearable(without *machine, configs ...*pb.Config) bool {
 // soundMember reports whether a member's disk is in its node, undamaged, and there to stay.
 func (w *world) soundMember(member *pb.Member) bool {
 	d := w.named[member.Node].disk
-	return !d.old && !d.disproved && d.hides == nil && !d.doomed && d.Watermark().Disk == member.Disk &&
+	return !d.old && !d.disproved && !d.lostWrites() && d.hides == nil && !d.doomed && d.Watermark().Disk == member.Disk &&
 		!slices.ContainsFunc(d.images[d.synced].copies[:], func(s *stored) bool { return s.damaged })
 }
 

@@ -129,6 +129,8 @@ func (w *world) restless() string {
 		switch set := node.process.set; {
 		case !set.Coordinator.Idle():
 			return "a leak: the coordinator of " + node.name + " is not idle"
+		case !set.Recovery.Idle():
+			return "the recovery of " + node.name + " has not ended"
 		case !set.Replica.Idle():
 			return "a leak: the replica of " + node.name + " is not idle"
 		}

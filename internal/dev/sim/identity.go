@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/witness"
 )
 
@@ -29,6 +30,10 @@ type identity struct {
 	old bool
 	// disproved is set while an old disk serves that control, and only control, knows to be old.
 	disproved bool
+	// unnoticed is set if an old disk has kept its id, and has the positions that it must reach to be sound again.
+	unnoticed *[maxRepos]uint64
+	// everUnnoticed stays set until the disk has a new id. A witness that was away may call it old at any later start.
+	everUnnoticed bool
 	// doomed is set from when the disk is lost for good until its node has another.
 	doomed bool
 	// foreign is set in the disk of another node or cluster.
@@ -105,9 +110,6 @@ func (p *process) saveWatermarks() {
 func (p *process) hear(from protocol.Peer, watermark *pb.Watermark, m *pb.Message) {
 	if watermark != nil && from.Node != p.name {
 		p.witnessLoop.Do(func() { p.witness.Heard(watermark) })
-		if heard := p.heard[watermark.Disk]; heard == nil || later(watermark, heard) {
-			p.heard[watermark.Disk] = watermark
-		}
 	}
 	if m.To != pb.Role_WITNESS {
 		return
@@ -173,19 +175,12 @@ func (p *process) keep(e witness.Evidence, warned, unanimous bool) {
 	case !d.old:
 	case !e.ControlUp && !unanimous:
 		p.failf("rule 16: %s kept an old disk with neither control's word nor every peer's", p.name)
-	case later(p.heard[own.Disk], own) || later(p.control.finishedMoves[own.Disk], own):
-		// Every witness is away, or crashed before it had saved what it heard. That is past the stated limit, so an operator steps in.
-		p.counts["old disks past the limit"]++
-		p.disk.erase()
-		p.renew(witness.Renew)
-		return
 	default:
-		// No other node has heard of the lost writes, so nothing may depend on them.
+		// Every witness is away, or crashed before it had saved what it heard. Only rule 20 keeps this safe.
 		p.counts["old disks that nobody could notice"]++
-		d.disproved = d.disproved || later(reported, own) && !e.ControlUp
-		for _, before := range p.earlier {
-			before.muted = true
-		}
+		d.disproved, d.unnoticed = d.disproved || later(reported, own) && !e.ControlUp, p.positions()
+		self := protocol.Peer{Node: p.name, Disk: own.Disk}
+		d.everUnnoticed, p.undone[self] = true, append(p.undone[self], p.durable[self])
 	}
 	if !e.ControlUp && d.unconfirmed.GetDisk() != own.Disk {
 		d.unconfirmed = own
@@ -193,7 +188,7 @@ func (p *process) keep(e witness.Evidence, warned, unanimous bool) {
 	if e.ControlUp && slices.Contains(e.Record.Replaced, own.Disk) {
 		p.counts["former disks that returned"]++
 	}
-	p.begin(own.Disk)
+	p.begin(own.Disk, recovery.Start{ControlUp: e.ControlUp, Reported: e.Record.Absences})
 }
 
 func (p *process) renew(verdict witness.Verdict) {
@@ -201,7 +196,7 @@ func (p *process) renew(verdict witness.Verdict) {
 	record := p.control.records[p.index]
 	switch {
 	case id == 0:
-	case d.old || d.disproved:
+	case d.old || d.disproved || d.everUnnoticed:
 		p.counts["old disks noticed"]++
 	case record.watermark.GetDisk() == id:
 		p.failf("rule 16: an ordinary restart of %s looked like an old disk", p.name)
@@ -212,15 +207,15 @@ func (p *process) renew(verdict witness.Verdict) {
 		p.counts["disks set aside"]++
 		d.erase()
 	}
-	d.disproved, d.doomed = false, false
-	p.begin(p.control.newDiskID(p.machine))
+	d.disproved, d.doomed, d.unnoticed, d.everUnnoticed = false, false, nil, false
+	p.begin(p.control.newDiskID(p.machine), recovery.Start{NewDisk: true, ControlUp: true})
 }
 
-func (p *process) begin(id uint64) {
+func (p *process) begin(id uint64, start recovery.Start) {
 	p.tracef(p.name, "has examined its disk, and serves as disk %d", id)
 	p.disk.begin(id)
 	p.checkDurable()
-	p.serve()
+	p.serve(start)
 }
 
 // reportToControl has control confirm a start that it has not seen, and take the disk's watermark. If it refuses, the node starts again.
@@ -238,7 +233,7 @@ func (p *process) reportToControl() (accepted bool) {
 		p.failf("rule 16: control's proof that the disk of %s is old was overwritten", p.name)
 	}
 	d.unconfirmed = nil
-	return true
+	return p.reportAbsences()
 }
 
 // rollBackUnwatched puts a disk back while control is down, and restarts most other nodes too.
@@ -268,7 +263,9 @@ func (w *world) atRest() bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(w.nodes, func(m *machine) bool { return m.disk.hides != nil || m.disk.old || m.disk.disproved || m.disk.doomed })
+	return !slices.ContainsFunc(w.nodes, func(m *machine) bool {
+		return m.disk.hides != nil || m.disk.old || m.disk.disproved || m.disk.doomed || m.disk.lostWrites()
+	})
 }
 
 // cover has a node start on another disk for a time.

@@ -212,8 +212,11 @@ func (r *repo) checkDurable() {
 		return
 	}
 	if !protocol.IsMajority(config.Members, func(m *pb.Member) bool {
-		s := r.w.durable[protocol.Peer{Node: m.Node, Disk: m.Disk}].copies[r.index]
-		return s.position() >= head.Position || bytes.Equal(s.row.Recorded.GetEntry().GetId(), head.Id)
+		member := protocol.Peer{Node: m.Node, Disk: m.Disk}
+		return slices.ContainsFunc(append(slices.Clip(r.w.undone[member]), r.w.durable[member]), func(held *image) bool {
+			s := held.copies[r.index]
+			return s.position() >= head.Position || bytes.Equal(s.row.Recorded.GetEntry().GetId(), head.Id)
+		})
 	}) {
 		r.w.failf("promise 1: entry %d of %s is not durable on a majority", head.Position, r.name)
 	}

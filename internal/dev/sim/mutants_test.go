@@ -41,7 +41,6 @@ var mutants = []struct{ name, file, from, to string }{
 `},
 	{"rule 6 does not check the objects", "consensus/policy/refs.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
 	{"rule 8 records without the objects", "consensus/replica/replay.go", "return errLacking", "continue"},
-	{"rule 9 needs no witness", "consensus/coordinator/entry.go", "from.Node == c.Self && e.repo.term.needsOthers()", "false"},
 	{"rule 10 rejects later arrivals", "consensus/coordinator/ballot.go", "p.arrival > b.before", "false"},
 	{"rule 11 commits no entry of its own", "consensus/coordinator/resolve.go", "sameEpoch || r.fenced", "true"},
 	{"rule 11 bans nothing", "consensus/coordinator/resolve.go", "t.banned[string(asked.Id)] = true", ""},
@@ -90,7 +89,7 @@ var mutants = []struct{ name, file, from, to string }{
 		"_, _, r.phase, r.state = empty, next, settled, published; r.proceed()"},
 	{"rule 18 has the own replica record on its own vote", "consensus/replica/stream.go", "!req.GetRecord().Unvoted || req.from.Node != p.replica.Self", "true"},
 	{"rule 18 records on another's vote", "consensus/replica/replay.go", "sound := false", "sound := false; if o.unvoted() { return func() error { v, err := t.run(func(v View) ([][]byte, error) { return packsOf(v, part, have) }); for i := range v { checked[share[i]] = v[i].checked }; return err } }"},
-	{"rule 18 overwrites what is recorded", "consensus/replica/stream.go", "o.asker.GetRecord().Unsettled && p.row.Recorded != nil", "false"},
+	{"rule 18 overwrites what is recorded", "consensus/replica/stream.go", "(p.row.Recorded != nil || p.mayHaveHeld()", "(p.mayHaveHeld()"},
 	{"rule 18 presumes past a recorded entry", "consensus/coordinator/oneround.go", "row.Recorded != nil || ", ""},
 	{"rule 18 takes two of five for a majority", "consensus/coordinator/oneround.go", "len(r.term.config.Members) == 3 && !protocol.IsMoving(r.term.config)", "len(r.term.nodes) >= 3"},
 	{"rule 18 blames a replica on one vote", "consensus/replica/replay.go", "case unvoted && (", "case false && ("},
@@ -98,6 +97,26 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 19 lets a push name a relative's objects", "consensus/replica/forks.go", "len(foreign) > 0", "len(foreign) < 0"},
 	{"rule 19 confines a push that has won", "consensus/replica/forks.go", " || e.won", ""},
 	{"rule 19 does not wait for the parent", "consensus/replica/forks.go", "if !protocol.MakesFork(push) {", "if true {"},
+	{"rule 12 takes equal positions for equal histories", "consensus/router/locate.go", "if p.isSplit() {", "if false {"},
+	{"rule 14 takes equal positions for equal histories", "repair/finder.go", "!bytes.Equal(s.Id, own.GetId())", "bytes.Equal(s.Id, nil)"},
+	{"rule 20 believes the disk", "consensus/recovery/recovery.go", "if !o.Start.NewDisk {", "if false {"},
+	{"rule 20 acknowledges while it waits", "consensus/replica/recovery.go", " && !r.Recovery.Waits(req.Group)", ""},
+	{"rule 20 gives its position while it waits", "consensus/replica/read.go", "p.replica.Recovery.Waits(p.group.id)", "false"},
+	{"rule 20 reads past what it may have held", "consensus/router/locate.go", "max(p.standings[i].reach, answer.MayHaveHeld)", "max(p.standings[i].reach, 0)"},
+	{"rule 20 settles past what it may have held", "consensus/coordinator/settle.go", " && reaches(published, orphan, answers[i].MayHaveHeld)", ""},
+	{"rule 20 confirms past what it may have held", "consensus/replica/stream.go", " || p.mayHaveHeld() != nil", ""},
+	{"rule 20 presumes past what it may have held", "consensus/coordinator/oneround.go", "m.GetSettled().MayHaveHeld != nil || ", ""},
+	{"rule 20 lists a group that lacks repositories", "consensus/replica/promise.go", "g.replica.Recovery.IsIncomplete(g.id)", "false"},
+	{"rule 20 asks for no recorded entry", "consensus/recovery/holdings.go", "if s.Recorded {", "if false {"},
+	{"rule 20 takes up no promise", "consensus/recovery/holdings.go", "if r.isMember(r.Map.Config(promise.Group)) {", "if false {"},
+	{"rule 20 counts an earlier run's acknowledgement", "consensus/coordinator/acks.go", "c.restarts[req.from.Node]++", ""},
+	{"rule 20 lets an absent pair commit", "consensus/coordinator/acks.go", " && !slices.Contains(a.excluded, b.Node) && !slices.Contains(b.excluded, a.Node)", ""},
+	{"rule 20 takes a withdrawn absence", "consensus/recovery/holdings.go", "raise(r.withdrawn, withdrawal)", "_ = withdrawal"},
+	{"rule 20 counts again before a withdrawal", "consensus/recovery/excluded.go", "(!onRecord || withdrawn)", "(true || !onRecord || withdrawn)"},
+	{"rule 20 excuses a peer that nobody has caught up with", "consensus/recovery/holdings.go", "case !r.caughtUp(node, theirs):", "case false:"},
+	{"rule 20 declares absent a peer that it waits for", "consensus/recovery/absence.go", " && !slices.ContainsFunc(r.sharedWith()[node], r.Waits)", ""},
+	{"rule 20 declares absent a peer that has more", "consensus/recovery/absence.go", "r.lacking[node] == nil && ", ""},
+	{"rule 20 waits for a peer that is long dead", "consensus/recovery/recovery.go", "r.stands(p.absent) || ", ""},
 
 	// These bring back what the simulator found.
 	{"a reopened group ignores the scrub", "consensus/replica/replica.go", `req.from.Node == "" || `, ""},
@@ -116,12 +135,13 @@ var mutants = []struct{ name, file, from, to string }{
 	{"any loyalty counts", "consensus/coordinator/term.go", "refused && protocol.CompareEpochs(m.Epoch, highest) == 0:", "refused:"},
 }
 
-var firstFailure = regexp.MustCompile(`seed (\d+): .*|FAIL: TestScenarios/\S+`)
+var firstFailure = regexp.MustCompile(`seed (\d+): .*|FAIL: TestScenarios\w*/\S+`)
 
 // TestMutants builds the simulator on each mutant, through an overlay so that no
 // file changes, and demands that a scenario or a seed fails.
 func TestMutants(t *testing.T) {
 	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
+	require.True(t, t.Run("and those of recovery", TestScenariosOfRecovery))
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

@@ -103,7 +103,7 @@ func (p *process) send(name string, m *pb.Message) {
 	var arrive func()
 	arrive = func() {
 		switch receiver, j := to.process, p.jamOf(p.machine, to, m); {
-		case receiver.dead || p.muted || p.cuts[p.index][to.index] > 0:
+		case receiver.dead || p.muted || p.cuts[p.index][to.index] > 0 || receiver.hasHeardFromSuccessorOf(p):
 			p.traceMessage(p.machine, "loses to", to, m)
 		case j != nil:
 			j.held = append(j.held, arrive)
@@ -111,11 +111,18 @@ func (p *process) send(name string, m *pb.Message) {
 			receiver.after(0, arrive)
 		default:
 			p.traceMessage(to, "gets from", p.machine, m)
+			receiver.latest[p.index] = p
 			receiver.measure(p.machine, sentAt, report)
 			receiver.receive(p.machine, watermark, m)
 		}
 	}
 	p.world.after(delay, arrive)
+}
+
+// hasHeardFromSuccessorOf reports whether a later process on the sender's machine has replaced its connection.
+func (p *process) hasHeardFromSuccessorOf(sender *process) bool {
+	latest := p.latest[sender.index]
+	return latest != nil && latest.run > sender.run
 }
 
 func (w *world) countRounds(m *pb.Message) {

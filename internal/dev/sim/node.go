@@ -8,6 +8,7 @@ import (
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/router"
 	"quorate/internal/consensus/witness"
@@ -15,9 +16,10 @@ import (
 
 // As in internal/server/node.
 const (
-	reportGap   = 3 * time.Second
-	handoverFor = 150 * time.Millisecond
-	drainFor    = 2 * time.Second
+	reportGap      = 3 * time.Second
+	retryReportGap = time.Second
+	handoverFor    = 150 * time.Millisecond
+	drainFor       = 2 * time.Second
 )
 
 // machine is a node or a gateway, through all its restarts.
@@ -31,6 +33,7 @@ type machine struct {
 	saved        []*pb.Config
 	savedRecords [maxMachines]record
 	memory       memory
+	withdrawals  []*pb.Watermark
 	// process is the latest to run here, and earlier lists all before it.
 	process *process
 	earlier []*process
@@ -43,6 +46,8 @@ type machine struct {
 // process is one run of a machine's program.
 type process struct {
 	*machine
+	// run counts the machine's earlier processes.
+	run           int
 	dead, serving bool
 	// muted loses what the process sent that has not arrived.
 	muted       bool
@@ -62,6 +67,10 @@ type process struct {
 	witnessLoop *loop
 	witness     *witness.Witness
 	exam        examination
+	// reportDue is set while a report that the recovery asked for is on its way.
+	reportDue bool
+	// latest has the last process of each machine that this one has had a message from.
+	latest [maxMachines]*process
 	// set is nil until the disk has been examined.
 	set *roles.Set
 }
@@ -85,7 +94,7 @@ func (m *machine) start() {
 	if m.gone || !m.process.dead {
 		return
 	}
-	p := &process{machine: m, skew: m.upTo(2*time.Hour) - time.Hour, cluster: protocol.NewMap(uint32(len(m.saved)))}
+	p := &process{machine: m, run: len(m.earlier), skew: m.upTo(2*time.Hour) - time.Hour, cluster: protocol.NewMap(uint32(len(m.saved)))}
 	m.earlier, m.process, p.clientLoop = append(m.earlier, m.process), p, &loop{process: p}
 	p.measuring.monitor = health.New(health.Defaults())
 	m.tracef(m.name, "starts")
@@ -100,13 +109,14 @@ func (m *machine) start() {
 	}
 	if m.now == 0 { // A new cluster's disks have their ids from control.
 		p.startWitness()
-		p.serve()
+		p.serve(recovery.Start{NewDisk: true, ControlUp: true})
 	} else {
 		p.claimFolder()
 	}
 }
 
-func (p *process) serve() {
+func (p *process) serve(start recovery.Start) {
+	start.Withdrawals = p.withdrawals
 	p.set = roles.Start(roles.Options{
 		Self: p.name, Map: p.cluster, Log: p.logger(),
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
@@ -114,7 +124,8 @@ func (p *process) serve() {
 		Moved: func(c *pb.Config) {
 			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
 		},
-		Damaged: func(err error) { p.failf("%s calls a sound disk damaged: %v", p.name, err) },
+		Damaged:  func(err error) { p.failf("%s calls a sound disk damaged: %v", p.name, err) },
+		Recovery: recovery.Options{Start: start, Waived: p.waived, Report: p.reportSoon, SaveWithdrawals: p.saveWithdrawals},
 	})
 	p.client = p.set.Client
 	p.setServing(true)
@@ -133,23 +144,30 @@ func (p *process) setServing(serving bool) {
 }
 
 func (p *process) keepReporting() {
-	p.reportToControl()
-	p.after(reportGap, p.keepReporting)
+	if p.reportOrWithdraw() {
+		p.after(reportGap, p.keepReporting)
+	} else {
+		p.after(retryReportGap, p.keepReporting)
+	}
 }
 
 // stop hands over, makes every write durable, and calls stopped.
 func (p *process) stop(stopped func()) {
 	p.setServing(false)
 	began := p.now
+	end := func() {
+		p.disk.syncTo(len(p.disk.images) - 1)
+		p.reportToControl()
+		stopped()
+	}
 	var drain func()
 	drain = func() {
 		if !p.set.Coordinator.Idle() && p.now-began < drainFor {
 			p.after(handoverFor, drain)
 			return
 		}
-		p.disk.syncTo(len(p.disk.images) - 1)
-		p.reportToControl()
-		stopped()
+		p.withRecovery(func(r *recovery.Recovery) { r.Stop(func() { p.after(0, end) }) })
+		p.after(time.Second, end)
 	}
 	p.after(handoverFor, drain)
 }

@@ -18,10 +18,7 @@ var traceScenarios = flag.Bool("trace-scenarios", false, "print each scenario's 
 
 // Scenarios script what seeds meet too rarely to rely on. A seed's run changes with every change of the code, and these do not.
 func TestScenarios(t *testing.T) {
-	for _, scenario := range []struct {
-		name string
-		play func(*scene)
-	}{
+	playAll(t, []scenario{
 		{"of two recorded entries the later epoch's is adopted", (*scene).rivalEntries},
 		{"a new coordinator waits for a record in progress", (*scene).slowRecord},
 		{"a deposed coordinator rejects nobody on old votes", (*scene).oldVotes},
@@ -75,7 +72,16 @@ func TestScenarios(t *testing.T) {
 		{"a group that is moving takes two rounds", (*scene).quietPushDuringAMove},
 		{"a read is not refused while its first probe is on its way", (*scene).quorumReturns},
 		{"a quiet push takes one round, even the first after a restart", (*scene).quietPush},
-	} {
+	})
+}
+
+type scenario struct {
+	name string
+	play func(*scene)
+}
+
+func playAll(t *testing.T, scenarios []scenario) {
+	for _, scenario := range scenarios {
 		for _, rounds := range []string{"two rounds", "one round"} {
 			t.Run(scenario.name+", "+rounds, func(t *testing.T) {
 				s := newScene(t)

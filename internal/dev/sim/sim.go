@@ -20,6 +20,7 @@
 //	peers.go     copies between stores
 //	node.go      a node's start and stop, as in internal/server/node
 //	identity.go  which disk a node believes
+//	recovery.go  absences, and what a restarted node may have lost
 //	reopen.go    groups that lose their majority for good
 //	control.go   configurations and moves
 //	workload.go  what clients ask
@@ -39,7 +40,6 @@ import (
 	"time"
 
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/consensus/protocol/pb"
 )
 
 const (
@@ -89,8 +89,8 @@ type world struct {
 	repos    []*repo
 	// durable holds what each disk id last held durably, even if that disk is lost.
 	durable map[protocol.Peer]*image
-	// heard holds the latest watermark of each disk id that reached another node.
-	heard map[uint64]*pb.Watermark
+	// undone holds what a disk held before each time that it was put back unnoticed, until it has recovered.
+	undone map[protocol.Peer][]*image
 	// ops holds every operation by name, and open those not yet answered.
 	ops  map[string]*op
 	open []*op
@@ -102,7 +102,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: Counts{},
 		named: map[string]*machine{}, durable: map[protocol.Peer]*image{}, ops: map[string]*op{},
-		heard: map[uint64]*pb.Watermark{},
+		undone: map[protocol.Peer][]*image{},
 	}
 }
 

@@ -30,7 +30,7 @@ func (d *disk) List(group uint32) (list []*pb.Summary, _ error) {
 func (d *disk) GroupDigest(group uint32) (sum uint64) {
 	for _, r := range d.repos {
 		if r.group == group {
-			sum += protocol.GroupTerm(r.name, d.current().copies[r.index].position())
+			sum += protocol.GroupTerm(r.name, d.current().copies[r.index].row.State)
 		}
 	}
 	return sum

@@ -201,10 +201,18 @@ func (r *request) wantsAll(old *View) bool {
 // locate finds the place, and takes in whatever reading came with it, which may be another caller's.
 func (r *request) locate(read *pb.Read) (err error) {
 	r.place, err = r.cache.cluster.Locate(r.ctx, r.entry.name, read)
+	if view := r.entry.view.Load(); err == nil && r.contradicts(view) {
+		r.entry.discard(view)
+	}
 	if early := r.place.Early; err == nil && early.Reading != nil && early.Read.GetRefs() != nil {
 		_ = r.entry.take(early.Read.GetRefs(), early.Reading, r.place.Lineage) // What is unsound is read again.
 	}
 	return err
+}
+
+// contradicts reports whether a view is of another history than the replicas have at its position.
+func (r *request) contradicts(view *View) bool {
+	return r.place.ID != 0 && view.at == r.place.At(r.place.Position) && protocol.ShortID(view.State.Id) != r.place.ID
 }
 
 func (r *request) suffices(view *View) bool {

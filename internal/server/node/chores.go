@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	reportGap = 3 * time.Second
 	expireGap = time.Hour
 	// After asking about orphans the node rests for orphanGap, and orphanRest times as long as that took.
 	orphanGap  = 5 * time.Second
@@ -59,20 +58,6 @@ func (n *node) purgeOrphans(ctx context.Context, cluster router.Cluster) {
 		gap = min(orphanGap+orphanRest*time.Since(began), expireGap)
 		if err != nil && ctx.Err() == nil {
 			n.log.Warn("could not check set-aside copies for purges", "error", err)
-		}
-	}
-}
-
-func (n *node) keepReporting(ctx context.Context) {
-	for {
-		gap := reportGap
-		if err := n.report(ctx); final(err) {
-			n.stop(err)
-		} else if err != nil {
-			gap = controlTimeout
-		}
-		if wake.After(ctx, gap) != nil {
-			return
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/consensus/eventloop"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
@@ -82,6 +83,7 @@ func (n *node) examine(ctx context.Context) (err error) {
 	own, firstDisk := n.store.Watermark(), n.firstDisk
 	n.firstDisk = 0
 	if own.Disk == 0 && firstDisk != 0 {
+		n.start = recovery.Start{NewDisk: true, ControlUp: true}
 		return n.store.Start(firstDisk)
 	}
 	n.unconfirmed, err = store.ReadUnconfirmed(n.cfg.Data)
@@ -101,7 +103,10 @@ func (n *node) examine(ctx context.Context) (err error) {
 			return clustermap.ErrRemoved
 		}
 		evidence.Peers, evidence.ControlUp = peers, controlErr == nil
-		switch witness.Decide(evidence) {
+		verdict := witness.Decide(evidence)
+		n.start = recovery.Start{NewDisk: verdict == witness.Renew, ControlUp: evidence.ControlUp, Reported: evidence.Record.Absences}
+		n.trustedAtStart = n.control.View().Node(n.cfg.Name).GetTrusted()
+		switch verdict {
 		case witness.Keep:
 			return n.keepDisk(evidence)
 		case witness.Renew:
@@ -138,10 +143,8 @@ func (n *node) keepDisk(e witness.Evidence) error {
 	return n.store.Start(e.Own.Disk)
 }
 
-// confirm compares an unconfirmed start with control's record, before a report overwrites that.
+// confirm compares an unconfirmed start with control's record, before a report overwrites that. It needs reporting.
 func (n *node) confirm(ctx context.Context) error {
-	n.confirming.Lock()
-	defer n.confirming.Unlock()
 	if n.unconfirmed == nil {
 		return nil
 	}
@@ -172,20 +175,6 @@ func (p *process) info() *clustermap.Info {
 		Name: p.cfg.Name, Address: p.cfg.Advertise, Zone: p.cfg.Zone, Machine: p.cfg.Machine,
 		Weight: p.cfg.Weight, Rules: protocol.RulesVersion,
 	}
-}
-
-func (n *node) report(ctx context.Context) error {
-	if err := n.confirm(ctx); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
-	defer cancel()
-	usage := n.store.Usage()
-	groups, sizes := n.store.GroupSizes()
-	return n.control.Report(ctx, n.info(), n.store.Watermark(), &clustermap.Usage{
-		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
-		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
-	})
 }
 
 // reopeningsHeeded lets control add the node to reopened groups only once it holds nothing of their earlier lineages.

@@ -1,8 +1,18 @@
 package node
 
 import (
+	"slices"
+
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/recovery"
 )
+
+// listed returns the groups whose repositories the node can list in full.
+func (n *node) listed() []uint32 {
+	var incomplete map[uint32]bool
+	n.withRecovery(func(r *recovery.Recovery) { incomplete = r.Incomplete() })
+	return slices.DeleteFunc(n.memberOf(), func(group uint32) bool { return incomplete[group] })
+}
 
 // memberOf returns the groups that the node's map gives to its present disk.
 func (n *node) memberOf() (groups []uint32) {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/time/rate"
 
 	"quorate/internal/admission"
 	"quorate/internal/api/types"
@@ -25,6 +26,7 @@ import (
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
@@ -86,9 +88,14 @@ type node struct {
 	witness *witness.Witness
 	// examined is set once the disk has the id under which it serves.
 	examined atomic.Bool
-	// unconfirmed is witness.Evidence's, under confirming once the disk is examined.
-	confirming  sync.Mutex
+	// start is what the examination found. An operator's word that was in the map by then is about an earlier start.
+	start          recovery.Start
+	trustedAtStart *pb.Watermark
+	// reporting keeps reports from overlapping. Once the disk is examined, it guards unconfirmed, which is witness.Evidence's.
+	reporting   sync.Mutex
 	unconfirmed *pb.Watermark
+	reportDue   chan struct{}
+	waitingLog  rate.Sometimes
 	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
 	roles atomic.Pointer[roles.Set]
 	reads atomic.Pointer[reads.Service]
@@ -140,7 +147,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 func (p *process) run(ctx context.Context) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	n := &node{process: p, stop: stop}
+	n := &node{process: p, stop: stop, reportDue: make(chan struct{}, 1), waitingLog: rate.Sometimes{Interval: time.Minute}}
 	port, err := net.Listen("tcp", p.cfg.Listen)
 	if err != nil {
 		return err
@@ -255,11 +262,20 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 	peers := streams.NewClient(streams.ClientOptions{TLS: n.tls, Address: n.control.Address})
 	defer peers.Close()
 	moved := newBatch[*pb.Config]()
+	start := n.start
+	var err error
+	if start.Withdrawals, err = readWithdrawals(n.cfg.State); err != nil {
+		return err
+	}
 	set := roles.Start(roles.Options{
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
 		Disk: queuedDisk{n.store, n.queue}, Peers: copier.Peers(peers, n.store), Load: &n.load, RepairPolicy: admission.NodePolicies().Repair,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
+		Recovery: recovery.Options{
+			Start: start, Waived: n.waived, Report: func() { wake.Signal(n.reportDue) },
+			SaveWithdrawals: func(all []*pb.Watermark) error { return saveWithdrawals(n.cfg.State, all) },
+		},
 	})
 	n.roles.Store(set)
 	defer n.serveStreams(streamsPort)()
@@ -273,7 +289,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 		time.Sleep(handoverFor)
 		n.coordinatorLoop.Do(func() { idle = set.Coordinator.Idle() })
 	}
-	if err := n.report(context.WithoutCancel(ctx)); err != nil {
+	if err := n.reportStop(context.WithoutCancel(ctx)); err != nil {
 		n.log.Info("control has not heard of this stop", "error", err)
 	}
 	return context.Cause(ctx)
@@ -286,7 +302,7 @@ func (n *node) serveStreams(port net.Listener) (stop func()) {
 	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Queue: n.queue}, &copier.Service{Views: opener, Queue: n.queue},
-		&inspect.Service{Views: opener, Queue: n.queue, Groups: n.memberOf, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
+		&inspect.Service{Views: opener, Queue: n.queue, Groups: n.listed, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
 	go func() { n.stop(server.Serve(port)) }()
 	return func() {
 		server.Close()

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/google/renameio/v2"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/wake"
@@ -25,6 +28,8 @@ const (
 	// outlives the process. It reaches the disk within syncGap. Nothing waits for either.
 	saveGap = 5 * time.Millisecond
 	syncGap = 250 * time.Millisecond
+
+	withdrawalsFile = "withdrawals"
 )
 
 // watermarkFile keeps what the witness has heard through a restart. It is in the state folder,
@@ -111,4 +116,28 @@ func whenWoken(ctx context.Context, signal <-chan struct{}, gap time.Duration, f
 		case <-ctx.Done():
 		}
 	}
+}
+
+// readWithdrawals returns the withdrawals that the node has noted for its peers (rule 20).
+func readWithdrawals(stateDir string) ([]*pb.Watermark, error) {
+	data, err := os.ReadFile(filepath.Join(stateDir, withdrawalsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	withdrawals := decodeWatermarks(data)
+	if err == nil && len(withdrawals) == 0 {
+		err = fmt.Errorf("%s is damaged; delete it while control is up", filepath.Join(stateDir, withdrawalsFile))
+	}
+	return withdrawals, err
+}
+
+func saveWithdrawals(stateDir string, withdrawals []*pb.Watermark) error {
+	if err := renameio.WriteFile(filepath.Join(stateDir, withdrawalsFile), encodeWatermarks(withdrawals), 0o600); err != nil {
+		return err
+	}
+	dir, err := os.Open(stateDir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

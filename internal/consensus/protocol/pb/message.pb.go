@@ -33,6 +33,7 @@ const (
 	Role_REPLICA     Role = 2
 	Role_REPAIR      Role = 3
 	Role_WITNESS     Role = 4
+	Role_RECOVERY    Role = 5
 )
 
 // Enum value maps for Role.
@@ -43,6 +44,7 @@ var (
 		2: "REPLICA",
 		3: "REPAIR",
 		4: "WITNESS",
+		5: "RECOVERY",
 	}
 	Role_value = map[string]int32{
 		"CLIENT":      0,
@@ -50,6 +52,7 @@ var (
 		"REPLICA":     2,
 		"REPAIR":      3,
 		"WITNESS":     4,
+		"RECOVERY":    5,
 	}
 )
 
@@ -223,6 +226,11 @@ type Message struct {
 	//	*Message_SetAside
 	//	*Message_Attest
 	//	*Message_Attested
+	//	*Message_Restarted
+	//	*Message_AskHoldings
+	//	*Message_Holdings
+	//	*Message_CatchUp
+	//	*Message_Withdraw
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -631,6 +639,51 @@ func (x *Message) GetAttested() *Publish {
 	return nil
 }
 
+func (x *Message) GetRestarted() *Done {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Restarted); ok {
+			return x.Restarted
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAskHoldings() *AskHoldings {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AskHoldings); ok {
+			return x.AskHoldings
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetHoldings() *Holdings {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Holdings); ok {
+			return x.Holdings
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetCatchUp() *CatchUp {
+	if x != nil {
+		if x, ok := x.Body.(*Message_CatchUp); ok {
+			return x.CatchUp
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetWithdraw() *Watermark {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Withdraw); ok {
+			return x.Withdraw
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -781,6 +834,28 @@ type Message_Attested struct {
 	Attested *Publish `protobuf:"bytes,61,opt,name=attested,proto3,oneof"`
 }
 
+type Message_Restarted struct {
+	// Restarted has a coordinator drop the acknowledgements that it holds from the sender.
+	Restarted *Done `protobuf:"bytes,100,opt,name=restarted,proto3,oneof"`
+}
+
+type Message_AskHoldings struct {
+	AskHoldings *AskHoldings `protobuf:"bytes,101,opt,name=ask_holdings,json=askHoldings,proto3,oneof"`
+}
+
+type Message_Holdings struct {
+	Holdings *Holdings `protobuf:"bytes,102,opt,name=holdings,proto3,oneof"`
+}
+
+type Message_CatchUp struct {
+	CatchUp *CatchUp `protobuf:"bytes,103,opt,name=catch_up,json=catchUp,proto3,oneof"`
+}
+
+type Message_Withdraw struct {
+	// Withdraw has a peer note that the sender's absences up to that watermark are void.
+	Withdraw *Watermark `protobuf:"bytes,104,opt,name=withdraw,proto3,oneof"`
+}
+
 func (*Message_Refusal) isMessage_Body() {}
 
 func (*Message_Done) isMessage_Body() {}
@@ -853,6 +928,16 @@ func (*Message_Attest) isMessage_Body() {}
 
 func (*Message_Attested) isMessage_Body() {}
 
+func (*Message_Restarted) isMessage_Body() {}
+
+func (*Message_AskHoldings) isMessage_Body() {}
+
+func (*Message_Holdings) isMessage_Body() {}
+
+func (*Message_CatchUp) isMessage_Body() {}
+
+func (*Message_Withdraw) isMessage_Body() {}
+
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Why    Why                    `protobuf:"varint,1,opt,name=why,proto3,enum=quorate.protocol.Why" json:"why,omitempty"`
@@ -916,7 +1001,9 @@ func (x *Refusal) GetConfig() *Config {
 
 // Done is a plain yes.
 type Done struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a replica's acknowledgement, the nodes with which it must not make a majority alone.
+	Excluded      []string `protobuf:"bytes,1,rep,name=excluded,proto3" json:"excluded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +1036,13 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Done) GetExcluded() []string {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
 }
 
 // Probe asks for a replica's position, once it has published at least min.
@@ -1022,7 +1116,11 @@ type Standing struct {
 	// The answer to the piggybacked read, if it was served. Nothing says yet that it is current.
 	Reading *Reading `protobuf:"bytes,4,opt,name=reading,proto3" json:"reading,omitempty"`
 	// Its disk is full or failing.
-	Unwritable    bool `protobuf:"varint,5,opt,name=unwritable,proto3" json:"unwritable,omitempty"`
+	Unwritable bool `protobuf:"varint,5,opt,name=unwritable,proto3" json:"unwritable,omitempty"`
+	// If not zero, it may have held an entry at this position before it restarted.
+	MayHaveHeld uint64 `protobuf:"varint,6,opt,name=may_have_held,json=mayHaveHeld,proto3" json:"may_have_held,omitempty"`
+	// The start of the id of the entry at position.
+	Id            uint64 `protobuf:"fixed64,7,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1188,20 @@ func (x *Standing) GetUnwritable() bool {
 		return x.Unwritable
 	}
 	return false
+}
+
+func (x *Standing) GetMayHaveHeld() uint64 {
+	if x != nil {
+		return x.MayHaveHeld
+	}
+	return 0
+}
+
+func (x *Standing) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type Submit struct {
@@ -2751,9 +2863,11 @@ func (*Settle) Descriptor() ([]byte, []int) {
 }
 
 type Settled struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Row           *Row                   `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
-	Packs         [][]byte               `protobuf:"bytes,2,rep,name=packs,proto3" json:"packs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   *Row                   `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	Packs [][]byte               `protobuf:"bytes,2,rep,name=packs,proto3" json:"packs,omitempty"`
+	// An entry that the replica may have held before it restarted. Its answer counts only beside one that has come as far.
+	MayHaveHeld   *Held `protobuf:"bytes,3,opt,name=may_have_held,json=mayHaveHeld,proto3" json:"may_have_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2798,6 +2912,13 @@ func (x *Settled) GetRow() *Row {
 func (x *Settled) GetPacks() [][]byte {
 	if x != nil {
 		return x.Packs
+	}
+	return nil
+}
+
+func (x *Settled) GetMayHaveHeld() *Held {
+	if x != nil {
+		return x.MayHaveHeld
 	}
 	return nil
 }
@@ -3391,8 +3512,11 @@ type Surveyed struct {
 	Unchecked []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	Disk      uint64   `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`
 	// With digests_only: for each peer, the sum of the digests of the groups shared with it.
-	Digests       map[string]uint64 `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	SlowPeers     []string          `protobuf:"bytes,30,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	Digests   map[string]uint64 `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	SlowPeers []string          `protobuf:"bytes,30,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	// The groups in which it does not count yet after its start, and the peers that it waits for and that are down.
+	WaitingGroups uint32   `protobuf:"varint,40,opt,name=waiting_groups,json=waitingGroups,proto3" json:"waiting_groups,omitempty"`
+	Awaited       []string `protobuf:"bytes,41,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3465,6 +3589,20 @@ func (x *Surveyed) GetDigests() map[string]uint64 {
 func (x *Surveyed) GetSlowPeers() []string {
 	if x != nil {
 		return x.SlowPeers
+	}
+	return nil
+}
+
+func (x *Surveyed) GetWaitingGroups() uint32 {
+	if x != nil {
+		return x.WaitingGroups
+	}
+	return 0
+}
+
+func (x *Surveyed) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
 	}
 	return nil
 }
@@ -3568,6 +3706,314 @@ func (x *Recalled) GetReplaced() bool {
 	return false
 }
 
+// AskHoldings asks a peer for all that it holds of some groups beyond the asker.
+type AskHoldings struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// For each group, the asker's digest and the version of its configuration.
+	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Versions      []uint64 `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskHoldings) Reset() {
+	*x = AskHoldings{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskHoldings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskHoldings) ProtoMessage() {}
+
+func (x *AskHoldings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
+func (*AskHoldings) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *AskHoldings) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *AskHoldings) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *AskHoldings) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// Held is the furthest entry that a replica holds of a repository.
+type Held struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Repo     string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Id       []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Not set if the entry is published.
+	RecordedIn    *Epoch `protobuf:"bytes,4,opt,name=recorded_in,json=recordedIn,proto3" json:"recorded_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Held) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *Held) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Held) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Held) GetRecordedIn() *Epoch {
+	if x != nil {
+		return x.RecordedIn
+	}
+	return nil
+}
+
+type GroupPromise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch         *Epoch                 `protobuf:"bytes,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupPromise) Reset() {
+	*x = GroupPromise{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupPromise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupPromise) ProtoMessage() {}
+
+func (x *GroupPromise) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
+func (*GroupPromise) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *GroupPromise) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupPromise) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+type Holdings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Disk  uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	// One for each repository of the groups that differ or have a recorded entry.
+	Entries  []*Held         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Promises []*GroupPromise `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
+	// Those that are newer than the asker's.
+	Configs []*Config `protobuf:"bytes,4,rep,name=configs,proto3" json:"configs,omitempty"`
+	// Every withdrawal that the node has noted.
+	Withdrawals   []*Watermark `protobuf:"bytes,5,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Holdings) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Holdings) GetEntries() []*Held {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Holdings) GetPromises() []*GroupPromise {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
+func (x *Holdings) GetConfigs() []*Config {
+	if x != nil {
+		return x.Configs
+	}
+	return nil
+}
+
+func (x *Holdings) GetWithdrawals() []*Watermark {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+// CatchUp asks a peer to answer once it durably holds all that the asker now holds of some groups.
+type CatchUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUp) Reset() {
+	*x = CatchUp{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUp) ProtoMessage() {}
+
+func (x *CatchUp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
+func (*CatchUp) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *CatchUp) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Relay carries a message between a gateway and a coordinator that it cannot reach.
 type Relay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3581,7 +4027,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +4039,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +4052,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Relay) GetPeer() string {
@@ -3634,7 +4080,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\xa6\x10\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\xcf\x12\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -3678,18 +4124,24 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x129\n" +
 	"\tset_aside\x18Z \x01(\v2\x1a.quorate.protocol.SetAsideH\x00R\bsetAside\x123\n" +
 	"\x06attest\x18< \x01(\v2\x19.quorate.protocol.PublishH\x00R\x06attest\x127\n" +
-	"\battested\x18= \x01(\v2\x19.quorate.protocol.PublishH\x00R\battestedB\x06\n" +
+	"\battested\x18= \x01(\v2\x19.quorate.protocol.PublishH\x00R\battested\x126\n" +
+	"\trestarted\x18d \x01(\v2\x16.quorate.protocol.DoneH\x00R\trestarted\x12B\n" +
+	"\fask_holdings\x18e \x01(\v2\x1d.quorate.protocol.AskHoldingsH\x00R\vaskHoldings\x128\n" +
+	"\bholdings\x18f \x01(\v2\x1a.quorate.protocol.HoldingsH\x00R\bholdings\x126\n" +
+	"\bcatch_up\x18g \x01(\v2\x19.quorate.protocol.CatchUpH\x00R\acatchUp\x129\n" +
+	"\bwithdraw\x18h \x01(\v2\x1b.quorate.protocol.WatermarkH\x00R\bwithdrawB\x06\n" +
 	"\x04body\"|\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
-	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\x06\n" +
-	"\x04Done\"p\n" +
+	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\"\n" +
+	"\x04Done\x12\x1a\n" +
+	"\bexcluded\x18\x01 \x03(\tR\bexcluded\"p\n" +
 	"\x05Probe\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\x04R\x03min\x124\n" +
-	"\tpiggyback\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\tpiggyback\"\xad\x01\n" +
+	"\tpiggyback\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\tpiggyback\"\xe1\x01\n" +
 	"\bStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\brecorded\x18\x02 \x01(\bR\brecorded\x12\x14\n" +
@@ -3697,7 +4149,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\areading\x18\x04 \x01(\v2\x19.quorate.protocol.ReadingR\areading\x12\x1e\n" +
 	"\n" +
 	"unwritable\x18\x05 \x01(\bR\n" +
-	"unwritable\"\x91\x01\n" +
+	"unwritable\x12\"\n" +
+	"\rmay_have_held\x18\x06 \x01(\x04R\vmayHaveHeld\x12\x0e\n" +
+	"\x02id\x18\a \x01(\x06R\x02id\"\x91\x01\n" +
 	"\x06Submit\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1d\n" +
@@ -3814,10 +4268,11 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aPreVote\"9\n" +
 	"\x05Claim\x120\n" +
 	"\x06config\x18\x01 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\b\n" +
-	"\x06Settle\"H\n" +
+	"\x06Settle\"\x84\x01\n" +
 	"\aSettled\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.quorate.protocol.RowR\x03row\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\fR\x05packs\"1\n" +
+	"\x05packs\x18\x02 \x03(\fR\x05packs\x12:\n" +
+	"\rmay_have_held\x18\x03 \x01(\v2\x16.quorate.protocol.HeldR\vmayHaveHeld\"1\n" +
 	"\bSetAside\x12%\n" +
 	"\x0ebefore_version\x18\x01 \x01(\x04R\rbeforeVersion\"%\n" +
 	"\aDissent\x12\x1a\n" +
@@ -3849,7 +4304,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"A\n" +
 	"\x06Survey\x12!\n" +
 	"\fdigests_only\x18\x01 \x01(\bR\vdigestsOnly\x12\x14\n" +
-	"\x05alike\x18\x02 \x03(\tR\x05alike\"\x86\x02\n" +
+	"\x05alike\x18\x02 \x03(\tR\x05alike\"\xc7\x02\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
@@ -3857,7 +4312,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x04disk\x18\x04 \x01(\x04R\x04disk\x12A\n" +
 	"\adigests\x18\x05 \x03(\v2'.quorate.protocol.Surveyed.DigestsEntryR\adigests\x12\x1d\n" +
 	"\n" +
-	"slow_peers\x18\x1e \x03(\tR\tslowPeers\x1a:\n" +
+	"slow_peers\x18\x1e \x03(\tR\tslowPeers\x12%\n" +
+	"\x0ewaiting_groups\x18( \x01(\rR\rwaitingGroups\x12\x18\n" +
+	"\aawaited\x18) \x03(\tR\aawaited\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x1c\n" +
@@ -3865,11 +4322,32 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\"a\n" +
 	"\bRecalled\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"n\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"[\n" +
+	"\vAskHoldings\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\"\x80\x01\n" +
+	"\x04Held\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x128\n" +
+	"\vrecorded_in\x18\x04 \x01(\v2\x17.quorate.protocol.EpochR\n" +
+	"recordedIn\"S\n" +
+	"\fGroupPromise\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"\xff\x01\n" +
+	"\bHoldings\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x04R\x04disk\x120\n" +
+	"\aentries\x18\x02 \x03(\v2\x16.quorate.protocol.HeldR\aentries\x12:\n" +
+	"\bpromises\x18\x03 \x03(\v2\x1e.quorate.protocol.GroupPromiseR\bpromises\x122\n" +
+	"\aconfigs\x18\x04 \x03(\v2\x18.quorate.protocol.ConfigR\aconfigs\x12=\n" +
+	"\vwithdrawals\x18\x05 \x03(\v2\x1b.quorate.protocol.WatermarkR\vwithdrawals\"!\n" +
+	"\aCatchUp\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"n\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1c\n" +
 	"\tforwarded\x18\x02 \x01(\bR\tforwarded\x123\n" +
-	"\amessage\x18\x03 \x01(\v2\x19.quorate.protocol.MessageR\amessage*I\n" +
+	"\amessage\x18\x03 \x01(\v2\x19.quorate.protocol.MessageR\amessage*W\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\x0f\n" +
@@ -3877,7 +4355,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aREPLICA\x10\x02\x12\n" +
 	"\n" +
 	"\x06REPAIR\x10\x03\x12\v\n" +
-	"\aWITNESS\x10\x04*\xcd\x01\n" +
+	"\aWITNESS\x10\x04\x12\f\n" +
+	"\bRECOVERY\x10\x05*\xcd\x01\n" +
 	"\x03Why\x12\f\n" +
 	"\bWHY_NONE\x10\x00\x12\f\n" +
 	"\bOUTDATED\x10\x01\x12\x13\n" +
@@ -3909,73 +4388,78 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
-	(Role)(0),           // 0: quorate.protocol.Role
-	(Why)(0),            // 1: quorate.protocol.Why
-	(*Message)(nil),     // 2: quorate.protocol.Message
-	(*Refusal)(nil),     // 3: quorate.protocol.Refusal
-	(*Done)(nil),        // 4: quorate.protocol.Done
-	(*Probe)(nil),       // 5: quorate.protocol.Probe
-	(*Standing)(nil),    // 6: quorate.protocol.Standing
-	(*Submit)(nil),      // 7: quorate.protocol.Submit
-	(*Result)(nil),      // 8: quorate.protocol.Result
-	(*Run)(nil),         // 9: quorate.protocol.Run
-	(*Vote)(nil),        // 10: quorate.protocol.Vote
-	(*Parcel)(nil),      // 11: quorate.protocol.Parcel
-	(*Record)(nil),      // 12: quorate.protocol.Record
-	(*Publish)(nil),     // 13: quorate.protocol.Publish
-	(*Read)(nil),        // 14: quorate.protocol.Read
-	(*ReadRefs)(nil),    // 15: quorate.protocol.ReadRefs
-	(*Span)(nil),        // 16: quorate.protocol.Span
-	(*RefChange)(nil),   // 17: quorate.protocol.RefChange
-	(*ReadEntries)(nil), // 18: quorate.protocol.ReadEntries
-	(*FindPush)(nil),    // 19: quorate.protocol.FindPush
-	(*Fetch)(nil),       // 20: quorate.protocol.Fetch
-	(*Deepen)(nil),      // 21: quorate.protocol.Deepen
-	(*Fetched)(nil),     // 22: quorate.protocol.Fetched
-	(*Reading)(nil),     // 23: quorate.protocol.Reading
-	(*Lead)(nil),        // 24: quorate.protocol.Lead
-	(*Resolve)(nil),     // 25: quorate.protocol.Resolve
-	(*Advance)(nil),     // 26: quorate.protocol.Advance
-	(*Fenced)(nil),      // 27: quorate.protocol.Fenced
-	(*PreVote)(nil),     // 28: quorate.protocol.PreVote
-	(*Claim)(nil),       // 29: quorate.protocol.Claim
-	(*Settle)(nil),      // 30: quorate.protocol.Settle
-	(*Settled)(nil),     // 31: quorate.protocol.Settled
-	(*SetAside)(nil),    // 32: quorate.protocol.SetAside
-	(*Dissent)(nil),     // 33: quorate.protocol.Dissent
-	(*List)(nil),        // 34: quorate.protocol.List
-	(*Summary)(nil),     // 35: quorate.protocol.Summary
-	(*Listed)(nil),      // 36: quorate.protocol.Listed
-	(*Secure)(nil),      // 37: quorate.protocol.Secure
-	(*Pull)(nil),        // 38: quorate.protocol.Pull
-	(*Pulled)(nil),      // 39: quorate.protocol.Pulled
-	(*Lagging)(nil),     // 40: quorate.protocol.Lagging
-	(*Compare)(nil),     // 41: quorate.protocol.Compare
-	(*Survey)(nil),      // 42: quorate.protocol.Survey
-	(*Surveyed)(nil),    // 43: quorate.protocol.Surveyed
-	(*Recall)(nil),      // 44: quorate.protocol.Recall
-	(*Recalled)(nil),    // 45: quorate.protocol.Recalled
-	(*Relay)(nil),       // 46: quorate.protocol.Relay
-	nil,                 // 47: quorate.protocol.Surveyed.DigestsEntry
-	(*Epoch)(nil),       // 48: quorate.protocol.Epoch
-	(*Config)(nil),      // 49: quorate.protocol.Config
-	(*Push)(nil),        // 50: quorate.protocol.Push
-	(*Outcome)(nil),     // 51: quorate.protocol.Outcome
-	(*Voted)(nil),       // 52: quorate.protocol.Voted
-	(*Entry)(nil),       // 53: quorate.protocol.Entry
-	(*Browse)(nil),      // 54: quorate.protocol.Browse
-	(*Ref)(nil),         // 55: quorate.protocol.Ref
-	(*State)(nil),       // 56: quorate.protocol.State
-	(*Browsed)(nil),     // 57: quorate.protocol.Browsed
-	(*Row)(nil),         // 58: quorate.protocol.Row
-	(*Watermark)(nil),   // 59: quorate.protocol.Watermark
+	(Role)(0),            // 0: quorate.protocol.Role
+	(Why)(0),             // 1: quorate.protocol.Why
+	(*Message)(nil),      // 2: quorate.protocol.Message
+	(*Refusal)(nil),      // 3: quorate.protocol.Refusal
+	(*Done)(nil),         // 4: quorate.protocol.Done
+	(*Probe)(nil),        // 5: quorate.protocol.Probe
+	(*Standing)(nil),     // 6: quorate.protocol.Standing
+	(*Submit)(nil),       // 7: quorate.protocol.Submit
+	(*Result)(nil),       // 8: quorate.protocol.Result
+	(*Run)(nil),          // 9: quorate.protocol.Run
+	(*Vote)(nil),         // 10: quorate.protocol.Vote
+	(*Parcel)(nil),       // 11: quorate.protocol.Parcel
+	(*Record)(nil),       // 12: quorate.protocol.Record
+	(*Publish)(nil),      // 13: quorate.protocol.Publish
+	(*Read)(nil),         // 14: quorate.protocol.Read
+	(*ReadRefs)(nil),     // 15: quorate.protocol.ReadRefs
+	(*Span)(nil),         // 16: quorate.protocol.Span
+	(*RefChange)(nil),    // 17: quorate.protocol.RefChange
+	(*ReadEntries)(nil),  // 18: quorate.protocol.ReadEntries
+	(*FindPush)(nil),     // 19: quorate.protocol.FindPush
+	(*Fetch)(nil),        // 20: quorate.protocol.Fetch
+	(*Deepen)(nil),       // 21: quorate.protocol.Deepen
+	(*Fetched)(nil),      // 22: quorate.protocol.Fetched
+	(*Reading)(nil),      // 23: quorate.protocol.Reading
+	(*Lead)(nil),         // 24: quorate.protocol.Lead
+	(*Resolve)(nil),      // 25: quorate.protocol.Resolve
+	(*Advance)(nil),      // 26: quorate.protocol.Advance
+	(*Fenced)(nil),       // 27: quorate.protocol.Fenced
+	(*PreVote)(nil),      // 28: quorate.protocol.PreVote
+	(*Claim)(nil),        // 29: quorate.protocol.Claim
+	(*Settle)(nil),       // 30: quorate.protocol.Settle
+	(*Settled)(nil),      // 31: quorate.protocol.Settled
+	(*SetAside)(nil),     // 32: quorate.protocol.SetAside
+	(*Dissent)(nil),      // 33: quorate.protocol.Dissent
+	(*List)(nil),         // 34: quorate.protocol.List
+	(*Summary)(nil),      // 35: quorate.protocol.Summary
+	(*Listed)(nil),       // 36: quorate.protocol.Listed
+	(*Secure)(nil),       // 37: quorate.protocol.Secure
+	(*Pull)(nil),         // 38: quorate.protocol.Pull
+	(*Pulled)(nil),       // 39: quorate.protocol.Pulled
+	(*Lagging)(nil),      // 40: quorate.protocol.Lagging
+	(*Compare)(nil),      // 41: quorate.protocol.Compare
+	(*Survey)(nil),       // 42: quorate.protocol.Survey
+	(*Surveyed)(nil),     // 43: quorate.protocol.Surveyed
+	(*Recall)(nil),       // 44: quorate.protocol.Recall
+	(*Recalled)(nil),     // 45: quorate.protocol.Recalled
+	(*AskHoldings)(nil),  // 46: quorate.protocol.AskHoldings
+	(*Held)(nil),         // 47: quorate.protocol.Held
+	(*GroupPromise)(nil), // 48: quorate.protocol.GroupPromise
+	(*Holdings)(nil),     // 49: quorate.protocol.Holdings
+	(*CatchUp)(nil),      // 50: quorate.protocol.CatchUp
+	(*Relay)(nil),        // 51: quorate.protocol.Relay
+	nil,                  // 52: quorate.protocol.Surveyed.DigestsEntry
+	(*Epoch)(nil),        // 53: quorate.protocol.Epoch
+	(*Watermark)(nil),    // 54: quorate.protocol.Watermark
+	(*Config)(nil),       // 55: quorate.protocol.Config
+	(*Push)(nil),         // 56: quorate.protocol.Push
+	(*Outcome)(nil),      // 57: quorate.protocol.Outcome
+	(*Voted)(nil),        // 58: quorate.protocol.Voted
+	(*Entry)(nil),        // 59: quorate.protocol.Entry
+	(*Browse)(nil),       // 60: quorate.protocol.Browse
+	(*Ref)(nil),          // 61: quorate.protocol.Ref
+	(*State)(nil),        // 62: quorate.protocol.State
+	(*Browsed)(nil),      // 63: quorate.protocol.Browsed
+	(*Row)(nil),          // 64: quorate.protocol.Row
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	48, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	53, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -4005,58 +4489,70 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	41, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
 	44, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
 	45, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	46, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	51, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
 	42, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
 	43, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	40, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
 	32, // 36: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
 	13, // 37: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13, // 38: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
-	1,  // 39: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	49, // 40: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14, // 41: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	23, // 42: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	50, // 43: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	51, // 44: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	50, // 45: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	52, // 46: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	53, // 47: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 48: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 49: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	18, // 50: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	19, // 51: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	20, // 52: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 53: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	54, // 54: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	4,  // 55: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	16, // 56: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	55, // 57: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	21, // 58: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	20, // 59: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	56, // 60: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	55, // 61: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 62: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 63: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	53, // 64: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 65: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	22, // 66: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	57, // 67: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	49, // 68: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	48, // 69: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	49, // 70: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	58, // 71: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	35, // 72: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 73: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 74: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 75: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	47, // 76: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	59, // 77: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	2,  // 78: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	4,  // 39: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
+	46, // 40: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	49, // 41: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	50, // 42: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
+	54, // 43: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
+	1,  // 44: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	55, // 45: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14, // 46: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	23, // 47: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	56, // 48: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	57, // 49: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	56, // 50: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	58, // 51: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	59, // 52: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 53: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 54: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	18, // 55: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	19, // 56: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	20, // 57: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 58: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	60, // 59: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	4,  // 60: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	16, // 61: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	61, // 62: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	21, // 63: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	20, // 64: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	62, // 65: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	61, // 66: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 67: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 68: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	59, // 69: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 70: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	22, // 71: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	63, // 72: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	55, // 73: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	53, // 74: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	55, // 75: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	64, // 76: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	47, // 77: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	35, // 78: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 79: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 80: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 81: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	52, // 82: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	54, // 83: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	53, // 84: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	53, // 85: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	47, // 86: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	48, // 87: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	55, // 88: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	54, // 89: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	2,  // 90: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -4103,6 +4599,11 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_SetAside)(nil),
 		(*Message_Attest)(nil),
 		(*Message_Attested)(nil),
+		(*Message_Restarted)(nil),
+		(*Message_AskHoldings)(nil),
+		(*Message_Holdings)(nil),
+		(*Message_CatchUp)(nil),
+		(*Message_Withdraw)(nil),
 	}
 	file_internal_consensus_protocol_pb_message_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_consensus_protocol_pb_message_proto_msgTypes[12].OneofWrappers = []any{
@@ -4120,7 +4621,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

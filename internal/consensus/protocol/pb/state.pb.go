@@ -583,6 +583,68 @@ func (x *Watermark) GetWrites() uint64 {
 	return 0
 }
 
+// Absence is a node's word that no majority rests on it and one peer alone, apart from its writes up to a watermark.
+type Absence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Since *Watermark             `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	// Every other member of the groups that the two share holds those writes too.
+	OthersCaughtUp bool `protobuf:"varint,3,opt,name=others_caught_up,json=othersCaughtUp,proto3" json:"others_caught_up,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Absence) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Absence) GetSince() *Watermark {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Absence) GetOthersCaughtUp() bool {
+	if x != nil {
+		return x.OthersCaughtUp
+	}
+	return false
+}
+
 // Protection restricts the references that match a pattern.
 type Protection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -598,7 +660,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +672,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[5]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +685,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Protection) GetPattern() string {
@@ -664,7 +726,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +738,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[6]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +751,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Webhook) GetUrl() string {
@@ -736,7 +798,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +810,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[7]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +823,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetLanding() bool {
@@ -891,7 +953,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +965,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[8]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +978,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Meta) GetGeneration() uint64 {
@@ -1017,7 +1079,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1091,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1104,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1106,7 +1168,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1180,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1193,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ref) GetName() string {
@@ -1171,7 +1233,7 @@ type Rewinds struct {
 
 func (x *Rewinds) Reset() {
 	*x = Rewinds{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1245,7 @@ func (x *Rewinds) String() string {
 func (*Rewinds) ProtoMessage() {}
 
 func (x *Rewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1258,7 @@ func (x *Rewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
 func (*Rewinds) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rewinds) GetRef() string {
@@ -1239,7 +1301,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1313,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1326,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -1292,7 +1354,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1366,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1379,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Update) GetRef() string {
@@ -1354,7 +1416,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1428,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1441,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -1421,7 +1483,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1495,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1508,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -1537,7 +1599,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1611,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1624,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Push) GetId() []byte {
@@ -1712,7 +1774,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1786,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1799,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -1788,7 +1850,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1862,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1875,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -1904,7 +1966,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1978,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +1991,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -1968,7 +2030,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2042,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2055,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2049,7 +2111,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2123,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2136,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -2105,7 +2167,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2179,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2192,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Row) GetState() *State {
@@ -2169,7 +2231,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2243,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2256,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -2252,7 +2314,11 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tWatermark\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06starts\x18\x02 \x01(\x04R\x06starts\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\x04R\x06writes\"x\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\"z\n" +
+	"\aAbsence\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x121\n" +
+	"\x05since\x18\x02 \x01(\v2\x1b.quorate.protocol.WatermarkR\x05since\x12(\n" +
+	"\x10others_caught_up\x18\x03 \x01(\bR\x0eothersCaughtUp\"x\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\apattern\x18\x01 \x01(\tR\apattern\x12\x19\n" +
@@ -2450,7 +2516,7 @@ func file_internal_consensus_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),  // 0: quorate.protocol.ObjectFormat
 	(Op)(0),            // 1: quorate.protocol.Op
@@ -2460,71 +2526,73 @@ var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(*Reopening)(nil),  // 5: quorate.protocol.Reopening
 	(*Epoch)(nil),      // 6: quorate.protocol.Epoch
 	(*Watermark)(nil),  // 7: quorate.protocol.Watermark
-	(*Protection)(nil), // 8: quorate.protocol.Protection
-	(*Webhook)(nil),    // 9: quorate.protocol.Webhook
-	(*Settings)(nil),   // 10: quorate.protocol.Settings
-	(*Meta)(nil),       // 11: quorate.protocol.Meta
-	(*State)(nil),      // 12: quorate.protocol.State
-	(*Ref)(nil),        // 13: quorate.protocol.Ref
-	(*Rewinds)(nil),    // 14: quorate.protocol.Rewinds
-	(*Rewound)(nil),    // 15: quorate.protocol.Rewound
-	(*Update)(nil),     // 16: quorate.protocol.Update
-	(*Pack)(nil),       // 17: quorate.protocol.Pack
-	(*Rules)(nil),      // 18: quorate.protocol.Rules
-	(*Push)(nil),       // 19: quorate.protocol.Push
-	(*Allowance)(nil),  // 20: quorate.protocol.Allowance
-	(*Outcome)(nil),    // 21: quorate.protocol.Outcome
-	(*Voted)(nil),      // 22: quorate.protocol.Voted
-	(*Entry)(nil),      // 23: quorate.protocol.Entry
-	(*Recorded)(nil),   // 24: quorate.protocol.Recorded
-	(*Row)(nil),        // 25: quorate.protocol.Row
-	(*Snapshot)(nil),   // 26: quorate.protocol.Snapshot
+	(*Absence)(nil),    // 8: quorate.protocol.Absence
+	(*Protection)(nil), // 9: quorate.protocol.Protection
+	(*Webhook)(nil),    // 10: quorate.protocol.Webhook
+	(*Settings)(nil),   // 11: quorate.protocol.Settings
+	(*Meta)(nil),       // 12: quorate.protocol.Meta
+	(*State)(nil),      // 13: quorate.protocol.State
+	(*Ref)(nil),        // 14: quorate.protocol.Ref
+	(*Rewinds)(nil),    // 15: quorate.protocol.Rewinds
+	(*Rewound)(nil),    // 16: quorate.protocol.Rewound
+	(*Update)(nil),     // 17: quorate.protocol.Update
+	(*Pack)(nil),       // 18: quorate.protocol.Pack
+	(*Rules)(nil),      // 19: quorate.protocol.Rules
+	(*Push)(nil),       // 20: quorate.protocol.Push
+	(*Allowance)(nil),  // 21: quorate.protocol.Allowance
+	(*Outcome)(nil),    // 22: quorate.protocol.Outcome
+	(*Voted)(nil),      // 23: quorate.protocol.Voted
+	(*Entry)(nil),      // 24: quorate.protocol.Entry
+	(*Recorded)(nil),   // 25: quorate.protocol.Recorded
+	(*Row)(nil),        // 26: quorate.protocol.Row
+	(*Snapshot)(nil),   // 27: quorate.protocol.Snapshot
 }
 var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	3,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
 	3,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
 	3,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
 	5,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
-	8,  // 4: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
-	9,  // 5: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
-	9,  // 6: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
-	10, // 7: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
-	0,  // 8: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
-	10, // 9: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	11, // 10: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	14, // 11: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 12: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	16, // 13: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	17, // 14: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	18, // 15: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	11, // 16: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	10, // 17: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	21, // 18: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	20, // 19: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	2,  // 20: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	13, // 21: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	13, // 22: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	16, // 23: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	11, // 24: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	21, // 25: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	16, // 26: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	15, // 27: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	19, // 28: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	21, // 29: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	22, // 30: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	6,  // 31: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	23, // 32: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	12, // 33: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	24, // 34: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	12, // 35: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	13, // 36: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	23, // 37: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	14, // 38: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 4: quorate.protocol.Absence.since:type_name -> quorate.protocol.Watermark
+	9,  // 5: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
+	10, // 6: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
+	10, // 7: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
+	11, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
+	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
+	11, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
+	12, // 11: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	15, // 12: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 13: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	17, // 14: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	18, // 15: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	19, // 16: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	12, // 17: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	11, // 18: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	22, // 19: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	21, // 20: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	2,  // 21: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	14, // 22: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	14, // 23: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	17, // 24: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 25: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	22, // 26: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	17, // 27: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	16, // 28: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	20, // 29: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	22, // 30: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	23, // 31: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	6,  // 32: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	24, // 33: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	13, // 34: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	25, // 35: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	13, // 36: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	14, // 37: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	24, // 38: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	15, // 39: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }
@@ -2538,7 +2606,7 @@ func file_internal_consensus_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_state_proto_rawDesc), len(file_internal_consensus_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,308 @@
+package recovery
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// pageGroups is how many groups one question names.
+	pageGroups = 256
+	// askAgainAfter is how long the node lacks something before it checks that the peer still has it.
+	askAgainAfter = 5 * time.Second
+)
+
+// holdings is what a peer had beyond this node's own disk, less what the node has caught up with since.
+type holdings struct {
+	// entries has the furthest entry of each repository.
+	entries map[string]heldEntry
+	// promises has those that are not yet durable here.
+	promises map[uint32]*pb.Epoch
+	askedAt  time.Time
+}
+
+type heldEntry struct {
+	*pb.Held
+	// lineage is the group's at that time. Positions of different lineages cannot be compared.
+	lineage uint64
+}
+
+func newHoldings(now time.Time) *holdings {
+	return &holdings{entries: map[string]heldEntry{}, promises: map[uint32]*pb.Epoch{}, askedAt: now}
+}
+
+func (h *holdings) add(more *holdings) {
+	maps.Copy(h.entries, more.entries)
+	maps.Copy(h.promises, more.promises)
+}
+
+// compareHeld orders entries as a new coordinator does: by position, a published one above any that is only recorded, and then by epoch.
+func compareHeld(a, b *pb.Held) int {
+	switch byPosition := cmp.Compare(a.GetPosition(), b.GetPosition()); {
+	case byPosition != 0:
+		return byPosition
+	case a.GetRecordedIn() == nil && b.GetRecordedIn() != nil:
+		return 1
+	case a.GetRecordedIn() != nil && b.GetRecordedIn() == nil:
+		return -1
+	}
+	return protocol.CompareEpochs(a.GetRecordedIn(), b.GetRecordedIn())
+}
+
+// Lacks returns the furthest entry of a repository that a member had and this node may have lost, or nil.
+func (r *Recovery) Lacks(repo string, published uint64) (furthest *pb.Held) {
+	for node, theirs := range r.lacking {
+		if e, ok := theirs.entries[repo]; ok && e.Position > published && r.stillApplies(node, e) && compareHeld(e.Held, furthest) > 0 {
+			furthest = e.Held
+		}
+	}
+	return furthest
+}
+
+// Incomplete returns the groups in which the node's list of repositories may miss some.
+func (r *Recovery) Incomplete() map[uint32]bool {
+	groups := maps.Clone(r.waiting)
+	for node, theirs := range r.lacking {
+		for repo, e := range theirs.entries {
+			if r.stillApplies(node, e) {
+				groups[r.Map.Group(repo)] = true
+			}
+		}
+	}
+	return groups
+}
+
+// IsIncomplete is Incomplete for one group.
+func (r *Recovery) IsIncomplete(group uint32) bool {
+	return r.Waits(group) || len(r.lacking) > 0 && r.Incomplete()[group]
+}
+
+// stillApplies is false after a reopening, and after a move that either node has left the group by. A move puts every
+// committed entry on a majority of the new members.
+func (r *Recovery) stillApplies(node string, e heldEntry) bool {
+	config := r.Map.Config(r.Map.Group(e.Repo))
+	return config.Lineage == e.lineage && r.isMember(config) && slices.Contains(r.others(config), node)
+}
+
+// Published tells the recovery how far the replica has come in a repository.
+func (r *Recovery) Published(repo string, position uint64) {
+	for _, theirs := range r.lacking {
+		if e, ok := theirs.entries[repo]; ok && e.Position <= position {
+			delete(theirs.entries, repo)
+		}
+	}
+}
+
+// caughtUp forgets what the replica has reached, and reports whether that was all.
+func (r *Recovery) caughtUp(node string, theirs *holdings) bool {
+	for _, group := range slices.Sorted(maps.Keys(theirs.promises)) {
+		if r.Replica.Promise(group, theirs.promises[group]) {
+			delete(theirs.promises, group)
+		}
+	}
+	maps.DeleteFunc(theirs.entries, func(repo string, e heldEntry) bool {
+		return r.Replica.Position(repo) >= e.Position || !r.stillApplies(node, e)
+	})
+	return len(theirs.entries)+len(theirs.promises) == 0
+}
+
+func (r *Recovery) reviewLacking() {
+	for _, node := range slices.Sorted(maps.Keys(r.lacking)) {
+		theirs := r.lacking[node]
+		if r.Waived(node) && r.Env.UpFor(node) == 0 {
+			clear(theirs.entries)
+		}
+		switch {
+		case r.peer(node).busy:
+		case r.caughtUp(node, theirs):
+			delete(r.lacking, node)
+		case r.Env.UpFor(node) > 0 && r.Env.Now().Sub(theirs.askedAt) >= askAgainAfter:
+			r.askAgain(node, theirs)
+		}
+	}
+}
+
+// askAgain forgets the entries that a peer no longer has, as when it has lost its disk. It never adds one, so it ends under any load.
+func (r *Recovery) askAgain(node string, before *holdings) {
+	byGroup := map[uint32][]string{}
+	for repo := range before.entries {
+		byGroup[r.Map.Group(repo)] = append(byGroup[r.Map.Group(repo)], repo)
+	}
+	r.peer(node).busy = true
+	r.askHoldings(node, slices.Sorted(maps.Keys(byGroup)), func(page []uint32, now *holdings) {
+		for _, group := range page {
+			for _, repo := range byGroup[group] {
+				if e, still := now.entries[repo]; !still {
+					delete(before.entries, repo)
+				} else if compareHeld(e.Held, before.entries[repo].Held) < 0 {
+					before.entries[repo] = e
+				}
+			}
+		}
+	}, func(bool) { r.peer(node).busy, before.askedAt = false, r.Env.Now() })
+}
+
+// askHoldings gives each what a peer holds beyond this node, a page of groups at a time, and then calls done.
+// The replica has taken up the peer's promises by then.
+func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []uint32, theirs *holdings), done func(complete bool)) {
+	if len(groups) == 0 {
+		done(true)
+		return
+	}
+	page := groups[:min(len(groups), pageGroups)]
+	question := &pb.AskHoldings{Groups: page}
+	for _, group := range page {
+		question.Digests = append(question.Digests, r.Disk.GroupDigest(group))
+		question.Versions = append(question.Versions, r.Map.Config(group).GetVersion())
+	}
+	r.calls.Ask(node, message(&pb.Message_AskHoldings{AskHoldings: question}), askTimeout, func(m *pb.Message) {
+		answer := m.GetHoldings()
+		if answer == nil {
+			done(false)
+			return
+		}
+		var ahead []*pb.Held
+		var err error
+		r.Env.Go(func() { ahead, err = r.aheadOfDisk(answer.Entries) }, func() {
+			if err != nil {
+				r.Log.Error("could not list a group", "error", err)
+				done(false)
+				return
+			}
+			each(page, r.takeHoldings(node, answer, ahead))
+			r.askHoldings(node, groups[len(page):], each, done)
+		})
+	})
+}
+
+// aheadOfDisk returns the entries that this node has not published. It blocks.
+func (r *Recovery) aheadOfDisk(theirs []*pb.Held) (ahead []*pb.Held, _ error) {
+	listed, published := map[uint32]bool{}, map[string]uint64{}
+	for _, held := range theirs {
+		if group := r.Map.Group(held.Repo); !listed[group] {
+			listed[group] = true
+			repos, err := r.Disk.List(group)
+			if err != nil {
+				return nil, err
+			}
+			for _, own := range repos {
+				published[own.Repo] = own.Position
+			}
+		}
+		if held.Position > published[held.Repo] {
+			ahead = append(ahead, held)
+		}
+	}
+	return ahead, nil
+}
+
+func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.Held) *holdings {
+	for _, config := range answer.Configs {
+		if r.Map.Learn(config) {
+			r.shared = nil
+		}
+	}
+	for _, withdrawal := range answer.Withdrawals {
+		raise(r.withdrawn, withdrawal)
+	}
+	theirs := newHoldings(r.Env.Now())
+	for _, promise := range answer.Promises {
+		if r.isMember(r.Map.Config(promise.Group)) {
+			theirs.promises[promise.Group] = promise.Epoch
+		}
+	}
+	for _, held := range ahead {
+		// If the peer answers from another disk than the member's, that is the disk which has failed.
+		if config := r.Map.Config(r.Map.Group(held.Repo)); votesIn(config, protocol.Peer{Node: node, Disk: answer.Disk}) {
+			theirs.entries[held.Repo] = heldEntry{held, config.GetLineage()}
+		}
+	}
+	r.caughtUp(node, theirs)
+	return theirs
+}
+
+// listHoldings answers a peer, even while this node waits itself. Otherwise the nodes of a cluster that starts would all wait for each other.
+func (r *Recovery) listHoldings(question *pb.AskHoldings, answer func(protocol.Body)) {
+	holdings := &pb.Holdings{Disk: r.disk, Withdrawals: sorted(r.noted)}
+	for i, group := range question.Groups {
+		if epoch := r.Replica.Promised(group); epoch != nil {
+			holdings.Promises = append(holdings.Promises, &pb.GroupPromise{Group: group, Epoch: epoch})
+		}
+		if config := r.Map.Config(group); config.GetVersion() > question.Versions[i] {
+			holdings.Configs = append(holdings.Configs, config)
+		}
+	}
+	// These are found first. An entry that is published meanwhile then shows in its group's digest or list.
+	unfinished := map[uint32]bool{}
+	for _, repo := range r.Replica.Unfinished() {
+		unfinished[r.Map.Group(repo)] = true
+	}
+	var err error
+	r.Env.Go(func() {
+		for i, group := range question.Groups {
+			if err == nil && (unfinished[group] || r.Disk.GroupDigest(group) != question.Digests[i]) {
+				holdings.Entries, err = r.appendFurthest(holdings.Entries, group)
+			}
+		}
+	}, func() {
+		if err != nil {
+			answer(protocol.Refuse(pb.Why_ABSTAIN, err.Error()))
+		} else {
+			answer(&pb.Message_Holdings{Holdings: holdings})
+		}
+	})
+}
+
+// appendFurthest appends the furthest entry of each repository in a group. It blocks.
+func (r *Recovery) appendFurthest(entries []*pb.Held, group uint32) ([]*pb.Held, error) {
+	repos, err := r.Disk.List(group)
+	for _, s := range repos {
+		held := &pb.Held{Repo: s.Repo, Position: s.Position, Id: s.Id}
+		if s.Recorded {
+			if held, err = r.Replica.Furthest(s.Repo); err != nil {
+				break
+			}
+		}
+		entries = append(entries, held)
+	}
+	return entries, err
+}
+
+// catchUpWith answers once this node durably holds all that a peer held of some groups when it asked.
+func (r *Recovery) catchUpWith(node string, groups []uint32, answer func(protocol.Body)) {
+	if slices.ContainsFunc(groups, func(group uint32) bool { return !r.isMember(r.Map.Config(group)) }) {
+		answer(protocol.Refuse(pb.Why_ABSTAIN, "this disk is not a member of all those groups"))
+		return
+	}
+	theirs := newHoldings(r.Env.Now())
+	var check func(complete bool)
+	check = func(complete bool) {
+		switch {
+		case !complete || r.Env.Now().Sub(theirs.askedAt) > catchUpTimeout:
+			answer(protocol.Refuse(pb.Why_ABSTAIN, "this node has not caught up"))
+		case !r.caughtUp(node, theirs):
+			r.Env.After(reviewGap, func() { check(true) })
+		default:
+			r.write(r.Disk.Sync, func(err error) { answer(yesUnless(err)) })
+		}
+	}
+	r.askHoldings(node, groups, func(_ []uint32, page *holdings) { theirs.add(page) }, check)
+}
+
+// write runs fn away from the events.
+func (r *Recovery) write(fn func() error, done func(error)) {
+	var err error
+	r.Env.Go(func() { err = fn() }, func() { done(err) })
+}
+
+func yesUnless(err error) protocol.Body {
+	if err != nil {
+		return protocol.Refuse(pb.Why_ABSTAIN, err.Error())
+	}
+	return protocol.Yes
+}

@@ -1,0 +1,381 @@
+// Package recovery lets a node that has restarted count in its groups again (rule 20 of docs/protocol.md).
+//
+// Nothing on a disk shows whether it is an older copy of itself. So a node assumes after every start that it
+// has lost its last writes. Each write that counted toward a majority is also on a peer, and the node asks for those:
+//
+//	recovery.go  a group waits until its members have answered
+//	holdings.go  the question, the answer, and what the node then knows that it lacks
+//	absence.go   a peer that is down is declared absent, so that a later restart need not wait for it
+//	excluded.go  which acknowledgements may count together meanwhile
+//
+// Invariants:
+//   - In a group that waits, the replica promises, records and reports nothing.
+//   - Afterwards it keeps the highest promise that any member had. For each repository it names the
+//     furthest entry that any member had, until it has published that far itself.
+//   - A member is asked only after every coordinator has dropped the acknowledgements of the node's
+//     earlier run. Otherwise one of them could complete a majority after the member had answered.
+//   - A member need not answer only if no majority has rested on it and this node alone.
+package recovery
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/call"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// reviewGap spaces the attempts at whatever is unfinished. There is no timer while nothing is.
+	reviewGap = 250 * time.Millisecond
+	// askTimeout covers a peer that lists a page of groups from a slow disk.
+	askTimeout = 5 * time.Second
+)
+
+// Disk is what recovery needs of the store.
+type Disk interface {
+	// GroupDigest and Watermark do not block.
+	GroupDigest(group uint32) uint64
+	Watermark() *pb.Watermark
+	List(group uint32) ([]*pb.Summary, error)
+	Sync() error
+}
+
+// Replica is what recovery needs of the replica, whose Env it shares.
+type Replica interface {
+	// Promised returns a group's promise, or nil.
+	Promised(group uint32) *pb.Epoch
+	// Promise raises a group's promise to at least epoch, and reports whether that is durable yet.
+	Promise(group uint32, epoch *pb.Epoch) (durable bool)
+	// Position returns how far a repository in memory is published, or zero.
+	Position(repo string) uint64
+	// Unfinished lists every repository that may have a recorded entry.
+	Unfinished() []string
+	// Furthest returns a repository's recorded entry or, if it has none or has lost its packs, the last published one.
+	// It blocks, and any goroutine may call it.
+	Furthest(repo string) (*pb.Held, error)
+}
+
+// Start is what a node has found out about its disk before it serves.
+type Start struct {
+	// NewDisk says that the disk has just taken its id, and so has never counted.
+	NewDisk bool
+	// ControlUp says that control has answered. The map is then current, and Reported is from the node's last report.
+	ControlUp bool
+	Reported  []*pb.Absence
+	// Withdrawals is what Options.SaveWithdrawals last saved.
+	Withdrawals []*pb.Watermark
+}
+
+// Options is what a Recovery is made from.
+type Options struct {
+	Env   protocol.Env
+	Self  string
+	Map   *protocol.Map
+	Log   *slog.Logger
+	Disk  Disk
+	Start Start
+	// Waived reports whether an operator has said not to wait for a peer. It must not block.
+	Waived func(node string) bool
+	// Report asks for a report to control soon. It must not block.
+	Report func()
+	// SaveWithdrawals blocks until the list is durable.
+	SaveWithdrawals func([]*pb.Watermark) error
+}
+
+// Recovery is called only from its Env's events, apart from Excluded.
+type Recovery struct {
+	Options
+	// Replica must be set before the first event.
+	Replica Replica
+	calls   *call.Table
+	disk    uint64
+	// waiting holds the groups in which the replica does not count yet.
+	waiting map[uint32]bool
+	// mapIsCurrent is set once the map is known to name every group that the node was in before its start.
+	mapIsCurrent bool
+	peers        map[string]*peer
+	// lacking holds, for each peer, what it had and this node may have lost.
+	lacking map[string]*holdings
+	// steps orders the answers and questions of this run.
+	steps uint64
+	// shared has the groups in which each peer votes too. It is nil after the map changes.
+	shared map[string][]uint32
+	// reviewing is set while a review is due, and reviewingNow while one is due at once.
+	reviewing, reviewingNow bool
+	absences
+}
+
+// peer is the state of the recovery from one other node.
+type peer struct {
+	// toldAt is the step at which its coordinator dropped the earlier run's acknowledgements, or zero.
+	toldAt uint64
+	// askedAt has, for each waiting group that it has answered about, the step at which it was asked.
+	askedAt map[uint32]uint64
+	// busy is set while a question is out.
+	busy bool
+	// absent is this node's last report of it before the start, and absentFrom its report of this node.
+	absent, absentFrom *pb.Absence
+}
+
+// New returns a recovery in which every group waits, unless the disk is new. Call Review to begin.
+func New(o Options) *Recovery {
+	r := &Recovery{
+		Options: o, calls: call.NewTable(o.Env), disk: o.Disk.Watermark().Disk, mapIsCurrent: o.Start.ControlUp,
+		waiting: map[uint32]bool{}, peers: map[string]*peer{}, lacking: map[string]*holdings{},
+	}
+	if !o.Start.NewDisk {
+		for group := range o.Map.Groups() {
+			r.waiting[group] = true
+		}
+	}
+	r.resumeAbsences()
+	return r
+}
+
+func (r *Recovery) peer(node string) *peer {
+	if r.peers[node] == nil {
+		r.peers[node] = &peer{askedAt: map[uint32]uint64{}}
+	}
+	return r.peers[node]
+}
+
+// Waits reports whether the replica must not yet count in a group.
+func (r *Recovery) Waits(group uint32) bool { return r.waiting[group] }
+
+// Receive handles a message addressed to the recovery.
+func (r *Recovery) Receive(from protocol.Peer, m *pb.Message) {
+	answer := func(body protocol.Body) { r.Env.Send(from.Node, protocol.AnswerTo(m, body)) }
+	switch body := m.Body.(type) {
+	case *pb.Message_AskHoldings:
+		r.listHoldings(body.AskHoldings, answer)
+	case *pb.Message_CatchUp:
+		r.catchUpWith(from.Node, body.CatchUp.Groups, answer)
+	case *pb.Message_Withdraw:
+		r.noteWithdrawal(body.Withdraw, answer)
+	default:
+		r.calls.Deliver(from, m)
+	}
+}
+
+// Changed tells the recovery that a node came up or went down.
+func (r *Recovery) Changed(node string, up bool) {
+	r.calls.Changed(node, up)
+	if theirs := r.lacking[node]; up && theirs != nil { // It may be back on another disk.
+		theirs.askedAt = time.Time{}
+	}
+	if up && (r.recordUnknown || slices.Contains(r.onRecord, node)) {
+		r.Report()
+	}
+	r.Review()
+}
+
+// MapChanged tells the recovery that configurations have changed.
+func (r *Recovery) MapChanged() {
+	r.shared = nil
+	r.Review()
+}
+
+// Review takes, in an event of its own, whatever steps have become possible.
+func (r *Recovery) Review() { r.reviewAfter(0, &r.reviewingNow) }
+
+func (r *Recovery) reviewAfter(wait time.Duration, due *bool) {
+	if *due {
+		return
+	}
+	*due = true
+	r.Env.After(wait, func() {
+		*due = false
+		r.reviewGroups()
+		r.reviewLacking()
+		if unfinished := r.reviewAbsences(); unfinished || len(r.waiting)+len(r.lacking) > 0 {
+			r.reviewAfter(reviewGap, &r.reviewing)
+		}
+	})
+}
+
+func (r *Recovery) reviewGroups() {
+	questions := map[string][]uint32{}
+	for _, group := range slices.Sorted(maps.Keys(r.waiting)) {
+		config := r.Map.Config(group)
+		if r.endWait(group) || !r.isMember(config) {
+			continue
+		}
+		toldAt, allTold := r.lastTold(config)
+		for _, node := range r.others(config) {
+			switch p := r.peer(node); {
+			case p.busy || r.Env.UpFor(node) == 0:
+			case p.toldAt == 0:
+				r.tellOfRestart(node)
+			case allTold && p.askedAt[group] <= toldAt:
+				questions[node] = append(questions[node], group)
+			}
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(questions)) {
+		r.recoverFrom(node, questions[node])
+	}
+}
+
+func (r *Recovery) isMember(config *pb.Config) bool {
+	return votesIn(config, protocol.Peer{Node: r.Self, Disk: r.disk})
+}
+
+func votesIn(config *pb.Config, disk protocol.Peer) bool {
+	return slices.ContainsFunc(protocol.Voters(config), disk.Is)
+}
+
+// others returns the other nodes that vote in a group.
+func (r *Recovery) others(config *pb.Config) (nodes []string) {
+	for _, m := range protocol.Voters(config) {
+		if m.Node != r.Self && !slices.Contains(nodes, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+// needed returns those of the others whose answer the group waits for.
+func (r *Recovery) needed(config *pb.Config) []string {
+	return slices.DeleteFunc(r.others(config), func(node string) bool { return r.isExcused(config, node) })
+}
+
+// isExcused reports whether all that this node may have lost in a group is also on some member other than node.
+func (r *Recovery) isExcused(config *pb.Config, node string) bool {
+	p := r.peer(node)
+	if r.stands(p.absent) || r.Waived(node) && r.Env.UpFor(node) == 0 {
+		return true
+	}
+	return r.stands(p.absentFrom) && votesIn(config, protocol.Peer{Node: node, Disk: p.absentFrom.Since.Disk})
+}
+
+// lastTold returns the step by which every needed member had heard of the restart, if all have.
+func (r *Recovery) lastTold(config *pb.Config) (step uint64, all bool) {
+	for _, node := range r.needed(config) {
+		if r.peer(node).toldAt == 0 {
+			return 0, false
+		}
+		step = max(step, r.peer(node).toldAt)
+	}
+	return step, true
+}
+
+// endWait lets the replica count in a group if it may, and reports whether it does.
+func (r *Recovery) endWait(group uint32) bool {
+	config := r.Map.Config(group)
+	if r.isMember(config) && !r.hasAnswers(config) || !r.isMember(config) && !r.mapIsCurrent {
+		return false
+	}
+	delete(r.waiting, group)
+	for _, node := range r.others(config) {
+		delete(r.peer(node).askedAt, group)
+	}
+	return true
+}
+
+func (r *Recovery) hasAnswers(config *pb.Config) bool {
+	toldAt, allTold := r.lastTold(config)
+	answered := func(node string) bool { return r.peer(node).askedAt[config.Group] > toldAt }
+	switch others := r.others(config); {
+	case !allTold || slices.ContainsFunc(r.needed(config), func(node string) bool { return !answered(node) }):
+		return false
+	case r.Replica.Promised(config.Group).GetVersion() > config.Version: // The group has members that this map lacks.
+		return false
+	default:
+		// Even if all are excused, one must answer. Only its answer shows that no absence was withdrawn.
+		return len(others) == 0 || slices.ContainsFunc(others, answered)
+	}
+}
+
+func (r *Recovery) tellOfRestart(node string) {
+	p := r.peer(node)
+	p.busy = true
+	m := &pb.Message{To: pb.Role_COORDINATOR, From: pb.Role_RECOVERY, Body: &pb.Message_Restarted{Restarted: &pb.Done{}}}
+	r.calls.Ask(node, m, reviewGap+4*r.Env.RoundTrip(), func(answer *pb.Message) {
+		p.busy = false
+		if answer.GetDone() != nil {
+			r.steps++
+			p.toldAt = r.steps
+			r.Review()
+		}
+	})
+}
+
+// recoverFrom asks a peer what it holds of some groups. Each group goes on as soon as its own answers are in.
+func (r *Recovery) recoverFrom(node string, groups []uint32) {
+	p := r.peer(node)
+	r.steps++
+	askedAt := r.steps
+	p.busy = true
+	r.askHoldings(node, groups, func(page []uint32, theirs *holdings) {
+		if r.lacking[node] == nil {
+			r.lacking[node] = newHoldings(r.Env.Now())
+		}
+		r.lacking[node].add(theirs)
+		for _, group := range page {
+			if r.waiting[group] {
+				p.askedAt[group] = askedAt
+				r.endWait(group)
+			}
+		}
+	}, func(complete bool) {
+		p.busy = false
+		if complete {
+			r.Review()
+		}
+	})
+}
+
+// Awaited returns the peers that are down and that some group or repository waits for, and how many groups wait.
+func (r *Recovery) Awaited() (nodes []string, groups int) {
+	awaited := map[string]bool{}
+	for group := range r.waiting {
+		if config := r.Map.Config(group); r.isMember(config) {
+			groups++
+			for _, node := range r.needed(config) {
+				awaited[node] = awaited[node] || r.peer(node).askedAt[group] == 0
+			}
+		}
+	}
+	for node, theirs := range r.lacking {
+		awaited[node] = awaited[node] || len(theirs.entries) > 0
+	}
+	maps.DeleteFunc(awaited, func(node string, is bool) bool { return !is || r.Env.UpFor(node) > 0 })
+	return slices.Sorted(maps.Keys(awaited)), groups
+}
+
+// Idle reports whether the replica counts in all its groups, and has caught up with all that it may have lost.
+func (r *Recovery) Idle() bool {
+	_, groups := r.Awaited()
+	return groups+len(r.lacking) == 0
+}
+
+// PeerReported takes the absences in a peer's latest report to control.
+func (r *Recovery) PeerReported(node string, absences []*pb.Absence) {
+	if i := slices.IndexFunc(absences, func(a *pb.Absence) bool { return a.Node == r.Self && a.OthersCaughtUp }); i >= 0 {
+		r.peer(node).absentFrom = absences[i]
+		r.Review()
+	}
+}
+
+// sharedWith returns, for each peer, the groups in which it and this node both vote.
+func (r *Recovery) sharedWith() map[string][]uint32 {
+	if r.shared == nil {
+		r.shared = map[string][]uint32{}
+		for group := range r.Map.Groups() {
+			if config := r.Map.Config(group); r.isMember(config) {
+				for _, node := range r.others(config) {
+					r.shared[node] = append(r.shared[node], group)
+				}
+			}
+		}
+	}
+	return r.shared
+}
+
+func message(body protocol.Body) *pb.Message {
+	return &pb.Message{To: pb.Role_RECOVERY, From: pb.Role_RECOVERY, Body: body}
+}

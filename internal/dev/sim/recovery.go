@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
+)
+
+func (p *process) withRecovery(use func(*recovery.Recovery)) {
+	p.set.ReplicaLoop.Do(func() { use(p.set.Recovery) })
+}
+
+func (p *process) waived(peer string) bool { return p.savedRecords[p.named[peer].index].lost }
+
+func (p *process) saveWithdrawals(all []*pb.Watermark) error {
+	p.sleep(p.upTo(time.Millisecond))
+	p.withdrawals = all
+	p.counts["withdrawals noted"]++
+	return nil
+}
+
+func (p *process) reportSoon() {
+	if !p.reportDue {
+		p.reportDue = true
+		p.after(p.between(time.Millisecond, 60*time.Millisecond), func() {
+			p.reportDue = false
+			p.reportOrWithdraw()
+		})
+	}
+}
+
+// reportOrWithdraw is one round of the real node's reports. It says whether the next can wait.
+func (p *process) reportOrWithdraw() (calm bool) {
+	if !p.reportToControl() {
+		if !p.dead {
+			p.withRecovery((*recovery.Recovery).ReportFailed)
+		}
+		return false
+	}
+	p.withRecovery(func(r *recovery.Recovery) {
+		awaited, _ := r.Awaited()
+		for _, node := range awaited {
+			r.PeerReported(node, p.control.records[p.named[node].index].absences)
+		}
+		calm = len(awaited) == 0
+	})
+	return calm
+}
+
+// reportAbsences is the part of a report that the recovery gives. A report may reach control though its answer is lost.
+func (p *process) reportAbsences() (answered bool) {
+	answered = p.control.slow == 0 || p.chance(0.7)
+	p.withRecovery(func(r *recovery.Recovery) {
+		if absences := r.Reporting(); answered || p.chance(0.5) {
+			p.control.records[p.index].absences = absences
+			p.counts["absences reported"] += len(absences)
+		}
+		if answered {
+			r.Reported()
+		}
+	})
+	return answered
+}
+
+// lostWrites reports whether the disk was put back unnoticed, and has yet to get back what had committed by its next start.
+func (d *disk) lostWrites() bool {
+	if d.unnoticed == nil {
+		return false
+	}
+	if p := d.process; p.dead || p.set == nil || d != d.machine.disk || !p.set.Recovery.Idle() {
+		return true
+	}
+	for _, r := range d.repos {
+		member := protocol.HasMember(d.control.config(r.group), protocol.Peer{Node: d.name, Disk: d.Watermark().Disk})
+		if member && d.images[d.synced].copies[r.index].position() < min(d.unnoticed[r.index], r.head().Position) {
+			return true
+		}
+	}
+	d.unnoticed = nil
+	delete(d.undone, protocol.Peer{Node: d.name, Disk: d.Watermark().Disk})
+	return false
+}
+
+// positions returns how far each repository may have committed.
+func (w *world) positions() *[maxRepos]uint64 {
+	var positions [maxRepos]uint64
+	for _, r := range w.repos {
+		positions[r.index] = r.head().Position
+	}
+	return &positions
+}
+
+// counts reports whether a member's answers about a repository can count with those of the members that are healthy.
+func (m *machine) countsIn(r *repo, config *pb.Config) bool {
+	set := m.process.set
+	if set == nil || set.Recovery.Waits(r.group) {
+		return false
+	}
+	held := set.Recovery.Lacks(r.name, m.disk.current().copies[r.index].position())
+	healthy := func(node string) bool { return m.named[node].healthy() }
+	return !slices.ContainsFunc(set.Recovery.Excluded(config), healthy) &&
+		(held == nil || !slices.ContainsFunc(protocol.NodesOf(config), func(node string) bool { return !healthy(node) }))
+}
+
+// rollBackUnwitnessed puts a disk back as most other nodes lose power. Some of those stay down for long.
+func (b blow) rollBackUnwitnessed() {
+	b.rollBack()
+	for _, m := range b.nodes {
+		if !m.process.dead && b.chance(0.7) {
+			m.process.kill()
+			b.during(pick(b.world, b.while(), b.between(time.Second, 20*time.Second)), m.start)
+		}
+	}
+}
+
+// longSilence lasts long enough for a node to be declared absent. Control may be down by the time that it returns.
+func (b blow) longSilence() {
+	b = b.onNode()
+	d := b.between(time.Second, 5*time.Second)
+	if other := pick(b.world, b.nodes...); other != b.machine && b.chance(0.5) {
+		b.during(d, nil, &b.troubles, &b.cuts[b.index][other.index])
+	} else {
+		b.process.pausedUntil = max(b.process.pausedUntil, b.now+d)
+		b.during(d, nil, &b.troubles)
+	}
+	if b.chance(0.5) {
+		b.during(d-b.upTo(d/4), func() { b.during(b.between(time.Second, 10*time.Second), b.control.resume, &b.control.down) })
+	}
+}

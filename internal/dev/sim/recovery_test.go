@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+)
+
+// These are about rule 20. In each, no witness can tell that a disk is old.
+func TestScenariosOfRecovery(t *testing.T) {
+	playAll(t, []scenario{
+		{"an old disk waits for the only other holder of its last write", (*scene).onlyHolderIsDown},
+		{"an old disk takes a lost entry from a holder that has forgotten hearing of it", (*scene).holderForgets},
+		{"a restart beside a peer that is long dead waits for nobody", (*scene).longDeadPeer},
+		{"nor does the return of a node that died long before its peer", (*scene).longDeadSelf},
+		{"nor does a start after a clean stop", (*scene).cleanStop},
+		{"a node is excused only once the others have caught up with it", (*scene).othersLag},
+		{"a peer that returns while control is down counts again", (*scene).returnWithoutControl},
+		{"an absence that was withdrawn through a peer excuses nobody", (*scene).withdrawnAbsence},
+		{"two nodes of which one has declared the other absent commit nothing alone", (*scene).absentPairAlone},
+		{"an acknowledgement from before a restart completes no majority", (*scene).lateSecondAck},
+		{"an old disk takes up the promise that it lost", (*scene).lostPromise},
+		{"replicas with different entries at one position are found", (*scene).twins},
+	})
+}
+
+// powerCut kills nodes, which forget all that they have heard of their peers' disks since forgetAfter was called.
+func (s *scene) forgetAfter() (powerCut func(nodes ...*machine)) {
+	remembered := map[*machine]memory{}
+	for _, node := range s.nodes {
+		remembered[node] = node.memory
+	}
+	return func(nodes ...*machine) {
+		for _, node := range nodes {
+			node.process.kill()
+			node.process.muted, node.memory = true, remembered[node]
+		}
+	}
+}
+
+// loseBehindAPush has A and B alone take a push, and then kills them. B's disk goes back to before it, and nobody can tell.
+func (s *scene) loseBehindAPush() {
+	s.wait(time.Second)
+	powerCut, before := s.forgetAfter(), s.b.disk.synced
+	answer := s.pushX(s.g1, nil)
+	s.wait(10 * moment)
+	s.accepted(answer)
+	powerCut(s.a, s.b)
+	s.b.disk.putBack(s.b.disk.synced - before)
+}
+
+// withControl lets time pass while control answers.
+func (s *scene) withControl(d time.Duration) {
+	s.control.down = 0
+	s.wait(d)
+	s.control.down = 1
+}
+
+// refusesRival demands that a second push from the same value does not win. The ledger checks what is committed.
+func (s *scene) refusesRival() {
+	answer := s.pushX(s.g2, nil)
+	s.withControl(15 * time.Second)
+	require.NotEqual(s.t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict())
+}
+
+func (s *scene) onlyHolderIsDown() {
+	s.create(s.a)
+	s.c.process.kill()
+	s.withControl(5 * time.Second)
+	s.loseBehindAPush()
+	s.startWithControl(s.b)
+	s.startWithControl(s.c)
+	s.refusesRival()
+	s.a.start()
+}
+
+func (s *scene) holderForgets() {
+	s.create(s.a)
+	s.jam(traffic{to: s.c})
+	s.jam(traffic{kind: kind[*pb.Message_Publish]()})
+	s.loseBehindAPush()
+	s.c.process.kill()
+	s.jams = nil
+	// A tells what it holds, but takes no part in anything else.
+	s.jam(traffic{to: s.a, kind: settles}, traffic{to: s.a, kind: kind[*pb.Message_Probe]()}, traffic{from: s.a, kind: claims})
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		s.startWithControl(node)
+	}
+	s.withControl(5 * moment)
+	s.r.locateAndRead(s.g2.process, &pb.Read{}, func() {})
+	s.elect(s.b)
+	s.refusesRival()
+}
+
+func (s *scene) longDeadPeer() {
+	s.create(s.a)
+	s.c.process.kill()
+	s.withControl(3 * time.Second)
+	for range 2 {
+		s.a.process.kill()
+		s.b.process.kill()
+		s.startWithControl(s.a)
+		s.startWithControl(s.b)
+		s.withControl(time.Second)
+	}
+	s.takesPush()
+	s.c.start()
+}
+
+func (s *scene) longDeadSelf() {
+	s.create(s.a)
+	s.c.process.kill()
+	s.withControl(3 * time.Second)
+	s.b.process.kill()
+	s.startWithControl(s.c)
+	s.withControl(2 * time.Second)
+	s.takesPush()
+	s.b.start()
+}
+
+func (s *scene) cleanStop() {
+	s.create(s.a)
+	s.control.down = 0
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		node.process.stop(node.process.kill)
+	}
+	s.withControl(time.Second)
+	s.startWithControl(s.a)
+	s.startWithControl(s.b)
+	s.withControl(time.Second)
+	s.takesPush()
+	s.c.start()
+}
+
+// C misses a push and cannot pull it. A outlives B, and declares it absent.
+func (s *scene) othersLag() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.jam(traffic{from: s.a, to: s.c, kind: records}, traffic{from: s.a, to: s.c, kind: runs}, traffic{kind: kind[*pb.Message_Pulled]()},
+		traffic{kind: kind[*pb.Message_Publish]()}, traffic{from: s.b, to: s.c}, traffic{kind: kind[*pb.Message_Advance]()})
+	before := s.b.disk.synced
+	s.accepted(s.pushX(s.g1, nil))
+	s.b.process.kill()
+	s.b.disk.putBack(s.b.disk.synced - before)
+	s.withControl(4 * time.Second)
+	s.a.process.kill()
+	s.jams = nil
+	s.startWithControl(s.b)
+	s.refusesRival()
+	s.a.start()
+}
+
+// absentThenBack has A and B report C absent. C returns while control is down.
+func (s *scene) absentThenBack() {
+	s.create(s.a)
+	s.c.process.pausedUntil = s.now + 4*time.Second
+	s.changed()
+	s.withControl(3 * time.Second)
+	s.wait(time.Second)
+	s.changed()
+	s.wait(3 * time.Second)
+}
+
+func (s *scene) returnWithoutControl() {
+	s.absentThenBack()
+	s.b.process.kill()
+	s.takesPush()
+	s.b.start()
+}
+
+func (s *scene) withdrawnAbsence() {
+	s.absentThenBack()
+	s.b, s.a, s.c = s.a, s.c, s.b // The node that reported goes back in time, and the one that returned is the other holder.
+	s.elect(s.a)
+	s.jam(traffic{to: s.c})
+	s.loseBehindAPush()
+	s.jams = nil
+	s.startWithControl(s.b)
+	s.refusesRival()
+	s.a.start()
+}
+
+// B cannot reach A, and has said so to control. C coordinates, reaches both, and has a stalled disk.
+func (s *scene) absentPairAlone() {
+	s.create(s.c)
+	s.lies[s.b.index][s.a.index] = -1
+	s.changed()
+	s.withControl(3 * time.Second)
+	s.jam(traffic{from: s.c, to: s.c, kind: records})
+	answer := s.pushX(s.g1, nil)
+	s.wait(10 * moment)
+	require.NotEqual(s.t, router.Decided, answer.Status)
+	s.lies[s.b.index][s.a.index] = 0
+	s.changed()
+	s.withControl(time.Second)
+	s.accepted(answer)
+}
+
+// A coordinates, and has B's acknowledgement. B loses the write, and recovers before C records it.
+func (s *scene) lateSecondAck() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.twoRounds = true
+	s.jam(traffic{from: s.a, to: s.a, kind: records}, traffic{from: s.b, to: s.c, kind: kind[*pb.Message_Compare]()})
+	toC := s.jam(traffic{from: s.a, to: s.c, kind: records})
+	before := s.b.disk.synced
+	answer := s.pushX(s.g1, nil)
+	s.jam(traffic{from: s.a, to: s.b, kind: records}, traffic{to: s.a, kind: kind[*pb.Message_Recall]()})
+	s.b.process.kill()
+	s.b.disk.putBack(s.b.disk.synced - before)
+	s.startWithControl(s.b)
+	s.until(func() bool { return !s.b.process.set.Recovery.Waits(0) })
+	toC()
+	s.wait(moment)
+	require.NotEqual(s.t, router.Decided, answer.Status)
+}
+
+// B and A elect A and take a push. C, which coordinated before, has heard nothing.
+func (s *scene) lostPromise() {
+	s.create(s.c)
+	s.wait(time.Second)
+	s.jam(traffic{from: s.a, to: s.c}, traffic{from: s.b, to: s.c})
+	powerCut, before := s.forgetAfter(), s.b.disk.synced
+	s.elect(s.a)
+	promised := s.b.disk.current().promises[0]
+	powerCut(s.a, s.b)
+	s.b.disk.putBack(s.b.disk.synced - before)
+	s.jams = nil
+	s.jam(traffic{kind: claims})
+	s.startWithControl(s.a)
+	s.startWithControl(s.b)
+	s.withControl(time.Second)
+	require.Equal(s.t, promised, s.b.disk.current().promises[0])
+}
+
+// twins gives C another entry than the others have, at their position. No client touches the repository.
+func (s *scene) twins() {
+	s.forkBy(s.c, 1)
+	s.c.start()
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"quorate/internal/consensus/eventloop"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/wake"
+)
+
+const (
+	reportGap = 3 * time.Second
+	// leastReportGap gathers into one report the peers that return at about the same time.
+	leastReportGap = 50 * time.Millisecond
+)
+
+// keepReporting reports now and then, and whenever the recovery asks.
+func (n *node) keepReporting(ctx context.Context) {
+	for {
+		gap := reportGap
+		switch err := n.report(ctx); {
+		case final(err):
+			n.stop(err)
+		case err != nil:
+			gap = controlTimeout
+			n.withRecovery((*recovery.Recovery).ReportFailed)
+		case n.askAfterAwaited(ctx):
+			gap = controlTimeout
+		}
+		if wake.After(ctx, leastReportGap) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.reportDue:
+		case <-time.After(gap):
+		}
+	}
+}
+
+func (n *node) withRecovery(use func(*recovery.Recovery)) {
+	n.replicaLoop.Do(func() { use(n.roles.Load().Recovery) })
+}
+
+func (n *node) report(ctx context.Context) error {
+	n.reporting.Lock()
+	defer n.reporting.Unlock()
+	if err := n.confirm(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	usage := n.store.Usage()
+	groups, sizes := n.store.GroupSizes()
+	err := n.control.ReportWithAbsences(ctx, n.info(), &clustermap.Usage{
+		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
+		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
+	}, func() (absences []*pb.Absence, _ *pb.Watermark) {
+		n.withRecovery(func(r *recovery.Recovery) { absences = r.Reporting() })
+		return absences, n.store.Watermark()
+	})
+	if err == nil {
+		n.withRecovery((*recovery.Recovery).Reported)
+	}
+	return err
+}
+
+// askAfterAwaited looks for the last reports of the peers that the node waits for, and reports whether there are any such peers.
+func (n *node) askAfterAwaited(ctx context.Context) bool {
+	var awaited []string
+	var groups int
+	n.withRecovery(func(r *recovery.Recovery) { awaited, groups = r.Awaited() })
+	if len(awaited) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	reports, _ := n.control.ReportsOf(ctx, awaited) // The next round asks again.
+	n.withRecovery(func(r *recovery.Recovery) {
+		for node, report := range reports {
+			r.PeerReported(node, report.Absences)
+		}
+	})
+	n.waitingLog.Do(func() {
+		n.log.Info("waiting for peers that may hold this disk's last writes", "peers", awaited, "groups", groups)
+	})
+	return true
+}
+
+// reportStop declares every peer absent, so that the next start need not wait for one that is down by then.
+func (n *node) reportStop(ctx context.Context) error {
+	syncing, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	_, _ = eventloop.Await(syncing, n.replicaLoop, func(done func(struct{}, error)) { // Without the sync, the report names no new absence.
+		n.roles.Load().Recovery.Stop(func() { done(struct{}{}, nil) })
+	})
+	return n.report(ctx)
+}
+
+// waived reports whether an operator has given a peer up, or has vouched for this start of the node's own disk.
+func (n *node) waived(peer string) bool {
+	view, own := n.control.View(), n.store.Watermark()
+	trusted := view.Node(n.cfg.Name).GetTrusted()
+	return view.Node(peer).GetState() == clustermap.State_REMOVED || view.Node(peer).GetLost() ||
+		trusted.GetDisk() == own.Disk && trusted.GetStarts() == own.Starts && !n.trustedAtStart.EqualVT(trusted)
+}
