@@ -21,6 +21,7 @@ type nodesCommand struct {
 	Drain   nodesDrain   `cmd:"" help:"Move every group off nodes, and say when they are safe to stop."`
 	Undrain nodesUndrain `cmd:"" help:"Let nodes that were drained or removed take groups again."`
 	Remove  nodesRemove  `cmd:"" help:"Take out nodes that are empty or down."`
+	Trust   nodesTrust   `cmd:"" help:"Vouch for the disks of restarted nodes, so that they stop waiting for peers that are down."`
 	Pin     nodesPin     `cmd:"" help:"Keep a repository, and the others of its group, on chosen machines."`
 	Unpin   nodesUnpin   `cmd:"" help:"Lift a pin."`
 }
@@ -62,6 +63,8 @@ func nodeState(n types.NodeStatus) string {
 		return state + ",drained"
 	case n.Drain != nil:
 		return state + ",draining"
+	case len(n.Awaited) > 0:
+		return state + ",waiting"
 	case n.ReadOnly:
 		return state + ",read-only"
 	case n.NearlyFull:
@@ -148,6 +151,12 @@ type nodesRemove struct{ nodeNames }
 
 func (c *nodesRemove) Run(s *session) error {
 	return s.done(s.RemoveNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Removed: "+report.Few(c.Nodes))
+}
+
+type nodesTrust struct{ nodeNames }
+
+func (c *nodesTrust) Run(s *session) error {
+	return s.done(s.TrustNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Trusted until their next start: "+report.Few(c.Nodes))
 }
 
 type nodesPin struct {

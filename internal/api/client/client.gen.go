@@ -88,6 +88,12 @@ func (c *Client) RemoveNodes(ctx context.Context, body types.NodesRequest, heade
 	return c.do(ctx, r)
 }
 
+// TrustNodes calls POST /nodes/trust. Vouch that restarted nodes' disks have lost nothing, so that they stop waiting for peers that are down.
+func (c *Client) TrustNodes(ctx context.Context, body types.NodesRequest, headers ...Header) error {
+	r := call{method: "POST", path: expand("/nodes/trust"), headers: headers, body: body}
+	return c.do(ctx, r)
+}
+
 // UndrainNodes calls POST /nodes/undrain. Let nodes that were drained or removed take groups again.
 func (c *Client) UndrainNodes(ctx context.Context, body types.NodesRequest, headers ...Header) error {
 	r := call{method: "POST", path: expand("/nodes/undrain"), headers: headers, body: body}

@@ -42,6 +42,7 @@ func (s *Server) listDrains(c *call) error {
 
 func (s *Server) drainNodes(c *call) error   { return changeNodes(c, s.Admin().Drain) }
 func (s *Server) undrainNodes(c *call) error { return changeNodes(c, s.Admin().Undrain) }
+func (s *Server) trustNodes(c *call) error   { return changeNodes(c, s.Admin().Trust) }
 func (s *Server) removeNodes(c *call) error  { return changeNodes(c, s.Admin().Remove) }
 
 func changeNodes(c *call, change func(context.Context, []string) error) error {

@@ -16,6 +16,7 @@ func (s *Server) operations() []route {
 		{"POST", "nodes/drain", "admin", s.drainNodes, inputs{body: true}},
 		{"POST", "nodes/pin", "admin", s.pinRepo, inputs{body: true}},
 		{"POST", "nodes/remove", "admin", s.removeNodes, inputs{body: true}},
+		{"POST", "nodes/trust", "admin", s.trustNodes, inputs{body: true}},
 		{"POST", "nodes/undrain", "admin", s.undrainNodes, inputs{body: true}},
 		{"GET", "openapi.yaml", "", s.getSpecification, inputs{}},
 		{"GET", "repos", "", s.listRepos, inputs{query: map[string]arity{"prefix": one, "after": one, "limit": one, "deleted": one}}},

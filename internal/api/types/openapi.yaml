@@ -492,6 +492,13 @@ paths:
       x-scope: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NodesRequest"}}}}
       responses: *done
+  /nodes/trust:
+    post:
+      operationId: trustNodes
+      summary: Vouch that restarted nodes' disks have lost nothing, so that they stop waiting for peers that are down.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NodesRequest"}}}}
+      responses: *done
   /nodes/remove:
     post:
       operationId: removeNodes
@@ -1212,6 +1219,8 @@ components:
         stale_names: {type: array, items: {type: string}, description: "A few of its stale replicas."}
         unchecked: {type: array, items: {type: string}, description: "A few of the peers that are up, but that it could not compare itself with."}
         slow: {type: string, enum: [slow network, slow disk], x-go-type: string, description: "Set if the gateway finds it slow. Other nodes then coordinate and serve in its place."}
+        waiting_groups: {type: integer, description: "The groups in which it does not count yet since its start."}
+        awaited: {type: array, items: {type: string}, description: "A few of the peers that are down and that it waits for."}
         slow_peers: {type: array, items: {type: string}, description: "A few of the peers that it finds slow."}
     Groups:
       type: object

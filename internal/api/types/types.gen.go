@@ -408,16 +408,19 @@ type NodeRemains struct {
 
 // NodeStatus defines model for NodeStatus.
 type NodeStatus struct {
-	Address      string `json:"address"`
-	Drain        *Drain `json:"drain,omitempty"`
-	FreeBytes    Count  `json:"free_bytes"`
-	Groups       int    `json:"groups"`
-	Homes        int    `json:"homes"`
-	Machine      string `json:"machine"`
-	Name         string `json:"name"`
-	NearlyFull   bool   `json:"nearly_full,omitempty"`
-	ReadOnly     bool   `json:"read_only,omitempty"`
-	Repositories Count  `json:"repositories"`
+	Address string `json:"address"`
+
+	// Awaited A few of the peers that are down and that it waits for.
+	Awaited      []string `json:"awaited,omitempty"`
+	Drain        *Drain   `json:"drain,omitempty"`
+	FreeBytes    Count    `json:"free_bytes"`
+	Groups       int      `json:"groups"`
+	Homes        int      `json:"homes"`
+	Machine      string   `json:"machine"`
+	Name         string   `json:"name"`
+	NearlyFull   bool     `json:"nearly_full,omitempty"`
+	ReadOnly     bool     `json:"read_only,omitempty"`
+	Repositories Count    `json:"repositories"`
 
 	// SilentSeconds How long the planner has missed its reports.
 	SilentSeconds int `json:"silent_seconds,omitempty"`
@@ -438,7 +441,10 @@ type NodeStatus struct {
 	// Unchecked A few of the peers that are up, but that it could not compare itself with.
 	Unchecked []string `json:"unchecked,omitempty"`
 	Up        bool     `json:"up"`
-	Weight    float64  `json:"weight"`
+
+	// WaitingGroups The groups in which it does not count yet since its start.
+	WaitingGroups int     `json:"waiting_groups,omitempty"`
+	Weight        float64 `json:"weight"`
 
 	// WrongDisk It answers from another disk than the map's.
 	WrongDisk bool   `json:"wrong_disk,omitempty"`

@@ -37,6 +37,8 @@ type absences struct {
 	catchingUp map[string]bool
 	// onRecord lists the peers that control's copy of the report may name, and sent those of the last attempt at a report.
 	onRecord, sent []string
+	// sentInFull lists those of sent that the others have caught up for, and logged is what it was at the last success.
+	sentInFull, logged []string
 	// recordUnknown is set from a start without control until the first report. Any peer may be on record then.
 	recordUnknown bool
 	// withdrawal voids all that is on record. It is nil until one is needed. The peers in notedBy have saved it.
@@ -191,10 +193,13 @@ func (r *Recovery) askInTurn(nodes []string, groups map[string][]uint32, done fu
 // Reporting returns the absences for a report that is about to be written. Read the watermark for that report afterwards.
 // Reports must not overlap.
 func (r *Recovery) Reporting() (report []*pb.Absence) {
-	r.sent = nil
+	r.sent, r.sentInFull = nil, nil
 	for _, node := range slices.Sorted(maps.Keys(r.absent)) {
 		if a := r.absent[node]; a.Since != nil {
 			report, r.sent = append(report, a), append(r.sent, node)
+			if a.OthersCaughtUp {
+				r.sentInFull = append(r.sentInFull, node)
+			}
 			r.withdrawal, r.notedBy = nil, nil
 			if !slices.Contains(r.onRecord, node) {
 				r.onRecord = append(r.onRecord, node)
@@ -210,6 +215,12 @@ func (r *Recovery) Reported() {
 	if !r.mapIsCurrent {
 		r.Review()
 	}
+	for _, node := range r.sentInFull {
+		if !slices.Contains(r.logged, node) {
+			r.Log.Info("reported a peer absent", "peer", node)
+		}
+	}
+	r.logged = r.sentInFull
 	r.onRecord, r.recordUnknown, r.mapIsCurrent = slices.Clone(r.sent), false, true
 	r.withdrawal, r.notedBy = nil, nil
 	r.updateExcluded()
@@ -230,12 +241,19 @@ func (r *Recovery) ReportFailed() {
 	for _, node := range slices.Sorted(maps.Keys(r.sharedWith())) {
 		if !slices.Contains(r.notedBy, node) && r.Env.UpFor(node) > 0 {
 			r.calls.Ask(node, message(&pb.Message_Withdraw{Withdraw: withdrawal}), askTimeout, func(m *pb.Message) {
-				if m.GetDone() != nil && r.withdrawal == withdrawal {
-					r.notedBy = append(r.notedBy, node)
-					r.updateExcluded()
+				if m.GetDone() != nil && r.withdrawal == withdrawal && !slices.Contains(r.notedBy, node) {
+					r.withdrawalNotedBy(node)
 				}
 			})
 		}
+	}
+}
+
+func (r *Recovery) withdrawalNotedBy(node string) {
+	r.notedBy = append(r.notedBy, node)
+	r.updateExcluded()
+	if len(r.notedBy) == len(r.sharedWith()) {
+		r.Log.Info("peers have noted the withdrawal of its absences")
 	}
 }
 

@@ -106,6 +106,8 @@ type Recovery struct {
 	shared map[string][]uint32
 	// reviewing is set while a review is due, and reviewingNow while one is due at once.
 	reviewing, reviewingNow bool
+	// recovered is set once the end of the recovery has been logged.
+	recovered bool
 	absences
 }
 
@@ -191,6 +193,10 @@ func (r *Recovery) reviewAfter(wait time.Duration, due *bool) {
 		*due = false
 		r.reviewGroups()
 		r.reviewLacking()
+		if !r.recovered && r.Idle() {
+			r.recovered = true
+			r.Log.Info("counts in all its groups")
+		}
 		if unfinished := r.reviewAbsences(); unfinished || len(r.waiting)+len(r.lacking) > 0 {
 			r.reviewAfter(reviewGap, &r.reviewing)
 		}

@@ -1,15 +1,12 @@
 package replica
 
-import (
-	"quorate/internal/consensus/protocol"
-	"quorate/internal/consensus/protocol/pb"
-)
+import "quorate/internal/consensus/protocol/pb"
 
 // setAside answers once the objects of a recorded entry from before a reopening are safe from its replacement (rule 17).
 func (p *repo) setAside(req request, asked *pb.SetAside) {
 	switch recorded := p.row.Recorded; {
 	case recorded == nil || recorded.Epoch.GetVersion() >= asked.BeforeVersion:
-		p.replica.answer(req, protocol.Yes)
+		p.replica.acknowledge(req)
 	case p.busy || p.paused():
 		p.replica.abstain(req)
 	default:
@@ -20,7 +17,7 @@ func (p *repo) setAside(req request, asked *pb.SetAside) {
 				p.replica.abstain(req)
 				return
 			}
-			p.replica.answer(req, protocol.Yes)
+			p.replica.acknowledge(req)
 		})
 	}
 }

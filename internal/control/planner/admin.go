@@ -126,6 +126,25 @@ func (a *Admin) Remove(ctx context.Context, names []string) error {
 	})
 }
 
+// Trust ends the wait of restarted nodes for peers that are down, on the operator's word that their disks have lost nothing.
+// The word covers only the start that each node has last reported.
+func (a *Admin) Trust(ctx context.Context, names []string) error {
+	reports, err := a.ReportsOf(ctx, names)
+	if err != nil {
+		return err
+	}
+	running := a.running(ctx, names)
+	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+		rows, err := v.EditNodes(names, func(n *clustermap.Node) { n.Trusted = reports[n.Info.Name].Watermark })
+		for _, name := range names {
+			if err == nil && !slices.Contains(running, name) {
+				err = fmt.Errorf("%w: %s is down; name the nodes that wait, and not those that they wait for", clustermap.ErrRefused, name)
+			}
+		}
+		return rows, err
+	})
+}
+
 // running returns those of names that answer now.
 func (a *Admin) running(ctx context.Context, names []string) []string {
 	nodes := slices.DeleteFunc(a.View().Nodes(), func(n *clustermap.Node) bool { return !slices.Contains(names, n.Info.Name) })

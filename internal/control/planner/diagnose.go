@@ -2,10 +2,12 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/control/report"
 )
 
@@ -42,6 +44,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 		s.problem(fmt.Sprintf("closed groups, which have lost most of their disks: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
 			"Bring the disks back. Only if they are gone for good, run `quorate control reopen`, which first says what may be lost.")
 	}
+	s.diagnoseRestarts()
 	if s.Groups.Unavailable > 0 {
 		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),
 			"Bring their nodes back. If those are gone for good, run `quorate control reopen NODE...`.")
@@ -63,6 +66,21 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 		s.nodesProblem(func(n types.NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }, "draining, with nowhere for their groups to go",
 			"Start or add a node, free some space, or run `quorate nodes undrain NAME`.")
 	}
+}
+
+// diagnoseRestarts explains why a node that is up does not count yet (rule 20).
+func (s diagnosis) diagnoseRestarts() {
+	var awaited []string
+	for _, n := range s.Nodes {
+		awaited = append(awaited, n.Awaited...)
+	}
+	awaited = slices.Compact(slices.SortedFunc(slices.Values(awaited), clustermap.CompareNames))
+	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) > 0 },
+		fmt.Sprintf("restarted nodes that wait for %s, which may have the only other copy of their last writes", report.Few(awaited)),
+		"Start the nodes that they wait for. If that takes too long, and you are sure that a waiting node's data was not put back "+
+			"from a snapshot or a backup, run `quorate nodes trust NAME` for it.")
+	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) == 0 && n.WaitingGroups > 0 },
+		"restarted nodes that are still asking their peers what they may have lost", "Wait. If it lasts, check the network between them.")
 }
 
 func closedRepos(closed []types.ClosedGroup) string {

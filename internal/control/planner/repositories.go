@@ -29,7 +29,7 @@ func (f *fleet) countRepositories() *types.Repositories {
 	for group, c := range configs {
 		counts.Total += sizes[group]
 		switch {
-		case !protocol.IsMajority(c.Members, f.up):
+		case !f.available(c):
 			counts.Unavailable += sizes[group]
 		case !protocol.IsMajority(c.Members, f.writable):
 			counts.Unwritable += sizes[group]

@@ -41,8 +41,8 @@ func (a *Admin) Status(ctx context.Context) *types.Status {
 		s.ControlUp = a.learn(ctx, &known) == nil
 	}
 	f := newFleet(known.view, func(node string) condition {
-		_, up := surveys[node]
-		return condition{up, time.Duration(known.plan.Silent[node]) * time.Second, known.reports[node].GetUsage()}
+		survey, up := surveys[node]
+		return condition{up, time.Duration(known.plan.Silent[node]) * time.Second, known.reports[node].GetUsage(), survey.Awaited}
 	})
 	s.Planner, s.Settings = known.plan.Planner, settingsOf(known.view.Cluster())
 	s.Nodes, s.Groups, s.Pins = f.describe(surveys), f.count(f.steps()), pins(known.view)
@@ -132,6 +132,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 			Repositories: c.usage.GetRepositories(), FreeBytes: c.usage.GetFreeBytes(), TotalBytes: c.usage.GetTotalBytes(),
 			NearlyFull: c.full(), ReadOnly: c.usage.GetReadOnly(),
 			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), report.ShownNames)], Unchecked: unchecked[:min(len(unchecked), report.ShownNames)],
+			WaitingGroups: survey.WaitingGroups, Awaited: survey.Awaited[:min(len(survey.Awaited), report.ShownNames)],
 			Slow: slowness(survey.Health), SlowPeers: survey.SlowPeers[:min(len(survey.SlowPeers), report.ShownNames)],
 		})
 	}
@@ -150,7 +151,7 @@ func (f *fleet) count(steps []step) types.Groups {
 		switch {
 		case f.view.Closed(c):
 			counts.Closed++
-		case !protocol.IsMajority(c.Members, f.up):
+		case !f.available(c):
 			counts.Unavailable++
 		case !protocol.IsMajority(c.Members, f.writable):
 			counts.Unwritable++

@@ -43,9 +43,7 @@ func (s *scene) rejectedOnReplay() {
 }
 
 // fork gives a node, which misses a push, three entries that nobody else has.
-func (s *scene) fork(node *machine) { s.forkBy(node, 3) }
-
-func (s *scene) forkBy(node *machine, entries int) {
+func (s *scene) fork(node *machine) {
 	s.create(s.a)
 	node.process.kill()
 	s.wait(time.Second)
@@ -53,7 +51,7 @@ func (s *scene) forkBy(node *machine, entries int) {
 	s.accepted(s.push(s.g1, pushOf(update(refY, nil, missed)), missed))
 	node.disk.everDamaged[0] = true
 	node.disk.alter(s.r, func(held *stored) {
-		for range entries {
+		for range 3 {
 			entry, state := protocol.NextEntry(held.row.State, nil, 1)
 			held.row, held.entries = &pb.Row{State: state}, append(held.entries, entry)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
@@ -15,20 +16,27 @@ func TestScenariosOfRecovery(t *testing.T) {
 	playAll(t, []scenario{
 		{"an old disk waits for the only other holder of its last write", (*scene).onlyHolderIsDown},
 		{"an old disk takes a lost entry from a holder that has forgotten hearing of it", (*scene).holderForgets},
+		{"and goes on waiting if it restarts again", (*scene).restartWhileWaiting},
+		{"and if the holder dies before it has caught up", (*scene).holderDiesAgain},
+		{"an old disk that coordinates does not presume past a lost entry", func(s *scene) { s.presumePastLoss(s.b) }},
+		{"nor does one confirm a coordinator that does", func(s *scene) { s.presumePastLoss(s.c) }},
+		{"a move does not leave behind a repository whose creation an old disk has lost", (*scene).moveAfterLostCreation},
 		{"a restart beside a peer that is long dead waits for nobody", (*scene).longDeadPeer},
 		{"nor does the return of a node that died long before its peer", (*scene).longDeadSelf},
 		{"nor does a start after a clean stop", (*scene).cleanStop},
 		{"a node is excused only once the others have caught up with it", (*scene).othersLag},
 		{"a peer that returns while control is down counts again", (*scene).returnWithoutControl},
+		{"but only once the absence is withdrawn", (*scene).returnWithoutWithdrawal},
 		{"an absence that was withdrawn through a peer excuses nobody", (*scene).withdrawnAbsence},
 		{"two nodes of which one has declared the other absent commit nothing alone", (*scene).absentPairAlone},
 		{"an acknowledgement from before a restart completes no majority", (*scene).lateSecondAck},
 		{"an old disk takes up the promise that it lost", (*scene).lostPromise},
-		{"replicas with different entries at one position are found", (*scene).twins},
+		{"replicas with different entries at one position are found", (*scene).twinsAtRest},
+		{"and only the majority's is read meanwhile", (*scene).twinsUnderReads},
 	})
 }
 
-// powerCut kills nodes, which forget all that they have heard of their peers' disks since forgetAfter was called.
+// forgetAfter returns a function that kills nodes, which then forget all that they have heard of their peers' disks since this call.
 func (s *scene) forgetAfter() (powerCut func(nodes ...*machine)) {
 	remembered := map[*machine]memory{}
 	for _, node := range s.nodes {
@@ -44,9 +52,13 @@ func (s *scene) forgetAfter() (powerCut func(nodes ...*machine)) {
 
 // loseBehindAPush has A and B alone take a push, and then kills them. B's disk goes back to before it, and nobody can tell.
 func (s *scene) loseBehindAPush() {
+	s.loseBehind(func() *router.Answer { return s.pushX(s.g1, nil) })
+}
+
+func (s *scene) loseBehind(push func() *router.Answer) {
 	s.wait(time.Second)
 	powerCut, before := s.forgetAfter(), s.b.disk.synced
-	answer := s.pushX(s.g1, nil)
+	answer := push()
 	s.wait(10 * moment)
 	s.accepted(answer)
 	powerCut(s.a, s.b)
@@ -67,30 +79,86 @@ func (s *scene) refusesRival() {
 	require.NotEqual(s.t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict())
 }
 
-func (s *scene) onlyHolderIsDown() {
+func (s *scene) startWithoutTheHolder() {
 	s.create(s.a)
 	s.c.process.kill()
 	s.withControl(5 * time.Second)
 	s.loseBehindAPush()
 	s.startWithControl(s.b)
 	s.startWithControl(s.c)
+}
+
+func (s *scene) onlyHolderIsDown() {
+	s.startWithoutTheHolder()
 	s.refusesRival()
 	s.a.start()
 }
 
+// restartAndRefuse gives B time to declare A absent, if it wrongly would.
+func (s *scene) restartAndRefuse() {
+	s.withControl(4 * time.Second)
+	s.b.process.kill()
+	s.startWithControl(s.b)
+	s.refusesRival()
+	s.a.start()
+}
+
+func (s *scene) restartWhileWaiting() {
+	s.startWithoutTheHolder()
+	s.restartAndRefuse()
+}
+
+func (s *scene) holderDiesAgain() {
+	s.create(s.a)
+	s.loseOnlyOnB(s.loseBehindAPush)
+	s.a.process.kill()
+	s.jams = nil
+	s.restartAndRefuse()
+}
+
+// loseOnlyOnB has C hear nothing of what lose does. Then A and B start again. A tells what it holds, but takes no part in anything else.
+func (s *scene) loseOnlyOnB(lose func()) {
+	s.jam(traffic{to: s.c}, traffic{kind: kind[*pb.Message_Publish]()})
+	lose()
+	s.jams = nil
+	s.jam(traffic{to: s.a, kind: settles}, traffic{to: s.a, kind: kind[*pb.Message_Probe]()}, traffic{to: s.a, kind: kind[*pb.Message_List]()},
+		traffic{to: s.a, kind: records}, traffic{from: s.a, kind: claims}, traffic{from: s.a, kind: kind[*pb.Message_Advance]()},
+		traffic{kind: kind[*pb.Message_Compare]()})
+	s.startWithControl(s.a)
+	s.startWithControl(s.b)
+	s.withControl(time.Second)
+}
+
+// presumePastLoss pushes through a gateway that still believes what it saw before the lost push.
+func (s *scene) presumePastLoss(coordinator *machine) {
+	s.quick = true
+	s.create(s.a)
+	s.wait(time.Second)
+	gateway := s.g2.process
+	s.r.locateAndRead(gateway, &pb.Read{}, func() {})
+	s.wait(moment)
+	sawAt := s.now
+	s.loseOnlyOnB(s.loseBehindAPush)
+	s.elect(coordinator)
+	gateway.clientLoop.Do(func() { gateway.client.Inspect(s.r.name, func(router.Inspection, error) {}) }) // It learns the epoch.
+	s.wait(moment)
+	gateway.skew -= s.now - sawAt
+	s.refusesRival()
+}
+
+func (s *scene) moveAfterLostCreation() {
+	s.elect(s.a)
+	s.loseOnlyOnB(func() { s.loseBehind(func() *router.Answer { return s.push(s.g1, creation()) }) })
+	s.move(s.b, s.c, s.d)
+	s.tell(s.machines...)
+	s.elect(s.b)
+	s.withControl(2 * time.Second)
+	require.True(s.t, protocol.IsMoving(s.control.config(0)))
+}
+
 func (s *scene) holderForgets() {
 	s.create(s.a)
-	s.jam(traffic{to: s.c})
-	s.jam(traffic{kind: kind[*pb.Message_Publish]()})
-	s.loseBehindAPush()
-	s.c.process.kill()
-	s.jams = nil
-	// A tells what it holds, but takes no part in anything else.
-	s.jam(traffic{to: s.a, kind: settles}, traffic{to: s.a, kind: kind[*pb.Message_Probe]()}, traffic{from: s.a, kind: claims})
-	for _, node := range []*machine{s.a, s.b, s.c} {
-		s.startWithControl(node)
-	}
-	s.withControl(5 * moment)
+	s.loseOnlyOnB(s.loseBehindAPush)
 	s.r.locateAndRead(s.g2.process, &pb.Read{}, func() {})
 	s.elect(s.b)
 	s.refusesRival()
@@ -172,6 +240,16 @@ func (s *scene) returnWithoutControl() {
 	s.b.start()
 }
 
+func (s *scene) returnWithoutWithdrawal() {
+	s.jam(traffic{kind: kind[*pb.Message_Withdraw]()})
+	s.absentThenBack()
+	s.b.process.kill()
+	answer := s.pushX(s.g1, nil)
+	s.wait(10 * time.Second)
+	require.NotEqual(s.t, router.Decided, answer.Status)
+	s.b.start()
+}
+
 func (s *scene) withdrawnAbsence() {
 	s.absentThenBack()
 	s.b, s.a, s.c = s.a, s.c, s.b // The node that reported goes back in time, and the one that returned is the other holder.
@@ -237,8 +315,35 @@ func (s *scene) lostPromise() {
 	require.Equal(s.t, promised, s.b.disk.current().promises[0])
 }
 
-// twins gives C another entry than the others have, at their position. No client touches the repository.
+// twins gives C another entry than the others have, at their position.
 func (s *scene) twins() {
-	s.forkBy(s.c, 1)
+	s.create(s.a)
+	s.wait(time.Second)
+	s.c.disk.syncTo(len(s.c.disk.images) - 1)
+	s.c.process.kill()
+	s.accepted(s.pushX(s.g1, nil))
+	s.c.disk.everDamaged[0] = true
+	s.c.disk.alter(s.r, func(held *stored) {
+		entry, state := protocol.NextEntry(held.row.State, nil, 1)
+		held.row, held.entries = &pb.Row{State: state}, append(held.entries, entry)
+	})
+	s.wait(time.Second)
 	s.c.start()
+	s.wait(time.Second)
+}
+
+func (s *scene) twinsAtRest() {
+	s.twins()
+	s.wait(5 * time.Second)
+	require.Equal(s.t, s.r.head().Id, s.c.disk.copyOf(s.r.name).row.State.Id)
+}
+
+func (s *scene) twinsUnderReads() {
+	s.jam(traffic{kind: kind[*pb.Message_Attested]()})
+	s.twins()
+	for range 20 {
+		s.r.locateAndRead(s.g2.process, &pb.Read{What: &pb.Read_Refs{Refs: &pb.ReadRefs{}}}, func() {})
+		s.wait(time.Second)
+	}
+	require.Equal(s.t, 20, s.counts["reads"])
 }
