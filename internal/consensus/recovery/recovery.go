@@ -195,7 +195,7 @@ func (r *Recovery) reviewAfter(wait time.Duration, due *bool) {
 		r.reviewLacking()
 		if !r.recovered && r.Idle() {
 			r.recovered = true
-			r.Log.Info("counts in all its groups")
+			r.Log.Info("has all that its peers held at its start")
 		}
 		if unfinished := r.reviewAbsences(); unfinished || len(r.waiting)+len(r.lacking) > 0 {
 			r.reviewAfter(reviewGap, &r.reviewing)

@@ -30,10 +30,20 @@ func (p *repo) contradicted() {
 	p.questionHistory()
 }
 
+// questionHistory compares the history now or, if it just has, after a pause.
 func (p *repo) questionHistory() {
-	if now := p.env.Now(); now.Sub(p.doubt.comparedAt) >= compareTimeout {
+	switch now := p.env.Now(); {
+	case now.Sub(p.doubt.comparedAt) >= compareTimeout:
 		p.doubt.comparedAt = now
 		p.compareHistory(p.advance)
+	case !p.doubt.compareDue:
+		p.doubt.compareDue = true
+		p.env.After(compareTimeout, func() {
+			p.doubt.compareDue = false
+			if p.place != nil {
+				p.questionHistory()
+			}
+		})
 	}
 }
 

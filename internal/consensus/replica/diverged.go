@@ -35,6 +35,8 @@ type doubt struct {
 	forkedFrom []protocol.Peer
 	// refsCheckedAt and comparedAt are when the references were last checked, and the history last compared.
 	refsCheckedAt, comparedAt time.Time
+	// compareDue is set while another comparison waits for its pause.
+	compareDue bool
 }
 
 // markDiverged takes the replica out of votes and reads.

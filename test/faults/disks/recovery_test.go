@@ -64,7 +64,7 @@ func TestAPushOnAnOldDiskAndADeadOneIsKept(t *testing.T) {
 // awaitAbsence waits until each of the nodes has told control that a peer is absent, and that the other members have caught up.
 func awaitAbsence(c *trial.Trial, peer string, nodes ...string) {
 	for _, node := range nodes {
-		awaitLog(c, node, fmt.Sprintf(`msg="reported a peer absent" peer=%s`, peer))
+		awaitLog(c, node, fmt.Sprintf(`msg="reported a peer absent" process=%s peer=%s`, node, peer))
 	}
 }
 
@@ -91,7 +91,7 @@ func TestRestartsWaitOnlyWhenTheyMust(t *testing.T) {
 			awaitAbsence(c, "node3", "node1", "node2")
 			c.Kill("control1")
 			restart(c, "node3")
-			awaitLog(c, "node3", `msg="counts in all its groups"`)
+			awaitLog(c, "node3", `msg="has all that its peers held at its start"`)
 			for _, node := range trial.Nodes {
 				awaitLog(c, node, `msg="peers have noted the withdrawal of its absences"`)
 			}
