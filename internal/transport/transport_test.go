@@ -192,7 +192,7 @@ func TestVersionOneIsRefusedWithAdvice(t *testing.T) {
 	require.NoError(t, err)
 	rest, _ := io.ReadAll(c)
 	require.Empty(t, rest, "nothing follows the hello")
-	require.Contains(t, <-log, "gateway speaks wire version 1 and this process speaks version 2: upgrade the older")
+	require.Contains(t, <-log, "gateway speaks wire version 1 and this process speaks "+protocol.WireVersions().String()+": upgrade the older")
 }
 
 func TestProcessesTalkOnlyIfTheirVersionsOverlap(t *testing.T) {

@@ -92,6 +92,7 @@ func TestDeletedRepositoryDoesNotReturnWithAStaleReplica(t *testing.T) {
 	again.Git("push", "origin", "main:refs/heads/later")
 
 	// The stale replica is one of the only two.
+	c.AwaitAbsence("node1", "node2")
 	c.Pause("node2")
 	c.Up()
 	for gateway := range trial.Gateways {

@@ -205,3 +205,17 @@ func (c *Cluster) Converge(name string) types.Repo {
 	})
 	return c.Show(name)
 }
+
+// AwaitAbsence waits until some nodes have told control that a peer is down. From then on, none of them needs it to restart, nor it them.
+func (c *Cluster) AwaitAbsence(peer string, nodes ...string) {
+	c.t.Helper()
+	for _, node := range nodes {
+		Eventually(c.t, func() error {
+			log, err := os.ReadFile(c.Process(node).Log)
+			if !strings.Contains(string(log), fmt.Sprintf(`msg="reported a peer absent" process=%s peer=%s`, node, peer)) {
+				return fmt.Errorf("%s has not reported %s absent: %w", node, peer, err)
+			}
+			return nil
+		})
+	}
+}

@@ -108,6 +108,7 @@ func (f *forge) leaveBehind() (ahead string) {
 	f.push()
 	f.push()
 	f.lostAt = f.Show("repo0").Position
+	f.AwaitAbsence("node1", "node2", "node3")
 	f.Pause("node2", "node3")
 	f.TryUp("--timeout=1ms")
 	f.Pause("node1")

@@ -22,9 +22,9 @@ import (
 
 const (
 	// absentAfter lets a short silence pass. Two members that fail within this time of each other wait for each other.
-	absentAfter = time.Second
-	// catchUpTimeout ends one attempt to have the other members catch up.
-	catchUpTimeout = 5 * time.Second
+	absentAfter = 200 * time.Millisecond
+	// catchUpTimeout ends one attempt to have the other members catch up, and the next waits for catchUpGap.
+	catchUpTimeout, catchUpGap = 5 * time.Second, time.Second
 )
 
 // absences is a node's part in that.
@@ -135,6 +135,7 @@ func (r *Recovery) declare(nodes []string, done func()) {
 			default:
 				r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: r.Disk.Watermark()}
 				r.Report()
+				r.Review()
 			}
 		}
 		r.updateExcluded()
@@ -172,7 +173,7 @@ func (r *Recovery) haveOthersCatchUp(a *pb.Absence) {
 			r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: a.Since, OthersCaughtUp: true}
 			r.Report()
 		}
-		r.Env.After(absentAfter, func() { delete(r.catchingUp, a.Node) })
+		r.Env.After(catchUpGap, func() { delete(r.catchingUp, a.Node) })
 	})
 }
 

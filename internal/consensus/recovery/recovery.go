@@ -30,7 +30,7 @@ import (
 
 const (
 	// reviewGap spaces the attempts at whatever is unfinished. There is no timer while nothing is.
-	reviewGap = 250 * time.Millisecond
+	reviewGap = 200 * time.Millisecond
 	// askTimeout covers a peer that lists a page of groups from a slow disk.
 	askTimeout = 5 * time.Second
 )

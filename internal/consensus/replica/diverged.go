@@ -122,7 +122,7 @@ func (p *repo) clear(verified *pb.Row, done func()) {
 		p.exclusively(func() error { return p.replica.Store.ClearDiverged(p.name) }, func(err error) {
 			if err == nil {
 				p.replica.Log.Info("replica checked itself and is sound", "repo", p.name, "position", p.published())
-				p.pausedUntil = time.Time{}
+				p.pausedUntil, p.repair.restUntil = time.Time{}, time.Time{}
 				p.foundSound(verified.State)
 				p.setRow(&pb.Row{State: verified.State, Recorded: verified.Recorded})
 			}

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 )
 
 // The simulator tests the replica. It reopens no group, so this does.
@@ -35,7 +36,10 @@ func TestASurvivorDoesNotSeekTheCommitsOfALostLineage(t *testing.T) {
 	a, cluster := &alone{}, protocol.NewMap(1)
 	members := []*pb.Member{{Node: "survivor"}, {Node: "b"}, {Node: "c"}}
 	cluster.Learn(&pb.Config{Version: 1, Members: members})
-	r := New(Options{Env: a, Self: "survivor", Map: cluster, Log: slog.New(slog.DiscardHandler), Store: a, Load: &admission.Load{}, RepairPolicy: admission.Policy{Least: 1, Most: 1}})
+	r := New(Options{
+		Env: a, Self: "survivor", Map: cluster, Log: slog.New(slog.DiscardHandler), Store: a,
+		Load: &admission.Load{}, RepairPolicy: admission.Policy{Least: 1, Most: 1}, Recovery: &recovery.Recovery{},
+	})
 	hear := func(from string, body protocol.Body) {
 		r.Receive(protocol.Peer{Node: from}, &pb.Message{Id: 1, Repo: "repo", Body: body})
 		for ; len(a.work) > 0; a.work = a.work[1:] {

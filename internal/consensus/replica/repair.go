@@ -46,6 +46,8 @@ type repairState struct {
 	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
 	attempts  int
 	unhelpful string
+	// restUntil holds back the next attempt. Entries from the coordinator go on meanwhile.
+	restUntil time.Time
 	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
 	wantedAt, wantedSince time.Time
 }
@@ -84,7 +86,7 @@ func (p *repo) review() {
 	case p.repair.pulling:
 		p.replica.repairs.Raise(p.name, p.urgency())
 	case !stale && !p.replica.repairs.Has(p.name), p.busy && p.replica.repairs.Started(p.name):
-	case !stale || !p.group.member() || p.paused() || p.busy:
+	case !stale || !p.group.member() || p.paused() || p.env.Now().Before(p.repair.restUntil) || p.busy:
 		p.replica.repairs.Remove(p.name)
 	default:
 		p.replica.repairs.Add(p.name, p.urgency())
@@ -178,7 +180,8 @@ func (p *repo) fruitless(source string, sources int) {
 	}
 	p.repair.attempts++
 	if p.repair.attempts%sources == 0 {
-		p.pause(min(time.Duration(p.repair.attempts/sources)*retryPause, 2*time.Second))
+		p.repair.restUntil = p.env.Now().Add(min(time.Duration(p.repair.attempts/sources)*retryPause, 2*time.Second))
+		p.watch()
 	}
 }
 
@@ -317,7 +320,7 @@ func (p *repo) snapshot(source string, sources int) {
 		}
 		if mine.Diverged {
 			p.replica.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())
-			p.repair.attempts, p.pausedUntil = 0, time.Time{}
+			p.repair.attempts, p.repair.restUntil, p.pausedUntil = 0, time.Time{}, time.Time{}
 			p.foundSound(state)
 		}
 		p.setRow(row)

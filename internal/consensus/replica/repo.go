@@ -243,7 +243,7 @@ func (p *repo) sweep(now time.Time) bool {
 		p.replica.Advance(p.name, p.published()+1)
 	}
 	p.advance()
-	return lingers || len(p.waiters)+len(p.runs)+len(p.offers) > 0 || now.Before(p.pausedUntil)
+	return lingers || len(p.waiters)+len(p.runs)+len(p.offers) > 0 || now.Before(p.pausedUntil) || now.Before(p.repair.restUntil)
 }
 
 func (r *Replica) evictLater() {

@@ -1,7 +1,6 @@
 package disks_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -61,24 +60,17 @@ func TestAPushOnAnOldDiskAndADeadOneIsKept(t *testing.T) {
 	c.RequireIdenticalDisks("repo")
 }
 
-// awaitAbsence waits until each of the nodes has told control that a peer is absent, and that the other members have caught up.
-func awaitAbsence(c *trial.Trial, peer string, nodes ...string) {
-	for _, node := range nodes {
-		awaitLog(c, node, fmt.Sprintf(`msg="reported a peer absent" process=%s peer=%s`, node, peer))
-	}
-}
-
 func TestRestartsWaitOnlyWhenTheyMust(t *testing.T) {
 	for name, play := range map[string]func(c *trial.Trial){
 		"beside a peer that died earlier": func(c *trial.Trial) {
 			c.Kill("node3")
-			awaitAbsence(c, "node3", "node1", "node2")
+			c.AwaitAbsence("node3", "node1", "node2")
 			c.Kill("node1", "node2")
 			restart(c, "node1", "node2")
 		},
 		"after a peer that died later": func(c *trial.Trial) {
 			c.Kill("node3")
-			awaitAbsence(c, "node3", "node1", "node2")
+			c.AwaitAbsence("node3", "node1", "node2")
 			c.Kill("node2")
 			restart(c, "node3")
 		},
@@ -88,7 +80,7 @@ func TestRestartsWaitOnlyWhenTheyMust(t *testing.T) {
 		},
 		"with a peer that returns while control is down": func(c *trial.Trial) {
 			c.Kill("node3")
-			awaitAbsence(c, "node3", "node1", "node2")
+			c.AwaitAbsence("node3", "node1", "node2")
 			c.Kill("control1")
 			restart(c, "node3")
 			awaitLog(c, "node3", `msg="has all that its peers held at its start"`)
