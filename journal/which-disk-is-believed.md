@@ -1,5 +1,7 @@
 # Which disk is believed
 
+This stands as the way to notice an old disk. Safety with one old disk now rests on [recovery after a restart](recovery-after-a-restart.md).
+
 ## The problem
 
 The protocol is safe if a disk keeps what it has synced. An operator can break that without any crash: by putting back an old copy,
@@ -57,7 +59,3 @@ quorum has answered for each repository that it names.
 
 It restarts witnesses, loses their files, holds control back, unmounts and exchanges disks, and reopens groups. Each rule has a mutant.
 It found one fault that the tests on real processes had missed: once group 0 had been reopened, a node ignored damage that it found itself.
-
-## What is left
-
-A disk that goes back by less than the time since its last report, while its one witness is down, cannot be noticed by anyone who is up.

@@ -62,7 +62,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 15 does not wait for durably", "consensus/replica/promise.go", "p.replica.write(p.replica.Store.Sync,", "p.replica.write(func() error { return nil },"},
 	{"rule 15 lists without raising the promise", "consensus/replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
 	{"rule 15 counts the learners", "consensus/protocol/config.go", "(!IsJoint(c) || IsMajority(c.Next, yes))", "(!IsMoving(c) || IsMajority(Target(c), yes))"},
-	{"rule 15 has a lone member wait for a learner", "consensus/coordinator/entry.go", "len(t.config.Members) > 1", "len(t.nodes) > 1"},
+	{"rule 15 has a lone member wait for a learner", "consensus/coordinator/acks.go", "len(members) == 1", "len(p.term.nodes) == 1"},
 	{"rule 15 has no joint stage", "consensus/protocol/config.go", "return c.Members, c.Planned", "return c.Planned, nil"},
 	{"rule 15 does not wait for the learners", "consensus/coordinator/move.go", "case c.failed:", "case c.failed && protocol.IsJoint(t.config):"},
 	{"rule 15 copies to the learners only once", "consensus/coordinator/move.go", "case c.slow && ", "case false && "},

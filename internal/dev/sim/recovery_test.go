@@ -57,6 +57,7 @@ func (s *scene) loseBehindAPush() {
 
 func (s *scene) loseBehind(push func() *router.Answer) {
 	s.wait(time.Second)
+	s.b.disk.syncTo(len(s.b.disk.images) - 1)
 	powerCut, before := s.forgetAfter(), s.b.disk.synced
 	answer := push()
 	s.wait(10 * moment)
