@@ -444,6 +444,9 @@ func newScene(t *testing.T) *scene {
 func (s *scene) until(done func() bool) {
 	for s.failure == nil && !done() {
 		s.step()
+		if s.steps > maxEvents {
+			s.failf("livelock: %d events and no end", maxEvents)
+		}
 	}
 	require.NoError(s.t, s.failure)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git/pack"
 	"quorate/internal/wake"
 )
 
@@ -46,6 +47,9 @@ func openWatermarks(stateDir string) (*watermarkFile, []*pb.Watermark, error) {
 		return nil, nil, err
 	}
 	data, err := io.ReadAll(file)
+	if pack.Unreadable(err) { // The node then remembers nothing, as with a file that fails its checksums.
+		data, err = nil, file.Truncate(0)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
