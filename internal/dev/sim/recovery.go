@@ -70,7 +70,7 @@ func (d *disk) lostWrites() bool {
 	if d.unnoticed == nil {
 		return false
 	}
-	if p := d.process; p.dead || p.set == nil || d != d.machine.disk || !p.set.Recovery.Idle() {
+	if p := d.process; p.dead || p.set == nil || d != p.disk || !p.set.Recovery.Idle() {
 		return true
 	}
 	for _, r := range d.repos {
