@@ -18,9 +18,3 @@ A node checks the pack only when a read names it, so a webhook that reads nothin
 Listing the pack would be simplest, and is wrong. One push can carry a blob that none of its references reaches, and the next can name that blob and bring nothing.
 So the listing walks the commits that no visible reference reaches. It must visit parents first. In the other order, a push that changes a folder and changes it back
 has the older tree marked as seen by the newest commit, which was compared with a parent that already had the secret.
-
-## Why replicas do not vote on a quota
-
-A vote covers only logical content, and the size on disk differs with each replica's packing. A logical size, such as the sum of all pushed packs, could be voted on.
-But it would never fall after a prune, and repositories that were stored before it existed would have none. So the gateway asks one replica for its size before it submits the push.
-The price is a round trip for repositories that have a quota, and that pushes in flight together can pass it.

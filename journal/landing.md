@@ -133,3 +133,17 @@ Landings in a run share one index of their objects. Asking each earlier landing 
 cost of a run grow as the square of its length.
 
 At `bbeb66f`, alone on a quiet machine, the same row held 3,300 a second for 500 s, and then fell to 1,930 as a node's processor time for a landing rose from 3.1 to 5.2 ms. We have no profile of that either.
+
+## A base that is thousands of merges behind
+
+On Git's history, a landing from 5,000 first parents behind was told `no quorum`. To learn what each merge brought, it walks back to where that topic began, so it read each commit about sixty times.
+Keeping the commits' headers for one landing changes no result. These are single runs in one process on a busy machine, with an empty cache:
+
+| Behind | Lookups before | After | Seconds before | After |
+|---|---|---|---|---|
+| 1,000 | 215,000 | 37,000 | 2.3 | 1.1 |
+| 5,000 | 1,205,000 | 154,000 | 9.8 | 5.0 |
+| 20,000 | 5,483,000 | 460,000 | 45 | 17 |
+
+Two fifths of what is left hashes each commit's paths. No speed-up could bound the walk, and a longer deadline would delay every true `no quorum`. So a replica now says that it is still running when it is asked again,
+and the coordinator waits. It says so only if an object has been looked up since, as a run that hangs on its disk must still time out.

@@ -55,7 +55,7 @@ func (v *View) Unreached(ctx context.Context, ids []git.ID, seeHidden bool) ([]g
 func (v *View) browsable(seeHidden bool) *browse.Repo {
 	graphFile := v.commitGraphFile()
 	repo := &browse.Repo{
-		Source: v.h.source(), Refs: v, Head: v.h.headBranch,
+		Source: v.source(), Refs: v, Head: v.h.headBranch,
 		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.h.storageID(), " ", graphFile),
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
 		SharedGitDir: v.sharedGitDir,

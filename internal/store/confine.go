@@ -43,7 +43,7 @@ func (v *View) beyondReplaced(repo *browse.Repo, ids []git.ID, unreached reachTe
 
 // intakeFor returns the checker of a push to the view's repository.
 func (v *View) intakeFor(push *pb.Push) intake.Repo {
-	repo := v.s.intake(v.r.name, v.h.source())
+	repo := v.s.intake(v.r.name, v.source())
 	if protocol.Confines(v.h.meta(), push) {
 		repo.Foreign = func(ids []git.ID) ([]git.ID, error) { return v.foreignTo(push, ids) }
 	}

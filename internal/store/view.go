@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync/atomic"
+
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git/intake"
@@ -20,6 +22,8 @@ type View struct {
 	held   uint64
 	ahead  *intake.Ahead
 	closed bool
+	// lookedUp, unless nil, is set by the lookups of checks.
+	lookedUp *atomic.Bool
 }
 
 // View implements replica.Store.
@@ -64,6 +68,13 @@ func (v *View) Close() {
 // Row implements replica.View. Its State is never nil.
 func (v *View) Row() *pb.Row { return v.h.row }
 
+// source reads the published objects, for a view that may have been asked for signals.
+func (v *View) source() *pack.Source {
+	source := v.h.source()
+	source.LookedUp = v.lookedUp
+	return source
+}
+
 // SizeBytes implements replica.View. A fork is not charged for linked packs, which grow as its parent does.
 func (v *View) SizeBytes() uint64 { return v.h.unlinked().Size().Bytes }
 
@@ -105,10 +116,13 @@ type checked struct {
 	file   *pack.File
 }
 
+// Signal implements replica.View.
+func (v *View) Signal(lookedUp *atomic.Bool) { v.lookedUp = lookedUp }
+
 // Expect implements replica.View.
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 	if v.ahead == nil {
-		v.ahead = v.s.intake(v.r.name, v.h.source()).CheckAhead(pushes, packs)
+		v.ahead = v.s.intake(v.r.name, v.source()).CheckAhead(pushes, packs)
 	}
 }
 

@@ -169,7 +169,7 @@ func (s *Server) showRepo(c *call) error {
 		return err
 	}
 	repo := types.Repo{Quorum: doubt == nil, Coordinator: inspection.Coordinator}
-	if size, err := router.SizeBytes(ctx, s.Cluster, c.repo); err == nil {
+	if size, _, err := router.SizeBytes(ctx, s.Cluster, c.repo); err == nil {
 		repo.SizeBytes = &size
 	}
 	least := state.GetPosition()

@@ -613,7 +613,7 @@ components:
       properties:
         name: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
-        head: {type: string, description: The default branch's full name.}
+        head: {type: string, description: "The full name of the branch that HEAD points to: the default branch or, until that exists, another."}
         position: {$ref: "#/components/schemas/Count"}
         object_format: {$ref: "#/components/schemas/Format"}
         fork_of: {type: string, description: "The repository that this one was forked from, which may no longer exist."}

@@ -787,7 +787,7 @@ type Summary struct {
 	ForkOf     string `json:"fork_of,omitempty"`
 	Generation Count  `json:"generation"`
 
-	// Head The default branch's full name.
+	// Head The full name of the branch that HEAD points to: the default branch or, until that exists, another.
 	Head         string `json:"head"`
 	Name         string `json:"name"`
 	ObjectFormat Format `json:"object_format"`

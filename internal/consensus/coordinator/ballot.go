@@ -13,6 +13,8 @@ const (
 	// Bounds on one chain of landings, which the replicas replay one after another.
 	maxChainPushes = 256
 	maxChainBytes  = 4 << 20
+	// minBallot is the least time that the replicas get, however long a push has waited for its turn.
+	minBallot = time.Second
 	// lateVotesFor is how long a decided ballot still listens for a dissenter.
 	lateVotesFor = time.Second
 	// seekPackFor is how long a ballot goes on once a majority is known to lack its pack.
@@ -35,6 +37,10 @@ type ballot struct {
 	packless []protocol.Peer
 	// winner is set once a majority agrees, or the own replica's vote is proposed for another to confirm.
 	winner *pb.Vote
+	// outcomes are the winner's, apart from those that a quota overrules.
+	outcomes []*pb.Voted
+	// charged is what its accepted packs count against a quota.
+	charged uint64
 }
 
 type castVote struct {
@@ -53,7 +59,7 @@ func (r *repo) hold(first *push) {
 	for i, p := range b.pushes {
 		p.stage, pushes[i], packs[i] = voting, p.Push, p.pack
 	}
-	b.poll = poll{repo: r.name, heard: b.heard, expired: b.expired, deadline: first.deadline}
+	b.poll = poll{repo: r.name, heard: b.heard, expired: b.expired, deadline: later(first.deadline, r.env.Now().Add(minBallot))}
 	b.poll.question = func(string) protocol.Body {
 		return &pb.Message_Run{Run: &pb.Run{
 			Position: r.state.Position, Id: r.state.Id, Pushes: pushes, Packs: packs, ObjectSource: b.objectSource,
@@ -159,7 +165,7 @@ func (b *ballot) dissent(v castVote) {
 }
 
 func (b *ballot) decide(winner *pb.Vote) {
-	b.winner = winner
+	b.accept(winner)
 	for _, v := range b.cast {
 		b.dissent(v)
 	}
@@ -181,7 +187,7 @@ func (b *ballot) decide(winner *pb.Vote) {
 // votes pairs the winning outcomes with their pushes, which a vote does not repeat.
 func (b *ballot) votes() []*pb.Voted {
 	votes := make([]*pb.Voted, len(b.pushes))
-	for i, v := range b.winner.Votes {
+	for i, v := range b.outcomes {
 		votes[i] = &pb.Voted{Push: b.pushes[i].Push, Outcome: v.Outcome, Vote: v.Vote}
 	}
 	return votes
@@ -190,8 +196,11 @@ func (b *ballot) votes() []*pb.Voted {
 // conclude answers the ballot's pushes. A landing that clashed with an earlier
 // one of its chain is told only now, when that one has committed.
 func (b *ballot) conclude() {
+	if b.charged > 0 {
+		b.repo.usage.committed(b.repo.state.Position, b.charged)
+	}
 	for i, p := range b.pushes {
-		b.repo.finish(p, result(b.winner.Votes[i].Outcome, b.repo.state.Position))
+		b.repo.finish(p, result(b.outcomes[i].Outcome, b.repo.state.Position))
 	}
 }
 
@@ -199,8 +208,12 @@ func (b *ballot) expired() {
 	if b.winner != nil {
 		return
 	}
+	refusal := protocol.Refuse(pb.Why_EXPIRED, "")
+	if b.poll.outlasted() {
+		refusal = protocol.Refuse(pb.Why_BUSY, "the replicas were still checking the push after "+maxRunning.String())
+	}
 	for _, p := range b.pushes {
-		b.repo.finish(p, protocol.Refuse(pb.Why_EXPIRED, ""))
+		b.repo.finish(p, refusal)
 	}
 	if b.repo.phase == presumed {
 		b.repo.settle()

@@ -120,14 +120,15 @@ func (b *ballot) ownVoteCameFirst(vote *pb.Vote) bool {
 	delete(r.coordinator.pace.late, r.coordinator.Self)
 	b.poll.hedge = nil
 	rejects := func(v *pb.Voted) bool { return v.Outcome.Verdict != pb.Verdict_ACCEPTED }
-	if !r.mayTakeOneRound(b.pushes[0]) || slices.ContainsFunc(vote.Votes, rejects) {
+	fitting, _ := b.fit(vote)
+	if !r.mayTakeOneRound(b.pushes[0]) || slices.ContainsFunc(vote.Votes, rejects) || fitting < len(b.pushes) {
 		if askedAlone {
 			b.askOthers()
 		}
 		return r.phase != settled
 	}
 	b.poll.close()
-	b.winner = vote
+	b.accept(vote)
 	if r.term.sound() {
 		r.accepted = append(r.accepted, b)
 		e := r.nextProposal()

@@ -16,6 +16,9 @@ const (
 	// An abstention usually ends within an fsync or two.
 	firstRetry = 2 * time.Millisecond
 	lastRetry  = 100 * time.Millisecond
+	// A member that is still running the pushes puts the deadline off until after it has been asked twice more, for maxRunning in all.
+	runningLasts = 2*lastResend + firstResend
+	maxRunning   = 10 * time.Minute
 )
 
 // poll puts one question to every member of a group, and asks those again
@@ -40,6 +43,8 @@ type poll struct {
 	resendAt time.Time
 	resend   time.Duration
 	retry    time.Duration
+	// runningSince is when a member first said that it is still running the pushes, and ownRunningAt when the own replica last did.
+	runningSince, ownRunningAt time.Time
 }
 
 func always(body protocol.Body) func(string) protocol.Body {
@@ -94,6 +99,8 @@ func (p *poll) receive(from protocol.Peer, m *pb.Message) {
 		t.coordinator.Map.Learn(m.GetRefusal().Config)
 		t.successor = m.Epoch
 		t.end(pb.Why_NOT_COORDINATOR)
+	case m.GetRefusal().GetWhy() == pb.Why_RUNNING:
+		p.stillRunning(from.Node)
 	case protocol.HasMember(t.config, from):
 		p.inFlight = without(p.inFlight, from.Node)
 		if p.heard(from, m) {
@@ -102,6 +109,35 @@ func (p *poll) receive(from protocol.Peer, m *pb.Message) {
 			p.retrySoon()
 		}
 	}
+}
+
+// stillRunning gives more time to a member whose run is long, but is getting further.
+func (p *poll) stillRunning(node string) {
+	now := p.term.env.Now()
+	if !slices.Contains(p.awaited, node) {
+		return
+	}
+	if p.runningSince.IsZero() {
+		p.runningSince = now
+	}
+	if node == p.term.coordinator.Self {
+		p.ownRunningAt = now
+	}
+	if !p.outlasted() {
+		p.deadline = later(p.deadline, now.Add(runningLasts))
+	}
+}
+
+// outlasted reports whether a run has been given all the time that it may have.
+func (p *poll) outlasted() bool {
+	return !p.runningSince.IsZero() && p.term.env.Now().Sub(p.runningSince) >= maxRunning
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 func (p *poll) retrySoon() {
@@ -130,7 +166,7 @@ func (p *poll) late() {
 			return
 		}
 	}
-	if p.resend > stuckAfter {
+	if p.resend > stuckAfter && now.Sub(p.ownRunningAt) > runningLasts {
 		p.stepAside()
 	}
 	p.awaitBetterAcks()

@@ -33,6 +33,7 @@ type repo struct {
 
 	turns    turns
 	throttle throttle
+	usage    *usage
 	// pending holds the unanswered pushes by id.
 	pending      map[string]*push
 	pendingBytes int

@@ -113,7 +113,8 @@ func JoinsEntry(v *pb.Voted) bool {
 	switch v.Outcome.Verdict {
 	case pb.Verdict_ACCEPTED:
 		return true
-	case pb.Verdict_REPEATED, pb.Verdict_NO_REPOSITORY, pb.Verdict_WRONG_GENERATION, pb.Verdict_INVALID, pb.Verdict_MISSING_OBJECT:
+	case pb.Verdict_REPEATED, pb.Verdict_NO_REPOSITORY, pb.Verdict_WRONG_GENERATION, pb.Verdict_INVALID, pb.Verdict_MISSING_OBJECT,
+		pb.Verdict_OVER_QUOTA:
 		return false
 	case pb.Verdict_STALE:
 		return v.Push.Key != "" && len(v.Outcome.Seen) > 0
@@ -213,6 +214,6 @@ func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
 		Id: id, Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: cmp.Or(p.TimeMs, at.UnixMilli()), Generation: p.Generation,
 		Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key, Meta: p.Meta, OldSettings: p.OldSettings,
 		ReceivedMs: p.ReceivedMs, Rejected: p.Rejected, ExpiryQuorum: p.ExpiryQuorum, ComputedFrom: p.ComputedFrom, Trace: p.Trace,
-		Options: p.Options,
+		Options: p.Options, Allowance: p.Allowance,
 	}
 }

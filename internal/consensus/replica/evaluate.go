@@ -118,9 +118,15 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 	}
 	outcome, err := policy.CheckTargets(e.meta.Settings, push, v.checked)
 	err = e.confine(push, v.checked, err)
-	if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
-		outcome.Rewound, err = e.rewound(push, v.checked)
+	if err != nil || outcome.Verdict != pb.Verdict_ACCEPTED {
+		return outcome, err
 	}
+	if push.Allowance.GetMustShrink() {
+		if shrinks, err := v.checked.Shrinks(); !shrinks {
+			return &pb.Outcome{Verdict: pb.Verdict_OVER_QUOTA}, err
+		}
+	}
+	outcome.Rewound, err = e.rewound(push, v.checked)
 	return outcome, err
 }
 

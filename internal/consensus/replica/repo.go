@@ -29,6 +29,8 @@ const (
 
 // repo is one repository while it is in use.
 type repo struct {
+	progress progress
+
 	replica *Replica
 	env     protocol.Env
 	name    string

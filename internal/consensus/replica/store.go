@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -86,6 +87,8 @@ type View interface {
 	// Foreign returns what a checked push would find missing if the repository did not store what
 	// its pusher may not learn of: the objects of a fork's relatives, and those of hidden references.
 	Foreign(Checked) ([][]byte, error)
+	// Signal has the checks that follow set a flag whenever they look up an object.
+	Signal(lookedUp *atomic.Bool)
 	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
 	Expect(pushes []*pb.Push, packs [][]byte)
 	// Fetch answers a round of a fetch from published objects, or returns git.ErrLarge if even its negotiation is too long.
@@ -113,6 +116,8 @@ type Checked interface {
 	Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (*pb.Outcome, error)
 	// Rewind returns a branch's rewinds with up to limit commits that u takes off it, or nil if it takes none.
 	Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewinds, error)
+	// Shrinks reports whether the push takes far more out of its references' history than it puts in.
+	Shrinks() (bool, error)
 	// Bytes estimates the memory held.
 	Bytes() int
 }

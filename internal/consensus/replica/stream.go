@@ -51,6 +51,9 @@ func (p *repo) offer(req request, parcel *pb.Parcel) {
 	case o == nil:
 		p.acknowledge(req, false)
 	case !req.GetRecord().Unvoted || req.from.Node != p.replica.Self:
+		if askedAgain := o.asker.GetId() == req.Id; askedAgain && o.checked == nil && e.Position == p.published()+1 && len(e.Pushes) > 0 {
+			p.reportRunning(req, e.Pushes[0].Push)
+		}
 		o.asker, o.at = req, p.repair.wantedAt
 	default: // This replica's vote is the only one so far. It keeps the entry to record or publish later.
 	}

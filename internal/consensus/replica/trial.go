@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -21,10 +22,12 @@ type trial struct {
 	others, objectSources []string
 	// won says that a majority has accepted the pushes.
 	won bool
+	// lookedUp is the repository's sign of progress.
+	lookedUp *atomic.Bool
 }
 
 func (p *repo) trial(pushes []*pb.Push) *trial {
-	t := &trial{store: p.replica.Store, peers: p.replica.Peers, repo: p.name, pushes: pushes}
+	t := &trial{store: p.replica.Store, peers: p.replica.Peers, repo: p.name, pushes: pushes, lookedUp: &p.progress.lookedUp}
 	if slices.ContainsFunc(pushes, func(push *pb.Push) bool { return push.Pack.GetStaged() }) {
 		t.others = p.others()
 	}
@@ -63,6 +66,7 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 	if view.Row().Diverged {
 		return nil, 0, errMarkedDiverged
 	}
+	view.Signal(t.lookedUp)
 	packs, err := prepare(view)
 	if err != nil {
 		return nil, 0, err

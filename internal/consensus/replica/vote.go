@@ -37,6 +37,9 @@ func (p *repo) vote(req request, asked *pb.Run) {
 	// A ballot that asks again waits for the run in progress. Another ballot of the same push may differ in position and in company.
 	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil && same.asker.Id == req.Id {
 		same.asker = req
+		if same.started {
+			p.reportRunning(req, asked.Pushes[0])
+		}
 		return
 	}
 	if p.replica.heldBytes >= maxHeldBytes() || p.runBytes >= maxHeldBytes()/laggingShare && asked.Position > p.published()+1 {

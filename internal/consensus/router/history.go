@@ -19,15 +19,15 @@ func Current(ctx context.Context, c Cluster, repo string) (*pb.State, Place, err
 	return reading.GetState(), place, err
 }
 
-// SizeBytes returns what an existing repository's objects take on one of its current replicas.
-func SizeBytes(ctx context.Context, c Cluster, repo string) (uint64, error) {
+// SizeBytes returns what an existing repository's objects take on one of its current replicas, and that replica's position.
+func SizeBytes(ctx context.Context, c Cluster, repo string) (size, position uint64, _ error) {
 	read := &pb.Read{What: &pb.Read_Size{Size: &pb.Done{}}}
 	place, err := c.Locate(ctx, repo, read)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	reading, err := c.Read(ctx, place, read)
-	return reading.GetSizeBytes(), err
+	return reading.GetSizeBytes(), reading.GetState().GetPosition(), err
 }
 
 // Entries returns from one to limit of the entries that follow after, which must be before place.

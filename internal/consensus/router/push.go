@@ -22,8 +22,10 @@ const (
 	suspectAfter = 300 * time.Millisecond
 	// resolveTimeout is how long the client seeks a quorum for a push that may have applied.
 	resolveTimeout = 5 * time.Second
-	retryGap       = 2 * time.Millisecond
-	maxRetryGap    = 100 * time.Millisecond
+	// overrunGrace is how long a push whose run has outlasted its deadline may take to find the next coordinator.
+	overrunGrace = 2 * time.Second
+	retryGap     = 2 * time.Millisecond
+	maxRetryGap  = 100 * time.Millisecond
 )
 
 // pendingPush is one push from its first submission to its answer.
@@ -42,8 +44,10 @@ type pendingPush struct {
 	began     time.Time
 	// deadline is when the push stops being submitted, by Client.now.
 	deadline time.Time
-	pause    time.Duration
-	last     *submission
+	// overran is set once the coordinator has been at work on it past its first deadline.
+	overran bool
+	pause   time.Duration
+	last    *submission
 }
 
 // submission is a push under one id, valid in one epoch.
@@ -96,6 +100,14 @@ func (p *pendingPush) later(fn func()) {
 		fn()
 	} else {
 		p.client.env.After(pause, fn)
+	}
+}
+
+// inProgress notes that the coordinator is at work on the push. One that is still being run when its time is
+// up keeps enough of it to be submitted again, so that a change of coordinator does not pass for a lost quorum.
+func (p *pendingPush) inProgress() {
+	if now := p.client.now(); p.overran || now.After(p.deadline) {
+		p.overran, p.deadline = true, now.Add(overrunGrace)
 	}
 }
 

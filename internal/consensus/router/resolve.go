@@ -43,6 +43,7 @@ func (s *submission) resolve() {
 				s.find(answer.GetFenced().Position)
 			case answer.GetRefusal().GetWhy() == pb.Why_BUSY:
 				s.giveUpAt = s.client.now().Add(resolveTimeout)
+				s.push.inProgress()
 				s.client.env.After(suspectAfter/2, s.resolve)
 			default:
 				s.push.later(s.resolve)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/consensus/protocol"
@@ -235,3 +236,9 @@ func (*checked) Rewind(*pb.Update, *pb.Rewinds, int) (*pb.Rewinds, error) { retu
 func (view) Rewinds(string) (*pb.Rewinds, error)                          { return nil, nil }
 
 func (c *checked) Bytes() int { return len(c.pack) }
+
+// Signal does nothing, as a simulated run takes no time.
+func (view) Signal(*atomic.Bool) {}
+
+// Shrinks is false, as simulated objects take no room.
+func (*checked) Shrinks() (bool, error) { return false, nil }

@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,22 +14,60 @@ import (
 	"quorate/internal/git"
 )
 
-// checkQuota returns a *git.Rejection if w's pack would take the repository past its quota. Replicas
-// pack differently, so they cannot vote on a size: the gateway asks one, before the push takes its turn.
+const (
+	// A push that shrinks the history may take the repository to this many times its quota, as the old history stays until a prune.
+	shrinkingQuotas = 2
+	// One with a pack up to this size may go further, so that a repository far over a new quota has a way out.
+	smallShrinkBytes = 64 << 10
+)
+
+// usage is a repository's size and quota when a push was last measured against them.
+type usage struct {
+	size, quota uint64
+	// secret says that the size would tell whether an earlier push's objects were stored already.
+	secret bool
+}
+
+// checkQuota gives w its allowance, to which the coordinator holds it together with the pushes that
+// are in flight. It returns a *git.Rejection if w's pack has no room even without those.
 func (svc *Service) checkQuota(ctx context.Context, w *write, view *refs.View) error {
 	quota, added := view.State.GetMeta().GetSettings().GetQuotaBytes(), w.pack.about.GetSize()
+	w.allowance = nil
 	if quota == 0 || added == 0 || w.transfer {
 		return nil
 	}
-	size, err := router.SizeBytes(ctx, svc.Repos.Cluster, w.repo)
-	if err != nil || size+added <= quota {
+	size, position, err := router.SizeBytes(ctx, svc.Repos.Cluster, w.repo)
+	if err != nil {
 		return err
 	}
-	used := fmt.Sprintf("the repository has %s of its %s", humanize.IBytes(size), humanize.IBytes(quota))
-	if protocol.StoresUnreadable(view.State.Meta) { // The size would tell whether an earlier push's objects were stored already.
-		used = "the repository may hold " + humanize.IBytes(quota)
+	w.usage = usage{size, quota, protocol.StoresUnreadable(view.State.Meta)}
+	allowance := &pb.Allowance{Position: position, Bytes: quota - min(size, quota)}
+	if added > allowance.Bytes && added <= quota && svc.Rules() >= 3 && mayShrink(w.push) {
+		// Added is over the room left, so the quota is under twice a size that a disk holds, and the product cannot overflow.
+		ceiling := shrinkingQuotas * quota
+		allowance.MustShrink, allowance.Bytes = true, max(ceiling-min(size, ceiling), smallShrinkBytes)
 	}
-	return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: fmt.Sprintf(
-		"over quota: %s, and this push would add %s; push less, or have an admin raise the quota or prune deleted branches",
-		used, humanize.IBytes(added))}
+	if added > allowance.Bytes {
+		return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: w.overQuota()}
+	}
+	w.allowance = allowance
+	return nil
+}
+
+// mayShrink reports whether a push could take commits off a reference. Only the replicas can tell that it does.
+func mayShrink(push *pb.Push) bool {
+	return slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return len(u.Old) > 0 })
+}
+
+// overQuota returns the reason that a pusher is given.
+func (w *write) overQuota() string {
+	added, quota := w.pack.about.GetSize(), humanize.IBytes(w.usage.quota)
+	used := fmt.Sprintf("the repository has %s of its %s", humanize.IBytes(w.usage.size), quota)
+	if w.usage.secret {
+		used = "the repository may hold " + quota
+	} else if w.usage.size+added <= w.usage.quota {
+		used += ", other pushes have just taken more"
+	}
+	return fmt.Sprintf("over quota: %s, and this push would add %s; "+
+		"push less, or delete or rewrite branches and have an admin prune them, or have the quota raised", used, humanize.IBytes(added))
 }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// maxAttempts bounds how often a push is submitted again because the repository's settings or members changed under it.
+	// maxAttempts bounds how often a push is submitted again because the repository's settings, size or members changed under it.
 	maxAttempts = 4
 	// An inline pack is checked in its turn, where one that expanded to more would hold up others.
 	maxInlineExpandedBytes = 32 << 20
@@ -45,6 +45,9 @@ type write struct {
 	message string
 	// canLand says that the repository allowed landing when w was last checked.
 	canLand bool
+	// usage and allowance are from the last look at the quota. Allowance is nil if no quota applies.
+	usage     usage
+	allowance *pb.Allowance
 	// submitting, unless nil, is called before each submission.
 	submitting func()
 }
@@ -135,7 +138,7 @@ func (svc *Service) update(ctx context.Context, w *write) router.Answer {
 			return answer
 		}
 	}
-	return failed(fmt.Errorf("%w: the repository's settings or members keep changing, try again shortly", admission.ErrBusy))
+	return failed(fmt.Errorf("%w: the repository's settings, size or members keep changing, try again shortly", admission.ErrBusy))
 }
 
 // prepare takes the steps before a submission that may be slow. The pack is staged before the webhooks are asked, as they may read it.
@@ -165,6 +168,7 @@ func (svc *Service) reject(ctx context.Context, w *write, rejection *pb.Outcome,
 func (svc *Service) submit(ctx context.Context, w *write, meta *pb.Meta) (answer router.Answer, final bool) {
 	push := svc.submission(w)
 	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
+	push.Allowance = w.allowance
 	if w.submitting != nil {
 		w.submitting()
 	}
@@ -172,6 +176,8 @@ func (svc *Service) submit(ctx context.Context, w *write, meta *pb.Meta) (answer
 	switch o := answer.Outcome; o.GetVerdict() {
 	case pb.Verdict_WRONG_GENERATION:
 		return answer, false
+	case pb.Verdict_OVER_QUOTA:
+		return svc.reject(ctx, w, reject(pb.Verdict_DENIED, "", w.overQuota()), &pb.State{Meta: meta, Position: answer.Position}), true
 	case pb.Verdict_STALE:
 		if push.Key == "" && len(atOwnValue(push.Updates, o)) > 0 && !mayBeResent(push.Updates, o) {
 			return answer, false // A coordinator may name only one stale reference. A current view shows them all.

@@ -62,6 +62,20 @@ func (c *Checked) Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewi
 	return after, err
 }
 
+// Shrinks reports whether the push takes far more out of its references' history than it puts in.
+func (c *Checked) Shrinks() (bool, error) {
+	var olds, news []git.ID
+	for _, u := range c.push.Updates {
+		if len(u.Old) > 0 {
+			olds = append(olds, git.IDOf(u.Old))
+		}
+		if len(u.New) > 0 {
+			news = append(news, git.IDOf(u.New))
+		}
+	}
+	return land.Shrinks(c.lander(), olds, news)
+}
+
 func (c *Checked) needCommit(raw []byte) (git.ID, error) {
 	id, kind, err := c.need(raw)
 	if err == nil && kind != git.Commit {

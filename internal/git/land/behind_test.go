@@ -22,6 +22,7 @@ func TestALandingReadsEachCommitSinceItsBaseOnlyAFewTimes(t *testing.T) {
 		b.tip = b.commitTree(tree, b.tip, b.commitTree(tree, start))
 	}
 	mine := b.commit(base, files{"b": "1"})
+	b.store.Cache = nil // What it answers is not counted.
 	b.store.Lookups.Store(0)
 	b.land(mine)
 	const commits, landings = 3 * merges, 2 // One with a cache, and one without.

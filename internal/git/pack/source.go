@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 
 	"quorate/internal/git"
 )
@@ -46,6 +47,8 @@ type Source struct {
 	MaxBytes uint64
 	// KeepBases caches some of the trees on the way to each. A walk of history reads many from each chain of deltas.
 	KeepBases bool
+	// LookedUp, unless nil, is set at each lookup, which shows another goroutine that the reader is not stuck.
+	LookedUp *atomic.Bool
 	// Masks, unless nil, makes the objects for which it holds seem absent. They still serve as the bases of stored deltas.
 	Masks func(id git.ID) bool
 	// Meter, unless nil, is told of each step of a read before it is taken, in bytes or their equal in work. Its error ends the read.
@@ -133,8 +136,15 @@ func (s *Source) Has(id git.ID) (bool, error) {
 	return l.found(), s.Explain(err)
 }
 
+func (s *Source) signal() {
+	if s.LookedUp != nil && !s.LookedUp.Load() {
+		s.LookedUp.Store(true)
+	}
+}
+
 // locate is find without the header of an entry in a file.
 func (s *Source) locate(id git.ID) (link, error) {
+	s.signal()
 	if s.Masks != nil && s.Masks(id) {
 		return link{}, nil
 	}
@@ -271,6 +281,7 @@ type Reached struct{ *Source }
 // Read implements git.Source.
 func (r Reached) Read(id git.ID) (git.Object, error) {
 	if object, found := r.Cache.Get(id); found {
+		r.signal()
 		return object, nil
 	}
 	return r.Source.Read(id)

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// A run can take many seconds, as when a landing walks a long history. The coordinator asks again
+// meanwhile, and waits on for as long as the replica says that it is getting further.
+// A run that is stuck, as on a disk that does not answer, says nothing, and so times out.
+
+// progressLasts lets requests that come together share one sign of progress.
+const progressLasts = time.Second
+
+// progress shows whether a repository's runs are getting further.
+type progress struct {
+	// lookedUp is set by the runs at each lookup of an object, and cleared by the events.
+	lookedUp atomic.Bool
+	seenAt   time.Time
+}
+
+// reportRunning answers a repeated request about a push that is still being run, if the runs are getting further.
+func (p *repo) reportRunning(req request, push *pb.Push) {
+	now := p.env.Now()
+	if p.progress.lookedUp.Swap(false) {
+		p.progress.seenAt = now
+	}
+	if push.Rules.GetVersion() >= 3 && now.Sub(p.progress.seenAt) < progressLasts {
+		p.replica.refuse(req, pb.Why_RUNNING)
+	}
+}
