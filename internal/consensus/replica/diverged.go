@@ -11,7 +11,7 @@ import (
 // nor serves, but it keeps its promises and its recorded entry, and answers
 // what it has published. That is only a suspicion. It ends with a snapshot
 // from a peer or, as every peer may be under the same suspicion, with a full
-// check of the replica's own data.
+// check of the replica's own data. destroy.go has the few entries that it still takes.
 
 const (
 	// recheckGap spaces a replica's checks of its references while a vote stays split.

@@ -105,6 +105,7 @@ func (p *repo) replayShare(o *offer, share []int, packs [][]byte, checked []Chec
 		part.Pushes, pushes, have = append(part.Pushes, e.Pushes[i]), append(pushes, e.Pushes[i].Push), append(have, packs[i])
 	}
 	t := p.trial(pushes)
+	t.evenDiverged = p.takesWhileDiverged(o)
 	sound := false
 	if !o.unvoted() { // Otherwise this run is the replica's vote, which owes nothing to another's.
 		t.objectSources, sound = p.others(), p.doubt.soundFor == e.Position

@@ -12,6 +12,7 @@
 //	chase.go    catching up with a storm                (rule 13)
 //	source.go   serving a peer that catches up          (rule 13)
 //	diverged.go  being outvoted or found damaged         (rules 7, 13)
+//	destroy.go  deleting and purging while diverged     (rule 13)
 //	contradiction.go  a history that differs from a peer's (rule 13)
 //	aside.go    an entry that a reopening discards      (rule 17)
 //	recovery.go what it may have lost before its start  (rule 20)

@@ -71,7 +71,9 @@ type waiter struct {
 	since    time.Time
 	// committed is set if the position is known to exist.
 	committed bool
-	done      func(reached bool)
+	// evenDiverged is set if the replica need not be sound.
+	evenDiverged bool
+	done         func(reached bool)
 }
 
 func (r *Replica) repo(name string) *repo {
@@ -133,9 +135,11 @@ func (p *repo) setRow(row *pb.Row) {
 	if row.Recorded != nil {
 		p.watch()
 	}
-	if !row.Diverged {
-		p.release(true, func(w waiter) bool { return w.position <= p.published() })
-	}
+	p.release(true, p.satisfies)
+}
+
+func (p *repo) satisfies(w waiter) bool {
+	return p.row != nil && (!p.row.Diverged || w.evenDiverged) && p.published() >= w.position
 }
 
 // release ends the waits that match.
@@ -156,9 +160,9 @@ func (p *repo) release(reached bool, match func(waiter) bool) {
 
 func (p *repo) await(w waiter) {
 	switch {
-	case p.row != nil && !p.row.Diverged && p.published() >= w.position:
+	case p.satisfies(w):
 		w.done(true)
-	case p.row.GetDiverged() || p.replica.heldBytes >= maxHeldBytes():
+	case p.row.GetDiverged() && !w.evenDiverged || p.replica.heldBytes >= maxHeldBytes():
 		w.done(false)
 	default:
 		w.since = p.env.Now()

@@ -26,6 +26,8 @@ type offer struct {
 	*pb.Parcel
 	// committed is set once the entry is known to be.
 	committed bool
+	// failedDiverged is set once the replica has diverged and failed at the entry, until it is asked again.
+	failedDiverged bool
 	// asker is the coordinator that awaits an acknowledgement, if one does.
 	asker request
 	// checked is set once the replica's own runs have given the winning votes.
@@ -54,7 +56,8 @@ func (p *repo) offer(req request, parcel *pb.Parcel) {
 		if askedAgain := o.asker.GetId() == req.Id; askedAgain && o.checked == nil && e.Position == p.published()+1 && len(e.Pushes) > 0 {
 			p.reportRunning(req, e.Pushes[0].Push)
 		}
-		o.asker, o.at = req, p.repair.wantedAt
+		o.asker, o.at, o.failedDiverged = req, p.repair.wantedAt, false
+		p.hurry(o)
 	default: // This replica's vote is the only one so far. It keeps the entry to record or publish later.
 	}
 }
@@ -157,6 +160,7 @@ func (p *repo) heard(commit *pb.Publish) {
 			return
 		}
 		o.committed, id = true, o.Entry.Parent
+		p.hurry(o)
 	}
 	if position == p.published() && id != nil && !bytes.Equal(id, p.row.State.GetId()) {
 		p.contradicted()
@@ -180,7 +184,7 @@ func (p *repo) step() {
 	switch {
 	case p.doubt.unflagged:
 		p.flag()
-	case o == nil || p.row.Diverged || !o.committed && o.asker.Message == nil:
+	case o == nil || p.row.Diverged && !p.takesWhileDiverged(o) || !o.committed && o.asker.Message == nil:
 	case !o.committed && protocol.CompareEpochs(o.asker.Epoch, p.group.promised) < 0:
 		// Checked at the last moment: a new coordinator that has been answered must not miss a record.
 		p.replica.refuse(o.takeAsker(), pb.Why_OUTDATED)
@@ -275,6 +279,7 @@ func (p *repo) publish(o *offer) {
 		p.discard(o)
 		p.dropRunsOf(e)
 		p.setRow(&pb.Row{State: next, Diverged: p.row.Diverged})
+		p.checkIfPurged()
 	})
 }
 
@@ -294,6 +299,7 @@ func (p *repo) entryFailed(step string, o *offer, err error) {
 		return
 	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, git.ErrDamaged):
 		p.markDiverged(err.Error())
+		o.failedDiverged = true
 	case !errors.Is(err, errMarkedDiverged):
 		p.replica.failed(step, p.name, err)
 		p.pause(failurePause)

@@ -22,12 +22,15 @@ type trial struct {
 	others, objectSources []string
 	// won says that a majority has accepted the pushes.
 	won bool
+	// evenDiverged says that the replica need not be sound.
+	evenDiverged bool
 	// lookedUp is the repository's sign of progress.
 	lookedUp *atomic.Bool
 }
 
 func (p *repo) trial(pushes []*pb.Push) *trial {
 	t := &trial{store: p.replica.Store, peers: p.replica.Peers, repo: p.name, pushes: pushes, lookedUp: &p.progress.lookedUp}
+	t.evenDiverged = needsNoData(pushes)
 	if slices.ContainsFunc(pushes, func(push *pb.Push) bool { return push.Pack.GetStaged() }) {
 		t.others = p.others()
 	}
@@ -63,7 +66,7 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 		return nil, 0, err
 	}
 	defer view.Close()
-	if view.Row().Diverged {
+	if view.Row().Diverged && !t.evenDiverged {
 		return nil, 0, errMarkedDiverged
 	}
 	view.Signal(t.lookedUp)

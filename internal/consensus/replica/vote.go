@@ -58,7 +58,7 @@ func (p *repo) vote(req request, asked *pb.Run) {
 	}
 	p.holdRun(n.bytes)
 	p.watch()
-	p.await(waiter{position: asked.Position, done: func(reached bool) {
+	p.await(waiter{position: asked.Position, evenDiverged: needsNoData(asked.Pushes), done: func(reached bool) {
 		if reached {
 			p.afterParent(asked.Pushes[0], func() { p.start(n) })
 		} else {

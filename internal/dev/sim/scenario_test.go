@@ -60,6 +60,8 @@ func TestScenarios(t *testing.T) {
 		{"a push that has won is not confined again", (*scene).forkWithAShortHistory},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
+		{"replicas that have all diverged take a purge", (*scene).purgeWhileDiverged},
+		{"they commit first the entry that they had recorded", (*scene).purgeAfterARecordedEntry},
 		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},
 		{"a replica with a longer history of its own overwrites nobody", (*scene).longerFork},
 		{"nor does one that suspected replicas must take a snapshot from", (*scene).forkAmongSuspects},

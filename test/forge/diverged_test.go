@@ -1,0 +1,48 @@
+package forge_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/test/harness"
+)
+
+func TestARepositoryThatIsDamagedOnEveryReplicaCanBePurged(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	work.Commit("large", "large", noise(900<<10))
+	work.Git("push", "origin", "main")
+	c.Converge("app")
+	const packFiles = "node*/packs/*/*.pack"
+	packs, err := filepath.Glob(filepath.Join(c.Dir, packFiles))
+	require.NoError(t, err)
+	require.Len(t, packs, 3)
+	for _, path := range packs {
+		require.NoError(t, os.Truncate(path, 100<<10))
+	}
+	harness.Eventually(t, func() error {
+		c.Try("verify", "app")
+		if replicas := c.Show("app").Replicas; slices.ContainsFunc(replicas, func(r types.Replica) bool { return r.State != types.Stale }) {
+			return fmt.Errorf("not all have diverged: %+v", replicas)
+		}
+		return nil
+	})
+
+	c.Quorate("repo", "purge", "app", "--yes")
+	c.Quorate("repo", "erase", "app", work.ID("HEAD:large").String(), "--yes")
+	packs, err = filepath.Glob(filepath.Join(c.Dir, packFiles))
+	require.NoError(t, err)
+	require.Empty(t, packs)
+
+	c.Quorate("repo", "create", "app")
+	work.Git("push", "origin", "main")
+	c.Converge("app")
+	c.Quorate("verify", "app")
+}
