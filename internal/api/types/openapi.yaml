@@ -636,7 +636,7 @@ components:
           properties:
             quorum: {type: boolean, description: "If false, the rest may be out of date."}
             coordinator: {type: string}
-            size_bytes: {type: integer, format: uint64, minimum: 0, description: What the objects take on one replica. Absent without a quorum., x-go-type-skip-optional-pointer: false}
+            size_bytes: {type: integer, format: uint64, minimum: 0, description: "What the objects take on one replica. Absent without a quorum. That of a fork, or with hidden_from_fetch, needs admin scope.", x-go-type-skip-optional-pointer: false}
             replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
     Replica:
       type: object
@@ -645,7 +645,7 @@ components:
         node: {type: string}
         state: {type: string, enum: [current, stale, down, damaged], x-go-type: string, description: Only verify finds one damaged.}
         position: {$ref: "#/components/schemas/Count"}
-        digest: {type: string}
+        digest: {type: string, description: "Empty without admin scope, if the repository is blocked or has hidden_from_fetch."}
     Finding:
       allOf:
         - $ref: "#/components/schemas/Replica"

@@ -645,6 +645,7 @@ type Reopening struct {
 
 // Replica defines model for Replica.
 type Replica struct {
+	// Digest Empty without admin scope, if the repository is blocked or has hidden_from_fetch.
 	Digest   string `json:"digest"`
 	Node     string `json:"node"`
 	Position Count  `json:"position"`
@@ -664,7 +665,7 @@ type Repo struct {
 	Quorum   bool      `json:"quorum"`
 	Replicas []Replica `json:"replicas"`
 
-	// SizeBytes What the objects take on one replica. Absent without a quorum.
+	// SizeBytes What the objects take on one replica. Absent without a quorum. That of a fork, or with hidden_from_fetch, needs admin scope.
 	SizeBytes *uint64 `json:"size_bytes,omitempty"`
 }
 

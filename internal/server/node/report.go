@@ -8,6 +8,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/recovery"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
 
@@ -56,9 +57,11 @@ func (n *node) report(ctx context.Context) error {
 	defer cancel()
 	usage := n.store.Usage()
 	groups, sizes := n.store.GroupSizes()
+	overdue := n.store.Overdue()
 	err := n.control.ReportWithAbsences(ctx, n.info(), &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
+		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
 	}, func() (absences []*pb.Absence, _ *pb.Watermark) {
 		n.withRecovery(func(r *recovery.Recovery) { absences = r.Reporting() })
 		return absences, n.store.Watermark()
