@@ -1,0 +1,243 @@
+// Package loop runs a process's short work on as few threads as keep up with it.
+//
+// Go wakes another thread whenever a goroutine becomes runnable and a processor is idle, which costs ten times
+// as much as a message. Here work runs as tasks, which are coroutines, so passing from one to the next wakes nobody.
+// One runner waits for all the sockets and timers, and runs the tasks that they make ready. More runners start only
+// when tasks queue, or when a task blocks. journal/one-loop.md has the measurements.
+//
+//	loop.go    the queue of tasks, and the runners
+//	task.go    tasks, and the Signal that they wait for
+//	poller.go  waiting for sockets and timers
+//	timer.go   timers
+//	watchdog.go  tasks that block without saying so
+//	conn.go    connections
+//
+// A task is ordinary blocking code, and may run beside others, so it needs the usual locks. It waits for a Signal or a
+// Conn at no cost. Before it waits for anything else, such as a disk or a channel, or works for long, it calls Detach.
+//
+// Invariants:
+//   - Some runner is always polling, running a task that has not detached, or about to start.
+//   - A task that holds a runner for stallAfter is detached by the watchdog. So a missing call of Detach costs time, and never a deadlock.
+//   - At most one runner polls at a time.
+package loop
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// spillAfter is how long a task waits in the queue before another runner starts. Starting one costs about 50 µs of processor time.
+	spillAfter = 400 * time.Microsecond
+	// pollGap is how long the sockets and timers wait while there are tasks to run.
+	pollGap = 200 * time.Microsecond
+	// yieldGap is how long a runner keeps its processor from other goroutines, once the runners have all the processors.
+	yieldGap = time.Millisecond
+)
+
+// scheduler is the one loop of a process. Like Go's own scheduler it is global, so that any code can call Detach.
+type scheduler struct {
+	poller *poller
+
+	mu    sync.Mutex
+	queue queue
+	// idle holds the tasks whose coroutines can be used again.
+	idle   []*task
+	timers timerHeap
+	// running has the runners whose tasks have not detached.
+	running []*runner
+	// starting is set from when a runner is started until it first runs.
+	starting bool
+	// polling is set while a runner polls. Unless wakeAt is zero, it sleeps until then, and must be interrupted for anything earlier.
+	polling  bool
+	wakeAt   time.Duration
+	polledAt time.Duration
+	// processors follows GOMAXPROCS.
+	processors int
+	watchdog   watchdog
+}
+
+// runner is a goroutine that runs tasks.
+type runner struct {
+	// task is nil while it lets other goroutines run.
+	task *task
+}
+
+var (
+	started = time.Now()
+	shared  scheduler
+	start   = sync.OnceFunc(func() {
+		shared.poller, shared.processors = newPoller(), runtime.GOMAXPROCS(0)
+		shared.watchdog.start(&shared)
+		shared.startRunner()
+	})
+)
+
+// now reads a monotonic clock that is never zero.
+func now() time.Duration { return time.Since(started) + 1 }
+
+// Go runs fn as a task, after those that are ready already. Any goroutine may call it.
+func Go(fn func()) {
+	start()
+	s := &shared
+	s.mu.Lock()
+	s.enqueue(s.newTask(fn), now())
+	s.ensureRunner()
+	s.mu.Unlock()
+}
+
+// Detach lets the calling task block, or work for long: the other tasks go on without its runner.
+// It lasts until the task next waits for a Signal or a Conn. Outside a task it does nothing.
+func Detach() {
+	if t := current(); t != nil {
+		s := &shared
+		s.mu.Lock()
+		if s.release(t.runner) {
+			detached.Inc()
+			s.ensureRunner()
+		}
+		s.mu.Unlock()
+	}
+}
+
+// The methods below need mu.
+
+func (s *scheduler) enqueue(t *task, at time.Duration) {
+	t.state, t.readyAt = ready, at
+	s.queue.push(t)
+}
+
+// release takes a runner out of those that can be counted on, and reports whether it was among them.
+func (s *scheduler) release(r *runner) bool {
+	i := slices.Index(s.running, r)
+	if i >= 0 {
+		s.running = slices.Delete(s.running, i, i+1)
+	}
+	return i >= 0
+}
+
+// ensureRunner sees to it that the queue and the sockets are served.
+func (s *scheduler) ensureRunner() {
+	if len(s.running) == 0 && (!s.polling || s.queue.len() > 0) {
+		s.addRunner()
+	}
+}
+
+// addRunner has one more runner take tasks: the one that is polling, if there is one.
+func (s *scheduler) addRunner() {
+	if s.polling {
+		s.interrupt()
+	} else if !s.starting {
+		s.startRunner()
+	}
+}
+
+func (s *scheduler) startRunner() {
+	s.starting = true
+	runners.Inc()
+	go s.run()
+}
+
+func (s *scheduler) interrupt() {
+	if s.wakeAt != 0 {
+		s.wakeAt = 0
+		s.poller.interrupt()
+	}
+}
+
+// run is a runner. It ends when there is nothing to do, and another is polling.
+func (s *scheduler) run() {
+	r := &runner{}
+	s.mu.Lock()
+	s.starting = false
+	for yieldedAt := now(); ; {
+		at := now()
+		switch {
+		case !s.polling && (s.queue.len() == 0 || at-s.polledAt > pollGap):
+			s.poll(at)
+		case s.queue.len() == 0:
+			s.mu.Unlock()
+			return
+		case len(s.running)+1 >= s.processors && at-yieldedAt > yieldGap:
+			s.running, r.task = append(s.running, r), nil
+			s.watchdog.postpone(at)
+			s.mu.Unlock()
+			runtime.Gosched()
+			s.mu.Lock()
+			s.release(r)
+			yieldedAt = now()
+		default:
+			s.runNext(r, at)
+		}
+	}
+}
+
+// runNext runs the first task of the queue until it ends or waits. It releases mu meanwhile.
+func (s *scheduler) runNext(r *runner, at time.Duration) {
+	t := s.queue.pop()
+	t.state, t.runner, r.task = running, r, t
+	s.running = append(s.running, r)
+	if s.queue.len() > 0 && at-t.readyAt > spillAfter && len(s.running) < s.processors {
+		s.addRunner()
+	}
+	s.watchdog.postpone(at)
+	s.mu.Unlock()
+	t.resume()
+	s.mu.Lock()
+	s.release(r)
+	switch {
+	case t.fn == nil:
+		s.retire(t)
+	case t.state == woken:
+		s.enqueue(t, now())
+	default:
+		t.state = waiting
+	}
+}
+
+// poll makes ready the tasks whose sockets or timers are. It sleeps if there is nothing else to do, and releases mu meanwhile.
+func (s *scheduler) poll(at time.Duration) {
+	var wakeAt time.Duration
+	if s.queue.len() == 0 {
+		wakeAt = s.poller.limitSleep(at, s.timers.next())
+		if len(s.running) == 0 {
+			wakeAt = s.watchdog.beforeSleep(at, wakeAt, s.poller.isBusy())
+		}
+	}
+	s.polling, s.wakeAt = true, wakeAt
+	s.mu.Unlock()
+	events := s.poller.wait(at, wakeAt)
+	s.mu.Lock()
+	s.wakeAt = 0
+	s.mu.Unlock()
+	s.poller.dispatch(events)
+	s.mu.Lock()
+	s.polling, s.polledAt, s.processors = false, now(), s.poller.processors
+	s.fireTimers(s.polledAt)
+}
+
+// queue is a ring of tasks, first in, first out.
+type queue struct {
+	ring        []*task
+	first, size int
+}
+
+func (q *queue) len() int { return q.size }
+
+func (q *queue) push(t *task) {
+	if q.size == len(q.ring) {
+		grown := make([]*task, max(2*q.size, 64))
+		copy(grown[copy(grown, q.ring[q.first:]):], q.ring[:q.first])
+		q.ring, q.first = grown, 0
+	}
+	q.ring[(q.first+q.size)%len(q.ring)] = t
+	q.size++
+}
+
+func (q *queue) pop() *task {
+	t := q.ring[q.first]
+	q.ring[q.first], q.first, q.size = nil, (q.first+1)%len(q.ring), q.size-1
+	return t
+}

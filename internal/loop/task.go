@@ -1,0 +1,178 @@
+package loop
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/petermattis/goid"
+)
+
+// maxIdleTasks bounds the coroutines that are kept for their grown stacks.
+const maxIdleTasks = 256
+
+type taskState int
+
+const (
+	ready taskState = iota
+	running
+	// woken is running, and to be made ready again as soon as it waits.
+	woken
+	waiting
+)
+
+// task is a coroutine that runs one function after another. The scheduler's lock guards state and readyAt.
+type task struct {
+	// fn is nil between functions.
+	fn      func()
+	state   taskState
+	readyAt time.Duration
+	runner  *runner
+	// goroutine is the coroutine's id.
+	goroutine atomic.Int64
+
+	next  func() (struct{}, bool)
+	stop  func()
+	yield func(struct{}) bool
+}
+
+// tasks finds a task by the id of its coroutine.
+var tasks struct {
+	sync.RWMutex
+	byGoroutine map[int64]*task
+}
+
+// current returns the task that is calling, or nil. A goroutine that a task starts is not that task.
+func current() *task {
+	tasks.RLock()
+	defer tasks.RUnlock()
+	return tasks.byGoroutine[goid.Get()]
+}
+
+// InTask reports whether the caller is a task.
+func InTask() bool { return current() != nil }
+
+func (s *scheduler) newTask(fn func()) *task {
+	last := len(s.idle) - 1
+	if last < 0 {
+		return &task{fn: fn}
+	}
+	t := s.idle[last]
+	s.idle[last], s.idle, t.fn = nil, s.idle[:last], fn
+	return t
+}
+
+func (s *scheduler) retire(t *task) {
+	if len(s.idle) < maxIdleTasks {
+		s.idle = append(s.idle, t)
+	} else {
+		t.stop()
+	}
+}
+
+func (t *task) resume() {
+	if t.next == nil {
+		t.next, t.stop = iter.Pull(t.serve)
+	}
+	t.next()
+}
+
+func (t *task) serve(yield func(struct{}) bool) {
+	t.yield = yield
+	t.goroutine.Store(goid.Get())
+	tasks.Lock()
+	if tasks.byGoroutine == nil {
+		tasks.byGoroutine = map[int64]*task{}
+	}
+	tasks.byGoroutine[goid.Get()] = t
+	tasks.Unlock()
+	defer rethrow()
+	for more := true; more; more = yield(struct{}{}) {
+		t.fn()
+		t.fn = nil
+	}
+	tasks.Lock()
+	delete(tasks.byGoroutine, goid.Get())
+	tasks.Unlock()
+}
+
+// rethrow adds a task's stack to its panic. The panic passes to the runner, whose stack says nothing.
+func rethrow() {
+	if cause := recover(); cause != nil {
+		panic(fmt.Sprintf("%v\n\nin a task:\n%s", cause, debug.Stack()))
+	}
+}
+
+// wake makes a task ready that has waited, or is about to.
+func (t *task) wake() {
+	s := &shared
+	s.mu.Lock()
+	if t.state == waiting {
+		s.enqueue(t, now())
+		s.ensureRunner()
+	} else {
+		t.state = woken
+	}
+	s.mu.Unlock()
+}
+
+// Signal wakes one task or goroutine, which waits for it. A Set that comes first is kept for the next Wait.
+// Its zero value is ready for use.
+type Signal struct {
+	mu   sync.Mutex
+	set  bool
+	task *task
+	// parked is for a waiter that is not a task.
+	parked sync.Cond
+}
+
+// Set ends the Wait in progress, or else the next one. It does not block.
+func (s *Signal) Set() {
+	s.mu.Lock()
+	t := s.task
+	s.set, s.task = true, nil
+	s.mu.Unlock()
+	if t != nil {
+		t.wake()
+	} else {
+		s.parked.Signal()
+	}
+}
+
+// Wait returns once Set has been called since it last returned. Only one caller may wait at a time.
+func (s *Signal) Wait() {
+	s.mu.Lock()
+	for !s.set {
+		if t := current(); t != nil {
+			s.task = t
+			s.mu.Unlock()
+			t.yield(struct{}{})
+			s.mu.Lock()
+		} else {
+			s.parked.L = &s.mu
+			s.parked.Wait()
+		}
+	}
+	s.set = false
+	s.mu.Unlock()
+}
+
+// WaitContext is Wait, but also returns once ctx has ended. Then, and at the next Wait, it may do so without a Set.
+func (s *Signal) WaitContext(ctx context.Context) {
+	if ctx.Done() != nil {
+		defer context.AfterFunc(ctx, s.Set)()
+	}
+	s.Wait()
+}
+
+// Lock locks a mutex whose holder may be waiting, or on a disk.
+func Lock(m *sync.Mutex) {
+	if !m.TryLock() {
+		Detach()
+		m.Lock()
+	}
+}
