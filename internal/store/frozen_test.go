@@ -2,6 +2,7 @@ package store
 
 import (
 	"flag"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/protocol"
@@ -93,7 +95,7 @@ func (n *node) describe() string {
 	fmt.Fprintf(&out, "disk %d starts %d writes %d\n", watermark.Disk, watermark.Starts, watermark.Writes)
 	for group := range uint32(testGroups) {
 		promise := n.Promises()[group]
-		fmt.Fprintf(&out, "group %d digest %x promise %d %d %q\n", group, n.GroupDigest(group), promise.GetVersion(), promise.GetRound(), promise.GetNode())
+		fmt.Fprintf(&out, "group %d digest %x promise %d %d %q\n", group, n.positionsDigest(group), promise.GetVersion(), promise.GetRound(), promise.GetNode())
 	}
 	for _, name := range n.names() {
 		n.describeRepo(&out, name)
@@ -188,4 +190,19 @@ func writeFrozen(t *testing.T, to string) {
 
 	require.NoError(t, os.CopyFS(to, os.DirFS(n.path())))
 	require.NoError(t, os.WriteFile(to+".txt", []byte(n.describe()), 0o600))
+}
+
+// positionsDigest returns a group's digest as the releases computed it, from positions alone. It checks the present one too.
+func (n *node) positionsDigest(group uint32) (digest uint64) {
+	repos, err := n.List(group)
+	require.NoError(n.t, err)
+	var present uint64
+	for _, s := range repos {
+		if s.Position > 0 {
+			digest += xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(s.Repo), s.Position))
+			present += protocol.GroupTerm(s.Repo, &pb.State{Position: s.Position, Id: s.Id})
+		}
+	}
+	require.Equal(n.t, present, n.GroupDigest(group))
+	return digest
 }
