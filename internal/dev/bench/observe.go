@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"quorate/internal/dev/bench/report"
 )
@@ -61,10 +62,8 @@ func (r *run) readServers(ctx context.Context, servers []Server) (readings []rep
 		var reading report.Reading
 		for i, server := range servers {
 			var memory uint64
-			if stat, status, io, err := readProcess(server.PID); err == nil {
-				const ticksPerSecond = 100
-				cpu[i] = stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
-				memory, written[i] = status.RssAnon, io.WriteBytes
+			if seconds, status, io, err := readProcess(server.PID); err == nil {
+				cpu[i], memory, written[i] = seconds, status.RssAnon, io.WriteBytes
 			}
 			role := &reading.Gateways
 			if server.Node {
@@ -77,10 +76,10 @@ func (r *run) readServers(ctx context.Context, servers []Server) (readings []rep
 	return readings
 }
 
-func readProcess(pid int) (stat procfs.ProcStat, status procfs.ProcStatus, io procfs.ProcIO, err error) {
+func readProcess(pid int) (cpuSeconds float64, status procfs.ProcStatus, io procfs.ProcIO, err error) {
 	process, err := procfs.NewProc(pid)
 	if err == nil {
-		stat, err = process.Stat()
+		cpuSeconds, err = processorTime(process)
 	}
 	if err == nil {
 		status, err = process.NewStatus()
@@ -88,5 +87,19 @@ func readProcess(pid int) (stat procfs.ProcStat, status procfs.ProcStatus, io pr
 	if err == nil {
 		io, err = process.IO()
 	}
-	return stat, status, io, err
+	return cpuSeconds, status, io, err
+}
+
+// processorTime includes the children that have ended. The process's own time comes from its CPU clock,
+// because the 10 ms ticks of /proc are too coarse for a light load.
+func processorTime(process procfs.Proc) (seconds float64, err error) {
+	const ticksPerSecond = 100
+	stat, err := process.Stat()
+	if err != nil {
+		return 0, err
+	}
+	var own unix.Timespec
+	clock := ^int32(process.PID)<<3 | 2 // This is how clock_getcpuclockid(3) names it on Linux.
+	err = unix.ClockGettime(clock, &own)
+	return time.Duration(own.Nano()).Seconds() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond, err
 }
