@@ -39,6 +39,9 @@ Asking every member would make each restart wait for a peer that died last week.
 | Control alone can keep it | A peer that returned during an outage of control would not count until control did, and neither would any node that restarted without control |
 | A joint configuration needs one other holder anywhere | The move can be abandoned. Each half needs its own |
 | Asking the members once is enough | A coordinator can hold an acknowledgement from before the restart, and get the second one after the members have answered. Hence the two steps |
+| Telling the members reaches every coordinator | Three were missed: a learner, one whose move was abandoned, and one that had declared the node absent and then withdrew that. A review found them, and 300,000 seeds did not |
+| A node knows which groups it shares | It records for a configuration whose claim it missed. So it does not say that the others have caught up while a promise is ahead of its map |
+| Any member can show a withdrawal | One that a move is adding was not there to note it |
 
 The first version declared a peer absent after a second. Two existing tests then stopped a second node within that second, so it is now 200 ms.
 

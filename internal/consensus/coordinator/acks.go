@@ -15,7 +15,7 @@ type ack struct {
 	protocol.Peer
 	// excluded lists the nodes that it might not ask.
 	excluded []string
-	// restarts is how often its node had been heard to restart by then.
+	// restarts is how often its node may have restarted by then.
 	restarts uint64
 }
 

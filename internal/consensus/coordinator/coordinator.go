@@ -104,6 +104,9 @@ func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) 
 
 // Changed tells the coordinator that a node came up or went down.
 func (c *Coordinator) Changed(node string, up bool) {
+	if up { // If it was declared absent meanwhile, it may have restarted without telling this node.
+		c.restarts[node]++
+	}
 	c.calls.Changed(node, up)
 	c.claimAheadLater()
 }

@@ -23,7 +23,11 @@ const (
 
 // isFirstCandidate reports whether a group that needs a coordinator should get this one.
 func (c *Coordinator) isFirstCandidate(config *pb.Config) bool {
-	return slices.Index(protocol.Candidates(config, c.Env), c.Self) == 0
+	return slices.Index(c.candidates(config), c.Self) == 0
+}
+
+func (c *Coordinator) candidates(config *pb.Config) []string {
+	return slices.DeleteFunc(protocol.Candidates(config, c.Env), func(node string) bool { return !protocol.MayCoordinate(config, node) })
 }
 
 // Slowed tells the coordinator that a node turned slow or overdue. If that lasts, its idle groups are claimed too.
@@ -59,7 +63,7 @@ func (t *term) offerHome() {
 // abdicate offers a group that this node cannot lead to a member that it still reaches.
 // Those members stay loyal to it, and there may be no majority without them.
 func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch) {
-	heirs := without(protocol.Candidates(config, c.Env), c.Self)
+	heirs := without(c.candidates(config), c.Self)
 	if len(heirs) > 0 {
 		c.Env.Send(heirs[c.Env.Random()%uint64(len(heirs))], leadRequest(config, epoch, true))
 	}
@@ -71,7 +75,9 @@ func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch) {
 func (p *poll) stepAside() {
 	t := p.term
 	down := func(node string) bool { return t.env.UpFor(node) == 0 }
-	heir := slices.IndexFunc(t.nodes, func(node string) bool { return !down(node) && !slices.Contains(p.awaited, node) })
+	heir := slices.IndexFunc(t.nodes, func(node string) bool {
+		return !down(node) && !slices.Contains(p.awaited, node) && protocol.MayCoordinate(t.config, node)
+	})
 	if heir >= 0 && slices.Contains(p.awaited, t.coordinator.Self) && slices.ContainsFunc(p.awaited, down) {
 		t.env.Send(t.nodes[heir], leadRequest(t.config, t.epoch, true))
 	}

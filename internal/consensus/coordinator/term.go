@@ -70,7 +70,7 @@ func (c *Coordinator) lead(req request) {
 	switch t := c.current(req.Group, req.Epoch); {
 	case c.Env.UpFor(c.Self) == 0:
 		c.refuse(req, pb.Why_NOT_COORDINATOR, "")
-	case !slices.Contains(protocol.NodesOf(config), c.Self):
+	case !protocol.MayCoordinate(config, c.Self):
 		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_OUTDATED, Config: config}})
 	case !c.reachable(config):
 		if req.Epoch.GetNode() == c.Self {

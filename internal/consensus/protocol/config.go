@@ -70,6 +70,11 @@ func Voters(c *pb.Config) []*pb.Member {
 	return c.GetMembers()
 }
 
+// MayCoordinate reports whether node may lead a group. A learner may not, since a member that restarts tells only the voters (rule 20).
+func MayCoordinate(c *pb.Config, node string) bool {
+	return slices.ContainsFunc(Voters(c), func(m *pb.Member) bool { return m.Node == node })
+}
+
 // HasMember reports whether p is an old or a new member. A learner is a new one.
 func HasMember(c *pb.Config, p Peer) bool {
 	return slices.ContainsFunc(c.GetMembers(), p.Is) || slices.ContainsFunc(Target(c), p.Is)

@@ -107,9 +107,9 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 	return unfinished
 }
 
-// hasAllSharedWith reports whether this node needs nothing more from a peer.
+// hasAllSharedWith reports whether this node needs nothing more from a peer. An old map may lack some of the groups that they share.
 func (r *Recovery) hasAllSharedWith(node string) bool {
-	return r.lacking[node] == nil && !slices.ContainsFunc(r.sharedWith()[node], r.Waits)
+	return r.mapIsCurrent && r.lacking[node] == nil && !slices.ContainsFunc(r.sharedWith()[node], r.Waits)
 }
 
 // declare stops counting with some peers, and then has their absences reported. The sync in between makes
@@ -156,6 +156,15 @@ func (r *Recovery) haveOthersCatchUp(a *pb.Absence) {
 	if r.catchingUp[a.Node] {
 		return
 	}
+	r.catchingUp[a.Node] = true
+	done := func(all bool) {
+		if all && r.absent[a.Node] == a {
+			r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: a.Since, OthersCaughtUp: true}
+			r.Report()
+		}
+		r.Env.After(catchUpGap, func() { delete(r.catchingUp, a.Node) })
+	}
+	r.shared = nil // A claim changes the map without a word to the recovery.
 	groups := map[string][]uint32{}
 	for _, group := range r.sharedWith()[a.Node] {
 		for _, node := range r.others(r.Map.Config(group)) {
@@ -164,17 +173,21 @@ func (r *Recovery) haveOthersCatchUp(a *pb.Absence) {
 	}
 	delete(groups, a.Node)
 	nodes := slices.Sorted(maps.Keys(groups))
-	if slices.ContainsFunc(nodes, func(node string) bool { return r.Env.UpFor(node) == 0 }) {
-		return
+	if slices.ContainsFunc(nodes, func(node string) bool { return r.Env.UpFor(node) == 0 }) || r.mapLags() {
+		done(false)
+	} else {
+		r.askInTurn(nodes, groups, done)
 	}
-	r.catchingUp[a.Node] = true
-	r.askInTurn(nodes, groups, func(all bool) {
-		if all && r.absent[a.Node] == a {
-			r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: a.Since, OthersCaughtUp: true}
-			r.Report()
+}
+
+// mapLags reports whether the replica has worked for a configuration whose members it does not know.
+func (r *Recovery) mapLags() bool {
+	for group := range r.Map.Groups() {
+		if r.Replica.Promised(group).GetVersion() > r.Map.Config(group).GetVersion() {
+			return true
 		}
-		r.Env.After(catchUpGap, func() { delete(r.catchingUp, a.Node) })
-	})
+	}
+	return false
 }
 
 func (r *Recovery) askInTurn(nodes []string, groups map[string][]uint32, done func(all bool)) {
@@ -214,7 +227,7 @@ func (r *Recovery) Reporting() (report []*pb.Absence) {
 // Reported says that control has the last result of Reporting.
 func (r *Recovery) Reported() {
 	if !r.mapIsCurrent {
-		r.Review()
+		r.MapChanged()
 	}
 	for _, node := range r.sentInFull {
 		if !slices.Contains(r.logged, node) {

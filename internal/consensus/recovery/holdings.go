@@ -19,26 +19,34 @@ const (
 
 // holdings is what a peer had beyond this node's own disk, less what the node has caught up with since.
 type holdings struct {
-	// entries has the furthest entry of each repository.
-	entries map[string]heldEntry
+	// groups has no empty item. A node that was away for long lacks many repositories, so no routine step goes through them all.
+	groups map[uint32]heldGroup
 	// promises has those that are not yet durable here.
 	promises map[uint32]*pb.Epoch
 	askedAt  time.Time
 }
 
-type heldEntry struct {
-	*pb.Held
+type heldGroup struct {
+	// entries has the furthest entry of each repository.
+	entries map[string]*pb.Held
 	// lineage is the group's at that time. Positions of different lineages cannot be compared.
 	lineage uint64
 }
 
 func newHoldings(now time.Time) *holdings {
-	return &holdings{entries: map[string]heldEntry{}, promises: map[uint32]*pb.Epoch{}, askedAt: now}
+	return &holdings{groups: map[uint32]heldGroup{}, promises: map[uint32]*pb.Epoch{}, askedAt: now}
 }
 
+// add takes a later answer about some groups.
 func (h *holdings) add(more *holdings) {
-	maps.Copy(h.entries, more.entries)
+	maps.Copy(h.groups, more.groups)
 	maps.Copy(h.promises, more.promises)
+}
+
+func (h *holdings) forget(group uint32, repo string) {
+	if delete(h.groups[group].entries, repo); len(h.groups[group].entries) == 0 {
+		delete(h.groups, group)
+	}
 }
 
 // compareHeld orders entries as a new coordinator does: by position, a published one above any that is only recorded, and then by epoch.
@@ -57,65 +65,69 @@ func compareHeld(a, b *pb.Held) int {
 // Lacks returns the furthest entry of a repository that a member had and this node may have lost, or nil.
 func (r *Recovery) Lacks(repo string, published uint64) (furthest *pb.Held) {
 	for node, theirs := range r.lacking {
-		if e, ok := theirs.entries[repo]; ok && e.Position > published && r.stillApplies(node, e) && compareHeld(e.Held, furthest) > 0 {
-			furthest = e.Held
+		group := r.Map.Group(repo)
+		held := theirs.groups[group].entries[repo]
+		if held.GetPosition() > published && r.stillApplies(node, group, theirs) && compareHeld(held, furthest) > 0 {
+			furthest = held
 		}
 	}
 	return furthest
 }
 
-// Incomplete returns the groups in which the node's list of repositories may miss some.
-func (r *Recovery) Incomplete() map[uint32]bool {
-	groups := maps.Clone(r.waiting)
+// IsIncomplete reports whether the node's list of a group's repositories may miss some.
+func (r *Recovery) IsIncomplete(group uint32) bool {
 	for node, theirs := range r.lacking {
-		for repo, e := range theirs.entries {
-			if r.stillApplies(node, e) {
-				groups[r.Map.Group(repo)] = true
-			}
+		if _, lacks := theirs.groups[group]; lacks && r.stillApplies(node, group, theirs) {
+			return true
 		}
 	}
-	return groups
-}
-
-// IsIncomplete is Incomplete for one group.
-func (r *Recovery) IsIncomplete(group uint32) bool {
-	return r.Waits(group) || len(r.lacking) > 0 && r.Incomplete()[group]
+	return r.Waits(group)
 }
 
 // stillApplies is false after a reopening, and after a move that either node has left the group by. A move puts every
 // committed entry on a majority of the new members.
-func (r *Recovery) stillApplies(node string, e heldEntry) bool {
-	config := r.Map.Config(r.Map.Group(e.Repo))
-	return config.Lineage == e.lineage && r.isMember(config) && slices.Contains(r.others(config), node)
+func (r *Recovery) stillApplies(node string, group uint32, theirs *holdings) bool {
+	config := r.Map.Config(group)
+	return config.Lineage == theirs.groups[group].lineage && r.isMember(config) && hasNode(protocol.Voters(config), node)
 }
 
 // Published tells the recovery how far the replica has come in a repository.
 func (r *Recovery) Published(repo string, position uint64) {
 	for _, theirs := range r.lacking {
-		if e, ok := theirs.entries[repo]; ok && e.Position <= position {
-			delete(theirs.entries, repo)
+		group := r.Map.Group(repo)
+		if held := theirs.groups[group].entries[repo]; held != nil && held.Position <= position {
+			theirs.forget(group, repo)
 		}
 	}
 }
 
-// caughtUp forgets what the replica has reached, and reports whether that was all.
+// forgetReached is Published for holdings that are not in lacking.
+func (r *Recovery) forgetReached(theirs *holdings) {
+	for group, held := range theirs.groups {
+		for repo, e := range held.entries {
+			if r.Replica.Position(repo) >= e.Position {
+				theirs.forget(group, repo)
+			}
+		}
+	}
+}
+
+// caughtUp takes up a peer's promises, forgets the groups that no longer apply, and reports whether nothing is left.
 func (r *Recovery) caughtUp(node string, theirs *holdings) bool {
 	for _, group := range slices.Sorted(maps.Keys(theirs.promises)) {
 		if r.Replica.Promise(group, theirs.promises[group]) {
 			delete(theirs.promises, group)
 		}
 	}
-	maps.DeleteFunc(theirs.entries, func(repo string, e heldEntry) bool {
-		return r.Replica.Position(repo) >= e.Position || !r.stillApplies(node, e)
-	})
-	return len(theirs.entries)+len(theirs.promises) == 0
+	maps.DeleteFunc(theirs.groups, func(group uint32, _ heldGroup) bool { return !r.stillApplies(node, group, theirs) })
+	return len(theirs.groups)+len(theirs.promises) == 0
 }
 
 func (r *Recovery) reviewLacking() {
 	for _, node := range slices.Sorted(maps.Keys(r.lacking)) {
 		theirs := r.lacking[node]
 		if r.Waived(node) && r.Env.UpFor(node) == 0 {
-			clear(theirs.entries)
+			clear(theirs.groups)
 		}
 		switch {
 		case r.peer(node).busy:
@@ -129,18 +141,14 @@ func (r *Recovery) reviewLacking() {
 
 // askAgain forgets the entries that a peer no longer has, as when it has lost its disk. It never adds one, so it ends under any load.
 func (r *Recovery) askAgain(node string, before *holdings) {
-	byGroup := map[uint32][]string{}
-	for repo := range before.entries {
-		byGroup[r.Map.Group(repo)] = append(byGroup[r.Map.Group(repo)], repo)
-	}
 	r.peer(node).busy = true
-	r.askHoldings(node, slices.Sorted(maps.Keys(byGroup)), func(page []uint32, now *holdings) {
+	r.askHoldings(node, slices.Sorted(maps.Keys(before.groups)), func(page []uint32, now *holdings) {
 		for _, group := range page {
-			for _, repo := range byGroup[group] {
-				if e, still := now.entries[repo]; !still {
-					delete(before.entries, repo)
-				} else if compareHeld(e.Held, before.entries[repo].Held) < 0 {
-					before.entries[repo] = e
+			for repo, earlier := range before.groups[group].entries {
+				if held := now.groups[group].entries[repo]; held == nil {
+					before.forget(group, repo)
+				} else if compareHeld(held, earlier) < 0 {
+					before.groups[group].entries[repo] = held
 				}
 			}
 		}
@@ -155,10 +163,10 @@ func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []ui
 		return
 	}
 	page := groups[:min(len(groups), pageGroups)]
-	question := &pb.AskHoldings{Groups: page}
+	question := &pb.AskHoldings{}
 	for _, group := range page {
 		question.Digests = append(question.Digests, r.Disk.GroupDigest(group))
-		question.Versions = append(question.Versions, r.Map.Config(group).GetVersion())
+		question.Configs = append(question.Configs, r.Map.Config(group))
 	}
 	r.calls.Ask(node, message(&pb.Message_AskHoldings{AskHoldings: question}), askTimeout, func(m *pb.Message) {
 		answer := m.GetHoldings()
@@ -201,12 +209,16 @@ func (r *Recovery) aheadOfDisk(theirs []*pb.Held) (ahead []*pb.Held, _ error) {
 	return ahead, nil
 }
 
-func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.Held) *holdings {
-	for _, config := range answer.Configs {
+func (r *Recovery) learn(configs []*pb.Config) {
+	for _, config := range configs {
 		if r.Map.Learn(config) {
 			r.shared = nil
 		}
 	}
+}
+
+func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.Held) *holdings {
+	r.learn(answer.Configs)
 	for _, withdrawal := range answer.Withdrawals {
 		raise(r.withdrawn, withdrawal)
 	}
@@ -218,10 +230,15 @@ func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.He
 	}
 	for _, held := range ahead {
 		// If the peer answers from another disk than the member's, that is the disk which has failed.
-		if config := r.Map.Config(r.Map.Group(held.Repo)); votesIn(config, protocol.Peer{Node: node, Disk: answer.Disk}) {
-			theirs.entries[held.Repo] = heldEntry{held, config.GetLineage()}
+		config := r.Map.Config(r.Map.Group(held.Repo))
+		if votesIn(config, protocol.Peer{Node: node, Disk: answer.Disk}) {
+			if theirs.groups[config.Group].entries == nil {
+				theirs.groups[config.Group] = heldGroup{map[string]*pb.Held{}, config.Lineage}
+			}
+			theirs.groups[config.Group].entries[held.Repo] = held
 		}
 	}
+	r.forgetReached(theirs)
 	r.caughtUp(node, theirs)
 	return theirs
 }
@@ -229,11 +246,13 @@ func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.He
 // listHoldings answers a peer, even while this node waits itself. Otherwise the nodes of a cluster that starts would all wait for each other.
 func (r *Recovery) listHoldings(question *pb.AskHoldings, answer func(protocol.Body)) {
 	holdings := &pb.Holdings{Disk: r.disk, Withdrawals: sorted(r.noted)}
-	for i, group := range question.Groups {
+	r.learn(question.Configs)
+	for _, asked := range question.Configs {
+		group := asked.Group
 		if epoch := r.Replica.Promised(group); epoch != nil {
 			holdings.Promises = append(holdings.Promises, &pb.GroupPromise{Group: group, Epoch: epoch})
 		}
-		if config := r.Map.Config(group); config.GetVersion() > question.Versions[i] {
+		if config := r.Map.Config(group); config.GetVersion() > asked.Version {
 			holdings.Configs = append(holdings.Configs, config)
 		}
 	}
@@ -244,9 +263,9 @@ func (r *Recovery) listHoldings(question *pb.AskHoldings, answer func(protocol.B
 	}
 	var err error
 	r.Env.Go(func() {
-		for i, group := range question.Groups {
-			if err == nil && (unfinished[group] || r.Disk.GroupDigest(group) != question.Digests[i]) {
-				holdings.Entries, err = r.appendFurthest(holdings.Entries, group)
+		for i, asked := range question.Configs {
+			if err == nil && (unfinished[asked.Group] || r.Disk.GroupDigest(asked.Group) != question.Digests[i]) {
+				holdings.Entries, err = r.appendFurthest(holdings.Entries, asked.Group)
 			}
 		}
 	}, func() {
@@ -282,6 +301,7 @@ func (r *Recovery) catchUpWith(node string, groups []uint32, answer func(protoco
 	theirs := newHoldings(r.Env.Now())
 	var check func(complete bool)
 	check = func(complete bool) {
+		r.forgetReached(theirs)
 		switch {
 		case !complete || r.Env.Now().Sub(theirs.askedAt) > catchUpTimeout:
 			answer(protocol.Refuse(pb.Why_ABSTAIN, "this node has not caught up"))

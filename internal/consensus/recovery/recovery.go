@@ -14,6 +14,7 @@
 //     furthest entry that any member had, until it has published that far itself.
 //   - A member is asked only after every coordinator has dropped the acknowledgements of the node's
 //     earlier run. Otherwise one of them could complete a majority after the member had answered.
+//     A coordinator of an older configuration is not told, so the question carries the present one.
 //   - A member need not answer only if no majority has rested on it and this node alone.
 package recovery
 
@@ -234,6 +235,10 @@ func votesIn(config *pb.Config, disk protocol.Peer) bool {
 	return slices.ContainsFunc(protocol.Voters(config), disk.Is)
 }
 
+func hasNode(members []*pb.Member, node string) bool {
+	return slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Node == node })
+}
+
 // others returns the other nodes that vote in a group.
 func (r *Recovery) others(config *pb.Config) (nodes []string) {
 	for _, m := range protocol.Voters(config) {
@@ -292,6 +297,8 @@ func (r *Recovery) hasAnswers(config *pb.Config) bool {
 		return false
 	default:
 		// Even if all are excused, one must answer. Only its answer shows that no absence was withdrawn.
+		// A member that a move is adding may have joined after the withdrawal.
+		others = slices.DeleteFunc(others, func(node string) bool { return !hasNode(config.Members, node) })
 		return len(others) == 0 || slices.ContainsFunc(others, answered)
 	}
 }
@@ -347,7 +354,7 @@ func (r *Recovery) Awaited() (nodes []string, groups int) {
 		}
 	}
 	for node, theirs := range r.lacking {
-		awaited[node] = awaited[node] || len(theirs.entries) > 0
+		awaited[node] = awaited[node] || len(theirs.groups) > 0
 	}
 	maps.DeleteFunc(awaited, func(node string, is bool) bool { return !is || r.Env.UpFor(node) > 0 })
 	return slices.Sorted(maps.Keys(awaited)), groups

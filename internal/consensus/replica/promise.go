@@ -41,7 +41,7 @@ func (r *Replica) group(id uint32) *group {
 // handled again once its epoch is durably promised.
 func (g *group) obeys(req request) bool {
 	switch {
-	case protocol.CompareEpochs(req.Epoch, g.promised) < 0, req.Epoch.Version < g.replica.Map.Config(g.id).GetVersion() && !g.member():
+	case protocol.CompareEpochs(req.Epoch, g.promised) < 0, req.Epoch.Version < g.replica.Map.Config(g.id).GetVersion():
 		g.replica.refuse(req, pb.Why_OUTDATED)
 	case g.leaving || !g.replica.mayAcknowledge(req):
 		g.replica.abstain(req)

@@ -17,9 +17,12 @@ func (p *repo) mayHaveHeld() *pb.Held { return p.replica.Recovery.Lacks(p.name, 
 
 // excluded returns the nodes that the replica's acknowledgement of req must not count with. It is not ok if the replica must give none.
 func (r *Replica) excluded(req request) (nodes []string, ok bool) {
-	if config := r.Map.Config(req.Group); config.GetVersion() == req.Epoch.GetVersion() {
+	switch config := r.Map.Config(req.Group); {
+	case config.GetVersion() > req.Epoch.GetVersion(): // Its sender may have left the group, and is then told of no restart.
+		return nil, false
+	case config.GetVersion() == req.Epoch.GetVersion():
 		nodes, ok = r.Recovery.Excluded(config), true
-	} else {
+	default:
 		nodes, ok = r.Recovery.ExcludedAnywhere()
 	}
 	return nodes, ok && !slices.Contains(nodes, req.from.Node) && !r.Recovery.Waits(req.Group)

@@ -30,6 +30,12 @@ func TestScenariosOfRecovery(t *testing.T) {
 		{"an absence that was withdrawn through a peer excuses nobody", (*scene).withdrawnAbsence},
 		{"two nodes of which one has declared the other absent commit nothing alone", (*scene).absentPairAlone},
 		{"an acknowledgement from before a restart completes no majority", (*scene).lateSecondAck},
+		{"nor does it for a learner that is asked to coordinate", (*scene).lateSecondAckToALearner},
+		{"nor for a coordinator whose move was abandoned", (*scene).lateSecondAckAfterAnAbandonedMove},
+		{"nor for one that had declared the node absent", (*scene).lateSecondAckAfterAnAbsence},
+		{"a node whose map lags does not say that the others have caught up", (*scene).absenceOnALaggingMap},
+		{"a node whose map may be old declares nobody absent", (*scene).noAbsenceByASavedMap},
+		{"a new member cannot tell that no absence was withdrawn", (*scene).withdrawalBeforeAMove},
 		{"an old disk takes up the promise that it lost", (*scene).lostPromise},
 		{"replicas with different entries at one position are found", (*scene).twinsAtRest},
 		{"and only the majority's is read meanwhile", (*scene).twinsUnderReads},
@@ -279,6 +285,13 @@ func (s *scene) absentPairAlone() {
 	s.accepted(answer)
 }
 
+// overlook keeps a node's failure detector from noticing anything about B for a time.
+func (s *scene) overlook(node *machine, d time.Duration) {
+	p := node.process
+	p.beliefs[s.b.index].checking = true
+	s.during(d, func() { p.notice(s.b) })
+}
+
 // A coordinates, and has B's acknowledgement. B loses the write, and recovers before C records it.
 func (s *scene) lateSecondAck() {
 	s.create(s.a)
@@ -289,6 +302,7 @@ func (s *scene) lateSecondAck() {
 	before := s.b.disk.synced
 	answer := s.pushX(s.g1, nil)
 	s.jam(traffic{from: s.a, to: s.b, kind: records}, traffic{to: s.a, kind: kind[*pb.Message_Recall]()})
+	s.overlook(s.a, 3*time.Second)
 	s.b.process.kill()
 	s.b.disk.putBack(s.b.disk.synced - before)
 	s.startWithControl(s.b)
@@ -296,6 +310,136 @@ func (s *scene) lateSecondAck() {
 	toC()
 	s.wait(moment)
 	require.NotEqual(s.t, router.Decided, answer.Status)
+}
+
+// ackIsLost has B alone record a push, and lose it. Meanwhile runs while B is down. C records the push only once B
+// has recovered. If the coordinator takes that for a majority, A and B go on to commit a rival.
+func (s *scene) ackIsLost(coordinator *machine, meanwhile func()) {
+	s.twoRounds = true
+	s.wait(time.Second)
+	s.elect(coordinator)
+	s.jam(traffic{from: coordinator, to: s.a, kind: records}, traffic{kind: kind[*pb.Message_Compare]()},
+		traffic{kind: kind[*pb.Message_Advance]()})
+	toC := s.jam(traffic{from: coordinator, to: s.c, kind: records})
+	before := s.b.disk.synced
+	s.pushX(s.g1, nil)
+	s.jam(traffic{from: coordinator, to: s.b, kind: records}, traffic{kind: kind[*pb.Message_Recall]()}, traffic{from: s.g1})
+	if s.b.disk.copyOf(s.r.name).position() > 1 { // Another node has coordinated.
+		return
+	}
+	if coordinator == s.d {
+		s.overlook(s.d, 3*time.Second)
+	}
+	s.b.process.kill()
+	s.b.disk.putBack(s.b.disk.synced - before)
+	meanwhile()
+	s.startWithControl(s.b)
+	s.until(func() bool { return !s.b.process.set.Recovery.Waits(0) })
+	s.lies = [maxMachines][maxMachines]int{}
+	s.changed()
+	s.withControl(400 * time.Millisecond)
+	s.jam(traffic{to: s.a, kind: kind[*pb.Message_Publish]()}, traffic{to: s.b, kind: kind[*pb.Message_Publish]()})
+	toC()
+	s.wait(moment)
+	s.jams = nil
+	s.jam(traffic{from: s.c}, traffic{from: s.d}, traffic{from: s.g1})
+	s.elect(s.b)
+	s.pushX(s.g2, nil)
+	s.wait(time.Second)
+}
+
+func (s *scene) lateSecondAckToALearner() {
+	s.addLearner()
+	s.ackIsLost(s.d, func() {})
+}
+
+// Only B learns that D is no longer a member.
+func (s *scene) lateSecondAckAfterAnAbandonedMove() {
+	s.create(s.a)
+	s.move(s.b, s.c, s.d)
+	s.tell(s.machines...)
+	s.ackIsLost(s.d, func() { s.writeQuietly(s.control.config(0).Members) })
+}
+
+// B cannot reach A at its start, and need not. Then A withdraws the absence.
+func (s *scene) lateSecondAckAfterAnAbsence() {
+	s.create(s.a)
+	s.ackIsLost(s.a, func() {
+		s.lies[s.a.index][s.b.index], s.lies[s.b.index][s.a.index] = -1, -1
+		s.withControl(time.Second)
+	})
+}
+
+// writeQuietly ends a move, and tells nobody.
+func (s *scene) writeQuietly(members []*pb.Member) {
+	s.control.versions[0], s.control.waiting = append(s.control.versions[0], successor(s.control.config(0), members, nil)), nil
+}
+
+// A's reports reach control, but A has not heard that D has replaced C. It shares a push with B alone, and outlives B.
+func (s *scene) absenceOnALaggingMap() {
+	s.create(s.b)
+	s.jam(traffic{to: s.a})
+	s.move(s.b, s.a, s.d)
+	s.tell(s.b, s.d)
+	s.elect(s.b)
+	s.until(func() bool { return len(s.control.waiting) > 0 })
+	s.writeQuietly(s.control.config(0).Next)
+	s.tell(s.b, s.d, s.g1, s.g2)
+	s.wait(time.Second)
+	s.elect(s.b)
+	s.jams = nil
+	s.jam(traffic{to: s.d, kind: records}, traffic{to: s.d, kind: kind[*pb.Message_Pulled]()}, traffic{kind: kind[*pb.Message_Lead]()})
+	before := s.b.disk.synced
+	s.accepted(s.pushX(s.g1, nil))
+	former := s.c.process.set
+	former.ReplicaLoop.Do(func() { former.Replica.Learn(&pb.Summary{Repo: s.r.name, Position: 2}, s.a.name) })
+	s.overlook(s.c, 4*time.Second)
+	s.b.process.kill()
+	s.b.disk.putBack(s.b.disk.synced - before)
+	s.jam(traffic{from: s.d}, traffic{kind: kind[*pb.Message_Recall]()})
+	s.withControl(4 * time.Second)
+	s.a.process.kill()
+	s.startWithControl(s.b)
+	s.jams = nil
+	s.refusesRival()
+	s.a.start()
+}
+
+// The saved map could lack a group in which B still needs C.
+func (s *scene) noAbsenceByASavedMap() {
+	s.create(s.a)
+	s.b.process.kill()
+	s.b.start()
+	s.wait(time.Second)
+	s.c.process.kill()
+	s.wait(time.Second)
+	s.control.down = 0
+	require.True(s.t, s.b.process.reportToControl())
+	require.Empty(s.t, s.control.records[s.b.index].absences)
+	s.wait(time.Second)
+	require.Len(s.t, s.control.records[s.b.index].absences, 1)
+	s.c.start()
+}
+
+// Control has B's word that A and C are absent, which B has since withdrawn through them. D becomes a member later.
+func (s *scene) withdrawalBeforeAMove() {
+	s.create(s.a)
+	s.control.down = 0
+	s.b.process.stop(s.b.process.kill)
+	s.withControl(time.Second)
+	s.b.start()
+	s.wait(3 * time.Second)
+	s.jam(traffic{to: s.c})
+	s.loseBehindAPush()
+	s.jams = nil
+	s.move(s.b, s.c, s.d)
+	s.lies[s.b.index][s.c.index] = -1
+	s.startWithControl(s.b)
+	s.withControl(time.Second)
+	s.lies[s.b.index][s.c.index] = 0
+	s.changed()
+	s.refusesRival()
+	s.a.start()
 }
 
 // B and A elect A and take a push. C, which coordinated before, has heard nothing.

@@ -9,9 +9,9 @@ import (
 
 // listed returns the groups whose repositories the node can list in full.
 func (n *node) listed() []uint32 {
-	var incomplete map[uint32]bool
-	n.withRecovery(func(r *recovery.Recovery) { incomplete = r.Incomplete() })
-	return slices.DeleteFunc(n.memberOf(), func(group uint32) bool { return incomplete[group] })
+	groups := n.memberOf()
+	n.withRecovery(func(r *recovery.Recovery) { groups = slices.DeleteFunc(groups, r.IsIncomplete) })
+	return groups
 }
 
 // memberOf returns the groups that the node's map gives to its present disk.

@@ -3708,11 +3708,10 @@ func (x *Recalled) GetReplaced() bool {
 
 // AskHoldings asks a peer for all that it holds of some groups beyond the asker.
 type AskHoldings struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Groups []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	// For each group, the asker's digest and the version of its configuration.
-	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
-	Versions      []uint64 `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The asker's configuration of each group, and its digest.
+	Configs       []*Config `protobuf:"bytes,1,rep,name=configs,proto3" json:"configs,omitempty"`
+	Digests       []uint64  `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3747,9 +3746,9 @@ func (*AskHoldings) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
 }
 
-func (x *AskHoldings) GetGroups() []uint32 {
+func (x *AskHoldings) GetConfigs() []*Config {
 	if x != nil {
-		return x.Groups
+		return x.Configs
 	}
 	return nil
 }
@@ -3757,13 +3756,6 @@ func (x *AskHoldings) GetGroups() []uint32 {
 func (x *AskHoldings) GetDigests() []uint64 {
 	if x != nil {
 		return x.Digests
-	}
-	return nil
-}
-
-func (x *AskHoldings) GetVersions() []uint64 {
-	if x != nil {
-		return x.Versions
 	}
 	return nil
 }
@@ -4323,10 +4315,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\bRecalled\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\bR\breplaced\"[\n" +
-	"\vAskHoldings\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x1a\n" +
-	"\bversions\x18\x03 \x03(\x04R\bversions\"\x80\x01\n" +
+	"\vAskHoldings\x122\n" +
+	"\aconfigs\x18\x01 \x03(\v2\x18.quorate.protocol.ConfigR\aconfigs\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"\x80\x01\n" +
 	"\x04Held\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
@@ -4541,18 +4532,19 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	13, // 81: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
 	52, // 82: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
 	54, // 83: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	53, // 84: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	53, // 85: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	47, // 86: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	48, // 87: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	55, // 88: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	54, // 89: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
-	2,  // 90: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	55, // 84: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	53, // 85: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	53, // 86: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	47, // 87: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	48, // 88: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	55, // 89: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	54, // 90: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	2,  // 91: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
