@@ -145,6 +145,7 @@ func Open(o Options) (*DB, error) {
 			},
 		},
 	}
+	options.Experimental.CompactionScheduler = newCompactionScheduler()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].IndexBlockSize = 256 << 10 // One index for a table, not two levels of them.
 	var err error
