@@ -45,6 +45,12 @@ func (v purgeLevel) doomedBy(now *pb.State) bool {
 
 type census map[string]purgeLevel
 
+// NothingSetAside reports whether the quarantine is known to be empty.
+func (s *Store) NothingSetAside() bool {
+	asides, err := os.ReadDir(s.path(quarantineDir))
+	return err == nil && len(asides) == 0
+}
+
 // PurgeOrphans has the orphans purged whose repositories have been purged or pruned.
 // Current returns the cluster's state of one, or nil if it cannot tell now.
 func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *pb.State) error {

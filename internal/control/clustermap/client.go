@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -60,6 +62,7 @@ type Client struct {
 
 	view    atomic.Pointer[View]
 	groups  atomic.Pointer[protocol.Map]
+	peers   atomic.Pointer[peerList]
 	changed wake.Broadcast
 	// ready is set once the subscribers have heard of the placement.
 	ready atomic.Bool
@@ -201,6 +204,34 @@ func (c *Client) View() *View { return c.view.Load() }
 
 // Address returns where a node listens, or "" for an unknown node.
 func (c *Client) Address(node string) string { return c.View().Node(node).GetInfo().GetAddress() }
+
+// peerList is the result of Peers for one view.
+type peerList struct {
+	view  *View
+	self  protocol.Peer
+	nodes []string
+}
+
+// Peers returns the other nodes in the groups of which a disk is a member. It walks the groups
+// only after the view has changed. The caller must not change the result.
+func (c *Client) Peers(self protocol.Peer) []string {
+	view := c.View()
+	if known := c.peers.Load(); known != nil && known.view == view && known.self == self {
+		return known.nodes
+	}
+	found := map[string]bool{}
+	for _, config := range view.groups {
+		if protocol.HasMember(config, self) {
+			for _, node := range protocol.NodesOf(config) {
+				found[node] = true
+			}
+		}
+	}
+	delete(found, self.Node)
+	nodes := slices.Sorted(maps.Keys(found))
+	c.peers.Store(&peerList{view, self, nodes})
+	return nodes
+}
 
 // Rules returns the newest version of the checking rules that every node has.
 func (c *Client) Rules() uint32 { return c.View().Cluster().GetRules() }

@@ -41,6 +41,8 @@ type View struct {
 	// groups holds the configurations, which are most rows; rows holds the others.
 	groups []*pb.Config
 	rows   map[string]*Row
+	// reopenings is the sum of the groups' lineages.
+	reopenings uint64
 }
 
 // Cluster returns the cluster's settings, or nil before the first placement.
@@ -116,7 +118,7 @@ func (v *View) Like(row *Row) *Row {
 
 // With returns v with those of rows that it lacks and that are no older than its own, and those rows.
 func (v *View) With(rows []*Row) (*View, []*Row) {
-	next := &View{groups: slices.Clone(v.groups), rows: make(map[string]*Row, len(v.rows))}
+	next := &View{groups: slices.Clone(v.groups), rows: make(map[string]*Row, len(v.rows)), reopenings: v.reopenings}
 	maps.Copy(next.rows, v.rows)
 	var taken []*Row
 	for _, row := range rows {
@@ -131,6 +133,7 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 		for int(row.Config.Group) >= len(next.groups) {
 			next.groups = append(next.groups, nil)
 		}
+		next.reopenings += row.Config.Lineage - next.groups[row.Config.Group].GetLineage()
 		next.groups[row.Config.Group] = row.Config
 	}
 	return next, taken
@@ -183,12 +186,7 @@ func (v *View) Reopened() (configs []*pb.Config) {
 }
 
 // Reopenings rises whenever a group is reopened.
-func (v *View) Reopenings() (n uint64) {
-	for _, c := range v.Reopened() {
-		n += c.Lineage
-	}
-	return n
-}
+func (v *View) Reopenings() uint64 { return v.reopenings }
 
 // EditNodes returns the rows that result from changing each named node.
 func (v *View) EditNodes(names []string, change func(*Node)) (rows []*Row, err error) {

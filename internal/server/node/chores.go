@@ -50,6 +50,10 @@ func (n *node) purgeOrphans(ctx context.Context, cluster router.Cluster) {
 		return state
 	}
 	for gap := orphanGap; wake.After(ctx, gap) == nil; {
+		if n.store.NothingSetAside() {
+			gap = orphanGap
+			continue
+		}
 		began := time.Now()
 		err := n.store.PurgeOrphans(ctx, current)
 		if view := n.control.View(); err == nil && !slices.ContainsFunc(view.Configs(), view.Closed) {
@@ -106,16 +110,8 @@ func (n *node) turn(repo string) (index, replicas int) {
 
 // memberDown reports whether a node that shares a group with this one is down.
 func (n *node) memberDown() bool {
-	cluster, up := n.control.Map(), map[string]bool{n.cfg.Name: true}
-	for _, group := range n.memberOf() {
-		for _, node := range protocol.NodesOf(cluster.Config(group)) {
-			if !up[node] && n.network.UpFor(node) == 0 {
-				return true
-			}
-			up[node] = true
-		}
-	}
-	return false
+	peers := n.control.Peers(protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk})
+	return slices.ContainsFunc(peers, func(node string) bool { return n.network.UpFor(node) == 0 })
 }
 
 // firstUp reports whether the node is the first of a repository's replicas that it knows to be up.
