@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"quorate/internal/wake"
 )
 
 const (
@@ -77,7 +79,8 @@ func collectorGoals(budgetBytes int64, cores int, h heap) (percent int, limitByt
 // releaseWhenIdle gives garbage back to the system. The runtime would keep it until the next collection.
 func releaseWhenIdle() {
 	before := total("/gc/heap/allocs:bytes")
-	for range time.Tick(idleCheckGap) {
+	for {
+		time.Sleep(wake.OnBeat(idleCheckGap))
 		allocated, live := total("/gc/heap/allocs:bytes"), total("/gc/heap/live:bytes")
 		held := total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes")
 		if allocated-before < idleAllocBytes && held > live+spareBytes {

@@ -213,7 +213,7 @@ func (s *Store) serve(t task, workers int, work func(name string) error) {
 
 func (s *Store) every(period time.Duration, chore string, work func() error) {
 	s.workers.Go(func() {
-		for s.sleep(period) == nil {
+		for s.sleep(wake.OnBeat(period)) == nil {
 			_ = s.run(chore, "", work) // It comes round again.
 		}
 	})

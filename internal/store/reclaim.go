@@ -12,6 +12,7 @@ import (
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 	"quorate/internal/store/wal"
+	"quorate/internal/wake"
 )
 
 // Recent objects in the way of cleaning are folded if there are more than this.
@@ -22,14 +23,16 @@ var maxMovedSize = objects.Size{Objects: 64, Bytes: 16 << 10}
 // cleaning never copies or removes what a purge is erasing.
 func (s *Store) reclaimLoop() {
 	// A purge reads the whole log, so those that come meanwhile share the next.
-	for took := time.Duration(0); s.sleep(min(time.Second/4+4*took, time.Minute)) == nil; {
+	const gather = time.Second / 4
+	for rest := gather; s.sleep(min(rest, time.Minute)) == nil; {
 		began := time.Now()
 		_ = s.run("purge", "", s.purge) // Both come round again.
-		took = time.Since(began)
+		rest = 4 * time.Since(began).Truncate(time.Millisecond)
 		_ = s.run("clean", "", func() error { return s.cleanLog(s.logCutoff(), time.Second) })
 		select {
 		case <-s.keeper.purgeDue:
-		case <-time.After(5 * time.Second):
+			rest += gather
+		case <-time.After(wake.OnBeat(5 * time.Second)):
 		case <-s.ctx.Done():
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/store/db"
+	"quorate/internal/wake"
 )
 
 // scrubLoop visits every repository in turn. Its place is stored, so that restarts starve none.
@@ -21,7 +22,7 @@ func (s *Store) scrubLoop() {
 		// A pause is short enough to notice that the node has filled up.
 		began := time.Now()
 		for pause := time.Nanosecond; pause > 0; {
-			if s.sleep(min(pause, 10*time.Second)) != nil {
+			if s.sleep(min(pause, wake.OnBeat(10*time.Second))) != nil {
 				return
 			}
 			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), time.Duration(s.options.scrubRest)*took, 10*time.Millisecond) - time.Since(began)

@@ -15,6 +15,18 @@ func After(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
+// started is what OnBeat counts seconds from. It differs between processes, so a fleet does not beat in step.
+var started = time.Now()
+
+// OnBeat shortens a wait of a second or more, so that it ends on one of the process's whole seconds.
+// Periodic work that waits so shares one wake-up of the process, which costs more than most of that work does.
+func OnBeat(d time.Duration) time.Duration {
+	if d < time.Second {
+		return d
+	}
+	return d - max(0, (time.Since(started)+d)%time.Second)
+}
+
 // Signal leaves a signal in c, which has room for one, unless one waits there already.
 func Signal(c chan<- struct{}) {
 	select {

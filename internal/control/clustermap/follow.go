@@ -168,7 +168,7 @@ func (c *Client) Watch(ctx context.Context, at *Loaded) error {
 	}
 	tasks.Go(func() error {
 		// A watch is silent both on a member that is cut off and on one that went back in time.
-		for wake.After(ctx, checkEvery) == nil {
+		for wake.After(ctx, wake.OnBeat(checkEvery)) == nil {
 			asked := time.Now()
 			found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey))
 			if err != nil {

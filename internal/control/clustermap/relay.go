@@ -113,7 +113,7 @@ func (r *Relay) Run(ctx context.Context) {
 		if r.Client.synced.Load() == nil || !r.Client.confirmed.within(checkEvery+relayEvery/2) || r.clock.due() {
 			_, _ = r.join() // A request that needs the answer asks again.
 		}
-		if wake.After(ctx, relayEvery) != nil {
+		if wake.After(ctx, wake.OnBeat(relayEvery)) != nil {
 			return
 		}
 	}

@@ -49,7 +49,7 @@ func (n *node) purgeOrphans(ctx context.Context, cluster router.Cluster) {
 		state, _, _ := router.Current(ctx, cluster, repo) // The next round asks again.
 		return state
 	}
-	for gap := orphanGap; wake.After(ctx, gap) == nil; {
+	for gap := orphanGap; wake.After(ctx, wake.OnBeat(gap)) == nil; {
 		if n.store.NothingSetAside() {
 			gap = orphanGap
 			continue

@@ -67,12 +67,17 @@ func whose(self witness.Owner, named *witness.Owner, disk uint64) string {
 // guardFolder ends the process if the data folder's path comes to name another folder, as when a
 // volume is mounted late. The store opens files by path, so even closing it would damage that volume.
 func (p *process) guardFolder(ctx context.Context, opened fs.FileInfo) {
-	wait, stop := watchMounts()
-	for ; ctx.Err() == nil; wait(folderCheckGap) {
+	mounted := make(chan struct{}, 1)
+	go watchMounts(ctx, mounted)
+	for ctx.Err() == nil {
 		if now, err := os.Stat(p.cfg.Data); err == nil && !os.SameFile(opened, now) {
 			p.log.Error("the data folder was exchanged for another while the node ran; start the node again", "folder", p.cfg.Data)
 			os.Exit(1)
 		}
+		select {
+		case <-mounted:
+		case <-time.After(wake.OnBeat(folderCheckGap)):
+		case <-ctx.Done():
+		}
 	}
-	stop()
 }

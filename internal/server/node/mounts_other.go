@@ -2,6 +2,6 @@
 
 package node
 
-import "time"
+import "context"
 
-func watchMounts() (wait func(time.Duration), stop func()) { return time.Sleep, func() {} }
+func watchMounts(context.Context, chan<- struct{}) {}

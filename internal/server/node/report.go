@@ -31,14 +31,14 @@ func (n *node) keepReporting(ctx context.Context) {
 		case n.askAfterAwaited(ctx):
 			gap = controlTimeout
 		}
-		if wake.After(ctx, leastReportGap) != nil {
-			return
-		}
+		reported := time.Now()
 		select {
 		case <-ctx.Done():
-			return
 		case <-n.reportDue:
-		case <-time.After(gap):
+		case <-time.After(wake.OnBeat(gap)):
+		}
+		if wake.After(ctx, leastReportGap-time.Since(reported)) != nil {
+			return
 		}
 	}
 }
