@@ -21,8 +21,8 @@ const (
 // Job is work that one process at a time should do, from where the last one left off. Its holder
 // carries on while control is down, so two may overlap, and the work must be safe to repeat.
 type Job struct {
-	link *Link
-	key  string
+	client *Client
+	key    string
 }
 
 type jobState struct {
@@ -31,11 +31,11 @@ type jobState struct {
 }
 
 // Job returns the job with a name.
-func (c *Client) Job(name string) Job { return Job{c.link, jobKeys + name} }
+func (c *Client) Job(name string) Job { return Job{c, jobKeys + name} }
 
 func (j Job) put(ctx context.Context, conditions []etcd.Cmp, state jobState) (*etcd.TxnResponse, error) {
 	data, _ := json.Marshal(state) // Strings always encode.
-	return j.link.Txn(ctx, conditions, etcd.OpPut(j.key, string(data)))
+	return j.client.link.Txn(ctx, conditions, etcd.OpPut(j.key, string(data)))
 }
 
 // Reset takes the job from its holder, and has the next one start from a checkpoint.
@@ -46,14 +46,15 @@ func (j Job) Reset(ctx context.Context, checkpoint string) error {
 
 // Run does the work whenever it is wanted and no other process does it, until ctx ends. Work
 // starts from the checkpoint, which is empty if control has none, and stores a new one as it goes.
+// Whether it is wanted must depend on the view alone.
 func (j Job) Run(ctx context.Context, self string, wanted func() bool, work func(context.Context, *atomic.Pointer[string])) {
 	var seen int64
 	var seenAt time.Time
 	for wake.After(ctx, saveEvery/2) == nil {
-		if !wanted() {
-			continue
+		if j.client.Await(ctx, func(*View) bool { return wanted() }) != nil {
+			return
 		}
-		found, _, err := j.link.Get(ctx, etcd.OpGet(j.key))
+		found, _, err := j.client.link.Get(ctx, etcd.OpGet(j.key))
 		if err != nil {
 			seen = 0
 			continue
