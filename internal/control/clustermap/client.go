@@ -77,6 +77,8 @@ type Client struct {
 	unsaved rowQueue
 	// confirmed is for a gateway's Relay.
 	confirmed confirmation
+	// checkedByReport is when a node's report last found that the watch can be trusted.
+	checkedByReport confirmation
 	// syncing is held while this client's rows are compared with control's.
 	syncing chan struct{}
 	agreed  agreement

@@ -17,6 +17,8 @@ import (
 const (
 	// checkEvery is how often a client checks that its watch can still be trusted.
 	checkEvery = 2 * time.Second
+	// A node's report makes that check too, and the next report is due within reportCheckLasts.
+	reportCheckLasts = 3500 * time.Millisecond
 	// publishGap lets a burst of rows share one write of the saved file.
 	publishGap = 25 * time.Millisecond
 )
@@ -166,22 +168,34 @@ func (c *Client) Watch(ctx context.Context, at *Loaded) error {
 			tasks.Go(func() error { return c.link.Watch(ctx, key, at.revision, func(Entries) error { return errReload }) })
 		}
 	}
-	tasks.Go(func() error {
-		// A watch is silent both on a member that is cut off and on one that went back in time.
-		for wake.After(ctx, wake.OnBeat(checkEvery)) == nil {
-			asked := time.Now()
-			found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey))
-			if err != nil {
-				return err
-			}
-			if term, _ := First(found[0]); string(term) != at.Term || revision < at.revision {
-				break
-			}
-			c.confirmed.extend(asked)
-		}
-		return errReload
-	})
+	tasks.Go(func() error { return c.checkWatch(ctx, at) })
 	return tasks.Wait()
+}
+
+// checkWatch returns once the watch that began at a revision cannot be trusted.
+// A watch is silent both on a member that is cut off and on one that went back in time.
+func (c *Client) checkWatch(ctx context.Context, at *Loaded) error {
+	for wake.After(ctx, wake.OnBeat(checkEvery)) == nil {
+		if c.checkedByReport.within(reportCheckLasts) {
+			continue
+		}
+		asked := time.Now()
+		found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey))
+		if err != nil {
+			return err
+		}
+		if !at.continuesIn(found[0], revision) {
+			break
+		}
+		c.confirmed.extend(asked)
+	}
+	return errReload
+}
+
+// continuesIn reports whether a later read of the term came from the same history of control.
+func (at *Loaded) continuesIn(term Entries, revision int64) bool {
+	name, _ := First(term)
+	return string(name) == at.Term && revision >= at.revision
 }
 
 func (c *Client) receive(batch Entries) error {

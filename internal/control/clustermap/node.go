@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -80,9 +81,13 @@ func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
 	if err != nil {
 		return stored{}, err
 	}
-	found, _, err := c.link.Get(ctx, etcd.OpGet(RowKeys+NodeRows+name), etcd.OpGet(ReportKeys+name))
+	asked := time.Now()
+	found, revision, err := c.link.Get(ctx, etcd.OpGet(RowKeys+NodeRows+name), etcd.OpGet(ReportKeys+name), etcd.OpGet(TermKey))
 	if err != nil {
 		return stored{}, err
+	}
+	if own := c.reporter.Load(); own != nil && at.continuesIn(found[2], revision) {
+		c.checkedByReport.at.Store(&asked)
 	}
 	s := stored{report: new(Report), term: at.Term}
 	s.row, err = parseRow(found[0])
