@@ -23,6 +23,8 @@ const (
 	// maxSlowRounds bounds how often that doubles while every member is too slow. Each
 	// try costs control a handshake, so a fleet in a hurry would keep it from catching up.
 	maxSlowRounds = 3
+	// windowBytes holds the whole map. To size its window by itself, gRPC would follow each answer with a ping.
+	windowBytes = 4 << 20
 )
 
 // ErrUnavailable says that no member of control answered with a quorum behind it.
@@ -53,6 +55,7 @@ func newLink(endpoints []string, config *tls.Config) (*Link, error) {
 func (l *Link) dial(endpoint string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithNoProxy(), grpc.WithDisableServiceConfig(),
 		grpc.WithTransportCredentials(credentials.NewTLS(l.tls)),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)))
 }
 
