@@ -208,7 +208,7 @@ func TestAReleasedBackupRestoresWhole(t *testing.T) {
 		c.Quorate("restore", filepath.Join(r.dir, "backup"))
 		saved := r.repositories()
 		delete(saved, "thin") // It was made after the last backup.
-		require.ElementsMatch(t, slices.Collect(maps.Keys(saved)), strings.Fields(c.Quorate("repo", "list")))
+		require.Equal(t, slices.Sorted(maps.Keys(saved)), strings.Fields(c.Quorate("repo", "list")))
 		require.Contains(t, c.Quorate("restore", filepath.Join(r.dir, "backup")), fmt.Sprint("Up to date already: ", len(saved)))
 		answers := read[map[string]map[string]any](r, "answers.json")
 		for name, refs := range saved {

@@ -243,7 +243,7 @@ func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.He
 	return theirs
 }
 
-// listHoldings answers a peer, even while this node waits itself. Otherwise the nodes of a cluster that starts would all wait for each other.
+// listHoldings answers a peer, even while this node waits itself. Otherwise the nodes of a cluster that starts would wait for ever.
 func (r *Recovery) listHoldings(question *pb.AskHoldings, answer func(protocol.Body)) {
 	holdings := &pb.Holdings{Disk: r.disk, Withdrawals: sorted(r.noted)}
 	r.learn(question.Configs)

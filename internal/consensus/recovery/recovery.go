@@ -307,7 +307,7 @@ func (r *Recovery) tellOfRestart(node string) {
 	p := r.peer(node)
 	p.busy = true
 	m := &pb.Message{To: pb.Role_COORDINATOR, From: pb.Role_RECOVERY, Body: &pb.Message_Restarted{Restarted: &pb.Done{}}}
-	r.calls.Ask(node, m, reviewGap+4*r.Env.RoundTrip(), func(answer *pb.Message) {
+	r.calls.Ask(node, m, min(reviewGap+4*r.Env.RoundTrip(), askTimeout), func(answer *pb.Message) {
 		p.busy = false
 		if answer.GetDone() != nil {
 			r.steps++

@@ -189,6 +189,7 @@ func (p *process) sees(node *machine) *process {
 // changed follows any change in who is up or reachable. Failure detectors notice it a little later.
 func (w *world) changed() {
 	w.excuse()
+	w.checkWaitsLater()
 	for _, m := range w.machines {
 		for _, node := range w.nodes {
 			p := m.process

@@ -9,6 +9,9 @@ import (
 	"quorate/internal/consensus/recovery"
 )
 
+// recoversWithin allows for one question that is lost.
+const recoversWithin = 6 * time.Second
+
 func (p *process) withRecovery(use func(*recovery.Recovery)) {
 	p.set.ReplicaLoop.Do(func() { use(p.set.Recovery) })
 }
@@ -105,14 +108,70 @@ func (m *machine) countsIn(r *repo, config *pb.Config) bool {
 		(held == nil || !slices.ContainsFunc(protocol.NodesOf(config), func(node string) bool { return !healthy(node) }))
 }
 
+// checkWaitsLater bounds what countsIn excuses: soon after all nodes and control are well, every member must count.
+func (w *world) checkWaitsLater() {
+	w.changedAt = w.now
+	if !w.checkingWaits {
+		w.checkingWaits = true
+		w.after(recoversWithin, w.checkWaits)
+	}
+}
+
+func (w *world) checkWaits() {
+	if left := w.changedAt + recoversWithin - w.now; left > 0 {
+		w.after(left, w.checkWaits)
+		return
+	}
+	w.checkingWaits = false
+	if w.turmoil+w.control.down+w.control.slow > 0 || slices.ContainsFunc(w.nodes, func(m *machine) bool { return !m.healthy() }) {
+		return
+	}
+	w.counts["checks that nobody waits"]++
+	for _, config := range w.control.configs() {
+		for _, member := range config.Members {
+			if r := w.named[member.Node].process.set.Recovery; r.Waits(config.Group) || len(r.Excluded(config)) > 0 {
+				w.failf("rule 20: %s does not count in group %d, though all is well", member.Node, config.Group)
+			}
+		}
+	}
+}
+
+// checkNotForgotten demands that a commit rests on no record that an old disk has lost and knows nothing of.
+// The ledger would otherwise notice only if a rival went on to commit.
+func (r *repo) checkNotForgotten(t *tally) {
+	forgotten := func(by protocol.Peer) bool {
+		m := r.w.named[by.Node]
+		held, p := m.disk.copyOf(r.name), m.process
+		return m.disk.everUnnoticed && m.watermark().Disk == by.Disk && !p.dead && p.set != nil && !p.set.Recovery.Waits(r.group) &&
+			protocol.HasMember(r.w.control.config(r.group), by) && held.row.Recorded == nil &&
+			max(held.position(), p.set.Recovery.Lacks(r.name, held.position()).GetPosition()) < t.Entry.Position
+	}
+	if !protocol.IsQuorum(r.w.control.versions[r.group][t.Epoch.Version-1], slices.DeleteFunc(slices.Clone(t.by), forgotten)) {
+		r.w.failf("rule 20: entry %d of %s commits on a record that an old disk has lost", t.Entry.Position, r.name)
+	}
+}
+
 // rollBackUnwitnessed puts a disk back as most other nodes lose power. Some of those stay down for long.
 func (b blow) rollBackUnwitnessed() {
-	b.rollBack()
+	b = b.onNode()
+	wasOld := b.disk.old
+	if b.rollBack(); b.disk.old && !wasOld && b.chance(0.5) {
+		b.putBackState()
+	}
 	for _, m := range b.nodes {
 		if !m.process.dead && b.chance(0.7) {
 			m.process.kill()
 			b.during(pick(b.world, b.while(), b.between(time.Second, 20*time.Second)), m.start)
 		}
+	}
+}
+
+// putBackState has the state folder go back in time with the data folder, as in a snapshot of the whole machine.
+func (m *machine) putBackState() {
+	m.counts["state folders put back"]++
+	m.memory, m.withdrawals, m.saved = memory{}, nil, slices.Clone(m.saved)
+	for group, config := range m.saved {
+		m.saved[group] = m.control.versions[group][m.rng.Uint64N(config.Version)]
 	}
 }
 

@@ -91,6 +91,9 @@ type world struct {
 	durable map[protocol.Peer]*image
 	// undone holds what a disk held before each time that it was put back unnoticed, until it has recovered.
 	undone map[protocol.Peer][]*image
+	// changedAt is when a fault last began or ended. A check of the recoveries is due while checkingWaits is set.
+	changedAt     time.Duration
+	checkingWaits bool
 	// ops holds every operation by name, and open those not yet answered.
 	ops  map[string]*op
 	open []*op
