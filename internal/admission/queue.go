@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"quorate/internal/loop"
 	"quorate/internal/wake"
 )
 
@@ -98,6 +99,7 @@ func (t *Turn) acquire(ctx context.Context) error {
 	if t.pool.enter(t, true) != waiting {
 		return t.refusal
 	}
+	loop.Detach()
 	var tooLong <-chan time.Time
 	if wait := t.pool.policy.MaxWait; wait > 0 {
 		tooLong = time.After(2 * wait)

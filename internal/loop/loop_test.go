@@ -64,6 +64,7 @@ func TestTasksThatBlockHoldUpNoOther(t *testing.T) {
 	for name, before := range map[string]func(){"detached": Detach, "unannounced": func() {}} {
 		t.Run(name, func(t *testing.T) {
 			const count = 200
+			var released atomic.Int64
 			var blocked, ended sync.WaitGroup
 			release := make(chan struct{})
 			blocked.Add(count)
@@ -73,12 +74,14 @@ func TestTasksThatBlockHoldUpNoOther(t *testing.T) {
 					before()
 					blocked.Done()
 					<-release
+					released.Add(1)
 					ended.Done()
 				})
 			}
 			blocked.Wait()
 			After(time.Millisecond, func() { close(release) })
 			ended.Wait()
+			require.EqualValues(t, count, released.Load())
 		})
 	}
 }

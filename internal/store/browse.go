@@ -10,12 +10,14 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
+	"quorate/internal/loop"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
 
 // Browse implements replica.View.
 func (v *View) Browse(question *pb.Browse) (*pb.Browsed, error) {
+	loop.Detach()
 	repo := v.browsable(question.SeeHidden)
 	if question.Push != "" {
 		if err := v.addPush(repo, question.Push, true); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/cache"
+	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 )
@@ -71,7 +72,7 @@ func (s *Store) pin(name string) (*repo, error) {
 	if r.head.Load() != nil {
 		return r, nil
 	}
-	r.loading.Lock()
+	loop.Lock(&r.loading)
 	defer r.loading.Unlock()
 	if r.head.Load() == nil {
 		h, err := s.loadHead(r)

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/refs"
@@ -45,7 +46,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	defer r.unpin()
 	b := s.db.NewBatch()
 	defer b.Close()
-	r.writing.Lock()
+	loop.Lock(&r.writing)
 	defer r.writing.Unlock()
 
 	c := s.begin(r, b)

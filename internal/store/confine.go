@@ -9,6 +9,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
 	"quorate/internal/git/intake"
+	"quorate/internal/loop"
 )
 
 // A fork stores objects that are only its relatives': hidden there, forced away, or pushed later.
@@ -79,6 +80,7 @@ func (v *View) Foreign(result replica.Checked) ([][]byte, error) {
 
 // CheckFork implements replica.View.
 func (v *View) CheckFork(push *pb.Push, meta *pb.Meta) (replica.Checked, error) {
+	loop.Detach()
 	if err := v.s.admit(v.h, push); err != nil {
 		return nil, err
 	}

@@ -16,12 +16,14 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
+	"quorate/internal/loop"
 	"quorate/internal/store/disk"
 )
 
 // SetAside implements replica.Store. It makes a bare repository in the quarantine, with the published objects and
 // those of the recorded entry. What the entry's nth push would have put in refs/NAME is in refs/discarded/n/NAME.
 func (s *Store) SetAside(repo string) error {
+	loop.Detach()
 	v, err := s.Read(repo)
 	if err != nil {
 		return err

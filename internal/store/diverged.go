@@ -1,9 +1,13 @@
 package store
 
-import "quorate/internal/consensus/protocol/pb"
+import (
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
+)
 
 // Verify implements replica.Store.
 func (s *Store) Verify(repo string) error {
+	loop.Detach()
 	v, err := s.Read(repo)
 	if err != nil {
 		return err

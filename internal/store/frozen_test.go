@@ -1,8 +1,8 @@
 package store
 
 import (
-	"flag"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"io"
 	"os"

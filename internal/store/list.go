@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/refs"
 )
@@ -47,6 +48,7 @@ func (s *Store) scanRows(prefix []byte, each func(name string, row *pb.Row)) err
 
 // List implements replica.Store.
 func (s *Store) List(group uint32) ([]*pb.Summary, error) {
+	loop.Detach()
 	unapplied := s.log.Unapplied()
 	rows := map[string]*pb.Row{}
 	if err := s.scanRows(db.GroupKey(db.RowKeys, group), func(name string, row *pb.Row) { rows[name] = row }); err != nil {

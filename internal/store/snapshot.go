@@ -8,6 +8,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
+	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/space"
 )
@@ -68,6 +69,7 @@ func (v *View) AddedHistory(last uint64, each func([]*pb.Entry) error) error {
 
 // Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
 func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
+	loop.Detach()
 	floor := space.Purge
 	if len(snapshot.Refs) == 0 {
 		floor = space.Last

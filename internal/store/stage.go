@@ -13,6 +13,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
+	"quorate/internal/loop"
 	"quorate/internal/store/staged"
 )
 
@@ -91,6 +92,7 @@ func (v *View) finishStaging(ctx context.Context, repo intake.Repo, push *pb.Pus
 }
 
 func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Checked, result *checked) error {
+	loop.Detach()
 	p, err := v.s.staged.Take(v.s.ctx, v.r.name, push.Pack)
 	if err != nil {
 		return err

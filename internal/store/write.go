@@ -13,6 +13,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
@@ -210,6 +211,7 @@ func (c *change) publishObjects(checks []*checked) error {
 
 // publishStaged gives the repository a check's staged pack, if it has one.
 func (c *change) publishStaged(one *checked) error {
+	loop.Detach()
 	if one.staged == nil {
 		return nil
 	}
@@ -241,6 +243,7 @@ func (s *Store) MarkDiverged(repo string) error {
 // Drop implements replica.Store. Files, and bytes in the log, go soon after.
 // What a reopening has superseded is quarantined first.
 func (s *Store) Drop(group uint32) error {
+	loop.Detach()
 	repos, err := s.List(group)
 	if err != nil {
 		return err

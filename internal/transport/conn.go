@@ -5,22 +5,20 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/wake"
+	"quorate/internal/loop"
 )
 
 const (
 	// readBufferBytes holds a whole TLS record.
 	readBufferBytes = 16 << 10
-	// maxDirectBytes bounds the batch that a sender encodes and writes itself.
-	maxDirectBytes = 64 << 10
+	// A batch or a message of over longBytes takes too long to encode or decode on the loop.
+	longBytes = 256 << 10
 	// lingerFor is how long Close waits for a peer to take the last messages.
 	lingerFor = 200 * time.Millisecond
 )
@@ -38,10 +36,9 @@ type conn struct {
 	// toNode says that the other side's certificate is a node's.
 	toNode bool
 
-	wake chan struct{}
-	// writing is held by whoever writes a batch, and guards batch.
-	writing sync.Mutex
-	batch   []queued
+	// due wakes the writer, and batch is the writer's.
+	due   loop.Signal
+	batch []queued
 	// encoding says that somebody has a batch in hand.
 	encoding atomic.Bool
 	// midBatch says that the reader has yet to deliver some of a batch's messages.
@@ -53,21 +50,24 @@ type conn struct {
 	seenBatches, seenReads uint64
 }
 
-// run reads and writes until either fails or the transport closes.
-func (c *conn) run() {
-	defer context.AfterFunc(c.peer.t.ctx, func() {
-		_ = c.socket.SetDeadline(time.Now().Add(lingerFor)) // Fails only if it is closed already.
-		wake.Signal(c.wake)
-	})()
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		if err := c.write(); err != nil {
-			c.fail(err)
-		}
-	}()
-	c.fail(c.read())
-	<-written
+// start has c read and written until either fails or the transport closes. It reports whether that was in time.
+func (c *conn) start() bool {
+	t := c.peer.t
+	return t.startTask(func() {
+		defer context.AfterFunc(t.ctx, func() {
+			_ = c.socket.SetDeadline(time.Now().Add(lingerFor)) // It cannot fail.
+			c.due.Set()
+		})()
+		var written loop.Signal
+		loop.Go(func() {
+			defer written.Set()
+			if err := c.write(); err != nil {
+				c.fail(err)
+			}
+		})
+		c.fail(c.read())
+		written.Wait()
+	})
 }
 
 func (c *conn) fail(err error) {
@@ -80,61 +80,31 @@ func (c *conn) fail(err error) {
 	}
 }
 
-// write is the connection's writer. It takes the batches that their senders did not write themselves.
+// write is the connection's writer.
 func (c *conn) write() error {
-	for {
-		select {
-		case <-c.wake:
-		case <-c.socket.closed:
-			return nil
-		}
-		runtime.Gosched() // Whatever else is ready to run may add to the batch, and save a system call.
+	for c.due.Wait(); !c.socket.closed.Load(); c.due.Wait() {
 		closing := c.peer.t.ctx.Err() != nil
-		c.writing.Lock()
-		err := c.socket.drain()
-		if err == nil {
-			err = c.writeDue(MaxMessageBytes, closing)
-		}
-		if err == nil && closing {
-			// Closing outright could reset the connection, and the peer would lose what it has not read.
-			err = c.tls.CloseWrite()
-		}
-		c.writing.Unlock()
-		if err != nil || closing {
+		if err := c.writeDue(closing); err != nil {
 			return err
 		}
+		if closing {
+			// Closing outright could reset the connection, and the peer would lose what it has not read.
+			return c.tls.CloseWrite()
+		}
 	}
+	return nil
 }
 
-// writeDirectly writes the batch that is due on the caller's goroutine, which saves waking
-// a thread. It never waits: what it cannot do at once, it leaves to the writer.
-func (c *conn) writeDirectly() {
-	if !c.writing.TryLock() {
-		wake.Signal(c.wake)
-		return
-	}
-	var err error
-	backlogged := c.socket.withoutWaiting(func() { err = c.writeDue(maxDirectBytes, false) })
-	c.writing.Unlock()
-	if err != nil {
-		c.fail(err)
-	} else if backlogged {
-		wake.Signal(c.wake)
-	}
-}
-
-// writeDue writes a batch if one is due, or if it is the last. One of over maxBytes is left to the writer. It needs c.writing.
-func (c *conn) writeDue(maxBytes int, last bool) error {
+// writeDue writes a batch if one is due, or if it is the last.
+func (c *conn) writeDue(last bool) error {
 	p := c.peer
 	p.mu.Lock()
-	switch {
-	case len(p.conns) == 0 || p.conns[0] != c || p.dueAt == 0 && !last:
+	if len(p.conns) == 0 || p.conns[0] != c || p.dueAt == 0 && !last {
 		p.mu.Unlock()
 		return nil
-	case p.queueBytes > maxBytes || p.holdsLarge && maxBytes < MaxMessageBytes:
-		p.mu.Unlock()
-		wake.Signal(c.wake)
-		return nil
+	}
+	if p.queueBytes > longBytes || p.holdsLarge {
+		loop.Detach()
 	}
 	c.batch = p.take(c.batch)
 	h := p.nextHeader(len(c.batch))
@@ -196,6 +166,9 @@ func (c *conn) read() error {
 			return errReplaced
 		}
 		c.midBatch.Store(h.messages > 0)
+		if h.messages > 0 {
+			p.t.sweepSoon()
+		}
 		for range h.messages {
 			m, err := readMessage(r)
 			if err != nil {
@@ -217,13 +190,11 @@ func (c *conn) read() error {
 func (c *conn) deliver(from protocol.Peer, m *pb.Message) bool {
 	c.peer.delivering.Lock()
 	defer c.peer.delivering.Unlock()
-	select {
-	case <-c.socket.closed:
+	if c.socket.closed.Load() {
 		return false
-	default:
-		c.peer.t.opts.Receive(from, m)
-		return true
 	}
+	c.peer.t.opts.Receive(from, m)
+	return true
 }
 
 // fromClient reports whether m, and any message that it asks to have relayed, is a client's own.
@@ -244,8 +215,17 @@ func (c *conn) arriving() bool {
 	return arriving
 }
 
-// delivering reports whether the reader is at work, rather than waiting for the network.
-func (c *conn) delivering() bool { return !c.socket.reading.Load() }
+// delivering reports whether the reader is at work, or is about to be, rather than waiting for the network.
+func (c *conn) delivering() bool {
+	waiting, _ := c.socket.onLoop.Waiting()
+	return !waiting
+}
+
+// writing reports whether the writer is waiting for the network.
+func (c *conn) writing() bool {
+	_, waiting := c.socket.onLoop.Waiting()
+	return waiting
+}
 
 // unread reports whether more has come for the reader. It costs a system call.
-func (c *conn) unread() bool { return c.socket.readable() }
+func (c *conn) unread() bool { return c.socket.onLoop.Readable() }

@@ -133,7 +133,7 @@ func (p *peer) dial(timeout time.Duration) (*conn, error) {
 
 	config := t.tlsConfig(alpn)
 	config.ServerName = p.name
-	c := &conn{peer: p, socket: newSocket(raw), dialled: true}
+	c := &conn{peer: p, socket: &socket{Conn: raw}, dialled: true}
 	c.tls = tls.Client(c.socket, config)
 	return c, t.handshake(c, func(who auth.Identity) error {
 		if who.Name != p.name || !c.toNode {
@@ -150,7 +150,7 @@ func (t *Transport) tlsConfig(protocols ...string) *tls.Config {
 }
 
 // handshake learns who is at the other end of c and then calls next, all
-// within a bounded time. It closes c if anything fails.
+// within a bounded time. It closes c if anything fails, and otherwise moves a connection for messages to the loop.
 func (t *Transport) handshake(c *conn, next func(auth.Identity) error) (err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
@@ -158,7 +158,12 @@ func (t *Transport) handshake(c *conn, next func(auth.Identity) error) (err erro
 	defer func() {
 		if !release() {
 			err = fmt.Errorf("handshake: %w", ctx.Err())
-		} else if err != nil {
+			return
+		}
+		if err == nil && c.peer != nil {
+			err = c.socket.moveToLoop()
+		}
+		if err != nil {
 			c.socket.Close()
 		}
 	}()
@@ -195,6 +200,6 @@ func (c *conn) greet() error {
 	if !mine.versions.Overlaps(theirs.versions) {
 		return &versionError{peer: c.peer.name, theirs: theirs.versions, mine: mine.versions}
 	}
-	c.session, c.wake = theirs.session, make(chan struct{}, 1)
+	c.session = theirs.session
 	return nil
 }

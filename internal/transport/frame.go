@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
 )
 
 // On the wire, each side sends a hello and then batches. A batch is a header
@@ -164,6 +165,7 @@ func withFiller(w io.Writer, encode func() ([]byte, error)) ([]byte, error) {
 		done <- err
 	}()
 	for {
+		loop.Detach()
 		select {
 		case err := <-done:
 			return b, err
@@ -210,6 +212,9 @@ func readMessage(r *bufio.Reader) (*pb.Message, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if size > longBytes {
+		loop.Detach()
 	}
 	m := new(pb.Message)
 	return m, m.UnmarshalVT(b[lengthBytes:])

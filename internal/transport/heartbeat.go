@@ -3,11 +3,13 @@ package transport
 import (
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/wake"
+	"quorate/internal/loop"
 )
 
 // Ordinary traffic is its own heartbeat, and costs no timer. A pair is pinged
@@ -18,8 +20,8 @@ import (
 // the clock, so that its own pause is not taken for a peer's.
 const (
 	tick = 10 * time.Millisecond
-	// sweepGap is how often every pair is looked at for a reason to doubt it.
-	sweepGap = 250 * time.Millisecond
+	// sweepGap is how often every pair is looked at for a reason to doubt it, or idleSweepGap while none can have one soon.
+	sweepGap, idleSweepGap = 250 * time.Millisecond, 2 * time.Second
 	// A connection is closed after closeFactor times the silence that takes its
 	// peer down. A fresh one recovers sooner than one whose TCP has backed off.
 	closeFactor = 2
@@ -64,58 +66,83 @@ type round struct {
 }
 
 // heartbeat ticks for the pairs that are in doubt, and otherwise wakes only to sweep.
-func (t *Transport) heartbeat() {
-	timer, sweep := time.NewTimer(tick), time.NewTicker(sweepGap)
-	defer timer.Stop()
-	defer sweep.Stop()
-	var watched []*peer
-	var ticking <-chan time.Time
-	var doubtedAllAt time.Duration
-	for {
-		watched = append(watched, t.takeRoused()...)
-		if len(watched) > 0 && ticking == nil {
-			ticking = timer.C
-			timer.Reset(tick)
+type heartbeat struct {
+	ticker, sweeper *loop.Timer
+	// doubtedAllAt belongs to the tick.
+	doubtedAllAt time.Duration
+	// active says that some pair has been used, or has needed a look, since the last sweep.
+	active atomic.Bool
+
+	mu      sync.Mutex
+	watched []*peer
+	// ticking is set from when the ticker is set until a tick ends with nobody to watch.
+	ticking bool
+}
+
+func (t *Transport) startHeartbeat() {
+	h := &t.heartbeat
+	h.ticker, h.sweeper = loop.NewTimer(t.tick), loop.NewTimer(t.sweep)
+	h.sweeper.Reset(sweepGap)
+}
+
+func (t *Transport) tick() {
+	if t.ctx.Err() != nil {
+		return
+	}
+	h, r := &t.heartbeat, round{now: t.now()}
+	h.mu.Lock()
+	watched := h.watched
+	h.watched = nil
+	h.mu.Unlock()
+	watched = slices.DeleteFunc(watched, func(p *peer) bool { return !p.tick(&r) })
+	t.absent.Store(r.absent)
+	// Machines and zones fail whole. Finding out about the rest now spares each of their groups the wait.
+	if r.silenced && r.now-h.doubtedAllAt > idleGap {
+		h.doubtedAllAt = r.now
+		for p := range t.others {
+			t.Ping(p.name)
 		}
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-t.rouse:
-		case <-sweep.C:
-			for p := range t.others {
-				p.sweep()
-			}
-			roundTrip.Set(t.RoundTrip().Seconds())
-		case <-ticking:
-			ticking = nil
-			r := round{now: t.now()}
-			watched = slices.DeleteFunc(watched, func(p *peer) bool { return !p.tick(&r) })
-			t.absent.Store(r.absent)
-			// Machines and zones fail whole. Finding out about the rest now spares each of their groups the wait.
-			if r.silenced && r.now-doubtedAllAt > idleGap {
-				doubtedAllAt = r.now
-				for p := range t.others {
-					t.Ping(p.name)
-				}
-			}
-		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.watched = append(watched, h.watched...)
+	h.ticking = len(h.watched) > 0
+	if h.ticking {
+		h.ticker.Reset(tick)
 	}
 }
 
-func (t *Transport) takeRoused() (roused []*peer) {
-	t.rousing.Lock()
-	defer t.rousing.Unlock()
-	roused, t.roused = t.roused, nil
-	return roused
+// sweep looks at every pair. It comes less often while no pair is in use.
+func (t *Transport) sweep() {
+	if t.ctx.Err() != nil {
+		return
+	}
+	h := &t.heartbeat
+	h.sweeper.Reset(idleSweepGap)
+	h.active.Store(false)
+	for p := range t.others {
+		p.sweep()
+	}
+	roundTrip.Set(t.RoundTrip().Seconds())
+}
+
+// sweepSoon has the next sweep come within sweepGap.
+func (t *Transport) sweepSoon() {
+	if h := &t.heartbeat; !h.active.Load() && !h.active.Swap(true) {
+		h.sweeper.Reset(sweepGap)
+	}
 }
 
 // watch has the heartbeat tick for the pair until it has no more need.
 func (p *peer) watch() {
-	if t := p.t; !p.watched.Swap(true) {
-		t.rousing.Lock()
-		defer t.rousing.Unlock()
-		t.roused = append(t.roused, p)
-		wake.Signal(t.rouse)
+	if h := &p.t.heartbeat; !p.watched.Swap(true) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.watched = append(h.watched, p)
+		if !h.ticking {
+			h.ticking = true
+			h.ticker.Reset(tick)
+		}
 	}
 }
 
@@ -132,6 +159,9 @@ func (p *peer) sweep() {
 		p.watch()
 	case now-p.pings.answeredAt >= idle, p.wantsSample(now), p.unansweredFor(now) >= sweepGap:
 		p.doubt(now)
+	}
+	if p.pings.awaitedAt != 0 || p.verdict.PingGap > 0 || p.midBatch() {
+		p.t.sweepSoon()
 	}
 }
 
@@ -152,6 +182,7 @@ func (p *peer) tick(r *round) bool {
 func (p *peer) await(now time.Duration) {
 	if p.pings.awaitedAt == 0 {
 		p.pings.awaitedAt = now
+		p.t.sweepSoon()
 	} else if p.unansweredFor(now) > tick+p.verdict.RoundTrip {
 		p.doubt(now)
 	}
@@ -232,7 +263,7 @@ func (p *peer) worthKeeping() bool {
 
 // behind reports whether this process has yet to write its ping or to read what has come.
 func (p *peer) behind() bool {
-	unwritten := (p.dueAt != 0 || p.conns[0].encoding.Load()) && !p.conns[0].socket.writing.Load()
+	unwritten := (p.dueAt != 0 || p.conns[0].encoding.Load()) && !p.conns[0].writing()
 	return unwritten || slices.ContainsFunc(p.conns, (*conn).unread)
 }
 
@@ -279,6 +310,9 @@ func (p *peer) measure(now time.Duration, h *header) {
 	}
 	was, is := p.verdict, p.t.monitor.Observe(now, p.name, took, h.report)
 	p.verdict = is
+	if is.PingGap > 0 {
+		p.t.sweepSoon()
+	}
 	if is.Slow != was.Slow {
 		p.logSlow(was.Slow)
 	}

@@ -37,7 +37,7 @@ func (t *Transport) Listen(l net.Listener) net.Listener {
 }
 
 func (t *Transport) accept(raw net.Conn, config *tls.Config, streams *handover) {
-	c := &conn{socket: newSocket(raw)}
+	c := &conn{socket: &socket{Conn: raw}}
 	c.tls = tls.Server(c.socket, config)
 	err := t.handshake(c, func(who auth.Identity) error {
 		if c.tls.ConnectionState().NegotiatedProtocol != alpn {

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
 	"quorate/internal/memory"
 	"quorate/internal/wake"
 )
@@ -22,9 +23,6 @@ const (
 	leastQueueBytes = 24 << 20
 	// messageOverheadBytes is about what a message holds in memory beyond its encoding.
 	messageOverheadBytes = 256
-	// A pair's traffic is light if its messages are lightGap apart, but for bursts of lightBurst. Their
-	// senders then write them. Heavier traffic goes to the writer, where it gathers into batches.
-	lightGap, lightBurst = 200 * time.Microsecond, 4
 )
 
 // maxQueueBytes bounds a peer's queue, apart from one message of over half that.
@@ -39,8 +37,8 @@ type queued struct {
 type peer struct {
 	t    *Transport
 	name string
-	// loop is signalled when the queue to this process itself has messages.
-	loop chan struct{}
+	// queued is set when the queue to this process itself has messages.
+	queued loop.Signal
 
 	// slowed says that Slowed has yet to be told of the peer.
 	slowed atomic.Bool
@@ -70,8 +68,7 @@ type peer struct {
 	dueAt time.Duration
 	ping  bool
 	// usedAt is when this process last had a use for the peer.
-	usedAt  time.Duration
-	traffic traffic
+	usedAt time.Duration
 
 	// conns has two items if both sides dialled at once. Only the first is written to.
 	conns []*conn
@@ -88,7 +85,7 @@ type peer struct {
 
 func newPeer(t *Transport, name string) *peer {
 	return &peer{
-		t: t, name: name, loop: make(chan struct{}, 1), session: rand.Uint64(),
+		t: t, name: name, session: rand.Uint64(),
 		verdict: health.Verdict{Slow: protocol.Steady, OverdueAfter: t.opts.Health.DownAfter, DownAfter: t.opts.Health.DownAfter},
 	}
 }
@@ -100,13 +97,12 @@ func (p *peer) seek() {
 	p.use(p.t.now())
 }
 
-// post queues m, and reports whether the caller is to call writeDirectly.
-func (p *peer) post(m *pb.Message) (direct bool) {
+func (p *peer) send(m *pb.Message) {
 	size := m.SizeVT()
 	if size > MaxMessageBytes {
 		p.t.opts.Log.Error("dropped a message that is too large", "peer", p.name, "repo", m.Repo, "bytes", size)
 		dropped.WithLabelValues("too_large").Inc()
-		return false
+		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -117,48 +113,22 @@ func (p *peer) post(m *pb.Message) (direct bool) {
 		dropped.WithLabelValues("overflow").Inc()
 		p.overflowed = true
 		p.updateUp()
-		return false
+		return
 	default:
 		p.queueBytes += size + messageOverheadBytes
 	}
 	p.queue = append(p.queue, queued{m, size})
 	if p == p.t.self {
-		wake.Signal(p.loop)
-		return false
+		p.queued.Set()
+		return
 	}
 	now := p.t.now()
 	p.use(now)
-	direct = len(p.conns) > 0 && p.dueAt == 0 && p.traffic.isLight(now)
-	if direct {
-		p.dueAt = now
-	} else {
-		p.flush(false)
-	}
-	p.traffic.add(now)
+	p.flush(false)
 	if protocol.AwaitsAnswer(m) {
 		p.await(now)
 	}
-	return direct
 }
-
-// Flush writes what post left for its caller.
-func (p *peer) Flush() {
-	p.mu.Lock()
-	conns := p.conns
-	p.mu.Unlock()
-	if len(conns) > 0 {
-		conns[0].writeDirectly()
-	}
-}
-
-// traffic is a leaky bucket of a pair's messages, as the time at which it will be empty.
-type traffic struct{ emptyAt time.Duration }
-
-func (t *traffic) add(now time.Duration) {
-	t.emptyAt = min(max(t.emptyAt, now)+lightGap, now+2*lightBurst*lightGap)
-}
-
-func (t *traffic) isLight(now time.Duration) bool { return t.emptyAt-now < lightBurst*lightGap }
 
 // The methods below need mu.
 
@@ -182,7 +152,7 @@ func (p *peer) flush(ping bool) {
 	}
 	if p.dueAt == 0 {
 		p.dueAt = p.t.now()
-		wake.Signal(p.conns[0].wake)
+		p.conns[0].due.Set()
 	}
 	p.ping = p.ping || ping
 }
@@ -241,7 +211,7 @@ func (p *peer) attach(c *conn) {
 	if slices.ContainsFunc(p.conns, func(old *conn) bool { return old.session != c.session || old.dialled == c.dialled }) {
 		p.disconnect(errReplaced)
 	}
-	if !p.t.spawn(c.run) {
+	if !c.start() {
 		c.socket.Close()
 		return
 	}
@@ -265,6 +235,7 @@ func (p *peer) disconnect(why error) {
 	}
 	for _, c := range p.conns {
 		c.socket.Close()
+		c.due.Set()
 	}
 	p.conns, p.dueAt, p.ping, p.pings = nil, 0, false, pings{}
 	p.updateUp()

@@ -1,44 +1,33 @@
 package transport
 
 import (
-	"bytes"
-	"io"
-	"net"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/auth"
 )
 
-func TestAHurriedWriteNeverWaitsAndKeepsItsPlace(t *testing.T) {
-	l := newNetwork(t).listen("far")
-	defer l.Close()
-	near, err := net.Dial("tcp", l.Addr().String())
-	require.NoError(t, err)
-	far, err := l.Accept()
-	require.NoError(t, err)
-	defer far.Close()
-
-	s := newSocket(near)
-	var written []byte
-	write := func() {
-		chunk := bytes.Repeat([]byte{byte(len(written) % 251)}, maxDirectBytes)
-		written = append(written, chunk...)
-		n, err := s.Write(chunk)
-		require.NoError(t, err)
-		require.Len(t, chunk, n)
+func TestInAFleetASilentPeerWhoseKernelAnswersKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	a := n.start("a", auth.Gateway)
+	far := n.start("b", auth.Node)
+	k := n.linkToB()
+	for i := range fewPeers {
+		a.peer(fmt.Sprint("other", i))
+		far.peer(fmt.Sprint("other", i)) // Its own first ping may be the one that is lost.
 	}
-	for backlogged := false; !backlogged; { // Nobody reads yet, so the kernel's buffers fill.
-		backlogged = s.withoutWaiting(write)
-	}
-	require.True(t, s.withoutWaiting(write))
-
-	received := make(chan []byte)
-	go func() {
-		all, _ := io.ReadAll(newSocket(far)) // A failure shows as missing bytes.
-		received <- all
-	}()
-	write()
-	require.False(t, s.withoutWaiting(func() {}))
-	require.NoError(t, s.Close())
-	require.True(t, bytes.Equal(written, <-received))
+	a.awaitUp("b")
+	k.toNode.lost.Store(true)
+	b := a.peer("b")
+	require.Eventually(t, func() bool {
+		a.Ping("b")
+		down := a.UpFor("b") == 0
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return down && b.pings.silence > closeFactor*b.verdict.DownAfter+time.Second+tick
+	}, timeout, time.Millisecond)
 }

@@ -3,8 +3,8 @@
 //
 // A message is written at most once, so it is never delivered twice. Each peer
 // has one queue, all of which is written as a batch; when a connection breaks
-// or cannot be made, the queue is dropped. A lone message is written by its
-// sender and delivered by its reader, so a hop hands nothing between goroutines.
+// or cannot be made, the queue is dropped. Readers and writers are tasks of the
+// process's loop. So a hop wakes no thread, and a batch has all that the tasks before its writer have sent.
 package transport
 
 import (
@@ -16,10 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/consensus/eventloop"
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
 )
 
 // Options configures a Transport. Callbacks may run concurrently for different
@@ -58,11 +58,9 @@ type Transport struct {
 	monitor *health.Monitor
 	// count is the number of peers.
 	count atomic.Int64
-	// rouse wakes the heartbeat from an idle sleep, and news wakes announce.
-	rouse, news chan struct{}
-	// roused holds the pairs that the heartbeat has yet to take up.
-	rousing sync.Mutex
-	roused  []*peer
+	// news wakes announce.
+	news      chan struct{}
+	heartbeat heartbeat
 	// absent is how many peers the last tick was redialling.
 	absent atomic.Int64
 
@@ -78,31 +76,18 @@ func New(opts Options) *Transport {
 	opts.Log = cmp.Or(opts.Log, slog.Default())
 	opts.Versions = cmp.Or(opts.Versions, protocol.WireVersions())
 	opts.Health = cmp.Or(opts.Health, health.Defaults())
-	t := &Transport{opts: opts, started: time.Now(), monitor: health.New(opts.Health), rouse: make(chan struct{}, 1), news: make(chan struct{}, 1)}
+	t := &Transport{opts: opts, started: time.Now(), monitor: health.New(opts.Health), news: make(chan struct{}, 1)}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.self = t.peer(opts.Name)
 	t.self.pings.liveness = health.Answering
-	t.spawn(t.deliverToSelf)
-	t.spawn(t.heartbeat)
+	t.startHeartbeat()
+	t.startTask(t.deliverToSelf)
 	t.spawn(t.announce)
 	return t
 }
 
-// Post queues m for a process, which may be this one. It may be lost. Post neither blocks nor calls
-// back. Unless it returns nil, the caller must call Flush, and does best to release its locks first.
-func (t *Transport) Post(to string, m *pb.Message) eventloop.Flusher {
-	if p := t.peer(to); p.post(m) {
-		return p
-	}
-	return nil
-}
-
-// Send is Post and Flush.
-func (t *Transport) Send(to string, m *pb.Message) {
-	if queue := t.Post(to, m); queue != nil {
-		queue.Flush()
-	}
-}
+// Send queues m for a process, which may be this one. It may be lost. Send neither blocks nor calls back.
+func (t *Transport) Send(to string, m *pb.Message) { t.peer(to).send(m) }
 
 // UpFor returns how long node has been serving and answering without a break,
 // or zero. It dials a node that is not connected, and neither blocks nor calls back.
@@ -169,6 +154,7 @@ func (t *Transport) Close() {
 	t.gate.Lock()
 	t.stop()
 	t.gate.Unlock()
+	t.self.queued.Set()
 	t.running.Wait()
 }
 
@@ -209,20 +195,44 @@ func (t *Transport) report() (r health.Report) {
 	return r
 }
 
-// spawn runs fn on a goroutine that Close waits for, unless it is too late.
-func (t *Transport) spawn(fn func()) bool {
+// enter counts something that Close waits for, unless it is too late.
+func (t *Transport) enter() bool {
 	t.gate.Lock()
 	defer t.gate.Unlock()
 	if t.ctx.Err() != nil {
 		return false
 	}
-	t.running.Go(fn)
+	t.running.Add(1)
+	return true
+}
+
+// spawn runs fn on a goroutine that Close waits for, unless it is too late.
+func (t *Transport) spawn(fn func()) bool {
+	if !t.enter() {
+		return false
+	}
+	go func() {
+		defer t.running.Done()
+		fn()
+	}()
+	return true
+}
+
+// startTask is spawn for a task.
+func (t *Transport) startTask(fn func()) bool {
+	if !t.enter() {
+		return false
+	}
+	loop.Go(func() {
+		defer t.running.Done()
+		fn()
+	})
 	return true
 }
 
 func (t *Transport) deliverToSelf() {
 	var batch []queued
-	for t.wait(t.self.loop) {
+	for t.self.queued.Wait(); t.ctx.Err() == nil; t.self.queued.Wait() {
 		t.self.mu.Lock()
 		batch = t.self.take(batch)
 		t.self.mu.Unlock()

@@ -37,20 +37,26 @@ type Call struct {
 // ID is what the call's messages must carry.
 func (c *Call) ID() uint64 { return c.id }
 
-// Table holds the open calls of one Env. It keeps no timer when idle.
+// Table holds the open calls of one Env. It keeps no timer for a call that has ended.
 type Table struct {
 	env    protocol.Env
 	lastID uint64
 	open   map[uint64]*Call
 	byDue  dueHeap
-	// wakeAt is when the timer that counts will fire, or zero if there is none.
-	wakeAt   time.Time
-	watching bool
+	// timer is set for wakeAt, unless that is zero.
+	timer  protocol.Timer
+	wakeAt time.Time
+	// pinger is set while pinging is. Watched counts the open calls that have a Node.
+	pinger  protocol.Timer
+	pinging bool
+	watched int
 }
 
 // NewTable starts its ids at random, so that an answer to an earlier process matches nothing.
 func NewTable(env protocol.Env) *Table {
-	return &Table{env: env, lastID: env.Random() >> 1, open: map[uint64]*Call{}}
+	t := &Table{env: env, lastID: env.Random() >> 1, open: map[uint64]*Call{}}
+	t.timer, t.pinger = env.NewTimer(t.wake), env.NewTimer(t.ping)
+	return t
 }
 
 // Open registers c, which falls due after wait, and returns its id.
@@ -58,6 +64,10 @@ func (t *Table) Open(c *Call, wait time.Duration) uint64 {
 	t.lastID++
 	c.id, c.openedAt = t.lastID, t.env.Now()
 	t.open[c.id] = c
+	if c.Node != "" {
+		t.watched++
+		t.pingLater()
+	}
 	t.Wait(c, wait)
 	return c.id
 }
@@ -67,17 +77,13 @@ func (t *Table) Wait(c *Call, wait time.Duration) {
 	if !t.IsOpen(c) {
 		return
 	}
-	now := t.env.Now()
-	c.due = now.Add(wait)
+	c.due = t.env.Now().Add(wait)
 	if c.place == 0 {
 		heap.Push(&t.byDue, c)
 	} else {
 		heap.Fix(&t.byDue, c.place-1)
 	}
-	t.wakeLater(now)
-	if c.Node != "" {
-		t.watchLater()
-	}
+	t.wakeLater()
 }
 
 // Hurry makes c fall due after wait, unless it does sooner.
@@ -92,8 +98,16 @@ func (t *Table) IsOpen(c *Call) bool { return t.open[c.id] == c }
 
 // Close ends c. It may be closed already.
 func (t *Table) Close(c *Call) {
+	if !t.IsOpen(c) {
+		return
+	}
 	delete(t.open, c.id)
 	t.unschedule(c)
+	t.wakeLater()
+	if c.Node != "" {
+		t.watched--
+		t.pingLater()
+	}
 }
 
 func (t *Table) unschedule(c *Call) {
@@ -139,46 +153,50 @@ func (t *Table) Changed(node string, up bool) {
 	}
 }
 
-func (t *Table) wakeLater(now time.Time) {
-	if len(t.byDue) == 0 || !t.wakeAt.IsZero() && !t.byDue[0].due.Before(t.wakeAt) {
-		return
-	}
-	due := t.byDue[0].due
-	t.wakeAt = due
-	t.env.After(max(due.Sub(now), minWake), func() {
-		if !t.wakeAt.Equal(due) {
-			return
-		}
-		now := t.env.Now()
-		// Each call at most once, even one that makes itself due again at once.
-		for left := len(t.byDue); left > 0 && len(t.byDue) > 0 && !t.byDue[0].due.After(now); left-- {
-			heap.Pop(&t.byDue).(*Call).Late()
-		}
+// wakeLater has the timer follow the call that is due first.
+func (t *Table) wakeLater() {
+	switch {
+	case len(t.byDue) > 0 && !t.byDue[0].due.Equal(t.wakeAt):
+		t.wakeAt = t.byDue[0].due
+		t.timer.Reset(max(t.wakeAt.Sub(t.env.Now()), minWake))
+	case len(t.byDue) == 0 && !t.wakeAt.IsZero():
 		t.wakeAt = time.Time{}
-		t.wakeLater(now)
-	})
+		t.timer.Stop()
+	}
 }
 
-// watchLater has the nodes that calls wait for pinged. One that took in a request and then fell silent would otherwise go unnoticed.
-func (t *Table) watchLater() {
-	if t.watching {
-		return
+func (t *Table) wake() {
+	now := t.env.Now()
+	// Each call at most once, even one that makes itself due again at once.
+	for left := len(t.byDue); left > 0 && len(t.byDue) > 0 && !t.byDue[0].due.After(now); left-- {
+		heap.Pop(&t.byDue).(*Call).Late()
 	}
-	t.watching = true
-	gap := pingAfter + t.env.RoundTrip()
-	t.env.After(gap, func() {
-		t.watching = false
-		now := t.env.Now()
-		for _, c := range t.byDue {
-			if c.Node == "" {
-				continue
-			}
-			if now.Sub(c.openedAt) >= gap/2 {
-				t.env.Ping(c.Node)
-			}
-			t.watchLater()
+	t.wakeAt = time.Time{}
+	t.wakeLater()
+}
+
+// pingLater has the nodes that calls wait for pinged. One that took in a request and then fell silent would otherwise go unnoticed.
+func (t *Table) pingLater() {
+	switch {
+	case t.watched > 0 && !t.pinging:
+		t.pinger.Reset(t.pingGap())
+	case t.watched == 0 && t.pinging:
+		t.pinger.Stop()
+	}
+	t.pinging = t.watched > 0
+}
+
+func (t *Table) pingGap() time.Duration { return pingAfter + t.env.RoundTrip() }
+
+func (t *Table) ping() {
+	now, gap := t.env.Now(), t.pingGap()
+	for _, c := range t.byDue {
+		if c.Node != "" && now.Sub(c.openedAt) >= gap/2 {
+			t.env.Ping(c.Node)
 		}
-	})
+	}
+	t.pinging = false
+	t.pingLater()
 }
 
 // dueHeap implements heap.Interface, whose methods cannot be typed.

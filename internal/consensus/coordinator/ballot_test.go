@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/aftertimer"
 )
 
 // timedEnv is a scriptedEnv whose timers fire as a test lets time pass.
@@ -27,7 +28,8 @@ type timer struct {
 func (e *timedEnv) After(d time.Duration, fire func()) {
 	e.timers = append(e.timers, timer{e.now.Add(d), fire})
 }
-func (e *timedEnv) Health(string) protocol.Health { return protocol.Steady }
+func (e *timedEnv) NewTimer(fn func()) protocol.Timer { return aftertimer.New(e.After, fn) }
+func (e *timedEnv) Health(string) protocol.Health     { return protocol.Steady }
 
 func (e *timedEnv) UpFor(node string) time.Duration {
 	if node == e.down {

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/aftertimer"
 )
 
 // scriptedEnv keeps what is sent, and fires no timer.
@@ -19,13 +20,14 @@ type scriptedEnv struct {
 	sent []*pb.Message
 }
 
-func (e *scriptedEnv) Now() time.Time               { return e.now }
-func (e *scriptedEnv) Random() uint64               { return 1 }
-func (e *scriptedEnv) After(time.Duration, func())  {}
-func (e *scriptedEnv) Send(_ string, m *pb.Message) { e.sent = append(e.sent, m) }
-func (e *scriptedEnv) UpFor(string) time.Duration   { return time.Hour }
-func (e *scriptedEnv) RoundTrip() time.Duration     { return time.Millisecond }
-func (e *scriptedEnv) last() *pb.Message            { return e.sent[len(e.sent)-1] }
+func (e *scriptedEnv) Now() time.Time                    { return e.now }
+func (e *scriptedEnv) Random() uint64                    { return 1 }
+func (e *scriptedEnv) After(time.Duration, func())       {}
+func (e *scriptedEnv) NewTimer(fn func()) protocol.Timer { return aftertimer.New(e.After, fn) }
+func (e *scriptedEnv) Send(_ string, m *pb.Message)      { e.sent = append(e.sent, m) }
+func (e *scriptedEnv) UpFor(string) time.Duration        { return time.Hour }
+func (e *scriptedEnv) RoundTrip() time.Duration          { return time.Millisecond }
+func (e *scriptedEnv) last() *pb.Message                 { return e.sent[len(e.sent)-1] }
 
 func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {
 	env := &scriptedEnv{now: time.Unix(1, 0)}

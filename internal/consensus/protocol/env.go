@@ -15,6 +15,8 @@ type Env interface {
 	Random() uint64
 	// After calls fn as an event once d has passed.
 	After(d time.Duration, fn func())
+	// NewTimer is After for a call that may be put off or taken back.
+	NewTimer(fn func()) Timer
 	// Go runs work, which may block and must not touch the caller's state,
 	// and then calls done as an event.
 	Go(work, done func())
@@ -29,6 +31,13 @@ type Env interface {
 	Ping(node string)
 	// RoundTrip returns how long a slow round trip to an ordinary node takes.
 	RoundTrip() time.Duration
+}
+
+// Timer calls a function as an event. A call that was due already may still come after Reset or Stop.
+type Timer interface {
+	// Reset has the call come once d has passed, and not when it would have.
+	Reset(d time.Duration)
+	Stop() bool
 }
 
 // Peer is the sender of a message. A gateway has no disk.

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/recovery"
+	"quorate/internal/dev/aftertimer"
 )
 
 // The simulator tests the replica. It reopens no group, so this does.
@@ -23,14 +24,15 @@ type alone struct {
 	sent *pb.Message
 }
 
-func (*alone) Now() time.Time                 { return time.Unix(1, 0) }
-func (*alone) Writable() bool                 { return true }
-func (*alone) Random() uint64                 { return 1 }
-func (*alone) After(time.Duration, func())    {}
-func (*alone) UpFor(string) time.Duration     { return 0 }
-func (*alone) Row(string) (*pb.Row, error)    { return &pb.Row{}, nil }
-func (a *alone) Go(work, done func())         { a.work = append(a.work, work, done) }
-func (a *alone) Send(_ string, m *pb.Message) { a.sent = m }
+func (*alone) Now() time.Time                      { return time.Unix(1, 0) }
+func (*alone) Writable() bool                      { return true }
+func (*alone) Random() uint64                      { return 1 }
+func (*alone) After(time.Duration, func())         {}
+func (a *alone) NewTimer(fn func()) protocol.Timer { return aftertimer.New(a.After, fn) }
+func (*alone) UpFor(string) time.Duration          { return 0 }
+func (*alone) Row(string) (*pb.Row, error)         { return &pb.Row{}, nil }
+func (a *alone) Go(work, done func())              { a.work = append(a.work, work, done) }
+func (a *alone) Send(_ string, m *pb.Message)      { a.sent = m }
 
 func TestASurvivorDoesNotSeekTheCommitsOfALostLineage(t *testing.T) {
 	a, cluster := &alone{}, protocol.NewMap(1)

@@ -72,8 +72,9 @@ type Replica struct {
 	// recent lists the repositories in memory, last used first.
 	recent list.List
 	// watched holds the repositories with something that may need a timeout.
-	watched  map[string]*repo
-	sweeping bool
+	watched map[string]*repo
+	// sweeper is set while watched is not empty.
+	sweeper  protocol.Timer
 	evicting bool
 	repairs  *repair.Queue
 	// disks has the disk that each node last spoke from, if that was about a reopened group.
@@ -93,6 +94,7 @@ func New(o Options) *Replica {
 		Options: o, calls: call.NewTable(o.Env),
 		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{}, disks: map[string]uint64{},
 	}
+	r.sweeper = o.Env.NewTimer(r.sweep)
 	r.pulls.limit = admission.NewLimit(o.Load, o.RepairPolicy)
 	// A quarter of the replica's memory holds the first pages of the repairs that have started.
 	maxStarted := min(int(memory.Voting.Bytes()/4/firstPageBytes), maxStartedRepairs)

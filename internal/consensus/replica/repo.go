@@ -211,30 +211,50 @@ func (r *Replica) failed(step, repo string, err error) {
 	failureLog.Do(func() { r.Log.Error("the replica could not "+step, "repo", repo, "error", err) })
 }
 
+// watch has the repository swept until nothing in it needs a timeout.
 func (p *repo) watch() {
-	p.replica.watched[p.name] = p
-	p.replica.sweepLater()
-}
-
-func (r *Replica) sweepLater() {
-	if r.sweeping || len(r.watched) == 0 {
-		return
+	r := p.replica
+	if len(r.watched) == 0 {
+		r.sweeper.Reset(sweepGap)
 	}
-	r.sweeping = true
-	r.Env.After(sweepGap, func() {
-		now := r.Env.Now()
-		for _, name := range slices.Sorted(maps.Keys(r.watched)) {
-			if p := r.watched[name]; p != nil && p.row != nil && !p.sweep(now) {
-				delete(r.watched, name)
-			}
-		}
-		r.sweeping = false
-		r.sweepLater()
-	})
+	r.watched[p.name] = p
 }
 
-// sweep ends what has waited too long, and reports whether anything still waits.
-func (p *repo) sweep(now time.Time) bool {
+func (p *repo) unwatch() {
+	r := p.replica
+	if r.watched[p.name] == p {
+		delete(r.watched, p.name)
+		if len(r.watched) == 0 {
+			r.sweeper.Stop()
+		}
+	}
+}
+
+// needsSweep reports whether anything in the repository may need a timeout.
+func (p *repo) needsSweep() bool {
+	if p.lingers() || len(p.waiters)+len(p.runs)+len(p.offers) > 0 {
+		return true
+	}
+	// A pause that has ended is cleared by the sweep that goes on after it.
+	return !p.pausedUntil.IsZero() || !p.repair.restUntil.IsZero()
+}
+
+func (p *repo) lingers() bool { return p.row.Recorded != nil && p.group.member() }
+
+func (r *Replica) sweep() {
+	now := r.Env.Now()
+	for _, name := range slices.Sorted(maps.Keys(r.watched)) {
+		if p := r.watched[name]; p != nil && p.row != nil {
+			p.sweep(now)
+		}
+	}
+	if len(r.watched) > 0 {
+		r.sweeper.Reset(sweepGap)
+	}
+}
+
+// sweep ends what has waited too long.
+func (p *repo) sweep(now time.Time) {
 	p.release(false, func(w waiter) bool { return now.Sub(w.since) > waitFor })
 	for _, w := range p.waiters {
 		if w.committed && now.Sub(w.since) >= sweepGap {
@@ -243,13 +263,16 @@ func (p *repo) sweep(now time.Time) bool {
 	}
 	p.expireRuns(now)
 	p.expireOffers(now)
-	lingers := p.row.Recorded != nil && p.group.member()
-	if lingers && !p.busy && now.Sub(p.changedAt) > lingerFor {
+	for _, pause := range []*time.Time{&p.pausedUntil, &p.repair.restUntil} {
+		if !now.Before(*pause) {
+			*pause = time.Time{}
+		}
+	}
+	if p.lingers() && !p.busy && now.Sub(p.changedAt) > lingerFor {
 		p.changedAt = now
 		p.replica.Advance(p.name, p.published()+1)
 	}
 	p.advance()
-	return lingers || len(p.waiters)+len(p.runs)+len(p.offers) > 0 || now.Before(p.pausedUntil) || now.Before(p.repair.restUntil)
 }
 
 func (r *Replica) evictLater() {
@@ -286,7 +309,7 @@ func (p *repo) evict() {
 		p.group.loaded = nil // An idle group costs no memory.
 	}
 	delete(p.replica.repos, p.name)
-	delete(p.replica.watched, p.name)
+	p.unwatch()
 	p.replica.repairs.Remove(p.name)
 	p.replica.resume(&p.inbox, p.replica.abstain)
 	p.release(false, func(waiter) bool { return true })

@@ -176,6 +176,9 @@ func (p *repo) advance() {
 		p.step()
 	}
 	p.review()
+	if !p.needsSweep() {
+		p.unwatch()
+	}
 }
 
 func (p *repo) step() {

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/aftertimer"
 )
 
 // stage is an Env whose clock the test moves, with three nodes in every group.
@@ -49,8 +50,9 @@ func (*stage) Random() uint64   { return 0 }
 func (s *stage) After(d time.Duration, fn func()) {
 	s.timers = append(s.timers, timer{s.now.Add(d), fn})
 }
-func (*stage) Go(work, done func())            { work(); done() }
-func (s *stage) Send(to string, m *pb.Message) { s.sent = append(s.sent, sent{to, m}) }
+func (s *stage) NewTimer(fn func()) protocol.Timer { return aftertimer.New(s.After, fn) }
+func (*stage) Go(work, done func())                { work(); done() }
+func (s *stage) Send(to string, m *pb.Message)     { s.sent = append(s.sent, sent{to, m}) }
 
 func (s *stage) UpFor(node string) time.Duration {
 	if s.down {

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/aftertimer"
 )
 
 // origin is what a true clock shows as a run begins.
@@ -139,6 +141,11 @@ func (l *loop) Do(fn func()) {
 	l.entered = true
 	fn()
 	l.entered = false
+}
+
+// NewTimer lets events come between a timer's falling due and its call, as they do in a real process.
+func (l *loop) NewTimer(fn func()) protocol.Timer {
+	return aftertimer.New(l.after, func() { l.After(0, fn) })
 }
 
 func (l *loop) Now() time.Time                   { return origin.Add(l.now + l.skew) }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
 )
 
 // maxAheadWorkers is enough to stay ahead of the landings, each of which costs about as much as a check.
@@ -42,6 +43,9 @@ func (r Repo) CheckAhead(pushes []*pb.Push, packs [][]byte) *Ahead {
 			a.unused[push] = &earlyCheck{push: push, data: packs[i], done: make(chan struct{})}
 			checks = append(checks, a.unused[push])
 		}
+	}
+	if len(checks) > 0 {
+		loop.Detach()
 	}
 	for range min(maxAheadWorkers, len(checks), (runtime.GOMAXPROCS(0)+1)/2) {
 		a.workers.Go(func() {

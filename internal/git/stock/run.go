@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"quorate/internal/loop"
 )
 
 const (
@@ -32,6 +34,7 @@ func RunNice(cmd *Cmd) error { return cmd.run(true) }
 func (c *Cmd) Run() error { return Run(c) }
 
 func (c *Cmd) run(nice bool) error {
+	loop.Detach()
 	// Linux kills the child when the thread that started it ends, so this one must last.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

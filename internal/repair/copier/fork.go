@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
 	"quorate/internal/repair/copier/copierpb"
 	"quorate/internal/transport/streams"
 )
@@ -90,6 +91,7 @@ func (p *peers) afterLinking(repo string, meta *pb.Meta, rest func(known [][]byt
 }
 
 func (p *peers) Inherit(nodes []string, repo string, meta *pb.Meta, ids [][]byte) error {
+	loop.Detach()
 	return p.afterLinking(repo, meta, func(known [][]byte) error {
 		lacking, err := p.store.Lacks(repo, meta.StorageId, meta.Format, ids)
 		if err != nil || len(lacking) == 0 {

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
+	"quorate/internal/loop"
 	"quorate/internal/repair/copier/copierpb"
 	"quorate/internal/staging"
 	"quorate/internal/store"
@@ -37,6 +38,7 @@ func Peers(c *streams.Client, into *store.Store) replica.Peers {
 
 // CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
 func (p *peers) CopyPack(node, repo string, push *pb.Push) error {
+	loop.Detach()
 	received, err := p.store.Received(p.ctx, repo, push.Pack)
 	if err != nil {
 		return err
@@ -57,6 +59,7 @@ func (p *peers) CopyPack(node, repo string, push *pb.Push) error {
 }
 
 func (p *peers) CopyObjects(node, repo string, storageID uint64, ids [][]byte) error {
+	loop.Detach()
 	if len(ids) == 0 {
 		return nil
 	}
@@ -71,6 +74,7 @@ func (p *peers) CopyObjects(node, repo string, storageID uint64, ids [][]byte) e
 }
 
 func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) {
+	loop.Detach()
 	var snapshot *pb.Snapshot
 	err := streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
 		stream, err := stub.Snapshot(ctx, &streamspb.At{Repo: repo, Min: mine.GetState().GetPosition()})

@@ -7,7 +7,6 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
-	"quorate/internal/consensus/eventloop"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/telemetry"
 	"quorate/internal/transport"
@@ -66,12 +65,12 @@ func (t *tracedNetwork) received(from string, m *pb.Message) {
 	}
 }
 
-// Post implements eventloop.Network.
-func (t *tracedNetwork) Post(to string, m *pb.Message) eventloop.Flusher {
+// Send implements eventloop.Network.
+func (t *tracedNetwork) Send(to string, m *pb.Message) {
 	if t.tracer != nil {
 		t.answered(askedBy{to, m.To, m.Id})
 	}
-	return t.Transport.Post(to, m)
+	t.Transport.Send(to, m)
 }
 
 func (t *tracedNetwork) answered(request askedBy) {
