@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/pack"
+	"quorate/internal/loop"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/space"
@@ -71,6 +72,7 @@ func (v *View) expectRepack(ctx context.Context, dir *gitdir.Dir, atMost uint64)
 }
 
 func (s *Store) measureSpace() error {
+	loop.Detach()
 	usage, err := s.options.fs.GetDiskUsage(s.path())
 	if err != nil {
 		return err

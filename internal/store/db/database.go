@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/git/pack"
+	"quorate/internal/loop"
 	"quorate/internal/memory"
 	"quorate/internal/store/wal"
 )
@@ -139,6 +140,8 @@ func Open(o Options) (*DB, error) {
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.Damaged(info.Details) },
+			// Pebble calls this on the goroutine that is about to wait.
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { loop.Detach() },
 			BackgroundError: func(err error) {
 				o.Log.Warn("the database's background work failed", "error", err)
 				time.Sleep(100 * time.Millisecond) // Pebble tries again at once. It holds its mutex, which reads seldom need.
@@ -296,6 +299,7 @@ func (d *DB) Apply(batches [][]byte, to wal.Point) error {
 	}
 	d.applied.Store(to.Address)
 	if to.Address-d.flushedAt > maxReplayBytes {
+		loop.Detach()
 		d.flushedAt = to.Address
 		_, _ = d.pebble.AsyncFlush() // It fails only on a read-only database.
 	}
@@ -304,6 +308,7 @@ func (d *DB) Apply(batches [][]byte, to wal.Point) error {
 
 // Flush waits until the database's own files have all that is applied, so that a start will not replay it.
 func (d *DB) Flush(ctx context.Context) error {
+	loop.Detach()
 	flushed, err := d.pebble.AsyncFlush()
 	if err != nil {
 		return err

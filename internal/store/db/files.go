@@ -23,7 +23,7 @@ type watchedFS struct {
 }
 
 func (w watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := w.FS.Open(name, options...)
+	file, err := disk.Open(w.FS, name, options...)
 	if err != nil {
 		return nil, w.db.check(err)
 	}

@@ -6,6 +6,7 @@
 //     the bytes that it did not write. So those bytes are thrown away or written again.
 //   - Files are read through one table, which bounds the open ones at any
 //     number of repositories. Nothing stored is mapped.
+//   - Whatever may wait for the disk detaches from the event loop first.
 package disk
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/cache"
+	"quorate/internal/loop"
 )
 
 // Disk is safe for concurrent use.
@@ -35,6 +37,7 @@ type Disk struct {
 
 // Sync syncs a file or a folder.
 func Sync(system vfs.FS, path string) error {
+	loop.Detach()
 	file, err := system.OpenDir(path)
 	if err != nil {
 		return err
@@ -47,6 +50,7 @@ func (d *Disk) Sync(path string) error { return Sync(d.FS, path) }
 
 // SyncLarge syncs a file without holding up the log's writes, and returns its size.
 func (d *Disk) SyncLarge(path string) (size int64, err error) {
+	loop.Detach()
 	file, err := d.FS.Open(path)
 	if err != nil {
 		return 0, err
@@ -64,6 +68,7 @@ func (d *Disk) SyncLarge(path string) (size int64, err error) {
 
 // Rewrite makes durable the data that was read at an offset, even if a process that has since died failed to sync it.
 func Rewrite(system vfs.FS, path string, offset int64, data []byte) error {
+	loop.Detach()
 	file, err := system.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -77,6 +82,7 @@ func Rewrite(system vfs.FS, path string, offset int64, data []byte) error {
 
 // SyncTree syncs a folder, all that is in it, and its parent.
 func (d *Disk) SyncTree(dir string) error {
+	loop.Detach()
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 		return errors.Join(err, d.Sync(path))
 	})
@@ -85,6 +91,7 @@ func (d *Disk) SyncTree(dir string) error {
 
 // Create makes a new file from what fill writes. It does not sync it.
 func (d *Disk) Create(path string, fill func(io.Writer) error) error {
+	loop.Detach()
 	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -95,6 +102,7 @@ func (d *Disk) Create(path string, fill func(io.Writer) error) error {
 // Extend durably writes a file from an offset on, and returns where that ends. It makes the
 // file if there is none. After a failure the file ends at the offset, so the attempt takes up no space.
 func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (end int64, err error) {
+	loop.Detach()
 	file, err := d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
@@ -119,6 +127,7 @@ func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (en
 
 // Remove deletes a file or a folder, which may be absent. It does not sync that.
 func (d *Disk) Remove(path string) error {
+	loop.Detach()
 	defer d.Forget(path)
 	return d.FS.RemoveAll(path)
 }
@@ -126,6 +135,7 @@ func (d *Disk) Remove(path string) error {
 // RemoveIn durably removes those of a folder's children for which doomed holds. The folder may be absent.
 // It syncs the folder even if it removes nothing, as an earlier attempt may have failed just before that.
 func (d *Disk) RemoveIn(dir string, doomed func(name string) bool) error {
+	loop.Detach()
 	children, err := d.FS.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

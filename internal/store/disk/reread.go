@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/git/pack"
+	"quorate/internal/loop"
 )
 
 // rereadAfter gives a device's passing fault time to end.
@@ -14,6 +15,7 @@ const rereadAfter = 100 * time.Millisecond
 func Reread(read func() (int, error)) (int, error) {
 	n, err := read()
 	if pack.Unreadable(err) {
+		loop.Detach()
 		time.Sleep(rereadAfter)
 		return read()
 	}

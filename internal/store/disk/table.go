@@ -59,7 +59,7 @@ func (d *Disk) acquire(path string) (*handle, error) {
 		return h, nil
 	}
 	removals := d.removals.Load()
-	file, err := d.FS.Open(path)
+	file, err := Open(d.FS, path)
 	if err != nil {
 		return nil, err
 	}

@@ -21,9 +21,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/loop"
 	"quorate/internal/memory"
 	"quorate/internal/store/disk"
-	"quorate/internal/wake"
 )
 
 const (
@@ -67,9 +67,10 @@ type Log struct {
 	applied       atomic.Pointer[Point]
 	// writingSince is nil between writes.
 	writingSince atomic.Pointer[time.Time]
-	// urgent and lazy wake the committer, at once or after linger.
-	urgent, lazy chan struct{}
-	stop, done   chan struct{}
+	// due wakes the committer, and done is closed when it has ended.
+	due      loop.Signal
+	done     chan struct{}
+	lingered *loop.Timer
 	// tail is the committer's open segment, if any.
 	tail      vfs.File
 	tailStart uint64
@@ -79,32 +80,38 @@ type Log struct {
 	// The log is segments, then flight (being written), then queue.
 	segments      []*segment
 	flight, queue span
-	// waiting is shared by the durable writes in queue.
-	waiting *outcome
+	// waiting has the durable writes in queue, in order.
+	waiting []*waiter
+	// urgent says that queue is to be written at once, and lingering that the timer is set for it.
+	urgent, lingering bool
 	// failure is that of the last attempt.
 	failure error
 	closed  bool
 }
 
-type outcome struct {
-	done chan struct{}
+// waiter is a call of Commit.
+type waiter struct {
+	done loop.Signal
 	err  error
 }
 
+var waiters = sync.Pool{New: func() any { return &waiter{} }}
+
 // Open applies what follows from, and starts the committer.
 func Open(options Options, from Point) (*Log, error) {
-	l := &Log{
-		Options: options, maxQueueBytes: int(memory.LogQueue.Bytes() / 2),
-		urgent: make(chan struct{}, 1), lazy: make(chan struct{}, 1),
-		stop: make(chan struct{}), done: make(chan struct{}),
-	}
+	l := &Log{Options: options, maxQueueBytes: int(memory.LogQueue.Bytes() / 2), done: make(chan struct{})}
+	l.lingered = loop.NewTimer(func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.hurry()
+	})
 	l.room.L = &l.mu
 	l.applied.Store(&from)
 	if err := l.replay(); err != nil {
 		return nil, err
 	}
 	l.queue.start = l.Applied().Address
-	go l.commitLoop()
+	loop.Go(l.commitLoop)
 	return l, nil
 }
 
@@ -135,55 +142,57 @@ func (l *Log) Failure() error {
 
 // Put queues bytes for ReadAt, and returns their address.
 func (l *Log) Put(owner string, data []byte) (uint64, error) {
-	end, _, err := l.enqueue(blob, owner, data)
+	end, err := l.enqueue(blob, owner, data, nil)
 	return end - uint64(len(data)), err
 }
 
 // Append queues a batch, and returns the address after it.
 func (l *Log) Append(owner string, changes []byte) (uint64, error) {
-	end, _, err := l.enqueue(batch, owner, changes)
-	return end, err
+	return l.enqueue(batch, owner, changes, nil)
 }
 
 // Commit is Append, and waits until the batch is durable and applied.
 func (l *Log) Commit(owner string, changes []byte) (uint64, error) {
-	end, result, err := l.enqueue(durableBatch, owner, changes)
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	end, err := l.enqueue(durableBatch, owner, changes, w)
 	if err != nil {
 		return 0, err
 	}
-	<-result.done
-	return end, result.err
+	w.done.Wait()
+	return end, w.err
 }
 
-func (l *Log) enqueue(k kind, owner string, body []byte) (uint64, *outcome, error) {
+func (l *Log) enqueue(k kind, owner string, body []byte, w *waiter) (uint64, error) {
 	if l.Refusal != nil {
-		return 0, nil, l.Refusal
+		return 0, l.Refusal
 	}
 	if len(owner) > math.MaxUint16 || len(body) > math.MaxUint32 {
-		return 0, nil, errors.New("too large for the log")
+		return 0, errors.New("too large for the log")
 	}
 	sum := Checksum(body)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.queue.data) >= l.maxQueueBytes && !l.closed {
 		if l.failure != nil {
-			return 0, nil, l.failure
+			return 0, l.failure
 		}
+		loop.Detach()
 		l.room.Wait()
 	}
 	if l.closed {
-		return 0, nil, ErrClosed
+		return 0, ErrClosed
 	}
 	end := l.queue.add(k, owner, body, sum, l.Applied().Address).end()
-	if k == durableBatch && l.waiting == nil {
-		l.waiting = &outcome{done: make(chan struct{})}
+	if w != nil {
+		l.waiting = append(l.waiting, w)
 	}
-	if k == durableBatch || len(l.queue.data) > maxSpareBytes/2 && l.failure == nil {
-		wake.Signal(l.urgent)
+	if w != nil || len(l.queue.data) > maxSpareBytes/2 && l.failure == nil {
+		l.hurry()
 	} else {
-		wake.Signal(l.lazy)
+		l.commitSoon()
 	}
-	return end, l.waiting, nil
+	return end, nil
 }
 
 // Unapplied returns the owners of the batches that are not in the database yet, with repeats.
@@ -221,7 +230,8 @@ func (l *Log) Close() error {
 	l.closed = true
 	l.room.Broadcast()
 	l.mu.Unlock()
-	close(l.stop)
+	l.due.Set()
+	loop.Detach()
 	<-l.done
 	l.closeTail()
 	l.mu.Lock()
@@ -229,41 +239,51 @@ func (l *Log) Close() error {
 	return l.failure
 }
 
+// commitLoop is a task of the event loop.
 func (l *Log) commitLoop() {
 	defer close(l.done)
-	timer := time.NewTimer(linger)
 	var spare []byte
-	for lazy := l.lazy; ; {
-		select {
-		case <-lazy:
-			lazy = nil
-			timer.Reset(linger)
-			continue
-		case <-l.urgent:
-		case <-timer.C:
-		case <-l.stop:
-			l.commitQueue(nil)
-			return
+	for last := false; !last; {
+		l.due.Wait()
+		l.mu.Lock()
+		last = l.closed
+		urgent := l.urgent
+		l.mu.Unlock()
+		if urgent || last {
+			spare = l.commitQueue(spare)
 		}
-		timer.Stop()
-		lazy = l.lazy
-		spare = l.commitQueue(spare)
+	}
+}
+
+// hurry has the queue written as soon as the committer is free. It needs mu.
+func (l *Log) hurry() {
+	if !l.urgent {
+		l.urgent = true
+		l.due.Set()
+	}
+}
+
+// commitSoon has the queue written after linger at the latest. It needs mu.
+func (l *Log) commitSoon() {
+	if !l.urgent && !l.lingering {
+		l.lingering = true
+		l.lingered.Reset(linger)
 	}
 }
 
 // commitQueue commits all that is queued, and returns a buffer for the next time.
 func (l *Log) commitQueue(spare []byte) []byte {
 	l.mu.Lock()
+	if l.lingering {
+		l.lingered.Stop()
+	}
+	l.urgent, l.lingering = false, false
 	if len(l.queue.data) == 0 {
 		l.mu.Unlock()
 		return spare
 	}
 	flight, waiting := l.queue, l.waiting
 	l.flight, l.queue, l.waiting = flight, span{flight.end(), spare}, nil
-	select {
-	case <-l.urgent: // Whoever sent that is in this flight.
-	default:
-	}
 	l.room.Broadcast()
 	l.mu.Unlock()
 
@@ -282,9 +302,9 @@ func (l *Log) commitQueue(spare []byte) []byte {
 		l.requeue(flight)
 	}
 	l.mu.Unlock()
-	if waiting != nil {
-		waiting.err = err
-		close(waiting.done)
+	for _, w := range waiting {
+		w.err = err
+		w.done.Set()
 	}
 	if err != nil || cap(flight.data) > maxSpareBytes {
 		return nil
@@ -302,10 +322,11 @@ func (l *Log) requeue(flight span) {
 	}
 	l.queue = span{flight.start, append(flight.data, l.queue.data...)}
 	l.room.Broadcast()
-	wake.Signal(l.lazy)
+	l.commitSoon()
 }
 
 func (l *Log) write(flight span) error {
+	loop.Detach()
 	if l.tail != nil && l.tailStart/l.ZoneBytes != flight.start/l.ZoneBytes {
 		l.closeTail()
 	}
