@@ -28,6 +28,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/feed/webhook"
+	"quorate/internal/loop"
 	"quorate/internal/memory"
 )
 
@@ -151,6 +152,7 @@ func (f *Forge) Ask(q Question) (*Grant, error) {
 	if d, found := f.decisions.Get(key); found && arrived.Before(d.expires) {
 		return d.grant, d.denial
 	}
+	loop.Detach()
 	for {
 		// A call that was already in flight may have been made too long ago to count.
 		if d, err := f.share(key, q, body); err != nil || !d.expires.Before(arrived) {

@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 
 	"quorate/internal/config"
+	"quorate/internal/loop"
 )
 
 // Role is the kind of a process.
@@ -103,7 +105,13 @@ func HTTPS(files config.HTTPS) (*tls.Config, error) {
 		NextProtos: []string{"http/1.1", "h2"},
 		// Otherwise a new connection's answers go out in many small writes, though Git can use none of them early.
 		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get(), nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			cert := pair.get()
+			if _, slow := cert.PrivateKey.(*rsa.PrivateKey); slow { // Its signature takes milliseconds.
+				loop.Detach()
+			}
+			return cert, nil
+		},
 	}, nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"quorate/internal/loop"
 )
 
 // watched is a value read from files, and read again when they change.
@@ -47,6 +49,7 @@ func (w *watched[T]) refresh() error {
 		return nil
 	}
 	w.stamp = stamp
+	loop.Detach()
 	value, err := w.read()
 	if err != nil {
 		return fmt.Errorf("%s: %w", strings.Join(w.paths, " and "), err)

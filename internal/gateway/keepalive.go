@@ -3,6 +3,8 @@ package gateway
 import (
 	"sync"
 	"time"
+
+	"quorate/internal/loop"
 )
 
 // keepAliveInterval is how often a waiting client hears from the gateway.
@@ -13,7 +15,7 @@ type KeepAlive struct {
 	session *Session
 
 	mu      sync.Mutex
-	timer   *time.Timer
+	timer   *loop.Timer
 	stopped bool
 }
 
@@ -23,7 +25,8 @@ func (s *Session) KeepAlive(packet func(waited time.Duration) []byte) *KeepAlive
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	var waited time.Duration
-	k.timer = time.AfterFunc(keepAliveInterval, func() {
+	k.timer = loop.After(keepAliveInterval, func() {
+		loop.Detach() // A write blocks in SSH and HTTP/2.
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		if k.stopped {
@@ -40,7 +43,7 @@ func (s *Session) KeepAlive(packet func(waited time.Duration) []byte) *KeepAlive
 // Begin is the session's Begin. A nil KeepAlive does nothing.
 func (k *KeepAlive) Begin() {
 	if k != nil {
-		k.mu.Lock()
+		loop.Lock(&k.mu)
 		defer k.mu.Unlock()
 		k.session.Begin()
 	}
@@ -49,7 +52,7 @@ func (k *KeepAlive) Begin() {
 // Stop returns once nothing more is written. A nil KeepAlive does nothing.
 func (k *KeepAlive) Stop() {
 	if k != nil {
-		k.mu.Lock()
+		loop.Lock(&k.mu)
 		defer k.mu.Unlock()
 		k.stopped = true
 		k.timer.Stop()

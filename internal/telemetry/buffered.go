@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/config"
+	"quorate/internal/loop"
 )
 
 const (
@@ -25,12 +26,14 @@ var droppedLines = promauto.NewCounter(prometheus.CounterOpts{
 // lines rather than wait for a stalled disk. Call flush before exiting.
 func Buffered(p *config.Process) (log *slog.Logger, flush func()) {
 	b := &buffer{}
+	b.timer = loop.NewTimer(func() { go b.flush() })
 	return newLogger(p, b), b.flush
 }
 
 type buffer struct {
 	mu      sync.Mutex
 	pending []byte
+	timer   *loop.Timer
 
 	flushing sync.Mutex
 	spare    []byte
@@ -40,7 +43,7 @@ func (b *buffer) Write(line []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.pending) == 0 {
-		time.AfterFunc(flushAfter, b.flush)
+		b.timer.Reset(flushAfter)
 	}
 	if len(b.pending) < maxBufferedBytes {
 		b.pending = append(b.pending, line...)

@@ -12,6 +12,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/singleflight"
 
+	"quorate/internal/loop"
 	"quorate/internal/wake"
 )
 
@@ -124,6 +125,7 @@ func (r *Relay) Await() error {
 	if r.Client.confirmed.within(tablesLease) {
 		return nil
 	}
+	loop.Detach()
 	for arrived := time.Now(); ; {
 		if began, err := r.join(); arrived.Sub(began) < relayEvery {
 			return err

@@ -8,12 +8,16 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"quorate/internal/loop"
 )
 
 const (
@@ -51,18 +55,10 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	c := &conn{Conn: socket, listener: l}
 	for !l.closed.Load() {
-		switch admitted, victim := l.admit(c); {
-		case admitted:
+		if l.admit(c) {
 			return c, nil
-		case victim == nil:
-			time.Sleep(retryTime)
-		default:
-			l.warnings.Do(func() {
-				slog.Warn("limits.max_connections is reached, so the quietest connections of the largest holder are closed",
-					"holder", victim.holderName(), "remote", victim.RemoteAddr().String())
-			})
-			victim.Close()
 		}
+		l.makeRoom()
 	}
 	socket.Close()
 	return nil, net.ErrClosed
@@ -73,31 +69,56 @@ func (l *listener) Close() error {
 	return l.Listener.Close()
 }
 
-// admit counts c if there is room. Otherwise it returns the connection to close for it, if any.
-func (l *listener) admit(c *conn) (admitted bool, victim *conn) {
+// makeRoom closes a connection, or waits a moment if none may be closed.
+func (l *listener) makeRoom() {
+	loop.Detach()
+	l.mu.Lock()
+	// The search is long, and closing a connection on the loop takes the lock.
+	open := slices.Collect(maps.Keys(l.open))
+	l.mu.Unlock()
+	if len(open) < l.limit {
+		return
+	}
+	victim := l.victim(open, time.Since(start))
+	if victim == nil {
+		time.Sleep(retryTime)
+		return
+	}
+	l.warnings.Do(func() {
+		slog.Warn("limits.max_connections is reached, so the quietest connections of the largest holder are closed",
+			"holder", victim.holderName(), "remote", victim.RemoteAddr().String())
+	})
+	victim.Close()
+	if fn := victim.onHangUp.Load(); fn != nil {
+		(*fn)()
+	}
+}
+
+// admit counts c if there is room.
+func (l *listener) admit(c *conn) (admitted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Since(start)
 	if len(l.open) >= l.limit {
-		return false, l.victim(now)
+		return false
 	}
 	c.opened = now
 	c.moved.Store(int64(now))
 	l.open[c] = struct{}{}
-	return true, nil
+	return true
 }
 
 // victim returns, of the connections that may be closed, the quietest of the largest holder.
-func (l *listener) victim(now time.Duration) (chosen *conn) {
+func (l *listener) victim(open []*conn, now time.Duration) (chosen *conn) {
 	counts, most := map[string]int{}, 0
-	for c := range l.open {
+	for _, c := range open {
 		holder := c.holderName()
 		counts[holder]++
 		most = max(most, counts[holder])
 	}
 	var chosenCount int
 	var chosenQuiet time.Duration
-	for c := range l.open {
+	for _, c := range open {
 		count, quiet := counts[c.holderName()], now-time.Duration(c.moved.Load())
 		hoards := count == most && count > max(1, l.limit/largeShare) && now-c.opened >= graceTime
 		if (hoards || quiet >= stallTime) && (count > chosenCount || count == chosenCount && quiet > chosenQuiet) {
@@ -111,10 +132,20 @@ type conn struct {
 	net.Conn
 	listener *listener
 	// opened and moved are times since start: of the admission, and of the last byte in either direction.
-	opened time.Duration
-	moved  atomic.Int64
-	holder atomic.Pointer[string]
+	opened   time.Duration
+	moved    atomic.Int64
+	holder   atomic.Pointer[string]
+	onHangUp atomic.Pointer[func()]
 }
+
+// OnHangUp is that of the *loop.Conn inside. Fn is also called if the connection is closed to make room.
+func (c *conn) OnHangUp(fn func()) {
+	c.onHangUp.Store(&fn)
+	c.Conn.(*loop.Conn).OnHangUp(fn)
+}
+
+// CloseWrite is that of the *loop.Conn inside.
+func (c *conn) CloseWrite() error { return c.Conn.(*loop.Conn).CloseWrite() }
 
 // holderName is the same for all who have not authenticated, as addresses are cheap and a proxy hides them.
 func (c *conn) holderName() string {

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
@@ -127,7 +128,7 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 	stream := reads.Fetch{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: s.Subject, Request: fetch}
 	// On a stream, a replica that lacks a want looks whether it has lost it.
 	if reading.Large || fetched == nil || len(fetched.Unknown) > 0 {
-		fetched, err = svc.Streams.Round(s.Ctx, stream)
+		offloop.Run(func() { fetched, err = svc.Streams.Round(s.Ctx, stream) })
 	}
 	if err == nil && fetch.Done && !wire.HasPack(fetched) && wire.Refusal(fetched) == "" {
 		err = errNoPack
@@ -177,7 +178,12 @@ func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetc
 	if _, err := s.Write(opening); err != nil {
 		return err
 	}
-	pack, err := svc.spool(s, q, fetched.Pack, rest)
+	return offloop.Do(func() error { return svc.sendLong(s, q, fetched.Pack, rest, buffer[:0]) })
+}
+
+// sendLong sends a pack that is too long to hold while its client reads, and ends the answer. It makes its packets in buffer.
+func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, rest reads.Fetch, buffer []byte) error {
+	pack, err := svc.spool(s, q, made, rest)
 	if err == nil {
 		defer pack.Close()
 		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)

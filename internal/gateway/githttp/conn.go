@@ -17,14 +17,20 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
+	"quorate/internal/loop"
 	"quorate/internal/reads"
 )
 
-// A shorter listing is sent faster than it is compressed.
-const minGzipBytes = 32 << 10
+const (
+	// A shorter listing is sent faster than it is compressed.
+	minGzipBytes = 32 << 10
+	// maxLoopBytes is the longest body or listing that is handled on the event loop.
+	maxLoopBytes = 128 << 10
+)
 
 var (
 	noCache = []string{"no-cache"}
@@ -41,7 +47,9 @@ type httpConn struct {
 	access *auth.Access
 	began  time.Time
 	body   io.Reader
-	idle   time.Duration
+	// read counts the body's bytes, after any inflating.
+	read int
+	idle time.Duration
 	// extended is when the deadline for reading was last set. Setting it for each read would cost too much.
 	extended time.Time
 	// ended is set at the end of the body. A deadline after that would cancel the request.
@@ -69,6 +77,9 @@ func (c *httpConn) Read(p []byte) (int, error) {
 		_ = c.controller().SetReadDeadline(c.extended.Add(c.idle))
 	}
 	n, err := c.body.Read(p)
+	if c.read += n; c.read > maxLoopBytes {
+		loop.Detach()
+	}
 	c.ended = errors.Is(err, io.EOF)
 	_, corrupt := errors.AsType[flate.CorruptInputError](err)
 	switch {
@@ -147,6 +158,13 @@ func (c *httpConn) Answer(data []byte) error {
 }
 
 func (c *httpConn) List(listing *refs.Listing) error {
+	if listing.Size() > maxLoopBytes {
+		return offloop.Do(func() error { return c.list(listing) })
+	}
+	return c.list(listing)
+}
+
+func (c *httpConn) list(listing *refs.Listing) error {
 	if listing.Size() >= minGzipBytes && acceptsGzip(c.r.Header.Get("Accept-Encoding")) {
 		listing = listing.Gzip()
 		c.w.Header().Set("Content-Encoding", "gzip")
@@ -178,7 +196,7 @@ func (c *httpConn) Interrupt(message []byte) {
 		_, _ = c.Write(message)
 	}
 	_ = c.controller().SetReadDeadline(time.Now().Add(min(gateway.DrainTime, c.idle)))
-	_, _ = io.Copy(io.Discard, c.r.Body)
+	offloop.Run(func() { _, _ = io.Copy(io.Discard, c.r.Body) })
 }
 
 // finish tells the client of an error in the way that Git will print it.

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
 	"quorate/internal/staging"
@@ -105,7 +106,7 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 	case int64(len(data)) > svc.limits.MaxPackBytes:
 		return svc.packTooLarge()
 	case !whole:
-		return svc.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p)
+		return offloop.Do(func() error { return svc.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p) })
 	case objects > 0:
 		p.about, p.inline = protocol.InlinePack(data), data
 		return nil

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
@@ -56,7 +57,7 @@ func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) erro
 		if slices.ContainsFunc(w.approved, hook.EqualVT) {
 			continue
 		}
-		if err := svc.ask(ctx, hook, w, view); err != nil {
+		if err := offloop.Do(func() error { return svc.ask(ctx, hook, w, view) }); err != nil {
 			return err
 		}
 	}

@@ -4,12 +4,17 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 )
 
-// updateBytes is the memory that an update takes on its way to the replicas, apart from its name.
-const updateBytes = 256
+const (
+	// updateBytes is the memory that an update takes on its way to the replicas, apart from its name.
+	updateBytes = 256
+	// maxLoopUpdates is the most updates that are checked and reported on the event loop.
+	maxLoopUpdates = 256
+)
 
 // Receive takes a whole push, and only then has it applied, so a slow client holds no turn.
 func (svc *Service) Receive(s *gateway.Session) error {
@@ -60,6 +65,14 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		svc.record(s.Ctx, w, answer)
 		return report(s, p, answer, "")
 	}
+	if len(p.Updates) > maxLoopUpdates {
+		return offloop.Do(func() error { return svc.apply(s, p, w) })
+	}
+	return svc.apply(s, p, w)
+}
+
+// apply submits a push that has been read, and reports what became of it.
+func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
 	w.writable = s.Writable
 	keepAlive := startKeepAlive(s, p)
 	defer keepAlive.Stop() // After a panic, a write would end the process.

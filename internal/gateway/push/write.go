@@ -15,6 +15,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
@@ -226,7 +227,9 @@ func (svc *Service) stage(ctx context.Context, w *write, place router.Place) err
 	}
 	w.pack.stagedFor = svc.Map.Config(svc.Map.Group(w.repo))
 	defer request.From(ctx).Start(request.Stage).Stop()
-	return svc.Stager.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, svc.submission(w), w.pack.share())
+	return offloop.Do(func() error {
+		return svc.Stager.Stage(ctx, w.pack.stagedFor, w.repo, place.Position, svc.submission(w), w.pack.share())
+	})
 }
 
 // stranded reports whether the group has moved since w's pack was sent to it.

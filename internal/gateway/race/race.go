@@ -17,12 +17,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/cache"
+	"quorate/internal/loop"
 	"quorate/internal/memory"
 )
 
@@ -104,7 +106,8 @@ type queue struct {
 type waiter struct {
 	record   *record
 	arrived  time.Time
-	released chan struct{}
+	released atomic.Bool
+	woken    loop.Signal
 }
 
 // New returns turns for which nobody waits longer than maxWait.
@@ -185,19 +188,23 @@ func (t *Turns) Wait(ctx context.Context, who Racer) error {
 		owes = r.owed > 0
 		r.owed = max(r.owed-1, 0)
 	})
-	w := &waiter{record: r, arrived: now, released: make(chan struct{})}
-	if !owes || !t.join(who.Repo, w) {
+	if !owes {
+		return nil
+	}
+	w := &waiter{record: r, arrived: now}
+	if !t.join(who.Repo, w) {
 		return nil
 	}
 	waiting.Inc()
 	defer waiting.Dec()
-	select {
-	case <-w.released:
-		return nil
-	case <-ctx.Done():
-		t.leave(who.Repo, w)
-		return ctx.Err()
+	for !w.released.Load() {
+		if err := ctx.Err(); err != nil {
+			t.leave(who.Repo, w)
+			return err
+		}
+		w.woken.WaitContext(ctx)
 	}
+	return nil
 }
 
 // join reports false if a turn is free, which w then has.
@@ -286,6 +293,7 @@ func (t *Turns) closeIfEmpty(repo string, q *queue) (closed bool) {
 }
 
 func (q *queue) release(i int) {
-	close(q.waiters[i].released)
+	q.waiters[i].released.Store(true)
+	q.waiters[i].woken.Set()
 	q.waiters = slices.Delete(q.waiters, i, i+1)
 }

@@ -17,12 +17,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/singleflight"
 
 	"quorate/internal/cache"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/offloop"
+	"quorate/internal/loop"
 	"quorate/internal/reads"
 )
 
@@ -67,12 +68,10 @@ type Cache struct {
 	// only then: after a wait in a storm, every reader would ask for the same long run of changes.
 	Admit func(ctx context.Context, repo string, first func() error) error
 
-	cluster Cluster
-	lister  Lister
-	entries *cache.Cache[string, *entry]
-	// Concurrent callers share a read of one repository's changes, or of all its references.
-	changes, listings singleflight.Group
-	longListings      chan struct{}
+	cluster      Cluster
+	lister       Lister
+	entries      *cache.Cache[string, *entry]
+	longListings chan struct{}
 	// reported is its part of the metric cachedBytes.
 	reported atomic.Int64
 }
@@ -177,16 +176,18 @@ func (r *request) open(old *View) (*View, error) {
 		return nil, r.locate(readRefs(0))
 	}
 	defer r.entry.awaitSpans()()
-	located := make(chan error, 1)
-	go func() {
+	var located loop.Signal
+	var err error
+	beside(func() {
+		defer located.Set()
 		if old.have() == 0 {
-			located <- r.locate(nil)
+			err = r.locate(nil)
 		} else {
-			located <- r.locate(readRefs(old.have()))
+			err = r.locate(readRefs(old.have()))
 		}
-	}()
+	})
 	confirmed, spansErr := r.cache.cluster.ReadSpans(r.ctx, r.entry.name, &pb.ReadRefs{Have: old.have(), Spans: r.want.spans()})
-	if err := <-located; err != nil || spansErr != nil {
+	if located.Wait(); err != nil || spansErr != nil {
 		return nil, err // Replicas at different positions may still agree once both are asked from the place on.
 	}
 	return r.addSpans(confirmed, old.have()), nil
@@ -230,23 +231,11 @@ func (r *request) next() (*View, error) {
 	case r.suffices(view):
 		return view, nil
 	case view.Covers(r.want) && view.have() > 0 && view.at.IndexIn(r.place.Lineage) > 0:
-		return nil, r.share(&r.cache.changes, r.readChanges)
+		return nil, r.entry.changes.share(r.ctx, r.readChanges)
 	case !r.triedSpans && (many || !r.wantsAll(view)):
 		return r.readSpans()
 	}
-	return nil, r.share(&r.cache.listings, r.readAll)
-}
-
-// share runs read, or waits for the one that another caller is running for the same entry.
-func (r *request) share(flights *singleflight.Group, read func(context.Context) error) error {
-	// Others wait for this read, so it must outlive an impatient client.
-	flight := flights.DoChan(r.entry.key, func() (any, error) { return nil, read(context.WithoutCancel(r.ctx)) })
-	select {
-	case result := <-flight:
-		return result.Err
-	case <-r.ctx.Done():
-		return r.ctx.Err()
-	}
+	return nil, r.entry.listings.share(r.ctx, r.readAll)
 }
 
 func (r *request) readChanges(ctx context.Context) error {
@@ -301,7 +290,7 @@ func (r *request) readAll(ctx context.Context) error {
 	read := readRefs(0)
 	reading, err := r.cache.cluster.Read(ctx, r.place, read)
 	if err == nil && reading.Large {
-		reading, err = r.cache.listLong(ctx, r.place, reading)
+		offloop.Run(func() { reading, err = r.cache.listLong(ctx, r.place, reading) })
 	}
 	if err != nil {
 		return err

@@ -3,13 +3,13 @@ package refs
 import (
 	"errors"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/loop"
 )
 
 const (
@@ -17,6 +17,8 @@ const (
 	maxRecent = 1 << 14
 	// A view that has gathered more spans than this starts afresh, as adding one copies them all.
 	maxCoveredSpans = 1 << 13
+	// maxLoopRefs is the most references that are taken in on the event loop, and maxLoopChunks the most that are listed or searched.
+	maxLoopRefs, maxLoopChunks = 2048, 128
 )
 
 var (
@@ -27,8 +29,8 @@ var (
 // entry is one repository's newest view. Its methods are safe for concurrent use.
 type entry struct {
 	name string
-	// key is different for each entry that a repository has had.
-	key string
+	// Concurrent callers share a read of the changes, or of all references.
+	changes, listings flight
 	// onWin is Cache.OnWin.
 	onWin func(repo, pusher string)
 	// view is replaced under mu.
@@ -44,12 +46,17 @@ type entry struct {
 	recentAfter protocol.Position
 }
 
-var entriesMade atomic.Uint64
-
 func newEntry(name string, onWin func(repo, pusher string)) *entry {
-	e := &entry{name: name, onWin: onWin, key: strconv.FormatUint(entriesMade.Add(1), 36)}
+	e := &entry{name: name, onWin: onWin}
 	e.view.Store(unknown)
 	return e
+}
+
+// detachFor comes before work on that many references.
+func detachFor(refs int) {
+	if refs > maxLoopRefs {
+		loop.Detach()
+	}
 }
 
 // awaitSpans notes a read of spans, until done is called.
@@ -84,6 +91,7 @@ func (e *entry) discard(view *View) {
 
 // take applies the answer to a read of changes or of all references, unless the view is as good already.
 func (e *entry) take(read *pb.ReadRefs, reading *pb.Reading, lineage uint64) error {
+	detachFor(len(reading.Refs) + len(reading.Changes))
 	if read.Have > 0 && protocol.Exists(reading.State) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
@@ -144,6 +152,7 @@ func (e *entry) advance(have uint64, reading *pb.Reading, lineage uint64) error 
 // addSpans returns a view that covers the spans of a reading, at its position or later.
 func (e *entry) addSpans(confirmed router.Confirmed, have uint64) *View {
 	reading, lineage := confirmed.Reading, confirmed.Lineage
+	detachFor(len(reading.Refs) + len(reading.Changes))
 	at, spans := protocol.PositionIn(lineage, reading.State.GetPosition()), selectSpans(reading.Spans)
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"quorate/internal/git/wire"
+	"quorate/internal/loop"
 )
 
 // Listing is an answer that lists references. It points to the cache's
@@ -36,6 +37,8 @@ func (l *Listing) add(p piece) {
 	}
 	if l.pieces == nil {
 		l.pieces = make([]piece, 0, 8)
+	} else if len(l.pieces) == maxLoopChunks {
+		loop.Detach()
 	}
 	if l.Offering() {
 		ref, rest := cutLine(p.text)

@@ -3,6 +3,8 @@ package refs
 import (
 	"encoding/hex"
 	"strconv"
+
+	"quorate/internal/loop"
 )
 
 // idFilter has a bit set for each of some ids. Two sets whose filters share no bit share no id.
@@ -44,6 +46,9 @@ func (v *View) HasValues(ids [][]byte) bool {
 			left[text] = true
 			sought.add(text)
 		}
+	}
+	if len(left) > 0 && v.root.size > maxLoopChunks*chunkBytes {
+		loop.Detach()
 	}
 	v.root.chunks("", pastAll, func(chunk *node, _ string) bool {
 		if len(left) > 0 && chunk.values().meets(&sought) {

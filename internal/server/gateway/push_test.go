@@ -122,7 +122,7 @@ func TestAWaitingPusherHearsFromTheGatewayAndIsNotIdle(t *testing.T) {
 func waitForKeepAlive(t *testing.T, r *rig) {
 	heard := make(chan struct{})
 	r.setHook(func(http.ResponseWriter, *http.Request) { <-heard })
-	response, err := r.server.Client().Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
+	response, err := r.client.Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
 	close(heard)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -244,7 +244,7 @@ func (r *rig) stall(repo string, size int) (cut func()) {
 	go func() { _, _ = sender.Write(pushBody(packOf(1, size)[:size], create(trunk))) }()
 	request := r.request(http.MethodPost, "/"+repo+"/git-receive-pack", body)
 	go func() {
-		if response, err := r.server.Client().Do(request); err == nil {
+		if response, err := r.client.Do(request); err == nil {
 			response.Body.Close()
 		}
 	}()

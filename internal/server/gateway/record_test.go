@@ -81,7 +81,7 @@ func TestAPushsLineHasItsIdAndTheTimeOfItsAdvertisement(t *testing.T) {
 	r := newRig(t)
 	r.onLocate = func() error { time.Sleep(slow); return nil }
 	r.advertisement()
-	response, err := r.server.Client().Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
+	response, err := r.client.Do(r.request(http.MethodPost, pushPath, bytes.NewReader(pushBody(smallPack, create(trunk)))))
 	require.NoError(t, err)
 	response.Body.Close()
 	line := r.logged("msg=push request=" + response.Header.Get(githttp.RequestIDHeader) + " .*outcome=accepted")
@@ -127,7 +127,7 @@ func TestStatusesAreThoseOfGitsProtocolAndOfHTTP(t *testing.T) {
 		if c.header != "" {
 			request.Header.Set(c.header, c.value)
 		}
-		response, err := r.server.Client().Do(request)
+		response, err := r.client.Do(request)
 		require.NoError(t, err)
 		response.Body.Close()
 		require.Equal(t, c.status, response.StatusCode, c)

@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"io"
+	"net"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,14 +42,15 @@ func (b *lateBody) Read(p []byte) (int, error) {
 func TestAPushBehindASlowGoProxyIsReported(t *testing.T) {
 	r := newRig(t)
 	r.advertisement()
-	backend, err := url.Parse(r.server.URL)
+	backend, err := url.Parse(r.url)
 	require.NoError(t, err)
 	bodyRead := make(chan struct{})
-	r.server = httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(p *httputil.ProxyRequest) {
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(p *httputil.ProxyRequest) {
 		p.SetURL(backend)
 		p.Out.Body = &lateBody{p.Out.Body, p.Out.ContentLength, bodyRead}
 	}})
-	defer r.server.Close()
+	defer proxy.Close()
+	r.url = proxy.URL
 	r.onPush = func() {
 		<-bodyRead
 		time.Sleep(50 * time.Millisecond)
@@ -54,15 +58,44 @@ func TestAPushBehindASlowGoProxyIsReported(t *testing.T) {
 	require.Contains(t, r.push(packOf(1, 20<<10), create(trunk)), "ok refs/heads/main")
 }
 
+// relay puts a TCP proxy before the gateway, and returns what breaks the connections that it has so far. It goes on taking new ones.
+func (r *rig) relay() (cut func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { listener.Close() })
+	scheme, backend, _ := strings.Cut(r.url, "://")
+	r.url = scheme + "://" + listener.Addr().String()
+	var open sync.Map
+	pass := func(to, from net.Conn) {
+		open.Store(to, nil)
+		_, _ = io.Copy(to, from)
+		to.Close()
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := net.Dial("tcp", backend); err == nil {
+				go pass(server, client)
+				go pass(client, server)
+			}
+		}
+	}()
+	return func() {
+		for socket := range open.Range {
+			socket.(net.Conn).Close()
+		}
+	}
+}
+
 // Git's curl sends a request again if a connection that it has used before breaks with nothing answered.
 func TestGitDoesNotResendAPushThatMayHaveApplied(t *testing.T) {
 	eachHTTP(t, func(*config.Gateway) {}, func(t *testing.T, r *rig) {
 		var submitted atomic.Int32
+		cut := r.relay()
 		r.mu.Lock() // The race detector sees no order through another process.
 		r.onPush = func() {
 			if submitted.Add(1) == 1 {
 				time.Sleep(100 * time.Millisecond)
-				go r.server.CloseClientConnections()
+				cut()
 				time.Sleep(100 * time.Millisecond)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha1"
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/httploop"
 	"quorate/internal/git/wire"
 	"quorate/internal/reads"
 	"quorate/internal/reads/spool"
@@ -156,7 +158,9 @@ type rig struct {
 	gateway *parts
 	routes  *routes
 	log     *lines
-	server  *httptest.Server
+	server  *httploop.Server
+	url     string
+	client  *http.Client
 	token   string
 	header  http.Header
 }
@@ -180,11 +184,19 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	g.Map.Learn(&pb.Config{Version: 1, Members: []*pb.Member{{Node: "node1"}}})
 	routes := newRoutes()
 	routes.open(&endpoints{parts: g})
-	server := httptest.NewUnstartedServer(routes)
-	routes.connections.Attach(server.Config)
-	server.Start()
-	t.Cleanup(server.Close)
-	return &rig{c, t, g, routes, log, server, admin.Secret, http.Header{}}
+	r := &rig{cluster: c, t: t, gateway: g, routes: routes, log: log, token: admin.Secret, header: http.Header{}}
+	r.serve("http://", nil, &http.Client{Transport: &http.Transport{}})
+	return r
+}
+
+// serve has the rig's requests go from client to a new port.
+func (r *rig) serve(scheme string, https *tls.Config, client *http.Client) {
+	listener, err := listen("127.0.0.1:0")
+	require.NoError(r.t, err)
+	server, err := r.routes.serve(listener, https, &r.gateway.Config.Limits)
+	require.NoError(r.t, err)
+	r.server, r.url, r.client = server, scheme+listener.Addr().String(), client
+	r.t.Cleanup(func() { server.Close() })
 }
 
 // eachHTTP runs test over HTTP/1.1 and HTTP/2.
@@ -195,11 +207,11 @@ func eachHTTP(t *testing.T, tweak func(*config.Gateway), test func(*testing.T, *
 			t.Parallel()
 			r := newRig(t, tweak)
 			if way == "HTTP2" {
-				r.server = httptest.NewUnstartedServer(r.routes)
-				r.routes.connections.Attach(r.server.Config)
-				r.server.EnableHTTP2 = true
-				r.server.StartTLS()
-				t.Cleanup(r.server.Close)
+				sample := httptest.NewUnstartedServer(nil)
+				sample.EnableHTTP2 = true
+				sample.StartTLS()
+				sample.Close()
+				r.serve("https://", sample.TLS, sample.Client())
 			}
 			test(t, r)
 		})
@@ -207,7 +219,7 @@ func eachHTTP(t *testing.T, tweak func(*config.Gateway), test func(*testing.T, *
 }
 
 func (r *rig) request(method, path string, body io.Reader) *http.Request {
-	request, err := http.NewRequest(method, r.server.URL+path, body)
+	request, err := http.NewRequest(method, r.url+path, body)
 	require.NoError(r.t, err)
 	request.Header = r.header.Clone()
 	request.Header.Set("Content-Type", "application/x-"+path[strings.LastIndex(path, "/")+1:]+"-request")
@@ -216,7 +228,7 @@ func (r *rig) request(method, path string, body io.Reader) *http.Request {
 }
 
 func (r *rig) do(method, path string, body []byte) (status int, text string) {
-	response, err := r.server.Client().Do(r.request(method, path, bytes.NewReader(body)))
+	response, err := r.client.Do(r.request(method, path, bytes.NewReader(body)))
 	require.NoError(r.t, err)
 	defer response.Body.Close()
 	all, err := io.ReadAll(response.Body)
@@ -276,7 +288,7 @@ func decided(outcome *pb.Outcome, position uint64) router.Answer {
 }
 
 func (r *rig) gitURL() string {
-	return strings.Replace(r.server.URL, "://", "://git:"+r.token+"@", 1) + "/r.git"
+	return strings.Replace(r.url, "://", "://git:"+r.token+"@", 1) + "/r.git"
 }
 
 // lines is a log.

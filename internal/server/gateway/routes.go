@@ -14,8 +14,10 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/statuspage"
+	"quorate/internal/loop"
 )
 
 // routes sends each HTTP request to its handler. It serves before there are any, to say that the gateway is starting.
@@ -49,6 +51,7 @@ func (rs *routes) open(h *endpoints) {
 // await returns the handlers, or nil if there are none yet. Probes get their answer at once.
 func (rs *routes) await(r *http.Request) *endpoints {
 	if rs.endpoints.Load() == nil && r.URL.Path != "/healthz" && r.URL.Path != "/readyz" {
+		loop.Detach()
 		select {
 		case <-rs.ready:
 		case <-r.Context().Done():
@@ -111,7 +114,7 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case h == nil:
 		http.Error(w, "starting: control has not yet said where repositories are", http.StatusServiceUnavailable)
 	case r.URL.Path == "/readyz":
-		rs.serveReady(w, h, r.URL.Query().Has("all"))
+		offloop.Run(func() { rs.serveReady(w, h, r.URL.Query().Has("all")) })
 	case !h.admits(w, r):
 	case strings.HasPrefix(r.URL.Path, types.Prefix):
 		rs.serveRecorded(w, r, request.API, h.api)
@@ -140,7 +143,7 @@ func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operatio
 		defer cancel()
 		defer context.AfterFunc(rs.closed, cancel)()
 	}
-	handler.ServeHTTP(w, r.WithContext(ctx))
+	offloop.Run(func() { handler.ServeHTTP(w, r.WithContext(ctx)) })
 }
 
 // serveReady says whether a push would succeed: to any repository if all is set, or else to most.

@@ -43,7 +43,7 @@ func TestARequestWaitsForAGatewayThatIsStarting(t *testing.T) {
 
 func TestAConnectionEndsAfterARequestWithTwoLengths(t *testing.T) {
 	r := newRig(t)
-	socket, err := net.Dial("tcp", r.server.Listener.Addr().String())
+	socket, err := net.Dial("tcp", strings.TrimPrefix(r.url, "http://"))
 	require.NoError(t, err)
 	defer socket.Close()
 	const hidden = "GET /healthz HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n"
@@ -68,7 +68,7 @@ func TestHTTP1IsPreferredAndHTTP2IsStillServed(t *testing.T) {
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
 	), 0o600))
 	cfg.HTTPS = config.HTTPS{Cert: file, Key: file}
-	server, err := serveHTTP(cfg, newRoutes(), func(error) {})
+	server, err := serveHTTP(cfg, newRoutes())
 	require.NoError(t, err)
 	defer server.Close()
 	roots := x509.NewCertPool()

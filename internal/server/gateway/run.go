@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,22 +24,22 @@ import (
 	"quorate/internal/feed/webhook"
 	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/gitssh"
+	"quorate/internal/gateway/httploop"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/inspect"
+	"quorate/internal/loop"
 	"quorate/internal/reads"
 	"quorate/internal/staging"
 	"quorate/internal/telemetry"
 	"quorate/internal/transport/streams"
 )
 
-var errListener = errors.New("cannot accept connections")
-
 // Run serves clients until ctx ends, and then lets their requests finish.
 func Run(ctx context.Context, cfg *config.Gateway) error {
 	log, flush := telemetry.Buffered(&cfg.Process)
 	defer flush()
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 
 	tracer, flushTraces, err := telemetry.Tracer(&cfg.Process, string(auth.Gateway))
 	if err != nil {
@@ -46,7 +47,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	}
 	defer flushTraces()
 	routes := newRoutes()
-	server, err := serveHTTP(cfg, routes, fail)
+	server, err := serveHTTP(cfg, routes)
 	if err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	}
 	hooks := feed.NewClusterHooks(ctl)
 	if ctl.Ready(ctx) != nil {
-		return stopCause(ctx)
+		return nil //nolint:nilerr // It was told to stop.
 	}
 	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default()})
 	defer cluster.Close()
@@ -123,7 +124,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 
 	<-ctx.Done()
 	routes.stop(server, cfg.Stop)
-	return stopCause(ctx)
+	return nil
 }
 
 // Check reads the files that only a gateway has, as Run would.
@@ -138,22 +139,14 @@ func Check(cfg *config.Gateway) error {
 	return errors.Join(badToken, badHTTPS, badForge, badSSH)
 }
 
-// stopCause returns the failure that ended ctx, or nil if the gateway was told to stop.
-func stopCause(ctx context.Context) error {
-	if err := context.Cause(ctx); errors.Is(err, errListener) {
-		return err
-	}
-	return nil
-}
-
-func listen(address string, limits *config.Limits) (net.Listener, error) {
+func listen(address string) (*net.TCPListener, error) {
 	options := net.ListenConfig{Control: boundUnsent}
 	options.SetMultipathTCP(false) // With it, connections do not inherit the bound.
 	listener, err := options.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return connlimit.Listen(listener, limits.MaxConnections), nil
+	return listener.(*net.TCPListener), nil
 }
 
 // boundUnsent keeps the kernel from taking megabytes for each client that does not read.
@@ -164,27 +157,31 @@ func boundUnsent(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-func serveHTTP(cfg *config.Gateway, routes *routes, fail func(error)) (*http.Server, error) {
+func serveHTTP(cfg *config.Gateway, routes *routes) (*httploop.Server, error) {
 	https, err := auth.HTTPS(cfg.HTTPS)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := listen(cfg.Listen, &cfg.Limits)
+	listener, err := listen(cfg.Listen)
 	if err != nil {
 		return nil, err
 	}
-	server := &http.Server{
-		Handler: routes, TLSConfig: https, MaxHeaderBytes: 64 << 10,
-		ReadHeaderTimeout: cfg.Limits.GreetingTime.Duration, ReadTimeout: cfg.Limits.IdleTime.Duration, IdleTimeout: cfg.Limits.KeepAliveTime.Duration,
+	return routes.serve(listener, https, &cfg.Limits)
+}
+
+// serve answers the connections of listener, with TLS unless https is nil.
+func (rs *routes) serve(listener *net.TCPListener, https *tls.Config, limits *config.Limits) (*httploop.Server, error) {
+	onLoop, err := loop.AdoptListener(listener)
+	if err != nil {
+		return nil, err
+	}
+	settings := &http.Server{
+		Handler: rs, TLSConfig: https, MaxHeaderBytes: 64 << 10,
+		ReadHeaderTimeout: limits.GreetingTime.Duration, ReadTimeout: limits.IdleTime.Duration, IdleTimeout: limits.KeepAliveTime.Duration,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-	routes.connections.Attach(server)
-	serve := server.Serve
-	if https != nil {
-		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
-	}
-	go func() { fail(fmt.Errorf("%w: %w", errListener, serve(listener))) }()
-	return server, nil
+	rs.connections.Attach(settings)
+	return httploop.Serve(connlimit.Listen(onLoop, limits.MaxConnections), settings), nil
 }
 
 func (g *parts) listenSSH(awaitRights func() error) (stop func(), err error) {
@@ -195,11 +192,11 @@ func (g *parts) listenSSH(awaitRights func() error) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := listen(g.Config.SSH.Listen, &g.Config.Limits)
+	listener, err := listen(g.Config.SSH.Listen)
 	if err != nil {
 		return nil, err
 	}
-	return gitssh.Serve(listener, gitssh.Options{
+	return gitssh.Serve(connlimit.Listen(listener, g.Config.Limits.MaxConnections), gitssh.Options{
 		Services: g.services, Access: g.Access, AwaitRights: awaitRights, HostKeys: hostKeys,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
 		Requests: g.requests, Drain: &g.drain, Log: g.Log,

@@ -3,10 +3,10 @@ package gateway
 import (
 	"context"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"quorate/internal/config"
+	"quorate/internal/gateway/httploop"
 	"quorate/internal/wake"
 )
 
@@ -19,7 +19,7 @@ const (
 )
 
 // stop gives load balancers notice, then refuses new conversations, and returns once the others have ended or had their time.
-func (rs *routes) stop(server *http.Server, times config.Stop) {
+func (rs *routes) stop(server *httploop.Server, times config.Stop) {
 	rs.stopping.Store(true)
 	g := rs.endpoints.Load().parts
 	if probed := rs.probedAt.Load(); g.Config.BehindProxy || probed != nil && time.Since(*probed) < probeMemory {
@@ -38,7 +38,7 @@ func (rs *routes) stop(server *http.Server, times config.Stop) {
 			return
 		}
 	}
-	// All that is left is to send the ends of answers. Shutdown would also wait for connections that have yet to ask anything.
+	// All that is left is to send the ends of answers. A client that does not read its own is not waited for.
 	ctx, cancel = context.WithTimeout(ctx, flushTime)
 	defer cancel()
 	_ = server.Shutdown(ctx)

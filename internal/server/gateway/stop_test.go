@@ -17,7 +17,7 @@ func (r *rig) stop(notice, drain time.Duration) <-chan struct{} {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		r.routes.stop(r.server.Config, config.Stop{Notice: config.Duration{Duration: notice}, Drain: config.Duration{Duration: drain}})
+		r.routes.stop(r.server, config.Stop{Notice: config.Duration{Duration: notice}, Drain: config.Duration{Duration: drain}})
 	}()
 	return stopped
 }
@@ -59,7 +59,7 @@ func TestAStoppingGatewayDoesNotWaitForAPusherThatHasLeft(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.advertisement()
-	r.server.Client().CloseIdleConnections()
+	r.client.CloseIdleConnections()
 	r.requireStops(r.stop(time.Hour, time.Hour))
 }
 

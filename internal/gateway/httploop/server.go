@@ -1,0 +1,175 @@
+// Package httploop serves HTTP from the event loop, with one task for each connection.
+//
+// net/http parses the requests, and its handlers answer them. This package replaces only its connection loop, which
+// wakes three goroutines for each request. It makes the same checks, and its tests compare the two.
+//
+//	server.go    accepting, stopping, and passing HTTP/2 on to net/http
+//	conn.go      a connection, from its handshake to its close
+//	request.go   reading a request, and its body
+//	response.go  writing an answer
+//
+// A handler runs as a task, so it must not block without saying so: see package loop.
+// It cannot hijack the connection, or send trailers or a status below 200.
+package httploop
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/loop"
+	"quorate/internal/wake"
+)
+
+const (
+	// acceptRetry is the wait after a failure to accept, which is mostly for want of file descriptors.
+	acceptRetry = 100 * time.Millisecond
+	// shutdownPoll is how often Shutdown looks whether the last answers have been sent.
+	shutdownPoll = 5 * time.Millisecond
+)
+
+// Socket is what the listener's connections must be. A *loop.Conn is one.
+type Socket interface {
+	net.Conn
+	// OnHangUp has fn called once nothing more will arrive.
+	OnHangUp(fn func())
+	CloseWrite() error
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	// settings also serves HTTP/2, whose connections it takes from http2.
+	settings *http.Server
+	http2    *handover
+	tls      *tls.Config
+	listener net.Listener
+	stopping atomic.Bool
+
+	mu   sync.Mutex
+	open map[*conn]struct{}
+}
+
+// Serve answers the connections of listener, until Close or Shutdown.
+//
+// Of the settings it uses Handler, TLSConfig, ConnContext and ConnState, which hears only of closed connections.
+// It also uses MaxHeaderBytes, ReadHeaderTimeout, ReadTimeout and IdleTimeout. None of these may be zero, but for TLSConfig.
+func Serve(listener net.Listener, settings *http.Server) *Server {
+	s := &Server{settings: settings, tls: settings.TLSConfig.Clone(), listener: listener, open: map[*conn]struct{}{}}
+	s.http2 = &handover{addr: listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+	go func() { _ = settings.Serve(s.http2) }() // It fails only once it is closed.
+	loop.Go(s.accept)
+	return s
+}
+
+func (s *Server) accept() {
+	for {
+		socket, err := s.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetry)
+		default:
+			s.add(newConn(s, socket.(Socket)))
+		}
+	}
+}
+
+// warn detaches the task, as the log may be on a disk.
+func warn(message string, args ...any) {
+	loop.Detach()
+	slog.Warn(message, args...)
+}
+
+func (s *Server) add(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopping.Load() {
+		c.socket.Close()
+		return
+	}
+	s.open[c] = struct{}{}
+	loop.Go(c.serve)
+}
+
+func (s *Server) remove(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.open, c)
+}
+
+// Shutdown takes no more requests, and returns once those in progress have been answered or ctx has ended.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.closeConns(false)
+	err := s.settings.Shutdown(ctx)
+	for err == nil && s.closeConns(false) > 0 {
+		err = wake.After(ctx, shutdownPoll)
+	}
+	return err
+}
+
+// Close ends every connection at once.
+func (s *Server) Close() error {
+	s.closeConns(true)
+	return s.settings.Close()
+}
+
+// closeConns closes the listener and the connections that have no request, or all. It returns how many have one.
+func (s *Server) closeConns(all bool) (answering int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.stopping.Swap(true) {
+		s.listener.Close()
+	}
+	for c := range s.open {
+		if c.answering.Load() {
+			answering++
+			if !all {
+				continue
+			}
+		}
+		c.socket.Close()
+		c.hangUp()
+	}
+	return answering
+}
+
+// handover is a net.Listener for connections that have had their handshake.
+type handover struct {
+	addr    net.Addr
+	conns   chan net.Conn
+	closed  chan struct{}
+	closing sync.Once
+}
+
+func (h *handover) give(c net.Conn) {
+	loop.Detach()
+	select {
+	case h.conns <- c:
+	case <-h.closed:
+		c.Close()
+	}
+}
+
+func (h *handover) Accept() (net.Conn, error) {
+	select {
+	case c := <-h.conns:
+		return c, nil
+	case <-h.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handover) Close() error {
+	h.closing.Do(func() { close(h.closed) })
+	return nil
+}
+
+func (h *handover) Addr() net.Addr { return h.addr }
