@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
@@ -43,41 +42,44 @@ func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
 	return view, err
 }
 
-// MetaLease is how long a gateway goes on telling readers that a repository exists, in which object format, without asking
-// the replicas again. A write that ends that is answered only after as long, so no client can tell.
-// Safety does not rest on it: references and objects are never served under the lease.
-const MetaLease = 500 * time.Millisecond
-
-// EndsLease reports whether an accepted push may stop a repository from being served.
-func EndsLease(push *pb.Push) bool {
-	return push.Op == pb.Op_OP_DELETE || push.Op == pb.Op_OP_PURGE || push.Op == pb.Op_OP_CONFIGURE && push.Meta.GetSettings().GetBlocked()
-}
-
 // Format returns the object format of a repository for a Git client, to whom a missing or blocked one is an error.
+// The command's quorum read is the listing that follows, so only a refusal needs one here.
 func (r *Repos) Format(s *Session) (git.Format, error) {
-	state, err := r.state(s)
+	state, err := r.likelyState(s)
+	if err == nil && s.CheckServed(state) != nil {
+		var reading *pb.Reading
+		_, reading, err = r.Read(s, &pb.Read{})
+		state = reading.GetState()
+	}
 	return git.Format(state.GetMeta().GetFormat()), err
 }
 
-func (r *Repos) state(s *Session) (*pb.State, error) {
-	if view := r.Refs.Recent(s.Repo, MetaLease); view != nil && s.CheckServed(view.State) == nil {
+// likelyState returns the state under the lease, or else any one replica's. It returns nil if there may be no quorum for what follows.
+func (r *Repos) likelyState(s *Session) (state *pb.State, _ error) {
+	if _, view := r.leased(s); view != nil {
 		return view.State, nil
 	}
-	if r.Refs.Peek(s.Repo) != nil { // The question is then shared with other readers.
-		view, err := r.Open(s, nil)
-		if err != nil {
-			return nil, err
-		}
-		return view.State, nil
+	if s.Stale != nil || !r.Cluster.Reachable(s.Repo) {
+		return nil, nil
 	}
-	_, reading, err := r.Read(s, &pb.Read{})
-	return reading.GetState(), err
+	err := r.Cluster.Admit(s.Ctx, s.Repo, func() error {
+		reading, err := r.Cluster.Cluster.Read(s.Ctx, router.Place{Repo: s.Repo}, &pb.Read{})
+		state = reading.GetState()
+		return err
+	})
+	return state, err
 }
 
 // Read has a current replica serve read for a Git client, to whom a missing or blocked repository is an error.
 func (r *Repos) Read(s *Session, read *pb.Read) (router.Place, *pb.Reading, error) {
 	if err := s.CheckRights(); err != nil {
 		return router.Place{}, nil, err
+	}
+	switch place, reading := r.fetchUnderLease(s, read); {
+	case reading.GetLarge(): // It would be so again. The stream that serves it needs a current place.
+		read = &pb.Read{}
+	case reading.GetFetched() != nil:
+		return place, reading, nil
 	}
 	place, reading, err := locateAndRead(s, r.Cluster, read)
 	if s.mayReadStale(err) {

@@ -144,7 +144,7 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 
 // asksForTips reports whether a fetch asks only for what this gateway has lately seen references hold. No replica need then check that.
 func (svc *Service) asksForTips(repo string, fetch *pb.Fetch) bool {
-	view := svc.Repos.Refs.Recent(repo, protocol.ReadersGrace)
+	_, view := svc.Repos.Refs.Recent(repo, protocol.ReadersGrace)
 	return view != nil && len(gitfetch.Unshallowed(fetch)) == 0 && view.HasValues(fetch.Wants)
 }
 

@@ -77,8 +77,8 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 	w.push.Rules = svc.rules(nil)
 	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
 		answer = svc.Repos.Cluster.Submit(ctx, w.repo, w.push, nil)
-		if answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED && gateway.EndsLease(w.push) {
-			time.Sleep(gateway.MetaLease)
+		if outcomeOf(answer) == request.OK && gateway.EndsLease(w.push) {
+			time.Sleep(gateway.ReadLease) // Only the API makes such writes, and it runs off the loop.
 		}
 		return answer
 	}

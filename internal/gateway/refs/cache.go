@@ -93,20 +93,16 @@ func (c *Cache) Peek(repo string) *View {
 	return nil
 }
 
-// Recent returns the cached view if it includes every push that was acknowledged more than age ago, or else nil. It may cover anything.
-func (c *Cache) Recent(repo string, age time.Duration) *View {
-	e, found := c.entries.Get(repo)
-	if !found {
-		return nil
+// Recent returns the cached view and its place if they include every push that was acknowledged more than age ago.
+// Otherwise the view is nil. It may cover anything.
+func (c *Cache) Recent(repo string, age time.Duration) (router.Place, *View) {
+	if e, found := c.entries.Get(repo); found {
+		if last := e.confirmed.Load(); last != nil && time.Since(last.asked) <= age {
+			return last.place, e.view.Load()
+		}
 	}
-	if at := time.Duration(e.currentAt.Load()); at == 0 || time.Since(started)-at > age {
-		return nil
-	}
-	return e.view.Load()
+	return router.Place{}, nil
 }
-
-// started is the origin of entry.currentAt, which must not follow changes of the wall clock.
-var started = time.Now()
 
 // Current returns a view that includes every push acknowledged before the call, and covers want and HEAD.
 func (c *Cache) Current(ctx context.Context, repo string, want Selection) (router.Place, *View, error) {
@@ -116,7 +112,7 @@ func (c *Cache) Current(ctx context.Context, repo string, want Selection) (route
 	}
 	r := &request{cache: c, ctx: ctx, entry: e, want: want}
 	var before, view *View
-	asked := time.Since(started)
+	asked := time.Now()
 	err := c.Admit(ctx, repo, func() (err error) {
 		before = e.view.Load()
 		view, err = r.open(before)
@@ -126,7 +122,9 @@ func (c *Cache) Current(ctx context.Context, repo string, want Selection) (route
 		view, err = r.next()
 	}
 	if err == nil {
-		e.currentAt.Store(int64(asked))
+		kept := r.place
+		kept.Repo, kept.Early = e.name, router.Early{} // Neither the request nor the reading stays in memory.
+		e.confirmed.Store(&confirmation{kept, asked})
 	}
 	if e.view.Load() != before {
 		c.keep(e)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -35,8 +36,8 @@ type entry struct {
 	onWin func(repo, pusher string)
 	// view is replaced under mu.
 	view atomic.Pointer[View]
-	// currentAt is when a read that brought the view up to date began, or zero.
-	currentAt atomic.Int64
+	// confirmed is from the last read that brought the view up to date, or nil.
+	confirmed atomic.Pointer[confirmation]
 
 	mu sync.Mutex
 	// A read of spans may be answered at a position that the view has passed by then. So while
@@ -44,6 +45,12 @@ type entry struct {
 	awaited     int
 	recent      []*pb.RefChange
 	recentAfter protocol.Position
+}
+
+// confirmation says that place includes every push that was acknowledged before asked.
+type confirmation struct {
+	place router.Place
+	asked time.Time
 }
 
 func newEntry(name string, onWin func(repo, pusher string)) *entry {

@@ -54,7 +54,9 @@ type cluster struct {
 	onLocate func() error
 	// large makes every fetch too large for a message.
 	large bool
-	reads int
+	// fetched has the answers to the next rounds of fetches.
+	fetched []*pb.Fetched
+	reads   int
 	// locates counts what it says, and pushes and staged hold what arrived.
 	locates int
 	pushes  []*pb.Push
@@ -93,12 +95,15 @@ func (c *cluster) Locate(_ context.Context, repo string, _ *pb.Read) (router.Pla
 	return router.Place{Repo: repo, Position: c.position}, nil
 }
 
-func (c *cluster) Read(context.Context, router.Place, *pb.Read) (*pb.Reading, error) {
+func (c *cluster) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Reading, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var digest protocol.Digest
 	c.reads++
 	reading := &pb.Reading{Large: c.large}
+	if read.GetFetch() != nil && len(c.fetched) > 0 {
+		reading.Fetched, c.fetched = c.fetched[0], c.fetched[1:]
+	}
 	for name, id := range c.refs {
 		digest.Change(name, nil, id)
 		reading.Refs = append(reading.Refs, &pb.Ref{Name: name, Id: id})
@@ -112,7 +117,7 @@ func (*cluster) ReadSpans(context.Context, string, *pb.ReadRefs) (router.Confirm
 }
 
 func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
-	if c.onPush != nil {
+	if c.order(); c.onPush != nil {
 		c.onPush()
 	}
 	c.mu.Lock()
@@ -195,8 +200,39 @@ func (r *rig) serve(scheme string, https *tls.Config, client *http.Client) {
 	require.NoError(r.t, err)
 	server, err := r.routes.serve(listener, https, &r.gateway.Config.Limits)
 	require.NoError(r.t, err)
-	r.server, r.url, r.client = server, scheme+listener.Addr().String(), client
+	r.server, r.url = server, scheme+listener.Addr().String()
+	r.client = &http.Client{Transport: ordered{client.Transport.(*http.Transport), r.cluster}}
 	r.t.Cleanup(func() { server.Close() })
+}
+
+// ordered takes the cluster's lock before a request and after its answer. The race detector sees no order through the loop's sockets.
+type ordered struct {
+	*http.Transport
+	cluster *cluster
+}
+
+func (o ordered) RoundTrip(request *http.Request) (*http.Response, error) {
+	o.cluster.order()
+	response, err := o.Transport.RoundTrip(request)
+	if err == nil {
+		response.Body = orderedBody{response.Body, o.cluster}
+	}
+	return response, err
+}
+
+type orderedBody struct {
+	io.ReadCloser
+	cluster *cluster
+}
+
+func (b orderedBody) Close() error {
+	b.cluster.order()
+	return b.ReadCloser.Close()
+}
+
+func (c *cluster) order() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 }
 
 // eachHTTP runs test over HTTP/1.1 and HTTP/2.

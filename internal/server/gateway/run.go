@@ -75,7 +75,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	}
 	hooks := feed.NewClusterHooks(ctl)
 	if ctl.Ready(ctx) != nil {
-		return nil //nolint:nilerr // It was told to stop.
+		return nil
 	}
 	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default()})
 	defer cluster.Close()
