@@ -119,6 +119,10 @@ func (s *Store) synced(bytes int, took time.Duration, err error) {
 	syncSeconds.Observe(took.Seconds())
 }
 
+func (s *Store) syncsPlainly(why error) {
+	s.options.Log.Warn("the system refuses asynchronous syncs, so each push takes more processor time", "error", why)
+}
+
 // Usage says how full the disk is.
 type Usage struct {
 	Repositories          uint64

@@ -163,7 +163,7 @@ func (s *Store) open() (err error) {
 	}
 	s.log, err = wal.Open(wal.Options{
 		Disk: s.disk, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
-		Refusal: s.space.Refusal,
+		Plain: s.syncsPlainly, Refusal: s.space.Refusal,
 	}, from)
 	if err != nil {
 		return err

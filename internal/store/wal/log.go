@@ -6,6 +6,7 @@
 //   - An address counts bytes from the log's beginning, and never changes.
 //   - One committer writes, syncs, and only then applies batches to the
 //     database. So the database never shows what a crash could take away.
+//   - The committer is a task of the event loop. No thread waits for its sync, unless the system leaves no choice.
 //   - A segment is named after its first address, and ends where the next one
 //     starts. After a failed write or fsync the committer trusts nothing past
 //     the last sync: it writes that again, in a new segment.
@@ -13,13 +14,10 @@ package wal
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/loop"
 	"quorate/internal/memory"
@@ -55,6 +53,8 @@ type Options struct {
 	Apply func(batches [][]byte, to Point) error
 	// Synced is told how long each write and fsync took, and how it ended.
 	Synced func(bytes int, took time.Duration, err error)
+	// Plain is told, at most once, why each sync blocks a thread from then on.
+	Plain func(why error)
 	// Refusal, if set, makes the log read-only, and is the answer to every write.
 	Refusal error
 }
@@ -71,9 +71,7 @@ type Log struct {
 	due      loop.Signal
 	done     chan struct{}
 	lingered *loop.Timer
-	// tail is the committer's open segment, if any.
-	tail      vfs.File
-	tailStart uint64
+	tail     tail
 
 	mu   sync.Mutex
 	room sync.Cond
@@ -111,6 +109,7 @@ func Open(options Options, from Point) (*Log, error) {
 		return nil, err
 	}
 	l.queue.start = l.Applied().Address
+	l.tail.syncer = l.Disk.NewSyncer(l.Plain)
 	loop.Go(l.commitLoop)
 	return l, nil
 }
@@ -233,7 +232,8 @@ func (l *Log) Close() error {
 	l.due.Set()
 	loop.Detach()
 	<-l.done
-	l.closeTail()
+	l.tail.close()
+	l.tail.syncer.Close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.failure
@@ -325,50 +325,11 @@ func (l *Log) requeue(flight span) {
 	l.commitSoon()
 }
 
-func (l *Log) write(flight span) error {
-	loop.Detach()
-	if l.tail != nil && l.tailStart/l.ZoneBytes != flight.start/l.ZoneBytes {
-		l.closeTail()
-	}
-	fresh := l.tail == nil
-	if fresh {
-		path := segmentPath(l.Disk.FS, l.Dir, flight.start)
-		file, err := l.Disk.FS.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		l.Disk.Forget(path) // It may have replaced one that held only a torn write.
-		l.tail, l.tailStart = file, flight.start
-	}
-	offset := int64(flight.start - l.tailStart)
-	_, err := l.tail.WriteAt(flight.data, offset)
-	if err == nil {
-		err = l.tail.SyncData()
-	}
-	if err == nil && fresh {
-		err = l.Disk.Sync(l.Dir)
-	}
-	if err != nil {
-		// The page cache may hold what the disk does not: keep a restart from replaying it.
-		_, _ = l.tail.WriteAt(make([]byte, headerBytes), offset)
-		l.closeTail()
-		return fmt.Errorf("writing the log: %w", err)
-	}
-	if fresh {
-		l.addSegment(flight.start)
-	}
-	return nil
-}
-
-func (l *Log) closeTail() {
-	if l.tail != nil {
-		_ = l.tail.Close() // All that counts in it is synced.
-		l.tail = nil
-	}
-}
-
 // apply hands the batches in s, which is synced, to the database.
 func (l *Log) apply(s span) error {
+	if len(s.data) > maxLoopBytes {
+		loop.Detach()
+	}
 	to := Point{s.end(), l.Applied().Writes}
 	var batches [][]byte
 	for f := range s.frames() {
