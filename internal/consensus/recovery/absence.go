@@ -227,7 +227,8 @@ func (r *Recovery) Reporting() (report []*pb.Absence) {
 // Reported says that control has the last result of Reporting.
 func (r *Recovery) Reported() {
 	if !r.mapIsCurrent {
-		r.MapChanged()
+		r.shared = nil
+		r.Review()
 	}
 	for _, node := range r.sentInFull {
 		if !slices.Contains(r.logged, node) {

@@ -176,10 +176,11 @@ func (r *Recovery) Changed(node string, up bool) {
 	r.Review()
 }
 
-// MapChanged tells the recovery that configurations have changed.
+// MapChanged tells the recovery that configurations have changed. A review walks every group, and refilling a disk
+// changes thousands of them, a few at a time. So the changes share one review, or they would keep the replica from all other work.
 func (r *Recovery) MapChanged() {
 	r.shared = nil
-	r.Review()
+	r.reviewAfter(reviewGap, &r.reviewing)
 }
 
 // Review takes, in an event of its own, whatever steps have become possible.
@@ -232,7 +233,7 @@ func (r *Recovery) isMember(config *pb.Config) bool {
 }
 
 func votesIn(config *pb.Config, disk protocol.Peer) bool {
-	return slices.ContainsFunc(protocol.Voters(config), disk.Is)
+	return slices.ContainsFunc(config.GetMembers(), disk.Is) || slices.ContainsFunc(config.GetNext(), disk.Is)
 }
 
 func hasNode(members []*pb.Member, node string) bool {
@@ -362,8 +363,12 @@ func (r *Recovery) Awaited() (nodes []string, groups int) {
 
 // Idle reports whether the replica counts in all its groups, and has caught up with all that it may have lost.
 func (r *Recovery) Idle() bool {
-	_, groups := r.Awaited()
-	return groups+len(r.lacking) == 0
+	for group := range r.waiting {
+		if r.isMember(r.Map.Config(group)) {
+			return false
+		}
+	}
+	return len(r.lacking) == 0
 }
 
 // PeerReported takes the absences in a peer's latest report to control.
