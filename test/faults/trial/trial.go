@@ -4,12 +4,8 @@ package trial
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -84,20 +80,9 @@ func (c *Trial) RequireIdenticalDisks(repos ...string) {
 }
 
 // Count adds up a counter, over its labels and the nodes, since they last started.
-func (c *Trial) Count(metric string, nodes ...string) (sum int) {
+func (c *Trial) Count(metric string, nodes ...string) int {
 	c.T.Helper()
-	for _, node := range nodes {
-		response, err := http.Get(c.Process(node).Metrics)
-		require.NoError(c.T, err)
-		page, err := io.ReadAll(response.Body)
-		require.NoError(c.T, err)
-		require.NoError(c.T, response.Body.Close())
-		for _, match := range regexp.MustCompile(`(?m)^`+metric+`(?:\{.*\})? (\d+)$`).FindAllSubmatch(page, -1) {
-			n, _ := strconv.Atoi(string(match[1]))
-			sum += n
-		}
-	}
-	return sum
+	return int(c.Metric(metric, nodes...))
 }
 
 // Rejoins counts the times that a node has distrusted its disk and joined as a new member.

@@ -1,0 +1,130 @@
+package test
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/dev/bench/content"
+	"quorate/internal/dev/bench/smart"
+	"quorate/test/harness"
+)
+
+// cost is what the nodes and gateways together do.
+type cost struct{ allocations, messages float64 }
+
+// The bounds are about 15% above what was measured. Lower them when a change makes that possible.
+func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	c.Quorate("status", "--wait=60s")
+	user := newCostUser(t, c)
+	for _, operation := range []struct {
+		name string
+		do   func(*smart.Session)
+		most cost
+	}{
+		{"a push", user.push, cost{allocations: 1030, messages: 13.8}},
+		{"a listing", user.list, cost{allocations: 145, messages: 4.6}},
+		{"a fetch", user.fetch, cost{allocations: 500, messages: 9.2}},
+	} {
+		least := leastCost(c, operation.most, func() { user.run(operation.do) })
+		t.Logf("%s: %.0f allocations, %.1f messages", operation.name, least.allocations, least.messages)
+		assert.LessOrEqual(t, least.allocations, operation.most.allocations, "allocations for %s", operation.name)
+		assert.LessOrEqual(t, least.messages, operation.most.messages, "messages for %s", operation.name)
+		assert.Positive(t, min(least.allocations, least.messages), "the metrics did not count %s", operation.name)
+	}
+}
+
+// leastCost returns the cost of one call in the cheapest of several rounds, of which it makes no more once that is low enough.
+// A busy machine only adds to a round, by hedges, pings and the chores of the time that it takes.
+func leastCost(c *harness.Cluster, enough cost, do func()) cost {
+	const rounds, calls = 15, 100
+	least := cost{math.Inf(1), math.Inf(1)}
+	for round := 0; round < rounds && (least.allocations > enough.allocations || least.messages > enough.messages); round++ {
+		// Reading the metrics allocates too, which two readings in a row show.
+		earlier, before := spent(c), spent(c)
+		for range calls {
+			do()
+		}
+		after := spent(c)
+		least.allocations = min(least.allocations, (after.allocations-before.allocations-(before.allocations-earlier.allocations))/calls)
+		least.messages = min(least.messages, (after.messages-before.messages)/calls)
+	}
+	return least
+}
+
+func spent(c *harness.Cluster) cost {
+	processes := []string{"node1", "node2", "node3", "gateway1"}
+	return cost{
+		allocations: c.Metric("go_memstats_mallocs_total", processes...),
+		messages:    c.Metric("quorate_transport_sent_messages_total", processes...),
+	}
+}
+
+// costUser makes Git's requests on kept connections, for one branch of one repository.
+type costUser struct {
+	t      *testing.T
+	client *smart.Client
+	rng    *rand.Rand
+	pushes int
+	last   *content.Change
+}
+
+const costRepo, costBranch = "cost", "refs/heads/main"
+
+var costShape = content.Shape{2, 4}
+
+func newCostUser(t *testing.T, c *harness.Cluster) *costUser {
+	client, err := smart.New(c.URLs, c.Token, nil)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	u := &costUser{t: t, client: client, rng: rand.New(rand.NewPCG(1, 1)), last: content.Root(costShape, costRepo).First(costRepo)}
+	u.run(func(s *smart.Session) {
+		_, err := s.Call(http.MethodPut, "repos/"+costRepo, "{}")
+		require.NoError(t, err)
+		u.last.PackAll(&s.Pack)
+		u.update(s, content.ID{})
+	})
+	return u
+}
+
+func (u *costUser) run(command func(*smart.Session)) {
+	s := u.client.Begin(time.Now().Add(harness.Timeout))
+	defer s.End()
+	command(s)
+}
+
+func (u *costUser) update(s *smart.Session, old content.ID) {
+	answer := s.Push(costRepo, []smart.Update{{Ref: costBranch, Old: old, New: u.last.Commit.ID}})
+	require.Equal(u.t, smart.Acknowledged, answer.Outcome, answer.Reason)
+}
+
+func (u *costUser) push(s *smart.Session) {
+	const packBytes = 1500
+	listing, err := s.Advertise(costRepo, nil)
+	require.NoError(u.t, err)
+	u.pushes++
+	u.last = u.last.Commit.Edit(u.rng, u.rng.IntN(costShape.Files()), packBytes, strconv.Itoa(u.pushes))
+	u.last.Pack(&s.Pack)
+	u.update(s, listing.Value(costBranch))
+}
+
+func (u *costUser) list(s *smart.Session) {
+	listing, err := s.List(costRepo, nil)
+	require.NoError(u.t, err)
+	require.Equal(u.t, u.last.Commit.ID, listing.Value(costBranch))
+}
+
+func (u *costUser) fetch(s *smart.Session) {
+	u.list(s)
+	pack, err := s.Fetch(costRepo, u.last.Commit.ID, u.last.Parent.Haves(), "thin-pack")
+	require.NoError(u.t, err)
+	require.NotEmpty(u.t, pack)
+}
