@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"quorate/internal/wake"
@@ -27,6 +28,8 @@ const (
 	idleCheckGap   = 10 * time.Second
 	idleAllocBytes = 2 << 20
 	spareBytes     = 16 << 20
+	// After settledChecks idle checks in a row, the caches have dropped what they keep for minutes.
+	settledChecks = 30
 )
 
 // GuideCollector has Go's collector keep the process inside its budget, unless GOGC or GOMEMLIMIT is set.
@@ -37,6 +40,9 @@ func GuideCollector() {
 	retune(markCycle())
 	go releaseWhenIdle()
 }
+
+// tuning is held while the collector's percentage and limit change together.
+var tuning sync.Mutex
 
 // cycle is the start of the time between two collections.
 type cycle struct {
@@ -57,11 +63,12 @@ type heap struct {
 // busy heap many times a second, or multiply full caches. A fixed limit would
 // collect without pause once the memory in use reached it.
 func retune(last cycle) {
+	tuning.Lock()
+	defer tuning.Unlock()
 	next := markCycle()
 	percent, limit := collectorGoals(Budget(), runtime.GOMAXPROCS(0), heap{
-		scannedBytes: total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes"),
-		outsideBytes: total("/memory/classes/total:bytes") -
-			total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/released:bytes"),
+		scannedBytes:          total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes"),
+		outsideBytes:          outsideHeap(),
 		garbageBytesPerSecond: float64(next.allocatedBytes-last.allocatedBytes) / max(next.began.Sub(last.began), time.Millisecond).Seconds(),
 	})
 	debug.SetGCPercent(percent)
@@ -78,16 +85,40 @@ func collectorGoals(budgetBytes int64, cores int, h heap) (percent int, limitByt
 
 // releaseWhenIdle gives garbage back to the system. The runtime would keep it until the next collection.
 func releaseWhenIdle() {
-	before := total("/gc/heap/allocs:bytes")
+	allocated, idleChecks := total("/gc/heap/allocs:bytes"), 0
 	for {
 		time.Sleep(wake.OnBeat(idleCheckGap))
-		allocated, live := total("/gc/heap/allocs:bytes"), total("/gc/heap/live:bytes")
-		held := total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes")
-		if allocated-before < idleAllocBytes && held > live+spareBytes {
-			debug.FreeOSMemory()
+		before := allocated
+		allocated = total("/gc/heap/allocs:bytes")
+		if allocated-before >= idleAllocBytes {
+			idleChecks = 0
+			continue
 		}
-		before = allocated
+		idleChecks++
+		held := total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes")
+		if held > total("/gc/heap/live:bytes")+spareBytes || idleChecks == settledChecks {
+			debug.FreeOSMemory()
+		} else {
+			stopTimedCollections()
+		}
 	}
+}
+
+// stopTimedCollections ends the runtime's collection every two minutes, which it makes only while a percentage is set.
+// A limit stands in for the percentage, so that the next collection comes at the same size. Then retune sets both again.
+func stopTimedCollections() {
+	tuning.Lock()
+	defer tuning.Unlock()
+	if total("/gc/gogc:percent") < 0 {
+		return
+	}
+	debug.SetMemoryLimit(min(total("/gc/gomemlimit:bytes"), outsideHeap()+total("/gc/heap/goal:bytes")))
+	debug.SetGCPercent(-1)
+}
+
+func outsideHeap() (bytes int64) {
+	return total("/memory/classes/total:bytes") -
+		total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/released:bytes")
 }
 
 func total(names ...string) (sum int64) {
