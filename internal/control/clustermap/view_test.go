@@ -1,0 +1,31 @@
+package clustermap
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+)
+
+func TestPeersAndReopeningsFollowTheView(t *testing.T) {
+	group := func(group uint32, version, lineage uint64, nodes ...string) *Row {
+		config := &pb.Config{Group: group, Version: version, Lineage: lineage}
+		for _, node := range nodes {
+			config.Members = append(config.Members, &pb.Member{Node: node, Disk: 1})
+		}
+		return GroupRow(config)
+	}
+	var c Client
+	self := protocol.Peer{Node: "a", Disk: 1}
+	c.view.Store(viewOf([]*Row{group(0, 1, 0, "a", "b", "c"), group(1, 1, 1, "c", "d", "e")}))
+	require.Equal(t, []string{"b", "c"}, c.Peers(self))
+	require.Empty(t, c.Peers(protocol.Peer{Node: "a", Disk: 2}))
+	require.Equal(t, []string{"b", "c"}, c.Peers(self))
+	require.EqualValues(t, 1, c.View().Reopenings())
+
+	c.publish(group(1, 3, 2, "a", "e"), group(1, 2, 1, "d"), group(0, 2, 1, "a", "b"))
+	require.Equal(t, []string{"b", "e"}, c.Peers(self))
+	require.EqualValues(t, 3, c.View().Reopenings())
+}
