@@ -89,7 +89,7 @@ func (r *repo) commit(position uint64, id []byte) {
 		return
 	}
 	r.checkChoice(r.tallies[i].Entry)
-	r.checkNotForgotten(r.tallies[i])
+	r.checkNotForgotten(r.tallies[i].Entry)
 	r.apply(r.tallies[i].Entry)
 	r.tallies = slices.DeleteFunc(r.tallies, func(t *tally) bool { return t.Entry.Position <= position })
 	r.w.counts["entries"]++

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -138,16 +139,19 @@ func (w *world) checkWaits() {
 
 // checkNotForgotten demands that a commit rests on no record that an old disk has lost and knows nothing of.
 // The ledger would otherwise notice only if a rival went on to commit.
-func (r *repo) checkNotForgotten(t *tally) {
+func (r *repo) checkNotForgotten(e *pb.Entry) {
 	forgotten := func(by protocol.Peer) bool {
 		m := r.w.named[by.Node]
 		held, p := m.disk.copyOf(r.name), m.process
 		return m.disk.everUnnoticed && m.watermark().Disk == by.Disk && !p.dead && p.set != nil && !p.set.Recovery.Waits(r.group) &&
 			protocol.HasMember(r.w.control.config(r.group), by) && held.row.Recorded == nil &&
-			max(held.position(), p.set.Recovery.Lacks(r.name, held.position()).GetPosition()) < t.Entry.Position
+			max(held.position(), p.set.Recovery.Lacks(r.name, held.position()).GetPosition()) < e.Position
 	}
-	if !protocol.IsQuorum(r.w.control.versions[r.group][t.Epoch.Version-1], slices.DeleteFunc(slices.Clone(t.by), forgotten)) {
-		r.w.failf("rule 20: entry %d of %s commits on a record that an old disk has lost", t.Entry.Position, r.name)
+	if !slices.ContainsFunc(r.tallies, func(t *tally) bool {
+		config := r.w.control.versions[r.group][t.Epoch.Version-1]
+		return bytes.Equal(t.Entry.Id, e.Id) && protocol.IsQuorum(config, slices.DeleteFunc(slices.Clone(t.by), forgotten))
+	}) {
+		r.w.failf("rule 20: entry %d of %s commits on a record that an old disk has lost", e.Position, r.name)
 	}
 }
 
