@@ -35,6 +35,8 @@ type ballot struct {
 	objectSource string
 	// packless lists the replicas that could not get a staged pack.
 	packless []protocol.Peer
+	// obstacle is the last reason that a replica gave for abstaining. The pusher is told it if the ballot expires.
+	obstacle string
 	// winner is set once a majority agrees, or the own replica's vote is proposed for another to confirm.
 	winner *pb.Vote
 	// outcomes are the winner's, apart from those that a quota overrules.
@@ -103,6 +105,9 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 	b.cast = slices.DeleteFunc(b.cast, func(v castVote) bool { return v.by == from })
 	if m.GetRefusal().GetWhy() == pb.Why_NEED_PACKS {
 		b.lacksPack(from)
+	}
+	if reason := m.GetRefusal().GetDetail(); reason != "" {
+		b.obstacle = from.Node + ": " + reason
 	}
 	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
 		return false
@@ -208,7 +213,7 @@ func (b *ballot) expired() {
 	if b.winner != nil {
 		return
 	}
-	refusal := protocol.Refuse(pb.Why_EXPIRED, "")
+	refusal := protocol.Refuse(pb.Why_EXPIRED, b.obstacle)
 	if b.poll.outlasted() {
 		refusal = protocol.Refuse(pb.Why_BUSY, "the replicas were still checking the push after "+maxRunning.String())
 	}

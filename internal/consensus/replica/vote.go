@@ -81,9 +81,12 @@ func (p *repo) start(n *run) {
 		if err != nil {
 			p.dropRun(n)
 			p.trialFailed(err)
-			if errors.Is(err, ErrNoPack) {
+			switch {
+			case errors.Is(err, ErrNoPack):
 				p.replica.refuse(n.asker, pb.Why_NEED_PACKS)
-			} else {
+			case !p.replica.Store.Writable():
+				p.replica.answer(n.asker, protocol.Refuse(pb.Why_ABSTAIN, "the disk is full or failing"))
+			default:
 				p.replica.abstain(n.asker)
 			}
 			return

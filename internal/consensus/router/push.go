@@ -165,7 +165,11 @@ func (s *submission) heard(m *pb.Message) {
 		s.push.refuse(fmt.Errorf("%w: %s; try again shortly", admission.ErrBusy, refusal.Detail))
 	case pb.Why_EXPIRED:
 		s.close()
-		s.push.refuse(noQuorum("no majority of the repository's replicas agreed in time; try again later"))
+		reason := "no majority of the repository's replicas agreed in time"
+		if refusal.Detail != "" {
+			reason += " (" + refusal.Detail + ")"
+		}
+		s.push.refuse(noQuorum(reason + "; try again later"))
 	default:
 		s.void()
 	}

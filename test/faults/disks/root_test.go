@@ -110,6 +110,7 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 	}
 	_, err := work.Try(nil, "push", c.Remote(0, "idle"), "main")
 	require.ErrorContains(t, err, "no quorum")
+	require.ErrorContains(t, err, "the disk is full")
 	_, err = work.Try(nil, "push", "origin", "main:refs/heads/later")
 	require.Error(t, err)
 	require.Regexp(t, trial.Refused, err.Error())
