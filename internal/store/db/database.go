@@ -293,7 +293,7 @@ func (d *DB) Apply(batches [][]byte, to wal.Point) error {
 		return nil // It is the overlay.
 	}
 	defer all.Reset()
-	point := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, to.Address), to.Writes)
+	point := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), to.Address), to.Writes)
 	if err := errors.Join(all.Set([]byte{PointKey}, point, nil), all.Commit(pebble.NoSync)); err != nil {
 		return d.Damaged(err)
 	}

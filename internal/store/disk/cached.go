@@ -13,9 +13,6 @@ import (
 	"quorate/internal/loop"
 )
 
-// maxCachedReadBytes bounds how long a read holds the event loop, to about 50 µs.
-const maxCachedReadBytes = 256 << 10
-
 // Open opens a file for reading by tasks of the event loop. A read that the page cache can answer stays on the loop, and
 // is hidden from Go's scheduler, which would wake its monitor thread. Whatever may wait for the disk detaches first.
 // The file must not be closed during a read.
@@ -56,10 +53,8 @@ func (f *cachedFile) ReadAt(p []byte, offset int64) (int, error) {
 
 // readCached reads up to the first byte that the page cache lacks. It leaves every error for an ordinary read to find.
 func (f *cachedFile) readCached(p []byte, offset int64) (n int, atEnd bool) {
-	for n < len(p) && len(p) <= maxCachedReadBytes && offset >= 0 && f.triesCache.Load() {
-		into, at := unix.Iovec{Base: &p[n]}, uint64(offset)+uint64(n)
-		into.SetLen(len(p) - n)
-		got, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(at), uintptr(at>>32), unix.RWF_NOWAIT)
+	for n < len(p) && len(p) <= MaxLoopBytes && offset >= 0 && f.triesCache.Load() {
+		got, errno := readNoWait(f.fd, p[n:], uint64(offset)+uint64(n))
 		if errno == unix.EOPNOTSUPP || errno == unix.ENOSYS || errno == unix.EPERM {
 			f.triesCache.Store(false)
 		}
@@ -69,6 +64,19 @@ func (f *cachedFile) readCached(p []byte, offset int64) (n int, atEnd bool) {
 		n += int(got)
 	}
 	return n, false
+}
+
+// readNoWait never waits for data. But on recent kernels a miss starts readahead, which may wait for the device's queue or for a file's map
+// of blocks. A hidden call that waits stops the whole process at its next collection, so none is made while the disk may be stalled.
+func readNoWait(fd uintptr, p []byte, offset uint64) (n uintptr, errno unix.Errno) {
+	into, low, high := unix.Iovec{Base: &p[0]}, uintptr(offset), uintptr(offset>>32)
+	into.SetLen(len(p))
+	if writing.Load() > 0 {
+		n, _, errno = unix.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, low, high, unix.RWF_NOWAIT)
+	} else {
+		n, _, errno = unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, low, high, unix.RWF_NOWAIT)
+	}
+	return n, errno
 }
 
 // zeroMeansEnd is false on Linux 5.9 and 5.10, which may also read no bytes if none are cached. See BUGS in readv(2).

@@ -17,16 +17,16 @@ import (
 )
 
 func TestAReadIsTheSameWhateverThePageCacheHolds(t *testing.T) {
-	data, path := make([]byte, 4*maxCachedReadBytes+100), filepath.Join(t.TempDir(), "file")
+	data, path := make([]byte, 4*MaxLoopBytes+100), filepath.Join(t.TempDir(), "file")
 	rand.Read(data)
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	require.NoError(t, Sync(vfs.Default, path))
 	file, err := Open(vfs.Default, path)
 	require.NoError(t, err)
 	defer file.Close()
-	for _, evictedFrom := range []int{0, maxCachedReadBytes, len(data) - 100, 2 * len(data)} {
-		for _, offset := range []int{0, maxCachedReadBytes - 10, len(data) - 200, len(data)} {
-			for _, size := range []int{1, 200, 5000, maxCachedReadBytes + 1} {
+	for _, evictedFrom := range []int{0, MaxLoopBytes, len(data) - 100, 2 * len(data)} {
+		for _, offset := range []int{0, MaxLoopBytes - 10, len(data) - 200, len(data)} {
+			for _, size := range []int{1, 200, 5000, MaxLoopBytes + 1} {
 				require.NoError(t, unix.Fadvise(int(file.Fd()), int64(evictedFrom), 0, unix.FADV_DONTNEED))
 				got, want := make([]byte, size), data[offset:min(offset+size, len(data))]
 				n, err := file.ReadAt(got, int64(offset))
@@ -90,13 +90,13 @@ func TestSyncsArePlainOnlyWhereTheSystemRefusesOthers(t *testing.T) {
 				defer close(done)
 				runtime.LockOSThread() // The thread and its filter end with this goroutine.
 				assert.NoError(t, refuse(want.refused))
-				syncer := New(vfs.Default).NewSyncer(func(why error) {
+				writer := New(vfs.Default).NewWriter(func(why error) {
 					refusals++
 					assert.ErrorIs(t, why, syscall.EPERM)
 				})
-				defer syncer.Close()
+				defer writer.Close()
 				for range 3 {
-					if syncer.SyncData(file) != nil {
+					if writer.WriteDurably(file, []byte("text"), 0) != nil {
 						failures++
 					}
 				}

@@ -65,13 +65,17 @@ type Log struct {
 	// maxQueueBytes bounds what waits for a stalled disk. As much again may be in flight.
 	maxQueueBytes int
 	applied       atomic.Pointer[Point]
-	// writingSince is nil between writes.
-	writingSince atomic.Pointer[time.Time]
+	// writingSince counts from opened, and is zero between writes.
+	writingSince atomic.Int64
+	opened       time.Time
 	// due wakes the committer, and done is closed when it has ended.
 	due      loop.Signal
 	done     chan struct{}
 	lingered *loop.Timer
+	// These are the committer's. It keeps the slices for their room.
 	tail     tail
+	applying [][]byte
+	answered []*waiter
 
 	mu   sync.Mutex
 	room sync.Cond
@@ -97,7 +101,7 @@ var waiters = sync.Pool{New: func() any { return &waiter{} }}
 
 // Open applies what follows from, and starts the committer.
 func Open(options Options, from Point) (*Log, error) {
-	l := &Log{Options: options, maxQueueBytes: int(memory.LogQueue.Bytes() / 2), done: make(chan struct{})}
+	l := &Log{Options: options, maxQueueBytes: int(memory.LogQueue.Bytes() / 2), opened: time.Now(), done: make(chan struct{})}
 	l.lingered = loop.NewTimer(func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -109,7 +113,7 @@ func Open(options Options, from Point) (*Log, error) {
 		return nil, err
 	}
 	l.queue.start = l.Applied().Address
-	l.tail.syncer = l.Disk.NewSyncer(l.Plain)
+	l.tail.writer = l.Disk.NewWriter(l.Plain)
 	loop.Go(l.commitLoop)
 	return l, nil
 }
@@ -119,8 +123,8 @@ func (l *Log) Applied() Point { return *l.applied.Load() }
 
 // SyncDelay returns how long the write and fsync in progress have taken, or zero.
 func (l *Log) SyncDelay() time.Duration {
-	if began := l.writingSince.Load(); began != nil {
-		return time.Since(*began)
+	if began := l.writingSince.Load(); began != 0 {
+		return time.Since(l.opened) - time.Duration(began)
 	}
 	return 0
 }
@@ -233,7 +237,7 @@ func (l *Log) Close() error {
 	loop.Detach()
 	<-l.done
 	l.tail.close()
-	l.tail.syncer.Close()
+	l.tail.writer.Close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.failure
@@ -283,15 +287,16 @@ func (l *Log) commitQueue(spare []byte) []byte {
 		return spare
 	}
 	flight, waiting := l.queue, l.waiting
-	l.flight, l.queue, l.waiting = flight, span{flight.end(), spare}, nil
+	l.flight, l.queue, l.waiting = flight, span{flight.end(), spare}, l.answered[:0]
+	l.answered = waiting
 	l.room.Broadcast()
 	l.mu.Unlock()
 
-	began := time.Now()
-	l.writingSince.Store(&began)
+	began := max(time.Since(l.opened), 1)
+	l.writingSince.Store(int64(began))
 	err := l.write(flight)
-	l.writingSince.Store(nil)
-	l.Synced(len(flight.data), time.Since(began), err)
+	l.writingSince.Store(0)
+	l.Synced(len(flight.data), time.Since(l.opened)-began, err)
 	if err == nil {
 		err = l.apply(flight)
 	}
@@ -327,20 +332,21 @@ func (l *Log) requeue(flight span) {
 
 // apply hands the batches in s, which is synced, to the database.
 func (l *Log) apply(s span) error {
-	if len(s.data) > maxLoopBytes {
+	if len(s.data) > disk.MaxLoopBytes {
 		loop.Detach()
 	}
 	to := Point{s.end(), l.Applied().Writes}
-	var batches [][]byte
+	l.applying = l.applying[:0]
+	defer func() { clear(l.applying) }()
 	for f := range s.frames() {
 		if f.kind() == durableBatch {
 			to.Writes++
 		}
 		if f.hasChanges() {
-			batches = append(batches, f.body())
+			l.applying = append(l.applying, f.body())
 		}
 	}
-	if err := l.Apply(batches, to); err != nil {
+	if err := l.Apply(l.applying, to); err != nil {
 		return err
 	}
 	l.applied.Store(&to)

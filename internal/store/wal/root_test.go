@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/loop"
@@ -116,4 +118,33 @@ func TestAFrozenFileSystemStopsNeitherTheLoopNorTheCollector(t *testing.T) {
 		require.NoError(t, thaw.Wait())
 		require.Equal(t, <-committed, l.Applied().Address)
 	})
+}
+
+func detachments(t *testing.T) float64 {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == "quorate_loop_detached_total" {
+			return family.Metric[0].Counter.GetValue()
+		}
+	}
+	panic("the loop has no such counter")
+}
+
+func TestAReadOfWhatWasJustWrittenStaysOnTheLoop(t *testing.T) {
+	d := newDevice(t)
+	l, err := openIn(vfs.Default, d.dir, nil)
+	require.NoError(t, err)
+	defer l.Close()
+	address, err := l.Put("owner", []byte("text"))
+	require.NoError(t, err)
+	l.commit(t, "")
+	detachmentsOfARead := func() float64 {
+		before, read := detachments(t), make(chan error)
+		loop.Go(func() { read <- l.ReadAt(make([]byte, 4), address) })
+		require.NoError(t, <-read)
+		return detachments(t) - before
+	}
+	detachmentsOfARead() // It opens the file.
+	require.Zero(t, detachmentsOfARead())
 }

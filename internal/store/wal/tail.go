@@ -2,7 +2,6 @@ package wal
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,20 +9,12 @@ import (
 	"quorate/internal/store/disk"
 )
 
-const (
-	// The committer leaves the event loop to write or apply more than maxLoopBytes, which takes some hundreds of microseconds.
-	maxLoopBytes = 512 << 10
-	// A write to the page cache that takes slowWrite has waited for the disk, and so will the next, most likely.
-	slowWrite = 2 * time.Millisecond
-)
-
 // tail is the committer's open segment.
 type tail struct {
 	// file is nil if the next write begins a segment.
 	file   vfs.File
 	start  uint64
-	syncer *disk.Syncer
-	slow   bool
+	writer *disk.Writer
 }
 
 // write makes a flight durable.
@@ -44,10 +35,7 @@ func (l *Log) write(flight span) error {
 		t.file, t.start = file, flight.start
 	}
 	offset := int64(flight.start - t.start)
-	err := t.writeAt(flight.data, offset)
-	if err == nil {
-		err = t.syncer.SyncData(t.file)
-	}
+	err := t.writer.WriteDurably(t.file, flight.data, offset)
 	if err == nil && fresh {
 		err = l.Disk.Sync(l.Dir)
 	}
@@ -62,18 +50,6 @@ func (l *Log) write(flight span) error {
 		l.addSegment(flight.start)
 	}
 	return nil
-}
-
-// writeAt copies bytes to the page cache, which is short work. But every kind of write waits for a file system that is frozen, or whose
-// journal is stalled. So Go's scheduler is told of the call, and the loop's watchdog detaches the first that does wait.
-func (t *tail) writeAt(data []byte, offset int64) error {
-	if t.slow || len(data) > maxLoopBytes {
-		loop.Detach()
-	}
-	began := time.Now()
-	_, err := t.file.WriteAt(data, offset)
-	t.slow = time.Since(began) > slowWrite
-	return err
 }
 
 func (t *tail) close() {
