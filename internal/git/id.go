@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"crypto/sha1"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"hash"
 
@@ -78,6 +79,9 @@ func (id ID) IsZero() bool { return id.size == 0 }
 
 // Bytes returns the raw id, which is empty for the zero ID.
 func (id ID) Bytes() []byte { return id.raw[:id.size] }
+
+// Prefix returns the first eight bytes.
+func (id ID) Prefix() uint64 { return binary.BigEndian.Uint64(id.raw[:]) }
 
 // Append appends the raw id to b.
 func (id ID) Append(b []byte) []byte { return append(b, id.raw[:id.size]...) }

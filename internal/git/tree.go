@@ -152,6 +152,11 @@ func (f Format) Changes(before, after []byte) iter.Seq2[Entry, Entry] {
 		a, b := f.Entries(before[start:]), f.Entries(after[start:])
 		for (a.Exists() || b.Exists()) && (len(a.Rest) != len(b.Rest) || len(a.Rest) > tail) {
 			from, to := a.Entry, b.Entry
+			if bytes.Equal(from.Raw, to.Raw) { // Finding the ends of entries costs less than parsing them.
+				shared := f.entriesWithin(a.Rest[:CommonPrefix(a.Rest, b.Rest)])
+				a, b = f.Entries(a.Rest[shared:]), f.Entries(b.Rest[shared:])
+				continue
+			}
 			if a.Exists() && b.Exists() {
 				if order := a.Compare(to); order < 0 {
 					to = Entry{}
@@ -159,7 +164,7 @@ func (f Format) Changes(before, after []byte) iter.Seq2[Entry, Entry] {
 					from = Entry{}
 				}
 			}
-			if !bytes.Equal(from.Raw, to.Raw) && !yield(from, to) {
+			if !yield(from, to) {
 				return
 			}
 			if from.Exists() {

@@ -121,7 +121,7 @@ func (v *View) Signal(lookedUp *atomic.Bool) { v.lookedUp = lookedUp }
 
 // Expect implements replica.View.
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
-	if v.ahead == nil {
+	if v.ahead == nil && intake.WorthCheckingAhead(packs) {
 		v.ahead = v.s.intake(v.r.name, v.source()).CheckAhead(pushes, packs)
 	}
 }

@@ -44,6 +44,9 @@ const (
 	expansion     = 8
 	treeExpansion = 256
 
+	// usualPackBytes is room for a commit and the deltas of its trees.
+	usualPackBytes = 1 << 10
+
 	filterNoBlobs = "blob:none"
 	filterNoTrees = "tree:0"
 )
@@ -64,6 +67,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 		return err
 	}
 	s := newSelector(withoutParents(pack.Reached{Source: source}, rest.Shallows), budget, rest)
+	defer s.free()
 	s.budget.Objects = math.MaxInt // Negotiation goes on however much is wanted.
 	rest.Haves, answer.Unknown, err = s.start(rest)
 	if err != nil || answer.Unknown != nil {
@@ -120,6 +124,7 @@ func Answer(stored *pack.Source, request *pb.Fetch, refs Refs, budget Budget) (*
 // what is held in memory. If it returns git.ErrLarge, it has written nothing.
 func Write(out io.Writer, stored *pack.Source, rest *pb.Fetch, refs Refs, budget Budget) error {
 	s := newSelector(withoutParents(pack.Reached{Source: stored}, rest.Shallows), budget, rest)
+	defer s.free()
 	_, unknown, err := s.start(rest)
 	if err == nil && unknown != nil {
 		err = &git.Missing{IDs: [][]byte{unknown}}
@@ -159,6 +164,9 @@ type bounded struct {
 func (b *bounded) Write(p []byte) (int, error) {
 	if b.Len()+len(p) > b.room {
 		return 0, git.ErrLarge
+	}
+	if len(p) > b.Available() {
+		b.Grow(len(p) + usualPackBytes)
 	}
 	return b.Buffer.Write(p)
 }

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"slices"
+	"sync"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -17,7 +18,10 @@ type selector struct {
 	pack.Selection
 	source git.Source
 	budget Budget
-	walk   *graph.Walk
+	walk   graph.Walk
+	work   pack.Work
+	// outside is the memory for Outside.
+	outside map[git.ID]bool
 	// commits and trees are the wanted ones.
 	commits, trees []git.ID
 	chosen         map[git.ID]bool
@@ -37,26 +41,52 @@ type selector struct {
 	steps, treeBytes int
 }
 
+var selectors = sync.Pool{New: func() any { return new(selector) }}
+
+// newSelector returns a selector that must be freed.
 func newSelector(source git.Source, budget Budget, request *pb.Fetch) *selector {
-	s := &selector{
-		source: source, budget: budget, walk: graph.NewWalk(source), chosen: map[git.ID]bool{}, held: map[git.ID]bool{},
-		noBlobs: request.Filter == filterNoBlobs, noTrees: request.Filter == filterNoTrees,
+	s := selectors.Get().(*selector)
+	if s.chosen == nil {
+		s.chosen, s.held, s.Former, s.outside = map[git.ID]bool{}, map[git.ID]bool{}, map[git.ID]git.ID{}, map[git.ID]bool{}
 	}
-	s.Former, s.Offsets = map[git.ID]git.ID{}, request.Offsets
+	s.source, s.budget, s.Offsets = source, budget, request.Offsets
+	s.noBlobs, s.noTrees = request.Filter == filterNoBlobs, request.Filter == filterNoTrees
+	s.walk.Reset(source)
 	if request.Thin && request.Filter == "" { // A reader who filters may lack any base.
-		s.Outside = map[git.ID]bool{}
+		s.Outside = s.outside
 	}
 	return s
+}
+
+// free leaves the memory of a small selection to the next.
+func (s *selector) free() {
+	const maxReused = 128
+	if max(len(s.IDs), len(s.held), len(s.outside), len(s.common), len(s.commits), len(s.trees), len(s.blobs)) > maxReused {
+		return
+	}
+	s.walk.Reset(nil)
+	clear(s.chosen)
+	clear(s.held)
+	clear(s.Former)
+	clear(s.outside)
+	*s = selector{
+		Selection: pack.Selection{IDs: s.IDs[:0], Former: s.Former}, walk: s.walk, chosen: s.chosen, held: s.held, outside: s.outside,
+		commits: s.commits[:0], blobs: s.blobs[:0], common: s.common[:0],
+	}
+	selectors.Put(s)
 }
 
 // start takes in the wants and the haves. It returns the haves that are stored or, if there is one, a want that is not.
 func (s *selector) start(request *pb.Fetch) (common [][]byte, unknown []byte, _ error) {
 	for _, want := range request.Wants {
+		s.work.Add(0)
 		if known, err := s.want(git.IDOf(want)); err != nil || !known {
 			return nil, want, err
 		}
 	}
+	common = make([][]byte, 0, len(request.Haves))
 	for _, have := range request.Haves {
+		s.work.Add(0)
 		known, err := s.have(git.IDOf(have))
 		if err != nil {
 			return nil, nil, err
@@ -143,6 +173,9 @@ func (s *selector) walkAll() error {
 // a have or a have's parent. Otherwise the reader, who names its newest
 // commits first, may have yet to name most of the wanted branch.
 func (s *selector) ready() bool {
+	if len(s.commits) == 1 && slices.Contains(s.common, s.walk.Node(s.commits[0]).FirstParent()) {
+		return true
+	}
 	leads := map[git.ID]bool{}
 	for _, id := range s.common {
 		leads[id] = true
@@ -196,7 +229,7 @@ func (s *selector) commit(node *graph.Node) error {
 	if err := s.choose(node.ID); err != nil {
 		return err
 	}
-	var former []git.ID
+	former := make([]git.ID, 0, 2)
 	for id := range node.Parents() {
 		parent := s.walk.Node(id)
 		if err := s.commit(parent); err != nil {
@@ -207,7 +240,7 @@ func (s *selector) commit(node *graph.Node) error {
 	if s.noTrees {
 		return nil
 	}
-	if former == nil {
+	if len(former) == 0 {
 		former = s.likeTrees()
 	}
 	if err := s.tree(node.Tree, former); err != nil {
@@ -253,7 +286,7 @@ func (s *selector) tree(id git.ID, former []git.ID) error {
 		}
 	}
 	for was, now := range format.Changes(first, data) {
-		former := appendVersion(nil, was, now)
+		former := appendVersion(make([]git.ID, 0, 2), was, now)
 		switch now.Kind() {
 		case git.Tree:
 			err = s.tree(now.ID(), seekVersions(former, others, now))
@@ -311,6 +344,7 @@ func (s *selector) version(id git.ID, former []git.ID) (isNew bool, err error) {
 func (s *selector) read(tree git.ID) ([]byte, error) {
 	data, err := git.ReadAs(s.source, tree, git.Tree)
 	s.treeBytes += len(data)
+	s.work.Add(uint64(len(data)) / 4)
 	if s.treeBytes/treeExpansion > s.budget.Bytes {
 		return nil, git.ErrLarge
 	}
@@ -320,8 +354,9 @@ func (s *selector) read(tree git.ID) ([]byte, error) {
 func (s *selector) includeTags(refs Refs) error {
 	var follow []git.ID
 	var err error
+	note := func(tag git.ID) { follow = append(follow, tag) }
 	for i := 0; i < len(s.IDs) && err == nil; i++ {
-		err = refs.TagsOf(s.IDs[i], func(tag git.ID) { follow = append(follow, tag) })
+		err = refs.TagsOf(s.IDs[i], note)
 	}
 	for i := 0; i < len(follow) && err == nil; i++ {
 		_, _, err = git.Peel(s.source, follow[i], git.Tag, s.choose)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"quorate/internal/git"
+	"quorate/internal/loop"
 )
 
 // Node is a commit that a Walk has met.
@@ -31,10 +32,44 @@ type Walk struct {
 	queue  queue
 	// shown counts the queued nodes that are not hidden.
 	shown int
+	// block has the newest nodes, and room for more.
+	block []Node
 }
+
+const (
+	// blockNodes is enough for most fetches, of which the first round names 16 commits.
+	blockNodes = 24
+	// longWalkNodes is about a millisecond of reading commits that are not cached.
+	longWalkNodes = 128
+)
 
 // NewWalk returns a walk with no starts.
 func NewWalk(source git.Source) *Walk { return &Walk{source: source, nodes: map[git.ID]*Node{}} }
+
+// Reset makes the walk a new one, which may take the memory of the nodes that it has returned.
+func (w *Walk) Reset(source git.Source) {
+	if w.nodes == nil || len(w.nodes) > longWalkNodes {
+		*w = *NewWalk(source)
+		return
+	}
+	clear(w.nodes)
+	clear(w.block)
+	clear(w.queue[:cap(w.queue)])
+	*w = Walk{source: source, nodes: w.nodes, queue: w.queue[:0], block: w.block[:0]}
+}
+
+func (w *Walk) keep(node Node) *Node {
+	if len(w.nodes) == longWalkNodes {
+		loop.Detach()
+	}
+	if len(w.block) == cap(w.block) {
+		w.block = make([]Node, 0, blockNodes)
+	}
+	w.block = append(w.block, node)
+	kept := &w.block[len(w.block)-1]
+	w.nodes[node.ID] = kept
+	return kept
+}
 
 // Node returns a commit that the walk has met, or nil.
 func (w *Walk) Node(id git.ID) *Node { return w.nodes[id] }
@@ -51,8 +86,7 @@ func (w *Walk) Add(id git.ID, hidden bool) error {
 		if err != nil {
 			return err
 		}
-		node = &Node{ID: id, CommitHeader: header, Hidden: hidden, time: header.Time(), order: len(w.nodes)}
-		w.nodes[id] = node
+		node = w.keep(Node{ID: id, CommitHeader: header, Hidden: hidden, time: header.Time(), order: len(w.nodes)})
 		if !hidden {
 			w.shown++
 		}

@@ -10,8 +10,12 @@ import (
 	"quorate/internal/loop"
 )
 
-// maxAheadWorkers is enough to stay ahead of the landings, each of which costs about as much as a check.
-const maxAheadWorkers = 4
+const (
+	// maxAheadWorkers is enough to stay ahead of the landings, each of which costs about as much as a check.
+	maxAheadWorkers = 4
+	// Waking other threads pays for a run whose packs have minAheadBytes, if each counts for packCostBytes more.
+	minAheadBytes, packCostBytes = 64 << 10, 4 << 10
+)
 
 // Ahead checks the inline packs of a run on other processors. Landings must be
 // replayed one after another, but a pack seldom needs anything of an earlier one.
@@ -32,6 +36,15 @@ type earlyCheck struct {
 	done chan struct{}
 	// checked is nil if the check failed, which it might not on top of the earlier pushes.
 	checked *Checked
+}
+
+// WorthCheckingAhead reports whether a run with those packs is long enough to share with other threads.
+func WorthCheckingAhead(packs [][]byte) bool {
+	bytes := 0
+	for _, data := range packs {
+		bytes += packCostBytes + len(data)
+	}
+	return bytes >= minAheadBytes
 }
 
 // CheckAhead starts on packs, each of which belongs to the push at its index. The repository's source must be safe for concurrent use.
@@ -75,6 +88,7 @@ func (a *Ahead) take(push *pb.Push, data []byte, earlier *Checked) *Checked {
 		return nil
 	}
 	delete(a.unused, push)
+	loop.Detach()
 	<-early.done
 	c := early.checked
 	if c == nil || earlier == nil {
@@ -98,6 +112,7 @@ func (a *Ahead) Stop() {
 		return
 	}
 	a.taken.Add(int64(len(a.unused)))
+	loop.Detach()
 	a.workers.Wait()
 	a.unused = nil
 }

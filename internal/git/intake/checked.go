@@ -24,6 +24,7 @@ const (
 	maxDeferredDepth = 250
 	// objectOverheadBytes is roughly what an object costs besides its bytes.
 	objectOverheadBytes = 200
+	maxUnindexed        = 16
 )
 
 // Checked is a push's objects, on top of what they may refer to. It implements replica.Checked.
@@ -39,8 +40,9 @@ type Checked struct {
 
 	staged  *pack.File
 	objects []object
-	index   map[git.ID]int
-	edge    []git.ID
+	// index has the places in objects, once there are over maxUnindexed.
+	index map[git.ID]int
+	edge  []git.ID
 	// resent is the objects of the edge that the inline pack has too.
 	resent []git.ID
 	// peeled has the tags that other tags lead through, so that naming each of a chain is not quadratic.
@@ -81,17 +83,30 @@ func (c *Checked) stackOn(earlier *Checked) {
 }
 
 func (c *Checked) own(id git.ID) (git.Packed, bool) {
-	if i, found := c.index[id]; found {
+	if i, found := c.placeOf(id); found {
 		return c.objects[i].Packed, true
 	}
 	return git.Packed{}, false
+}
+
+func (c *Checked) placeOf(id git.ID) (int, bool) {
+	if c.index != nil {
+		i, found := c.index[id]
+		return i, found
+	}
+	for i := range c.objects {
+		if c.objects[i].id == id {
+			return i, true
+		}
+	}
+	return 0, false
 }
 
 func (c *Checked) forget() { c.objects, c.index, c.edge, c.resent = nil, nil, nil, nil }
 
 // rely puts an object that the push needs on its edge, unless it or an earlier push brings it.
 func (c *Checked) rely(id git.ID) {
-	_, own := c.index[id]
+	_, own := c.placeOf(id)
 	_, earlier := c.chain.find(id, c.place)
 	holds := func(file *pack.File) bool {
 		found, _ := file.Has(id) // If the index cannot be read, relying on too much is safe.
@@ -137,11 +152,15 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 	if content != nil && !buffer.Mapped {
 		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content}, packed.Depth)
 	}
-	if c.index == nil {
-		c.index, c.objects = map[git.ID]int{}, make([]object, 0, 4)
-	}
-	c.index[id] = len(c.objects)
 	c.objects = append(c.objects, object{id, packed})
+	if len(c.objects) > maxUnindexed {
+		if c.index == nil {
+			c.index = make(map[git.ID]int, cap(c.objects))
+		}
+		for i := len(c.index); i < len(c.objects); i++ {
+			c.index[c.objects[i].id] = i
+		}
+	}
 	return packed.Depth
 }
 
@@ -150,10 +169,23 @@ func (c *Checked) checkEdge(edge iter.Seq2[git.ID, git.Kind]) error {
 	return findEdge(&c.before, edge, c.rely)
 }
 
+// checkEdgeOf is checkEdge for an inline pack.
+func (c *Checked) checkEdgeOf(j *job) error {
+	c.edge = slices.Grow(c.edge, min(len(j.slots.all)-len(j.items.all), maxUnindexed))
+	for i := range j.slots.all {
+		if s := &j.slots.all[i]; s.borrowed {
+			c.rely(s.id)
+		}
+	}
+	return c.checkEdge(j.unreadEdge())
+}
+
 // findEdge is checkEdge for any source. It calls found for each object that is there.
 func findEdge(source *pack.Source, edge iter.Seq2[git.ID, git.Kind], found func(git.ID)) error {
 	var missing git.Missing
+	var work pack.Work
 	for id, want := range edge {
+		work.Add(0)
 		switch kind, err := source.Kind(id); {
 		case err != nil:
 			return err
@@ -192,7 +224,7 @@ func (c *Checked) InPack(id git.ID) (bool, error) {
 	if c.staged != nil {
 		return c.staged.Has(id)
 	}
-	_, own := c.index[id]
+	_, own := c.placeOf(id)
 	return own || slices.Contains(c.resent, id), nil
 }
 
@@ -205,7 +237,7 @@ func (c *Checked) Edge() []git.ID { return c.edge }
 
 // Bytes estimates the memory held.
 func (c *Checked) Bytes() int {
-	return c.bytes + objectOverheadBytes*(len(c.objects)+4) + objectOverheadBytes/4*len(c.edge)
+	return c.bytes + objectOverheadBytes*(cap(c.objects)+4) + objectOverheadBytes/4*len(c.edge)
 }
 
 // need returns the kind of an object that a reference is to name.

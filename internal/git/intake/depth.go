@@ -1,8 +1,6 @@
 package intake
 
 import (
-	"sync/atomic"
-
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 )
@@ -31,13 +29,27 @@ type folder struct {
 
 type change struct{ before, after git.ID }
 
-type depthCheck struct {
-	*worker
-	all     *pack.Source
+// folders is the memory of a depthCheck, which a worker keeps for the next.
+type folders struct {
 	pending array[folder]
 	// seen has the greatest depth at which each change has been met.
-	seen      map[change]uint64
-	workBytes *atomic.Uint64
+	seen map[change]uint64
+}
+
+func (f *folders) reset() {
+	const maxReused = 64
+	f.pending.reset()
+	if len(f.seen) > maxReused {
+		f.seen = nil
+	}
+	clear(f.seen)
+}
+
+type depthCheck struct {
+	*worker
+	*folders
+	all  *pack.Source
+	work pack.Work
 }
 
 // checkDepth refuses a pack with a tree that is too deep. Its edge must be stored, and all must read both.
@@ -45,13 +57,18 @@ func (j *job) checkDepth(all *pack.Source) error {
 	if !j.limits.version3 {
 		return nil
 	}
-	source, items := *all, j.items.all[1:]
-	source.KeepBases = len(items) > itemsPerShare
-	var workBytes atomic.Uint64
+	items := j.items.all[1:]
+	if len(items) > itemsPerShare {
+		all = new(*all)
+		all.KeepBases = true
+	}
 	// The shares are the same on every machine, so the sum of their work is too.
 	return j.inParallel(2+len(items)/itemsPerShare, func(w *worker, share int32) (err error) {
-		d := depthCheck{worker: w, all: &source, seen: map[change]uint64{}, workBytes: &workBytes}
-		defer d.pending.buffer.Free()
+		d := depthCheck{worker: w, folders: &w.folders, all: all}
+		if d.seen == nil {
+			d.seen = map[change]uint64{}
+		}
+		defer d.folders.reset()
 		for i := int(share-1) * itemsPerShare; err == nil && i < min(int(share)*itemsPerShare, len(items)); i++ {
 			err = d.checkItem(items[i])
 		}
@@ -177,7 +194,8 @@ func (d *depthCheck) read(id git.ID, kind git.Kind) (object pack.Loaded, err err
 
 // spend counts work by the sizes of objects alone, which are the same on every replica.
 func (d *depthCheck) spend(bytes int) error {
-	if allowed := d.limits.workBytes(4); d.workBytes.Add(uint64(bytes)) > allowed {
+	d.work.Add(uint64(bytes) / 4)
+	if allowed := d.limits.workBytes(4); d.depthBytes.Add(uint64(bytes)) > allowed {
 		return overLimit("the size of the trees that the push changes or moves", allowed, "four times max_expanded_bytes")
 	}
 	return d.ctx.Err()

@@ -48,14 +48,14 @@ func (m *mask) cover(ids []git.ID) (err error) {
 }
 
 // runMasked is run, with the foreign bases masked. It then masks the foreign objects that the pack refers to. The mask may be nil.
-func (j *job) runMasked(m *mask, data []byte, forget func()) error {
+func (j *job) runMasked(m *mask, data []byte) error {
 	if m == nil {
-		return j.run(data, forget)
+		return j.run(data)
 	}
 	if err := m.cover(j.idsWhere(func(s *slot) bool { return s.deltas != 0 })); err != nil {
 		return err
 	}
-	if err := j.run(data, forget); err != nil {
+	if err := j.run(data); err != nil {
 		return err
 	}
 	return m.cover(j.idsWhere(func(s *slot) bool { return s.item == 0 && !s.borrowed }))

@@ -46,6 +46,7 @@ type implier struct {
 	all       *pack.Source
 	compared  map[git.ID]bool
 	readBytes int
+	work      pack.Work
 }
 
 func (im *implier) storedTree(parent git.ID, oldest map[git.ID]git.ID) (git.ID, error) {
@@ -60,7 +61,8 @@ func (im *implier) storedTree(parent git.ID, oldest map[git.ID]git.ID) (git.ID, 
 }
 
 func (im *implier) compare(tree, stored git.ID) error {
-	if im.slots.all[im.find(tree)].item == 0 || im.compared[tree] || im.readBytes > maxImplyBytes {
+	entry := im.slots.all[im.find(tree)].item
+	if entry == 0 || im.compared[tree] || im.readBytes > maxImplyBytes {
 		return nil
 	}
 	im.compared[tree] = true
@@ -73,7 +75,8 @@ func (im *implier) compare(tree, stored git.ID) error {
 		return err
 	}
 	im.readBytes += len(before) + objectCostBytes
-	for e := im.format.Entries(before); e.Exists(); e.Next() {
+	im.work.Add(uint64(len(before)))
+	for e := im.format.Entries(before); im.items.all[entry].wide && e.Exists(); e.Next() {
 		if number := im.find(e.ID()); number != 0 && im.slots.all[number].kind == e.Kind() {
 			im.slots.all[number].implied = true
 		}

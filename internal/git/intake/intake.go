@@ -47,18 +47,19 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checke
 		return c, err
 	}
 	c.bytes = len(data)
-	j := &job{ctx: context.Background(), source: &c.before}
+	j := newJob(context.Background(), &c.before)
 	defer j.free()
+	j.into = c
 	if err := j.start(push.GetRules(), data); err != nil {
 		return nil, err
 	}
-	j.keep = func(i int32, object, from *base) error { return c.keepEntry(j, i, object, from) }
-	err = j.runMasked(r.mask, data, c.forget)
+	c.objects = make([]object, 0, len(j.items.all)-1)
+	err = j.runMasked(r.mask, data)
 	if err == nil {
 		err = j.finish(&c.all)
 	}
 	if err == nil {
-		err = c.checkEdge(j.edge())
+		err = c.checkEdgeOf(j)
 	}
 	if err == nil {
 		err = j.checkDepth(&c.all)
@@ -80,14 +81,16 @@ func (j *job) start(rules *pb.Rules, data []byte) (err error) {
 	return j.scan(data)
 }
 
-// run resolves the pack that start has scanned. If it must start over, it calls forget first.
-func (j *job) run(data []byte, forget func()) (err error) {
+// run resolves the pack that start has scanned.
+func (j *job) run(data []byte) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	for err == nil {
 		if err := j.resolve(); err != nil || !j.ownsBorrowed() {
 			return err
 		}
-		forget()
+		if j.into != nil {
+			j.into.forget()
+		}
 		err = j.scan(data)
 	}
 	return err

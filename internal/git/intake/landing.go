@@ -100,7 +100,7 @@ func (c *Checked) prepareLanding() {
 }
 
 func (l lander) Fresh(id git.ID) bool {
-	_, found := l.checked.index[id]
+	_, found := l.checked.placeOf(id)
 	return found
 }
 

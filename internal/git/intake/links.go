@@ -9,8 +9,8 @@ import (
 	"quorate/internal/git/pack"
 )
 
-// implyAboveLinks is the size of an edge at which comparing trees costs less than looking up.
-const implyAboveLinks = 16
+// Comparing trees costs less than looking up once an edge has implyAboveLinks, and then only for a tree that has added wideAboveLinks.
+const implyAboveLinks, wideAboveLinks = 16, 8
 
 // nesting says that one slot's tree has another's as a folder.
 type nesting struct{ outer, inner int32 }
@@ -28,6 +28,7 @@ func wrongKind(id git.ID) error { return git.Invalid("object %s is referred to a
 
 func (j *job) link(from int32, links []fsck.Link) error {
 	kind, it := j.slots.all[from].kind, &j.items.all[j.slots.all[from].item]
+	it.wide = kind == git.Tree && len(links) > wideAboveLinks
 	for _, link := range links {
 		to, err := j.intern(link.ID)
 		if err != nil {
@@ -85,7 +86,7 @@ func (j *job) finish(all *pack.Source) error {
 			}
 		}
 	}
-	if outside > implyAboveLinks {
+	if outside > implyAboveLinks && slices.ContainsFunc(j.items.all, func(it item) bool { return it.wide }) {
 		return j.imply(all)
 	}
 	return nil
@@ -149,10 +150,15 @@ func (j *job) checkOwnDepth() error {
 }
 
 // edge yields the objects that must be stored for the pack to be complete, and their kinds.
-func (j *job) edge() iter.Seq2[git.ID, git.Kind] {
+func (j *job) edge() iter.Seq2[git.ID, git.Kind] { return j.edgeWith(true) }
+
+// unreadEdge is edge without the bases, which are known to be stored as they have been read.
+func (j *job) unreadEdge() iter.Seq2[git.ID, git.Kind] { return j.edgeWith(false) }
+
+func (j *job) edgeWith(bases bool) iter.Seq2[git.ID, git.Kind] {
 	return func(yield func(git.ID, git.Kind) bool) {
 		for i := 1; i < len(j.slots.all); i++ {
-			if s := &j.slots.all[i]; s.item == 0 && (s.borrowed || !s.implied) && !yield(s.id, s.kind) {
+			if s := &j.slots.all[i]; s.item == 0 && (s.borrowed && bases || !s.borrowed && !s.implied) && !yield(s.id, s.kind) {
 				return
 			}
 		}

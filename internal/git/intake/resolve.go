@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,7 +46,7 @@ type base struct {
 // repository has, through all the deltas that rest on it.
 func (j *job) resolve() error {
 	err := j.inParallel(len(j.items.all), func(w *worker, i int32) error {
-		if !j.items.all[i].whole {
+		if !w.items.all[i].whole {
 			return nil
 		}
 		return w.whole(i)
@@ -56,7 +55,7 @@ func (j *job) resolve() error {
 		return err
 	}
 	// The source is for one goroutine.
-	w := &worker{job: j, ctx: j.ctx}
+	w := &j.solo
 	for number := 1; number < len(j.slots.all); number++ {
 		if s := j.slots.all[number]; s.deltas != 0 && !j.own[s.id] {
 			if err := w.borrow(int32(number)); err != nil {
@@ -64,38 +63,42 @@ func (j *job) resolve() error {
 			}
 		}
 	}
-	var missing git.Missing
+	var missing [][]byte
 	for i := range j.slots.all {
 		if s := &j.slots.all[i]; s.deltas != 0 && j.own[s.id] {
 			return git.Invalid("the deltas of object %s form a cycle", s.id)
-		} else if s.deltas != 0 && len(missing.IDs) < maxMissing {
-			missing.IDs = append(missing.IDs, s.id.Append(nil))
+		} else if s.deltas != 0 && len(missing) < maxMissing {
+			missing = append(missing, s.id.Append(nil))
 		}
 	}
-	if len(missing.IDs) > 0 {
-		return &missing
+	if len(missing) > 0 {
+		return &git.Missing{IDs: missing}
 	}
 	return nil
 }
 
+// alone reports whether the worker solo does all the work.
+func (j *job) alone() bool { return j.into != nil || len(j.data) < parallelAboveBytes }
+
 func (j *job) inParallel(count int, do func(*worker, int32) error) error {
-	var taken atomic.Int32
-	work := func(ctx context.Context) (err error) {
-		defer pack.Guard(debug.SetPanicOnFault(true), &err)
-		w := &worker{job: j, ctx: ctx}
-		for i := taken.Add(1); int(i) < count && err == nil; i = taken.Add(1) {
-			err = do(w, i)
-		}
-		return err
-	}
-	if j.keep != nil || len(j.data) < parallelAboveBytes {
-		return work(j.ctx)
+	j.taken.Store(0)
+	if j.alone() {
+		return j.solo.work(count, do)
 	}
 	workers, ctx := errgroup.WithContext(j.ctx)
 	for range min(maxWorkers, (runtime.GOMAXPROCS(0)+1)/2) {
-		workers.Go(func() error { return work(ctx) })
+		workers.Go(func() error { return (&worker{job: j, ctx: ctx}).work(count, do) })
 	}
 	return workers.Wait()
+}
+
+// work takes its share of the numbers from 1 to before count.
+func (w *worker) work(count int, do func(*worker, int32) error) (err error) {
+	defer pack.Guard(debug.SetPanicOnFault(true), &err)
+	for i := w.taken.Add(1); int(i) < count && err == nil; i = w.taken.Add(1) {
+		err = do(w, i)
+	}
+	return err
 }
 
 type worker struct {
@@ -104,6 +107,7 @@ type worker struct {
 	links     []fsck.Link
 	heldBytes int
 	spares    [][]byte
+	folders   folders
 }
 
 func (w *worker) whole(i int32) (err error) {
@@ -220,13 +224,12 @@ func (w *worker) check(i int32, object, from *base) (err error) {
 	if from != nil {
 		sound = from.Data
 	}
-	inspect := fsck.Object
+	content, note := git.Object{Kind: object.kind, Data: object.Data}, func(link fsck.Link) { w.links = append(w.links, link) }
 	if w.limits.lenient {
-		inspect = fsck.Links
+		err = fsck.Links(w.format, content, sound, note)
+	} else {
+		err = fsck.Object(w.format, content, sound, note)
 	}
-	err = inspect(w.format, git.Object{Kind: object.kind, Data: object.Data}, sound, func(link fsck.Link) {
-		w.links = append(w.links, link)
-	})
 	if err == nil && w.limits.version3 {
 		err = w.checkVersion3(object)
 	}
@@ -248,8 +251,8 @@ func (w *worker) admit(i int32, object, from *base) error {
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
-	if w.keep != nil {
-		if err := w.keep(i, object, from); err != nil {
+	if w.into != nil {
+		if err := w.into.keepEntry(w.job, i, object, from); err != nil {
 			return err
 		}
 	}
@@ -295,6 +298,12 @@ func (w *worker) inflate(i int32, object *base) error {
 func (w *worker) alloc(object *base, size uint64) (spilled bool, err error) {
 	if err := fitsReaders(object.kind, size); err != nil {
 		return false, err
+	}
+	if w.alone() {
+		if object.Data = w.carve(size); object.Data != nil {
+			object.shared = true
+			return false, nil
+		}
 	}
 	n := int(size)
 	if n > pack.MaxHeapBytes || n >= minSpillBytes && w.heldBytes+n > maxHeldBytes {

@@ -9,20 +9,20 @@ import (
 	"runtime/debug"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/loop"
 )
 
 // maxKeptBytes is how much of a pack stays inflated between the scan and the resolving.
 const maxKeptBytes = 4 << 20
 
-// arenaBytes holds all of most packs, inflated. Memory that is used again stays in the processor's cache.
-const arenaBytes = 512 << 10
-
-var arenas = sync.Pool{New: func() any { return new([arenaBytes]byte) }}
+// arenaBytes holds all the objects of most packs. Memory that is used again stays in the processor's cache.
+const arenaBytes = 1 << 20
 
 // item is one entry of a pack. Item zero is never used, so zero means none.
 type item struct {
@@ -35,6 +35,8 @@ type item struct {
 	// tree is the slot of a commit's or a tag's tree, and parent that of a commit's first parent.
 	tree, parent int32
 	whole        bool
+	// wide says that the entry is a tree which has added many links.
+	wide bool
 }
 
 // job is the checking of one pack, in three steps: scan finds the entries and
@@ -50,15 +52,21 @@ type job struct {
 	// mapping has data, unless that is on the heap.
 	mapping *pack.Mapping
 	items   array[item]
-	// kept holds the first entries inflated, in arena if they fit. Nothing may refer to them after free.
+	// kept holds the first entries inflated, in arena if they fit. Nothing may refer to the arena after free.
 	kept  [][]byte
-	arena *[arenaBytes]byte
-	// keep, unless nil, is given each object, after its base. Only one worker then runs.
-	keep func(i int32, object, from *base) error
+	arena []byte
+	// room is what is left of the arena.
+	room []byte
+	// into, unless nil, is given each object, after its base. Only the worker solo then runs.
+	into *Checked
+	solo worker
 	// own holds the objects that must come from the pack, though the repository has them.
 	own map[git.ID]bool
 	// comparedBytes is the work that sameAsStored has done.
 	comparedBytes uint64
+	// taken is the last number that a worker has taken, and depthBytes the work that checkDepth has done.
+	taken      atomic.Int32
+	depthBytes atomic.Uint64
 
 	// mu guards the rest while workers run.
 	mu sync.Mutex
@@ -66,15 +74,41 @@ type job struct {
 	nestings array[nesting]
 }
 
+var jobs = sync.Pool{New: func() any { return &job{arena: make([]byte, arenaBytes)} }}
+
+// newJob returns a job that must be freed. It has the tables of an earlier one, so a small pack needs no new ones.
+func newJob(ctx context.Context, source *pack.Source) *job {
+	j := jobs.Get().(*job)
+	j.ctx, j.source = ctx, source
+	return j
+}
+
 func (j *job) free() {
-	j.items.buffer.Free()
-	j.slots.buffer.Free()
-	j.buckets.buffer.Free()
-	j.nestings.buffer.Free()
-	if j.arena != nil {
-		arenas.Put(j.arena)
-		j.arena, j.kept = nil, nil
+	j.reset()
+	*j = job{
+		items: j.items, nestings: j.nestings, table: table{slots: j.slots, buckets: j.buckets}, kept: j.kept, arena: j.arena,
+		solo: worker{links: j.solo.links, folders: j.solo.folders},
 	}
+	jobs.Put(j)
+}
+
+// reset forgets all that was learned from the pack.
+func (j *job) reset() {
+	j.items.reset()
+	j.slots.reset()
+	j.buckets.reset()
+	j.nestings.reset()
+	clear(j.kept)
+	j.kept, j.room = emptied(j.kept), j.arena
+	j.solo = worker{job: j, ctx: j.ctx, links: emptied(j.solo.links), folders: j.solo.folders}
+}
+
+// carve returns that many bytes of the arena, or nil.
+func (j *job) carve(size uint64) (piece []byte) {
+	if size <= uint64(len(j.room)) {
+		piece, j.room = j.room[:size:size], j.room[size:]
+	}
+	return piece
 }
 
 // entry returns the header and the zlib stream of an item that scan has accepted.
@@ -87,9 +121,9 @@ func (j *job) entry(i int32) (pack.Entry, []byte) {
 	return e, j.mapping.Need(j.data[e.Start:end:end])
 }
 
-func (j *job) scan(data []byte) error {
-	j.free()
-	j.items, j.nestings, j.table = array[item]{}, array[nesting]{}, table{scratch: j.source.Scratch}
+func (j *job) scan(data []byte) (err error) {
+	j.reset()
+	j.scratch = j.source.Scratch
 	count, err := pack.ParseHeader(j.mapping.NeedEnds(data), j.format)
 	if err != nil {
 		return git.Invalid("%v", err)
@@ -101,10 +135,11 @@ func (j *job) scan(data []byte) error {
 	if len(data) < parallelAboveBytes {
 		return cmp.Or(j.checksum(data), j.scanEntries(int(count)))
 	}
+	loop.Detach()
 	var sum errgroup.Group
 	sum.Go(func() error { return j.checksum(data) })
-	err = j.scanEntries(int(count))
-	return cmp.Or(sum.Wait(), err)
+	defer func() { err = cmp.Or(sum.Wait(), err) }() // Also after a fault, as another pack may get the job.
+	return j.scanEntries(int(count))
 }
 
 func (j *job) checksum(data []byte) (err error) {
@@ -127,10 +162,8 @@ func (j *job) scanEntries(count int) error {
 	if err := cmp.Or(j.items.reserve(j.scratch, count+1), j.slots.reserve(j.scratch, count+8), j.spread(count+8)); err != nil {
 		return err
 	}
-	j.items.all, j.slots.all = j.items.all[:1], j.slots.all[:1]
-	j.kept = make([][]byte, 1, min(count+1, 64))
-	j.arena = arenas.Get().(*[arenaBytes]byte)
-	s := scanner{job: j, offset: pack.HeaderBytes, room: j.arena[:]}
+	j.items.all, j.slots.all, j.kept = append(j.items.all, item{}), append(j.slots.all, slot{}), append(j.kept, nil)
+	s := scanner{job: j, offset: pack.HeaderBytes}
 	for range count {
 		if err := cmp.Or(j.ctx.Err(), s.next()); err != nil {
 			return err
@@ -146,13 +179,11 @@ type scanner struct {
 	*job
 	offset    int
 	keptBytes uint64
-	// room is what is left of the arena.
-	room []byte
+	work      pack.Work
 	// expandedBytes counts what the entries so far inflate to, and what their deltas make.
 	expandedBytes uint64
 	// baseBytes counts the bases that deltas name by id, which may have to be read from the repository.
 	baseBytes uint64
-	head      deltaHead
 }
 
 func (s *scanner) next() error {
@@ -170,8 +201,10 @@ func (s *scanner) next() error {
 	}
 	end := e.Start + length
 	next := item{offset: s.offset, whole: e.Kind != git.None}
-	for piece := range pack.Pieces(s.data[s.offset:end]) {
-		next.crc = crc32.Update(next.crc, crc32.IEEETable, piece)
+	if s.into == nil { // Only a staged pack gets an index.
+		for piece := range pack.Pieces(s.data[s.offset:end]) {
+			next.crc = crc32.Update(next.crc, crc32.IEEETable, piece)
+		}
 	}
 	if !next.whole {
 		first, err := s.delta(e, head)
@@ -215,6 +248,7 @@ func (s *scanner) expand(size uint64) error {
 	if size > s.limits.objectBytes {
 		return overLimit("the size of an object", s.limits.objectBytes, "max_object_bytes")
 	}
+	s.work.Add(size)
 	s.expandedBytes += size
 	if s.expandedBytes > s.limits.expandedBytes {
 		return overLimit("the size of the pack once expanded", s.limits.expandedBytes, "max_expanded_bytes")
@@ -227,18 +261,16 @@ func (s *scanner) inflate(e pack.Entry) (head []byte, length int, err error) {
 	const overheadBytes = 32
 	s.keptBytes += e.Size + overheadBytes
 	if s.keptBytes <= maxKeptBytes {
-		if e.Size <= uint64(len(s.room)) {
-			head, s.room = s.room[:e.Size:e.Size], s.room[e.Size:]
-		} else {
+		if head = s.carve(e.Size); head == nil {
 			head = make([]byte, e.Size)
 		}
 		s.kept = append(s.kept, head)
 		length, err = pack.Inflate(head, s.data[e.Start:])
 		return head, length, err
 	}
-	s.head = s.head[:0]
-	length, err = pack.InflateTo(&s.head, e.Size, s.data[e.Start:])
-	return s.head, length, err
+	var start deltaHead
+	length, err = pack.InflateTo(&start, e.Size, s.data[e.Start:])
+	return start, length, err
 }
 
 // deltasOfBase returns the start of the list of deltas to which e belongs.

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/loop"
 )
 
 // Stage checks the pack of any size at path, NAME.pack, and leaves to CheckStaged
@@ -26,6 +27,7 @@ import (
 // is as it was. The files are the caller's to sync or to remove.
 func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
+	loop.Detach()
 	received, err := pack.Map(path)
 	if err != nil {
 		return err
@@ -34,13 +36,14 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	defer received.Shed()()
 	r = r.masked()
 	source := *r.Source
-	j := &job{ctx: ctx, source: &source, mapping: received}
+	j := newJob(ctx, &source)
 	defer j.free()
+	j.mapping = received
 	if err := j.start(rules, received.Data); err != nil {
 		return err
 	}
 	source.Meter = j.baseMeter(r.Offered)
-	if err := j.runMasked(r.mask, received.Data, func() {}); err != nil {
+	if err := j.runMasked(r.mask, received.Data); err != nil {
 		return err
 	}
 	original := origin{
@@ -82,7 +85,7 @@ func (j *job) finishStaged(file *pack.File) error {
 	if err := j.finish(&all); err != nil || !j.limits.version3 {
 		return err
 	}
-	if err := findEdge(j.source, j.edge(), func(git.ID) {}); err != nil {
+	if err := findEdge(j.source, j.unreadEdge(), func(git.ID) {}); err != nil {
 		return err
 	}
 	return j.checkDepth(&all)
@@ -150,6 +153,7 @@ func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (*Ch
 }
 
 func (r Repo) checkStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
+	loop.Detach()
 	c, err = r.begin(push, earlier)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,21 @@ func (a *array[T]) reserve(scratch pack.Scratch, n int) error {
 	return nil
 }
 
+// reset empties the array, and keeps its memory if that is little.
+func (a *array[T]) reset() {
+	a.buffer.Free()
+	a.all = emptied(a.all)
+}
+
+// emptied returns a slice of no length, which has the memory of s if that is little. A mapped array is never so short.
+func emptied[T any](s []T) []T {
+	const maxReused = 1 << 10
+	if cap(s) > maxReused {
+		return nil
+	}
+	return s[:0]
+}
+
 func (a *array[T]) add(scratch pack.Scratch, value T) error {
 	err := a.reserve(scratch, 1)
 	if err == nil {
@@ -115,12 +130,14 @@ func (t *table) spread(slots int) error {
 	if size == len(t.buckets.all) {
 		return nil
 	}
-	t.buckets.buffer.Free()
-	t.buckets = array[int32]{}
+	t.buckets.reset()
 	if err := t.buckets.reserve(t.scratch, size); err != nil {
 		return err
 	}
 	t.buckets.all = t.buckets.all[:size]
+	if !t.buckets.buffer.Mapped {
+		clear(t.buckets.all)
+	}
 	for number := 1; number < len(t.slots.all); number++ {
 		*t.bucket(t.slots.all[number].id) = int32(number)
 	}

@@ -88,6 +88,7 @@ type assembler struct {
 	depths map[git.ID]int
 	// bases has the stored bases that formerOf has looked up.
 	bases map[git.ID]git.ID
+	work  Work
 }
 
 func (a *assembler) write(id git.ID) error {
@@ -102,6 +103,7 @@ func (a *assembler) write(id git.ID) error {
 	if packed.Kind == git.None {
 		return git.Absent(id)
 	}
+	a.work.Add(uint64(len(packed.Deflated)))
 	depth, err := a.depthOver(packed.Base)
 	if err != nil {
 		return err
@@ -188,6 +190,7 @@ func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) 
 		return 0, err
 	}
 	defer object.Free()
+	a.work.Add(4 * uint64(len(object.Data))) // Deflating is slower than inflating.
 	if depth > 0 && len(object.Data) > 0 {
 		if delta := Diff(base, object.Data, len(object.Data)/maxNewShare); delta != nil {
 			a.out.Delta(id, former, delta)

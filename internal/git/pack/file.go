@@ -248,6 +248,8 @@ func (f *File) ordered() ([]uint64, error) {
 	if err != nil || x.count > maxOrderedObjects || int(f.copies.Add(1)) <= x.count/objectsPerCopy {
 		return nil, err
 	}
+	const sortCostBytes = 64
+	new(Work).Add(uint64(x.count) * sortCostBytes)
 	order, err := x.offsets()
 	if err != nil {
 		return nil, err

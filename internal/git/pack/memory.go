@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/git"
+	"quorate/internal/loop"
 )
 
 // MaxHeapBytes is the largest buffer that belongs on the heap.
@@ -117,6 +118,7 @@ func (s Scratch) Spill(size int) (Buffer, error) {
 var ErrScratch = errors.New("no scratch file")
 
 func (s Scratch) mapped(access int, fill func(io.Writer) error) (Buffer, error) {
+	loop.Detach()
 	file, err := os.CreateTemp(s.Dir, "scratch-")
 	if err != nil {
 		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)

@@ -110,11 +110,14 @@ func (l *link) damaged(err error) error {
 // With returns s with more single objects in memory.
 func (s *Source) With(more func(id git.ID) (git.Packed, bool)) Source {
 	wider, recent := *s, s.Recent
-	wider.Recent = func(id git.ID) (git.Packed, bool) {
-		if packed, found := more(id); found || recent == nil {
-			return packed, found
+	wider.Recent = more
+	if recent != nil {
+		wider.Recent = func(id git.ID) (git.Packed, bool) {
+			if packed, found := more(id); found {
+				return packed, true
+			}
+			return recent(id)
 		}
-		return recent(id)
 	}
 	return wider
 }
@@ -306,8 +309,10 @@ func (s *Source) load(top link, id git.ID) (object Loaded, err error) {
 	shared, mark := from.shared, from.markFor(id)
 	made := !shared || len(chain) > 0 || mark != 0 && mark != from.verified
 	var spare []byte // Two buffers serve a whole chain.
+	var work Work
 	for left := len(chain); left > 0; {
 		base := object.Buffer
+		work.Add(uint64(len(base.Data)) / 8) // Copying is quicker than inflating.
 		if !shared && !base.Mapped {
 			shared = s.keepBase(chain, left, object, from)
 		}
@@ -376,6 +381,7 @@ func (o origin) markFor(id git.ID) uint32 {
 
 // descend follows deltas down to an object that is whole, or is shared with the cache.
 func (s *Source) descend(l link) (deltas []link, bottom Loaded, from origin, err error) {
+	var work Work
 	for {
 		if object, found := s.Cache.get(l.key, l.Kind); found {
 			return deltas, Loaded{object.Kind, Buffer{Data: object.Data}, object.depth}, origin{l.file, true, object.verified}, nil
@@ -383,6 +389,7 @@ func (s *Source) descend(l link) (deltas []link, bottom Loaded, from origin, err
 		if err := l.readHeader(); err != nil {
 			return nil, Loaded{}, origin{}, err
 		}
+		work.Add(l.Size)
 		if l.whole() {
 			content, err := s.inflate(&l)
 			return deltas, Loaded{Kind: l.Kind, Buffer: content}, origin{file: l.file}, err

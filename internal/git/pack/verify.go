@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"quorate/internal/git"
+	"quorate/internal/loop"
 )
 
 // Git's formats have no checksum that a lookup could afford: one covers a whole index, and an entry's own
@@ -33,6 +34,7 @@ func VerifyTrailer(file io.ReaderAt, size int64, format git.Format) error {
 // readSummed is VerifyTrailer, and lets read take the start of the file on the way.
 func readSummed(file io.ReaderAt, size int64, format git.Format, read func(io.Reader) error) error {
 	const maxReadBytes = 256 << 10
+	new(Work).Add(uint64(size))
 	end, sum := size-int64(format.Size()), format.Checksum()
 	if end < 0 {
 		return errChecksum
@@ -92,6 +94,9 @@ func (x *index) verifyStart() error {
 
 // verifyIDs checks the ids that begin with a byte. Only the first call reads the whole index.
 func (x *index) verifyIDs(first int) (err error) {
+	if x.sums.Load() == nil {
+		loop.Detach() // Another reader may hold the lock for long.
+	}
 	x.summing.Lock()
 	if x.sums.Load() == nil {
 		err = x.scan(func([]byte) {})

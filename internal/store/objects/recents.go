@@ -3,9 +3,10 @@ package objects
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"math"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -151,15 +152,24 @@ type recents struct {
 	bytes       uint64
 }
 
-// recentIndex finds an object's place by a hash of its id, or the next free number after that.
-// Lookups fill it, so a repository that is loaded for its references alone does not pay for it.
+// recentIndex finds an object's place by a hash of its id. Lookups fill it, so
+// a repository that is loaded for its references alone does not pay for it.
 type recentIndex struct {
-	sync.RWMutex
-	places  map[uint64]int32
+	// filling is held to add objects. A lookup takes no lock: it reads covered, and then a table that has at least those.
+	filling sync.Mutex
 	covered atomic.Int32
+	table   atomic.Pointer[placeTable]
 }
 
-var indexSeed = maphash.MakeSeed()
+// placeTable is open-addressed, and at most half full. A slot has a hash above the number of an object, counted from one.
+type placeTable []atomic.Uint64
+
+// indexFactor keeps pushers from choosing ids that crowd together.
+var indexFactor = rand.Uint64() | 1
+
+func hashOf(id *git.ID) uint32 { return uint32(id.Prefix() * indexFactor >> 32) }
+
+func (t placeTable) slot(at uint32) *atomic.Uint64 { return &t[int(at)&(len(t)-1)] }
 
 func newRecents(next uint64) recents {
 	return recents{index: &recentIndex{}, first: next, next: next}
@@ -186,19 +196,25 @@ func (r *recents) extend(all []Single) {
 
 // cover adds the objects that the index lacks.
 func (x *recentIndex) cover(objects []Single) {
-	x.Lock()
-	defer x.Unlock()
-	if x.places == nil {
-		x.places = make(map[uint64]int32, len(objects))
+	x.filling.Lock()
+	defer x.filling.Unlock()
+	from, table := int(x.covered.Load()), x.table.Load()
+	if from >= len(objects) {
+		return
 	}
-	for i := len(x.places); i < len(objects); i++ {
-		key := maphash.Comparable(indexSeed, objects[i].id)
-		for x.places[key] != 0 {
-			key++
+	if table == nil || len(*table) < 2*len(objects) {
+		from, table = 0, new(make(placeTable, 2<<bits.Len(uint(len(objects)))))
+	}
+	for i := from; i < len(objects); i++ {
+		hash := hashOf(&objects[i].id)
+		at := hash
+		for table.slot(at).Load() != 0 {
+			at++
 		}
-		x.places[key] = int32(i + 1)
+		table.slot(at).Store(uint64(hash)<<32 | uint64(i+1))
 	}
-	x.covered.Store(int32(len(x.places)))
+	x.table.Store(table)
+	x.covered.Store(int32(len(objects)))
 }
 
 // find returns an object, or nil.
@@ -209,14 +225,14 @@ func (r *recents) find(id git.ID) *Single {
 	if int(r.index.covered.Load()) < len(r.objects) {
 		r.index.cover(r.objects)
 	}
-	r.index.RLock()
-	defer r.index.RUnlock()
-	for key := maphash.Comparable(indexSeed, id); ; key++ {
-		place := int(r.index.places[key])
-		if place == 0 || place > len(r.objects) {
+	table, hash := *r.index.table.Load(), hashOf(&id)
+	for at := hash; ; at++ {
+		slot := table.slot(at).Load()
+		number := int(uint32(slot))
+		if number == 0 || number > len(r.objects) { // An older object would have come first.
 			return nil
 		}
-		if o := &r.objects[place-1]; o.id == id {
+		if o := &r.objects[number-1]; uint32(slot>>32) == hash && o.id == id {
 			return o
 		}
 	}

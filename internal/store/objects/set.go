@@ -188,12 +188,20 @@ func (s *Set) MemoryBytes() int {
 
 // Source returns the objects, which have that format.
 func (s Set) Source(format git.Format) *pack.Source {
-	source := &pack.Source{ObjectFormat: format, Singles: &s, Cache: s.folder.shared.Cache, Scratch: s.Scratch()}
+	// One allocation holds all that most sources need.
+	all := &struct {
+		source pack.Source
+		set    Set
+		files  [2]*pack.File
+	}{set: s}
+	source := &all.source
+	*source = pack.Source{ObjectFormat: format, Singles: &all.set, Files: all.files[:0], Cache: s.folder.shared.Cache, Scratch: s.Scratch()}
 	for _, p := range slices.Backward(s.Packs) {
 		if !p.Thin() {
 			source.Files = append(source.Files, p.file)
 		}
 	}
+	source.Files = slices.Clip(source.Files)
 	return source
 }
 

@@ -1,0 +1,24 @@
+package pack
+
+import "quorate/internal/loop"
+
+const (
+	// longBytes is about a millisecond of inflating and hashing.
+	longBytes = 512 << 10
+	// stepWorkBytes is what an object costs besides its bytes.
+	stepWorkBytes = 2 << 10
+)
+
+// Work counts the work of one goroutine on objects, and takes its task off the event loop once that is long.
+type Work struct{ bytes uint64 }
+
+// Add counts an object of that size, before the work on it.
+func (w *Work) Add(bytes uint64) {
+	if w.bytes > longBytes {
+		return
+	}
+	w.bytes += stepWorkBytes + min(bytes, longBytes)
+	if w.bytes > longBytes {
+		loop.Detach()
+	}
+}
