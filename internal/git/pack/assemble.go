@@ -190,7 +190,7 @@ func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) 
 		return 0, err
 	}
 	defer object.Free()
-	a.work.Add(4 * uint64(len(object.Data))) // Deflating is slower than inflating.
+	a.work.Add(deflateCost * uint64(len(object.Data)))
 	if depth > 0 && len(object.Data) > 0 {
 		if delta := Diff(base, object.Data, len(object.Data)/maxNewShare); delta != nil {
 			a.out.Delta(id, former, delta)

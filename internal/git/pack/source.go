@@ -437,8 +437,8 @@ func (s *Source) open(l *link) (err error) {
 }
 
 // stream returns an open entry's stream.
-func (l *link) stream() *stream {
-	in := &stream{buffered: l.Deflated}
+func (l *link) stream() stream {
+	in := stream{buffered: l.Deflated}
 	if l.file != nil {
 		in.file, in.next, in.end, in.guess = l.file.data, l.start+len(l.Deflated), int(l.file.dataEnd.Load()), l.Size/2
 	}
@@ -454,13 +454,15 @@ func (s *Source) inflate(l *link) (out Buffer, err error) {
 	}
 	in := l.stream()
 	if l.Size > MaxHeapBytes {
+		in := in // Only this copy goes to the heap.
 		out, err = s.Scratch.keep(func(out io.Writer) error {
 			_, err := in.inflate(copying(out, l.Size))
 			return err
 		})
 	} else {
 		out.Data = make([]byte, l.Size)
-		_, err = in.inflate(filling(out.Data))
+		in.readAhead(l.Size)
+		_, err = in.fill(out.Data)
 	}
 	return out, l.blame(err)
 }
@@ -538,7 +540,7 @@ func (s *Source) wholeStream(l *link, order []uint64) (_ []byte, err error) {
 	if order != nil {
 		number, end, err = l.file.span(order, offset)
 	} else {
-		end, err = l.stream().inflate(copying(io.Discard, l.Size))
+		end, err = new(l.stream()).inflate(copying(io.Discard, l.Size))
 		end, err = l.start+end, l.blame(err)
 	}
 	switch length := end - l.start; {

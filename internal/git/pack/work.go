@@ -7,6 +7,8 @@ const (
 	longBytes = 512 << 10
 	// stepWorkBytes is what an object costs besides its bytes.
 	stepWorkBytes = 2 << 10
+	// Deflating a byte costs as much as inflating this many.
+	deflateCost = 4
 )
 
 // Work counts the work of one goroutine on objects, and takes its task off the event loop once that is long.

@@ -14,6 +14,8 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zlib"
+
+	"quorate/internal/git/inflate"
 )
 
 const (
@@ -133,7 +135,31 @@ func inflateBytes(in []byte, read func(*inflater) error) (length int, err error)
 
 // Inflate fills out from the zlib stream at the start of in, which must hold
 // just that much, and returns the stream's length.
-func Inflate(out, in []byte) (int, error) { return inflateBytes(in, filling(out)) }
+func Inflate(out, in []byte) (int, error) { return (&stream{buffered: in}).fill(out) }
+
+// readAhead buffers all of a stream that inflates to that size, unless that is large or the stream is wasteful.
+func (s *stream) readAhead(size uint64) {
+	const maxBytes, overheadBytes = 1 << 20, 32
+	more := min(int(size+size/1024)+overheadBytes-len(s.buffered), s.end-s.next)
+	if s.file == nil || size > maxBytes || more <= 0 {
+		return
+	}
+	// A failure may be that of a later entry. If not, the slow way meets it again.
+	if all, err := ReadFull(s.file, int64(s.next-len(s.buffered)), len(s.buffered)+more); err == nil {
+		s.buffered, s.next = all, s.next+more
+	}
+}
+
+// fill is inflate into out, whose length must be the content's.
+func (s *stream) fill(out []byte) (length int, err error) {
+	if in := s.buffered; len(in) > zlibHeaderBytes && plainHeader(in) {
+		if length, ok := inflate.Try(out, in[zlibHeaderBytes:]); ok {
+			return zlibHeaderBytes + length, nil
+		}
+	}
+	slow := *s // Only this copy goes to the heap.
+	return slow.inflate(filling(out))
+}
 
 // InflateTo is Inflate for size bytes that need not fit in memory.
 func InflateTo(out io.Writer, size uint64, in []byte) (int, error) {
@@ -178,11 +204,10 @@ func DeflateTo(out io.Writer, data []byte) error { return deflateWith(fastDeflat
 
 func deflateWith(deflaters *sync.Pool, out io.Writer, data []byte) error {
 	if len(data) < storeBelowBytes {
-		n := uint16(len(data))
-		block := append(make([]byte, 0, len(data)+11), 0x78, 0x01, 1, byte(n), byte(n>>8), ^byte(n), ^byte(n>>8))
-		_, err := out.Write(binary.BigEndian.AppendUint32(append(block, data...), adler32.Checksum(data)))
+		_, err := out.Write(storedBlock(data))
 		return err
 	}
+	new(Work).Add(deflateCost * uint64(len(data)))
 	z := deflaters.Get().(*zlib.Writer)
 	defer deflaters.Put(z)
 	z.Reset(out)
@@ -192,8 +217,18 @@ func deflateWith(deflaters *sync.Pool, out io.Writer, data []byte) error {
 	return z.Close()
 }
 
+// storedBlock returns a zlib stream that has a short object as it is.
+func storedBlock(data []byte) []byte {
+	n := uint16(len(data))
+	block := append(make([]byte, 0, len(data)+11), 0x78, 0x01, 1, byte(n), byte(n>>8), ^byte(n), ^byte(n>>8))
+	return binary.BigEndian.AppendUint32(append(block, data...), adler32.Checksum(data))
+}
+
 // Deflate returns data as a zlib stream.
 func Deflate(data []byte) []byte {
+	if len(data) < storeBelowBytes {
+		return storedBlock(data)
+	}
 	var out bytes.Buffer
 	_ = DeflateTo(&out, data) // A buffer takes every write.
 	return out.Bytes()
