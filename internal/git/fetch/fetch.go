@@ -2,7 +2,6 @@
 package fetch
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -78,7 +77,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
 		return err
 	}
-	out := bounded{room: budget.Bytes}
+	out := bounded{data: make([]byte, 0, usualPackBytes), room: budget.Bytes}
 	err = git.ErrLarge
 	if len(rest.Wants) <= budget.Objects {
 		err = s.selectAll(rest, refs)
@@ -90,7 +89,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 		answer.Rest = rest
 		return nil
 	}
-	answer.Pack = out.Bytes()
+	answer.Pack = out.data
 	return err
 }
 
@@ -157,16 +156,14 @@ func limited(stored *pack.Source, budget Budget) *pack.Source {
 }
 
 type bounded struct {
-	bytes.Buffer
+	data []byte
 	room int
 }
 
 func (b *bounded) Write(p []byte) (int, error) {
-	if b.Len()+len(p) > b.room {
+	if len(b.data)+len(p) > b.room {
 		return 0, git.ErrLarge
 	}
-	if len(p) > b.Available() {
-		b.Grow(len(p) + usualPackBytes)
-	}
-	return b.Buffer.Write(p)
+	b.data = append(b.data, p...)
+	return len(p), nil
 }

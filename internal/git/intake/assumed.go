@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 )
 
 // maxComparedPairs bounds the pairs of a new and a stored commit whose trees Assumed compares.
@@ -47,6 +48,7 @@ type assumption struct {
 	source   git.Source
 	left     map[git.ID]bool
 	compared map[[2]git.ID]bool
+	work     pack.Work
 }
 
 // treesOf returns the trees of those ids that are commits.
@@ -82,6 +84,7 @@ func (a *assumption) strike(stored, pushed git.ID) error {
 	if err != nil {
 		return err
 	}
+	a.work.Add(uint64(len(before)))
 	format := a.source.Format()
 	for e := format.Entries(before); e.Exists(); e.Next() {
 		if e.Kind() != git.None { // A submodule names a commit without reaching it.

@@ -52,6 +52,8 @@ type Checked struct {
 	headPaths uint32
 
 	bytes, rewrittenBytes int
+	// landed counts the work of a landing.
+	landed pack.Work
 }
 
 type object struct {
@@ -182,28 +184,29 @@ func (c *Checked) checkEdgeOf(j *job) error {
 
 // findEdge is checkEdge for any source. It calls found for each object that is there.
 func findEdge(source *pack.Source, edge iter.Seq2[git.ID, git.Kind], found func(git.ID)) error {
-	var missing git.Missing
-	var work pack.Work
-	for id, want := range edge {
-		work.Add(0)
+	var search struct { // One allocation serves all that the iterator can reach.
+		git.Missing
+		pack.Work
+		err error
+	}
+	edge(func(id git.ID, want git.Kind) bool {
+		search.Add(0)
 		switch kind, err := source.Kind(id); {
 		case err != nil:
-			return err
+			search.err = err
 		case kind == want:
 			found(id)
 		case kind != git.None:
-			return wrongKind(id)
+			search.err = wrongKind(id)
 		default:
-			missing.IDs = append(missing.IDs, id.Append(nil))
+			search.IDs = append(search.IDs, id.Append(nil))
 		}
-		if len(missing.IDs) == maxMissing {
-			break
-		}
+		return search.err == nil && len(search.IDs) < maxMissing
+	})
+	if search.err == nil && len(search.IDs) > 0 {
+		return &search.Missing
 	}
-	if len(missing.IDs) > 0 {
-		return &missing
-	}
-	return nil
+	return search.err
 }
 
 // Objects yields the objects to store: those of an inline pack that were not

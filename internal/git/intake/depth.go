@@ -36,7 +36,7 @@ type folders struct {
 	seen map[change]uint64
 }
 
-func (f *folders) reset() {
+func (f *folders) forget() {
 	const maxReused = 64
 	f.pending.reset()
 	if len(f.seen) > maxReused {
@@ -68,7 +68,7 @@ func (j *job) checkDepth(all *pack.Source) error {
 		if d.seen == nil {
 			d.seen = map[change]uint64{}
 		}
-		defer d.folders.reset()
+		defer d.forget()
 		for i := int(share-1) * itemsPerShare; err == nil && i < min(int(share)*itemsPerShare, len(items)); i++ {
 			err = d.checkItem(items[i])
 		}

@@ -123,6 +123,7 @@ func (l lander) Add(made land.Made) (git.ID, error) {
 	if err := fitsReaders(object.Kind, uint64(len(object.Data))); err != nil {
 		return git.ID{}, err
 	}
+	l.checked.landed.Add(uint64(len(object.Data)))
 	id, err := l.ObjectFormat.Hash(object.Kind, object.Data)
 	if err != nil {
 		return git.ID{}, err

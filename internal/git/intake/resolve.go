@@ -83,17 +83,17 @@ func (j *job) alone() bool { return j.into != nil || len(j.data) < parallelAbove
 func (j *job) inParallel(count int, do func(*worker, int32) error) error {
 	j.taken.Store(0)
 	if j.alone() {
-		return j.solo.work(count, do)
+		return j.solo.takeShare(count, do)
 	}
 	workers, ctx := errgroup.WithContext(j.ctx)
 	for range min(maxWorkers, (runtime.GOMAXPROCS(0)+1)/2) {
-		workers.Go(func() error { return (&worker{job: j, ctx: ctx}).work(count, do) })
+		workers.Go(func() error { return (&worker{job: j, ctx: ctx}).takeShare(count, do) })
 	}
 	return workers.Wait()
 }
 
-// work takes its share of the numbers from 1 to before count.
-func (w *worker) work(count int, do func(*worker, int32) error) (err error) {
+// takeShare does the worker's share of the numbers from 1 to before count.
+func (w *worker) takeShare(count int, do func(*worker, int32) error) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	for i := w.taken.Add(1); int(i) < count && err == nil; i = w.taken.Add(1) {
 		err = do(w, i)

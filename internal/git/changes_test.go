@@ -1,0 +1,69 @@
+package git_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+)
+
+// everyChange is Changes without its ways to skip entries.
+func everyChange(before, after []byte) (changes [][2]string) {
+	for a, b := git.SHA1.Entries(before), git.SHA1.Entries(after); a.Exists() || b.Exists(); {
+		from, to := a.Entry, b.Entry
+		if from.Exists() && to.Exists() {
+			if order := from.Compare(to); order < 0 {
+				to = git.Entry{}
+			} else if order > 0 {
+				from = git.Entry{}
+			}
+		}
+		if !bytes.Equal(from.Raw, to.Raw) {
+			changes = append(changes, [2]string{string(from.Raw), string(to.Raw)})
+		}
+		if from.Exists() {
+			a.Next()
+		}
+		if to.Exists() {
+			b.Next()
+		}
+	}
+	return changes
+}
+
+// A pushed tree may be anything, but the one with which it is compared always parses.
+func TestChangesSkipsOnlySharedEntries(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	entry := func() []byte {
+		line := fmt.Appendf(nil, "%s %d\x00", []string{"100644", "40000"}[random.IntN(2)], random.IntN(40))
+		for range git.SHA1.Size() {
+			line = append(line, "\x00 41"[random.IntN(4)]) // Ids that look like entries.
+		}
+		return line
+	}
+	for range 20_000 {
+		entries := make([][]byte, random.IntN(20))
+		for i := range entries {
+			entries[i] = entry()
+		}
+		before := slices.Concat(entries...)
+		for range random.IntN(4) {
+			at := random.IntN(len(entries) + 1)
+			entries = slices.Replace(entries, at, min(at+random.IntN(2), len(entries)), entry())
+		}
+		after := slices.Concat(entries...)
+		if at := random.IntN(3*len(after) + 1); at < len(after) {
+			after[at] = "\x00 4x"[random.IntN(4)]
+		}
+		var changes [][2]string
+		for was, now := range git.SHA1.Changes(before, after) {
+			changes = append(changes, [2]string{string(was.Raw), string(now.Raw)})
+		}
+		require.Equal(t, everyChange(before, after), changes)
+	}
+}
