@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"quorate/internal/config"
 	"quorate/internal/loop"
@@ -99,7 +100,7 @@ func HTTPS(files config.HTTPS) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{
+	settings := &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		// Git makes one request at a time on a new connection, and HTTP/2 costs about a quarter more for that.
 		NextProtos: []string{"http/1.1", "h2"},
@@ -112,7 +113,25 @@ func HTTPS(files config.HTTPS) (*tls.Config, error) {
 			}
 			return cert, nil
 		},
-	}, nil
+	}
+	withP256 := settings.Clone()
+	withP256.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if prefersP256(hello.SupportedCurves) {
+			return withP256, nil
+		}
+		return nil, nil
+	}
+	return settings, nil
+}
+
+// prefersP256 is true of GnuTLS, and so of Debian's Git. Go would choose X25519, for which it needs half as long again.
+// A client that offers a post-quantum exchange is left to Go's choice.
+func prefersP256(offered []tls.CurveID) bool {
+	postQuantum := func(id tls.CurveID) bool {
+		return id == tls.X25519MLKEM768 || id == tls.SecP256r1MLKEM768 || id == tls.SecP384r1MLKEM1024
+	}
+	return len(offered) > 0 && offered[0] == tls.CurveP256 && !slices.ContainsFunc(offered, postQuantum)
 }
 
 func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, name string) error {

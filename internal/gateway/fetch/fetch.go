@@ -30,8 +30,8 @@ const (
 	maxMessageIDs = 8192
 	// pieceBytes of a pack fit one packet, and that one write.
 	pieceBytes = wire.MaxPayloadBytes - 1
-	// maxHeldBytes is the largest pack that stays in memory while its client reads.
-	maxHeldBytes = gateway.SessionBytes
+	// maxHeldBytes is the largest pack that stays in memory while its client reads, if there is memory to spare.
+	maxHeldBytes = 256 << 10
 )
 
 var (
@@ -172,13 +172,18 @@ func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetc
 	switch {
 	case !packFollows:
 		return s.Answer(opening)
-	case fetched.Rest == nil && len(fetched.Pack) <= maxHeldBytes:
+	case fetched.Rest == nil && mayHold(s, len(fetched.Pack)):
 		return s.Answer(q.AppendEnd(q.AppendPack(opening, fetched.Pack)))
 	}
 	if _, err := s.Write(opening); err != nil {
 		return err
 	}
 	return offloop.Do(func() error { return svc.sendLong(s, q, fetched.Pack, rest, buffer[:0]) })
+}
+
+// mayHold reserves memory for a pack and its packets, unless the session's own covers them. The spool would cost a file and two threads.
+func mayHold(s *gateway.Session, packBytes int) bool {
+	return packBytes <= gateway.SessionBytes || packBytes <= maxHeldBytes && s.Memory.TakeSpare(2*int64(packBytes))
 }
 
 // sendLong sends a pack that is too long to hold while its client reads, and ends the answer. It makes its packets in buffer.

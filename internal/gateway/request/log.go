@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,15 +36,25 @@ var (
 	gitRequests = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "quorate_gateway_requests_total", Help: "Git requests, by transport and by whether they were served or met an error.",
 	}, []string{"transport", "result"})
+
+	// secondsOf spares a request the search for its series of requestSeconds.
+	secondsOf [operations][outcomes]func() prometheus.Observer
 )
 
 // Prometheus sees no rise in a series that appears with its first failures already counted.
 func init() {
+	for operation := range operations {
+		for outcome := range outcomes {
+			secondsOf[operation][outcome] = sync.OnceValue(func() prometheus.Observer {
+				return requestSeconds.WithLabelValues(operation.String(), outcome.String())
+			})
+		}
+	}
 	pushSeconds.WithLabelValues("refused")
 	pushSeconds.WithLabelValues("unknown")
 	for operation := range Other {
 		for outcome := Busy; outcome < outcomes; outcome++ {
-			requestSeconds.WithLabelValues(operation.String(), outcome.String())
+			secondsOf[operation][outcome]()
 		}
 	}
 }
@@ -93,7 +104,7 @@ func (r *Request) Finish() time.Duration {
 }
 
 func (r *Request) count(now time.Time, took time.Duration) {
-	requestSeconds.WithLabelValues(r.Operation.String(), r.outcome.String()).Observe(took.Seconds())
+	secondsOf[r.Operation][r.outcome]().Observe(took.Seconds())
 	if r.outcome == Unauthenticated {
 		return
 	}
