@@ -235,7 +235,8 @@ func (w *response) EnableFullDuplex() error {
 	return nil
 }
 
-// finish ends the answer, and gives w up. It reports whether another request may follow, and whether the client may still be sending this one.
+// finish ends the answer, and gives w up.
+// It reports whether another request may follow, and whether the client may still be sending this one.
 func (w *response) finish() (reusable, unread bool) {
 	w.WriteHeader(http.StatusOK)
 	bodiless := w.request.Method == http.MethodHead || !w.allowsBody()

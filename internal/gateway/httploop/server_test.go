@@ -157,8 +157,8 @@ func requests() []string {
 	for _, path := range []string{"/", "/ignore", "/duplex"} {
 		all = append(all, sized(path, 3), post(path, chunked, chunks))
 	}
-	for _, path := range strings.Fields(`/ /sized/0 /sized/10 /sized/100000 /unsized/0 /unsized/2048 /unsized/100000 /flushed/10 /flushed/100000
-		/short /long /status/204 /status/304 /status/404 /headers /last /abort /panic`) {
+	for _, path := range strings.Fields(`/ /sized/0 /sized/10 /sized/100000 /unsized/0 /unsized/2048 /unsized/100000
+		/flushed/10 /flushed/100000 /short /long /status/204 /status/304 /status/404 /headers /last /abort /panic`) {
 		for _, form := range []string{"GET %s HTTP/1.1", "HEAD %s HTTP/1.1", "GET %s HTTP/1.0", "GET %s HTTP/1.0\r\nConnection: keep-alive"} {
 			all = append(all, fmt.Sprintf(form+"\r\nHost: h\r\n\r\n", path))
 		}
