@@ -52,6 +52,7 @@ type castVote struct {
 
 // hold has the replicas run a push whose turn has come.
 func (r *repo) hold(first *push) {
+	protocol.Assert(first.stage == queued && first.blocked == 0, "a push is voted on in its turn, and in one ballot")
 	if !r.env.Now().Before(first.deadline) {
 		r.finish(first, protocol.Refuse(pb.Why_BUSY, "the push waited too long for its turn"))
 		return

@@ -65,6 +65,7 @@ func (r *repo) nextProposal() *proposal {
 
 func (e *proposal) record() {
 	r := e.repo
+	protocol.Assert(r.proposal == nil, "a repository has one entry in flight")
 	r.proposal, e.sentAt = e, r.env.Now()
 	timeout := timeoutOf(e.parcel.Entry)
 	e.poll = poll{repo: r.name, question: e.question, heard: e.heard, expired: e.expired, deadline: e.sentAt.Add(timeout)}
@@ -123,6 +124,9 @@ func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {
 
 func (e *proposal) commit() {
 	r := e.repo
+	protocol.Assert(r.proposal == e && !r.term.ended, "only the entry in flight commits, and within its term")
+	protocol.Assert(e.origin != unvoted, "a majority has voted for what commits")
+	protocol.Assert(r.phase == settling || e.next.Position == r.state.GetPosition()+1, "positions are committed in order")
 	e.poll.close()
 	r.proposal, r.phase, r.state = nil, settled, e.next
 	r.fenced = r.fenced || e.origin != adopted

@@ -84,6 +84,7 @@ func (c *Coordinator) submit(req request) {
 
 // finish answers a push and gives up its turn.
 func (r *repo) finish(p *push, answer protocol.Body) {
+	protocol.Assert(p.stage != answered, "a push is answered once")
 	r.coordinator.answer(p.asker, r.term.successor, answer)
 	delete(r.pending, string(p.Id))
 	r.pendingBytes -= p.bytes

@@ -56,6 +56,7 @@ func (t *turns) leave(p *push) {
 	for i := range p.tickets {
 		q := p.tickets[i].queue
 		if p.tickets[i].granted {
+			protocol.Assert(q.holders > 0, "a turn is given up once")
 			q.holders--
 		}
 		t.grant(q)

@@ -59,7 +59,7 @@ func (g *group) obeys(req request) bool {
 func (g *group) proceed() {
 	switch {
 	case g.promising || g.recording > 0:
-	case g.promised != g.durable:
+	case protocol.CompareEpochs(g.promised, g.durable) != 0:
 		g.promising = true
 		epoch := g.promised
 		g.replica.write(func() error { return g.replica.Store.Promise(g.id, epoch) }, func(err error) {
@@ -70,6 +70,8 @@ func (g *group) proceed() {
 				g.env.After(failurePause, g.promiseAgain)
 				return
 			}
+			protocol.Assert(protocol.CompareEpochs(epoch, g.durable) >= 0, "a promise is never taken back")
+			protocol.Assert(g.recording == 0, "no record overlaps a promise")
 			g.promising, g.durable = false, epoch
 			g.replica.resume(&g.waiting, g.replica.redeliver)
 			g.proceed()

@@ -107,6 +107,7 @@ func (p *repo) discard(o *offer) {
 	if o != nil && p.offers[o.Entry.Position] == o {
 		delete(p.offers, o.Entry.Position)
 		p.replica.heldBytes -= o.bytes
+		protocol.Assert(p.replica.heldBytes >= 0, "memory is given back once")
 	}
 }
 
@@ -217,6 +218,8 @@ func (p *repo) exclusively(fn func() error, done func(error)) { p.replica.write(
 
 // occupy makes the repository busy until the function that it returns is called.
 func (p *repo) occupy(done func(error)) func(error) {
+	protocol.Assert(!p.busy, "a repository has one write at a time")
+	protocol.Assert(!p.group.dropping, "nothing is written to a group that is being deleted")
 	p.busy = true
 	p.group.writes++
 	return func(err error) {
@@ -243,6 +246,9 @@ func follow(state, known *pb.State, e *pb.Entry) (*pb.State, error) {
 func (p *repo) record(o *offer) {
 	state, next, checked, since := p.row.State, o.next, o.checked, o.at
 	recorded := &pb.Recorded{Epoch: o.asker.Epoch, Entry: o.Entry}
+	protocol.Assert(o.Entry.Position == p.published()+1, "only the next entry is recorded")
+	protocol.Assert(protocol.CompareEpochs(recorded.Epoch, p.group.durable) == 0 && !p.group.promising, "an entry is recorded in the epoch that is promised on disk")
+	protocol.Assert(protocol.CompareEpochs(recorded.Epoch, p.row.Recorded.GetEpoch()) != 0, "an epoch records one entry at a position")
 	p.group.recording++
 	p.exclusively(func() (err error) {
 		next, err = follow(state, next, recorded.Entry)
@@ -266,6 +272,8 @@ func (p *repo) record(o *offer) {
 }
 
 func (p *repo) publish(o *offer) {
+	protocol.Assert(o.committed, "only a committed entry is published")
+	protocol.Assert(bytes.Equal(o.Entry.Parent, p.row.State.GetId()), "an entry is published on its parent")
 	state, next, checked, e := p.row.State, o.next, o.checked, o.Entry
 	p.exclusively(func() (err error) {
 		next, err = follow(state, next, e)

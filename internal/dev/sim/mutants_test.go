@@ -148,10 +148,14 @@ var mutants = []struct{ name, file, from, to string }{
 var firstFailure = regexp.MustCompile(`seed (\d+): .*|FAIL: TestScenarios\w*/\S+`)
 
 // TestMutants builds the simulator on each mutant, through an overlay so that no
-// file changes, and demands that a scenario or a seed fails.
+// file changes, and demands that a scenario or a seed fails. The assertions are off, so that it is a broken promise that fails.
 func TestMutants(t *testing.T) {
 	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
 	require.True(t, t.Run("and those of recovery", TestScenariosOfRecovery))
+	assertions, err := filepath.Abs("../../consensus/protocol/assert.go")
+	require.NoError(t, err)
+	noAssertions := filepath.Join(t.TempDir(), "assert.go")
+	require.NoError(t, os.WriteFile(noAssertions, []byte("package protocol\nfunc Assert(bool, string) {}\n"), 0o600))
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
@@ -162,7 +166,7 @@ func TestMutants(t *testing.T) {
 			require.Equal(t, 1, strings.Count(string(source), m.from), "the mutant no longer applies: %s needs %q once", m.file, m.from)
 
 			mutated, overlay := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-			replace, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutated}})
+			replace, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutated, assertions: noAssertions}})
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
 			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o600))
