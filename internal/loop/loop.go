@@ -92,6 +92,7 @@ func Go(fn func()) {
 // It lasts until the task next waits for a Signal or a Conn. Outside a task it does nothing.
 func Detach() {
 	if t := current(); t != nil {
+		t.moves.Add(1)
 		s := &shared
 		s.mu.Lock()
 		if s.release(t.runner) {
@@ -178,6 +179,7 @@ func (s *scheduler) run() {
 func (s *scheduler) runNext(r *runner, at time.Duration) {
 	t := s.queue.pop()
 	t.state, t.runner, r.task = running, r, t
+	t.moves.Add(1)
 	s.running = append(s.running, r)
 	if s.queue.len() > 0 && at-t.readyAt > spillAfter && len(s.running) < s.processors {
 		s.addRunner()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -196,4 +197,26 @@ func TestAHangUpIsSeenWithoutAReadAndLosesNothing(t *testing.T) {
 	all, err := io.ReadAll(c)
 	require.NoError(t, err)
 	require.Equal(t, "last words", string(all))
+}
+
+func TestATaskIsReportedAsBlockedUnlessItHasDetached(t *testing.T) {
+	for _, detaches := range []bool{false, true} {
+		release, began := make(chan struct{}), make(chan stall, 1)
+		Go(func() {
+			seen := stall{current(), current().moves.Load()}
+			if detaches {
+				Detach()
+			}
+			began <- seen
+			<-release
+		})
+		seen := <-began
+		now := stall{seen.task, seen.task.moves.Load()}
+		require.Eventually(t, func() bool {
+			stacks := blockedAmong([]stall{now})
+			return len(stacks) == 1 && strings.Contains(stacks[0], "[chan receive")
+		}, time.Minute, time.Millisecond)
+		require.Equal(t, detaches, len(blockedAmong([]stall{seen})) == 0)
+		close(release)
+	}
 }

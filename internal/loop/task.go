@@ -32,6 +32,8 @@ type task struct {
 	state   taskState
 	readyAt time.Duration
 	runner  *runner
+	// moves counts its turns on a runner, and its calls of Detach.
+	moves atomic.Uint64
 	// goroutine is the coroutine's id.
 	goroutine atomic.Int64
 

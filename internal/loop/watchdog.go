@@ -51,7 +51,9 @@ func (w *watchdog) start(s *scheduler) {
 				panic(fmt.Sprint("the event loop's watchdog failed: ", err))
 			}
 			if stalled := s.detachAll(); debug {
-				logBlocked(stalled)
+				for _, stack := range blockedAmong(stalled) {
+					slog.Warn(BlockedMessage, "stack", stack)
+				}
 			}
 		}
 	}()
@@ -80,9 +82,15 @@ func (w *watchdog) beforeSleep(at, wakeAt time.Duration, busy bool) time.Duratio
 	return wakeAt
 }
 
-// detachAll detaches every task that is running, and returns the ids of their goroutines.
+// stall is a task that held up the loop, with its moves until then.
+type stall struct {
+	task  *task
+	moves uint64
+}
+
+// detachAll detaches every task that is running, and returns those.
 // Whatever blocked them may block the next ones too, so each stall in a row starts twice as many runners.
-func (s *scheduler) detachAll() (goroutines []int64) {
+func (s *scheduler) detachAll() (stalled []stall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now() < s.watchdog.expiresAt || len(s.running) == 0 {
@@ -91,7 +99,7 @@ func (s *scheduler) detachAll() (goroutines []int64) {
 	stalls.Inc()
 	for _, r := range s.running {
 		if r.task != nil {
-			goroutines = append(goroutines, r.task.goroutine.Load())
+			stalled = append(stalled, stall{r.task, r.task.moves.Load()})
 		}
 	}
 	s.running, s.watchdog.expiresAt = nil, never
@@ -100,21 +108,22 @@ func (s *scheduler) detachAll() (goroutines []int64) {
 		s.startRunner()
 	}
 	s.watchdog.streak++
-	return goroutines
+	return stalled
 }
 
-// logBlocked logs the stacks of those goroutines that wait for something. The others only lack a processor, or work for long.
-func logBlocked(goroutines []int64) {
-	if len(goroutines) == 0 {
-		return
+// blockedAmong returns the stacks of the tasks that wait for something and have not said so. The others only lack a processor, or work for long.
+func blockedAmong(stalled []stall) (stacks []string) {
+	if len(stalled) == 0 {
+		return nil
 	}
 	all := make([]byte, 16<<20)
 	for stack := range bytes.SplitSeq(all[:runtime.Stack(all, true)], []byte("\n\n")) {
-		for _, id := range goroutines {
-			state, isIt := bytes.CutPrefix(stack, fmt.Appendf(nil, "goroutine %d [", id))
-			if isIt && !bytes.HasPrefix(state, []byte("runn")) && !bytes.HasPrefix(state, []byte("coroutine")) {
-				slog.Warn(BlockedMessage, "stack", string(stack))
+		for _, s := range stalled {
+			state, isIt := bytes.CutPrefix(stack, fmt.Appendf(nil, "goroutine %d [", s.task.goroutine.Load()))
+			if isIt && s.task.moves.Load() == s.moves && !bytes.HasPrefix(state, []byte("runn")) && !bytes.HasPrefix(state, []byte("coroutine")) {
+				stacks = append(stacks, string(stack))
 			}
 		}
 	}
+	return stacks
 }
