@@ -224,8 +224,22 @@ func (r *Recovery) reviewGroups() {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(questions)) {
-		r.recoverFrom(node, questions[node])
+		r.recoverFrom(node, r.occupiedFirst(questions[node]))
 	}
+}
+
+// occupiedFirst moves the groups that hold repositories to the front. A node of a small cluster is in
+// thousands of empty groups, and its users should not wait for the pages that ask about those.
+func (r *Recovery) occupiedFirst(groups []uint32) []uint32 {
+	var occupied, empty []uint32
+	for _, group := range groups {
+		if r.Disk.GroupDigest(group) != 0 {
+			occupied = append(occupied, group)
+		} else {
+			empty = append(empty, group)
+		}
+	}
+	return append(occupied, empty...)
 }
 
 func (r *Recovery) isMember(config *pb.Config) bool {

@@ -15,14 +15,23 @@ type steppedEnv struct {
 	now    time.Time
 	timers map[time.Time][]func()
 	events int
+	sent   []*pb.Message
 }
 
 func (e *steppedEnv) Now() time.Time           { return e.now }
 func (*steppedEnv) Random() uint64             { return 1 }
 func (*steppedEnv) UpFor(string) time.Duration { return time.Hour }
 
-// NewTimer serves only the table of calls, and no call is made.
-func (*steppedEnv) NewTimer(func()) protocol.Timer { return nil }
+func (*steppedEnv) RoundTrip() time.Duration       { return time.Millisecond }
+func (e *steppedEnv) Send(_ string, m *pb.Message) { e.sent = append(e.sent, m) }
+
+// NewTimer serves only the table of calls, and no call times out.
+func (*steppedEnv) NewTimer(func()) protocol.Timer { return stoppedTimer{} }
+
+type stoppedTimer struct{}
+
+func (stoppedTimer) Reset(time.Duration) {}
+func (stoppedTimer) Stop() bool          { return false }
 
 func (e *steppedEnv) After(d time.Duration, fn func()) {
 	at := e.now.Add(d)
@@ -38,15 +47,19 @@ func (e *steppedEnv) step() {
 	e.now = e.now.Add(time.Millisecond)
 }
 
-type newDisk struct{ Disk }
+type fakeDisk struct {
+	Disk
+	digests map[uint32]uint64
+}
 
-func (newDisk) Watermark() *pb.Watermark { return &pb.Watermark{Disk: 1} }
+func (fakeDisk) Watermark() *pb.Watermark          { return &pb.Watermark{Disk: 1} }
+func (d fakeDisk) GroupDigest(group uint32) uint64 { return d.digests[group] }
 
 // A review walks every group. With one for each change, a node answered no push while a peer's disk was being refilled.
 func TestChangesOfTheMapShareAReview(t *testing.T) {
 	env := &steppedEnv{timers: map[time.Time][]func(){}}
 	r := New(Options{
-		Env: env, Self: "a", Map: protocol.NewMap(4), Log: slog.New(slog.DiscardHandler), Disk: newDisk{},
+		Env: env, Self: "a", Map: protocol.NewMap(4), Log: slog.New(slog.DiscardHandler), Disk: fakeDisk{},
 		Start: Start{NewDisk: true, ControlUp: true},
 	})
 	const gaps = 5
@@ -55,5 +68,24 @@ func TestChangesOfTheMapShareAReview(t *testing.T) {
 	}
 	if env.events == 0 || env.events > gaps {
 		t.Errorf("a change every millisecond for %v caused %d reviews, want from 1 to %d", gaps*reviewGap, env.events, gaps)
+	}
+}
+
+func TestTheFirstQuestionIsAboutTheGroupsThatHoldRepositories(t *testing.T) {
+	const groups, occupied = 4 * pageGroups, 4*pageGroups - 1
+	env, cluster := &steppedEnv{timers: map[time.Time][]func(){}}, protocol.NewMap(groups)
+	for group := range uint32(groups) {
+		cluster.Learn(&pb.Config{Group: group, Version: 1, Members: []*pb.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 2}}})
+	}
+	r := New(Options{
+		Env: env, Self: "a", Map: cluster, Log: slog.New(slog.DiscardHandler), Disk: fakeDisk{digests: map[uint32]uint64{occupied: 7}},
+		Start: Start{ControlUp: true}, Waived: func(string) bool { return false },
+	})
+	r.Review()
+	env.step()
+	r.Receive(protocol.Peer{Node: "b", Disk: 2}, protocol.AnswerTo(env.sent[0], protocol.Yes))
+	env.step()
+	if first := env.sent[1].GetAskHoldings().Configs[0].Group; first != occupied {
+		t.Errorf("the first question starts with group %d, want %d", first, occupied)
 	}
 }
