@@ -1,7 +1,0 @@
-//go:build !linux
-
-package pack
-
-import "syscall"
-
-const errCorrupted = syscall.EIO
