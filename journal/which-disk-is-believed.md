@@ -24,7 +24,7 @@ These are counts from the reports of those tests. No option below was timed: non
 | A majority of each group's peers | Not enough. A push is acknowledged by two disks, so a single peer may be the only witness of a disk's last write |
 | Save the watermarks heard with the next write to the log | They would go back in time with the data folder, and stall or fill up with it |
 | Sync each watermark before answering | A second fsync in every push |
-| **Every peer, from a file in the state folder** | Chosen. The file reaches the kernel within 5 ms and the disk within 250 ms, and nothing waits for it. A peer that is silent or remembers nothing vouches for nothing |
+| **Every peer, from a file in the state folder** | Chosen. The file is saved [within about a second](idle.md#the-watermarks), and nothing waits for it. A peer that is silent or remembers nothing vouches for nothing |
 
 Unanimity still leaves control's record unheard, and control may be the only one to know of a write. By the time that it is back the
 disk has written more, so its watermark no longer looks old. The node therefore keeps the watermark that it started with in the file
