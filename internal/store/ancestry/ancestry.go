@@ -22,26 +22,28 @@ const (
 	MaxDistance = 1 << 17
 	// freshHeight is the height of such a list's tip.
 	freshHeight = 1 << 20
+	// maxLimitedBytes ends a limited walk, for which a write waits. One commit may have 64 MiB.
+	maxLimitedBytes = 1 << 20
 )
 
 // Follow returns the list for a branch whose tip is a stored commit, given an
-// earlier list or nil. It returns nil if that takes reading more than limit commits, and limit is below MaxDistance.
+// earlier list or nil. If limit is below MaxDistance, it returns nil rather than read more commits than that, or read on after large ones.
 func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip git.ID, limit int) (*db.StoredAncestors, error) {
 	known := earlier.GetIds()
 	place := func(id git.ID) int {
 		return slices.IndexFunc(known, func(raw []byte) bool { return bytes.Equal(raw, id.Bytes()) })
 	}
 	var walked []git.ID
-	next := tip
+	next, read := tip, 0
 	for !next.IsZero() && place(next) < 0 && len(walked) < MaxDistance {
-		if len(walked) == limit {
+		if len(walked) == limit || limit < MaxDistance && read > maxLimitedBytes {
 			return nil, nil
 		}
 		header, err := git.ReadCommit(source, next)
 		if err != nil {
 			return nil, err
 		}
-		walked, next = append(walked, next), header.FirstParent()
+		walked, next, read = append(walked, next), header.FirstParent(), read+len(header.Rest)
 	}
 	top, joined := uint64(freshHeight), place(next)
 	if joined >= 0 {

@@ -3,6 +3,7 @@ package ancestry
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,4 +69,18 @@ func TestNothingThatWasForcedAwayStaysListed(t *testing.T) {
 			require.Contains(t, line, git.IDOf(id))
 		}
 	}
+}
+
+func TestALimitedWalkStopsAtALargeCommit(t *testing.T) {
+	store := gittest.NewStore(t, git.SHA1)
+	line := extend(store, nil, strings.Repeat("a", maxLimitedBytes), 5)
+	store.Lookups.Store(0)
+	list, err := Follow(store, nil, "main", line[4], 16)
+	require.NoError(t, err)
+	require.Nil(t, list)
+	require.Equal(t, 1, int(store.Lookups.Load()))
+
+	list, err = Follow(store, nil, "main", line[4], MaxDistance)
+	require.NoError(t, err)
+	requireCovers(t, list, line)
 }
