@@ -32,7 +32,7 @@ func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 	}{
 		{"a push", user.push, cost{allocations: 1030, messages: 13.8}},
 		{"a listing", user.list, cost{allocations: 145, messages: 4.6}},
-		{"a fetch", user.fetch, cost{allocations: 500, messages: 9.2}},
+		{"a fetch", user.fetch, cost{allocations: 460, messages: 6.9}},
 	} {
 		least := leastCost(c, operation.most, func() { user.run(operation.do) })
 		t.Logf("%s: %.0f allocations, %.1f messages", operation.name, least.allocations, least.messages)
