@@ -34,17 +34,16 @@ and 280 switches for a push and its reads to 350 and 204.
 
 ## The watermarks
 
-The witness's file was written within 5 ms of each rise, and synced within 250 ms. It is now written at most once a second, and then synced.
-Measured on the event loop at 14 pushes a second, that takes the nodes from 424 system calls and 175 switches for a push and its reads to 366 and 132.
+The witness's file is written within 5 ms of each rise, and synced within 250 ms. Writing it once a second was built (`68e0b86`), and taken out again.
+On the event loop at 14 pushes a second, it took the nodes from 424 system calls and 175 switches for a push and its reads to 366 and 132.
 
-Rule 20 keeps one old disk safe even if every witness has forgotten it. What is given up lies beyond the promises. Suppose that two disks of three
-are put back, and the third node crashed within a second of their last writes. It may then fail to notice, where that used to take a crash within 5 ms, or a power cut within 250.
+The argument for it was that rule 20 keeps one old disk safe even if every witness has forgotten it. But it weakened rule 16 in two ways:
 
-**A wrong guess:** that one gap would do. `SoundDisksRestartWithoutControl` failed, because the nodes of a young cluster were killed before they had saved
-each other's disks at all, and a witness that remembers nothing vouches for nothing. So the file is written as promptly as before for a second after a start, and after each new disk.
-A busy node can still take a second to save the first of those disks. If it crashes in that second while control is down, that disk's next start waits for control.
+- If two disks of three are put back, and the third node crashed within a second of their last writes, it may fail to notice.
+- A witness that remembers nothing vouches for nothing. `SoundDisksRestartWithoutControl` failed, because the nodes of a young cluster were killed before they had saved
+  each other's disks at all. Writing promptly after each new disk narrowed that, and did not close it.
 
-The simulator's seeds use the same gaps. Its scenarios keep the prompt one, and those that need a forgetful witness erase its file.
+A way to keep both would be a shared mapping of the file, which outlives the process and needs no system call. It has not been built.
 
 ## What is left
 

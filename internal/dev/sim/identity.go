@@ -14,8 +14,7 @@ import (
 // As in internal/server/node.
 const (
 	examineGap = 100 * time.Millisecond
-	saveGap    = time.Second
-	meetingGap = 5 * time.Millisecond
+	saveGap    = 5 * time.Millisecond
 	syncGap    = 250 * time.Millisecond
 )
 
@@ -51,8 +50,6 @@ type examination struct {
 	// remembered is what its own witness started with.
 	remembered []*pb.Watermark
 	saving     bool
-	// grewAt is when its file of watermarks was first written, or last got a new disk.
-	grewAt time.Time
 	// The rest is about the answers to the Recall with that id. Warned is set once one has a watermark later than the disk's.
 	recallID uint64
 	warned   bool
@@ -100,15 +97,8 @@ func (p *process) saveWatermarks() {
 		return
 	}
 	p.exam.saving = true
-	gap := saveGap
-	if p.savesAtOnce || p.exam.grewAt.IsZero() || p.witnessLoop.Now().Sub(p.exam.grewAt) < saveGap {
-		gap = meetingGap
-	}
-	p.after(p.upTo(gap), func() {
+	p.after(p.upTo(saveGap), func() {
 		written, unsynced := p.witness.Watermarks(), !slices.Equal(p.memory.written, p.memory.synced)
-		if p.exam.grewAt.IsZero() || len(written) != len(p.memory.written) {
-			p.exam.grewAt = p.witnessLoop.Now()
-		}
 		p.exam.saving, p.memory.written = false, written
 		if !unsynced {
 			p.after(p.upTo(syncGap), func() { p.memory.synced = p.memory.written })

@@ -37,8 +37,6 @@ type machine struct {
 	// process is the latest to run here, and earlier lists all before it.
 	process *process
 	earlier []*process
-	// savesAtOnce keeps its memory within meetingGap of what it hears. A scenario that needs it to forget says so.
-	savesAtOnce bool
 	// gone keeps it from starting.
 	gone bool
 	// troubles counts the faults that it is the victim of.

@@ -435,7 +435,6 @@ func newScene(t *testing.T) *scene {
 	nodes := protocol.NodesOf(w.control.config(0))
 	s := &scene{world: w, t: t, r: w.repos[0], a: w.named[nodes[0]], b: w.named[nodes[1]], c: w.named[nodes[2]], g1: w.gateways[0], g2: w.gateways[1]}
 	for _, node := range w.nodes {
-		node.savesAtOnce = true
 		if node.disk.fsync = 200 * time.Microsecond; !slices.Contains(nodes, node.name) {
 			s.d = node
 		}

@@ -25,13 +25,9 @@ import (
 const (
 	// A slot is a disk's id, starts and writes, and their checksum. None spans two sectors, so a power cut tears none.
 	slotBytes, summedBytes = 32, 24
-	// What the witness hears is written at once, or within saveGap on a busy node. Nothing waits for that,
-	// and rule 20 covers an old disk whose last writes the witnesses have forgotten.
-	saveGap = time.Second
-	// A disk that a witness has forgotten altogether cannot restart without control. New disks
-	// come together, so for saveGap after a start or a new disk the file is written within meetingGap.
-	meetingGap = 5 * time.Millisecond
-	// What has been written is synced at once, or within syncGap.
+	// What the witness hears reaches the kernel at once, or within saveGap on a busy node, and so
+	// outlives the process. It reaches the disk within syncGap. Nothing waits for either.
+	saveGap = 5 * time.Millisecond
 	syncGap = 250 * time.Millisecond
 
 	withdrawalsFile = "withdrawals"
@@ -95,39 +91,32 @@ func (f *watermarkFile) keep(ctx context.Context, log *slog.Logger, current func
 			})
 		}
 	}
-	size, grewAt := -1, time.Now()
-	write := func() (rest time.Duration) {
+	size := -1
+	write := func() {
 		data := encodeWatermarks(current())
 		_, err := f.file.WriteAt(data, 0)
 		if err == nil && size != len(data) { // The rest of a damaged file must go.
-			size, grewAt, err = len(data), time.Now(), f.file.Truncate(int64(len(data)))
+			size, err = len(data), f.file.Truncate(int64(len(data)))
 		}
 		check(err)
 		wake.Signal(f.written)
-		if time.Since(grewAt) < saveGap {
-			return meetingGap
-		}
-		return saveGap
-	}
-	flush := func() (rest time.Duration) {
-		check(f.file.Sync())
-		return syncGap
 	}
 	var syncing sync.WaitGroup
-	syncing.Go(func() { whenWoken(ctx, f.written, flush) })
-	whenWoken(ctx, f.rose, write)
+	syncing.Go(func() { whenWoken(ctx, f.written, syncGap, func() { check(f.file.Sync()) }) })
+	whenWoken(ctx, f.rose, saveGap, write)
 	syncing.Wait()
 	write()
-	flush()
+	check(f.file.Sync())
 	_ = f.file.Close() // All is synced.
 }
 
-// whenWoken calls fn after each signal, and rests for as long as fn says, until ctx ends.
-func whenWoken(ctx context.Context, signal <-chan struct{}, fn func() (rest time.Duration)) {
+// whenWoken calls fn after each signal, but at most once in gap, until ctx ends.
+func whenWoken(ctx context.Context, signal <-chan struct{}, gap time.Duration, fn func()) {
 	for ctx.Err() == nil {
 		select {
 		case <-signal:
-			_ = wake.After(ctx, fn()) // The loop checks ctx.
+			fn()
+			_ = wake.After(ctx, gap) // The loop checks ctx.
 		case <-ctx.Done():
 		}
 	}
