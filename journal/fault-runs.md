@@ -2,9 +2,46 @@
 
 The question: do the promises hold on real processes and real disks, judged only by what clients are told and
 by what the replicas' disks hold afterwards? Each check was made from the promises and the user docs, without reading the implementation.
-[The latest](#the-latest-check) ran on 25 machines. [The one before](#the-promises-and-how-each-was-judged) ran on one, and [the first](#earlier-runs-on-separate-machines) on thirteen.
+[The latest](#old-disks-and-the-event-loop) ran on one machine. [The one before](#the-check-on-25-machines) ran on 25, [an earlier one](#the-promises-and-how-each-was-judged) on one,
+and [the first](#earlier-runs-on-separate-machines) on thirteen.
 
-## The latest check
+## Old disks and the event loop
+
+Two checks cover the changes since `7eb7592`: one after recovery (rule 20) was added, and one after the event loop, the transport, the log and the HTTP server were replaced.
+Neither found a lost, split or stale answer about references. **The cluster's feed can skip events, and that is not fixed** (finding 1).
+
+A new client recorded every request and answer. It used Git 2.39, Git's protocol directly, and the API with keyed retries, on 24 repositories and three or four nodes.
+It judged them as [the check below](#method) did: against the final history, both feeds, and the exports of every replica.
+After each run it caught all seven planted violations. On `7eb7592` it found 20 lost pushes in two minutes.
+
+| Commit | Episodes | Old disks | Power cuts | Writes | Reads | Wrong answers |
+|---|---|---|---|---|---|---|
+| Before the event loop | 48 | 10 | 0 | 48,262 | 144,388 | 0 |
+| Four builds during the change | 213 | 60 | 100 | 227,628 | 644,746 | 0 |
+| b191b57 | 204 | 58 | 106 | 187,738 | 540,905 | Two episodes lost 16 events of the cluster's feed |
+
+An episode killed, stopped or paused up to three nodes, control or the gateways, and ended when `status` was healthy. Others emptied a disk, drained a node, or used `nodes trust` truthfully.
+An old disk was a copy of a data folder, with its old, its present or no state folder. It was put back while the other holder was down, paused or without its watermarks.
+A power cut shut down a node's own ext4 image without a flush, which drops unsynced writes. No request failed in an episode of one fault.
+
+### What they found
+
+1. **The cluster's feed skips events after an old disk that keeps its id.** Stop control and node 3, copy node 1's folders, push for a second, and kill nodes 1 and 2.
+   Put the copy back, delete node 2's `watermarks`, and start everything. Every push is kept, but a reader that was following never gets the next few. It gets no 410 and no `gap`.
+   On b64f22a, four such episodes left holes in 24 of 48 branches. Each repository's own feed is whole.
+   The likely cause is that the disk hands out [sequence numbers](cluster-feed.md#why-it-is-right) again that the cursor has passed.
+2. **Restarted nodes refused requests for up to a minute while a disk was refilled,** with every node up. Each change of the map made the recovery walk all 16,384 groups,
+   and a repository waited behind the questions about empty groups. Both are fixed. Refusals now end within 5 s on a busy machine, where `7eb7592` took 1 s.
+3. **A publish read up to sixteen commits of any size,** so a request after forty messages of 60 MiB was told `no quorum`. It is fixed.
+4. **A small push that full disks refused was not told why.** It is fixed.
+
+### What they left out
+
+- Partitions, lossy links, five replicas, separate machines, SSH, SHA-256 and upgrades.
+- Landings, forks, deletes and purges under faults.
+- High load: a cluster took a few hundred writes a second at most, for ten minutes at most.
+
+## The check on 25 machines
 
 It covers the changes since `6df6f7f`. It found no lost, split or stale answer about references or objects.
 
