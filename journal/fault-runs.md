@@ -18,7 +18,7 @@ After each run it caught all seven planted violations. On `7eb7592` it found 20 
 |---|---|---|---|---|---|---|
 | Before the event loop | 48 | 10 | 0 | 48,262 | 144,388 | 0 |
 | Four builds during the change | 213 | 60 | 100 | 227,628 | 644,746 | 0 |
-| b191b57 | 204 | 58 | 106 | 187,738 | 540,905 | Two episodes lost 16 events of the cluster's feed |
+| b191b57 | 204 | 58 | 106 | 187,738 | 540,905 | Two episodes lost 15 events of the cluster's feed |
 
 An episode killed, stopped or paused up to three nodes, control or the gateways, and ended when `status` was healthy. Others emptied a disk, drained a node, or used `nodes trust` truthfully.
 An old disk was a copy of a data folder, with its old, its present or no state folder. It was put back while the other holder was down, paused or without its watermarks.
