@@ -17,6 +17,8 @@ type ack struct {
 	excluded []string
 	// restarts is how often its node may have restarted by then.
 	restarts uint64
+	// early is set if the coordinator still excluded its node. That may end unseen, as acknowledgements are counted only when one comes.
+	early bool
 }
 
 // restarted voids the acknowledgements that the sender gave before. Its disk may no longer have those writes.
@@ -28,7 +30,8 @@ func (c *Coordinator) restarted(req request) {
 // acknowledge takes a member's yes, in place of any earlier one.
 func (p *poll) acknowledge(from protocol.Peer, yes *pb.Done) {
 	p.acks = slices.DeleteFunc(p.acks, func(a ack) bool { return a.Peer == from })
-	p.acks = append(p.acks, ack{from, yes.Excluded, p.term.coordinator.restarts[from.Node]})
+	c := p.term.coordinator
+	p.acks = append(p.acks, ack{from, yes.Excluded, c.restarts[from.Node], slices.Contains(c.Excluded(p.term.config), from.Node)})
 }
 
 // ackOf returns a member's acknowledgement, or nil if it has given none that this coordinator may count.
@@ -65,7 +68,7 @@ func (p *poll) isDurable() bool {
 // awaitBetterAcks has those asked again whose acknowledgements were restricted or are void.
 func (p *poll) awaitBetterAcks() {
 	for _, a := range p.acks {
-		if len(a.excluded) > 0 || p.ackOf(&pb.Member{Node: a.Node, Disk: a.Disk}) == nil {
+		if len(a.excluded) > 0 || a.early || p.ackOf(&pb.Member{Node: a.Node, Disk: a.Disk}) == nil {
 			p.await(a.Node)
 		}
 	}

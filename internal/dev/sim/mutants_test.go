@@ -137,6 +137,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"only the first objectSource is asked", "consensus/replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
 	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "consensus/coordinator/poll.go", "p.resend > stuckAfter", "false"},
+	{"an early acknowledgement is not asked for again", "consensus/coordinator/acks.go", " || a.early", ""},
 	{"nobody abdicates", "consensus/coordinator/term.go", "c.abdicate(config, req.Epoch)", ""},
 	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.client.now().Sub(p.began) >= probeGap", ""},
 	{"a snapshot is sought from the next source", "consensus/replica/repair.go", "p.repair.needSnapshot = p.published() == after", "p.repair.needSnapshot, p.repair.unhelpful = p.published() == after, source"},
