@@ -33,6 +33,10 @@ Two details took thought.
 - **A reader causes no fsync.** Publishing is lazy, so on an idle node an event shows after up to 200 ms. Showing it sooner would let a crash
   reuse a number that a reader had seen.
 
+An old disk that no witness notices keeps its id, and used to hand out numbers again that a cursor had passed. Its later changes then counted as delivered.
+An independent check found that ([fault-runs.md](fault-runs.md)). Each run now starts its numbers at the clock's microsecond, which lengthens a cursor by about a quarter.
+The count of starts could not serve, as it goes back with the disk. An id for each run in the cursor would need no clock, but changes the cursor's format. It has not been built.
+
 A first draft ended every round 50 ms after the first node had answered. A near, busy node would then have starved distant ones for ever. Now only a long poll ends so.
 
 ## Measurements

@@ -71,8 +71,14 @@ func (l *changeLog) visible(log *wal.Log) (visible, last uint64) {
 	return l.durable, l.last
 }
 
-func (s *Store) loadChangeLog() (err error) {
-	s.changes.last, err = s.lastChange(1<<64 - 2)
+// firstSequenceAt is the time that sequence number zero stands for.
+var firstSequenceAt = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// loadChangeLog starts a run's numbers at the clock's microsecond. A disk that was put back may keep its id (rule 20), and
+// has forgotten numbers that readers have seen. No run makes a change every microsecond, so the clock is past them all.
+func (s *Store) loadChangeLog() error {
+	stored, err := s.lastChange(1<<64 - 2)
+	s.changes.last = max(stored, uint64(max(time.Since(firstSequenceAt).Microseconds(), 0)))
 	return err
 }
 

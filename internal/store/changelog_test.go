@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/store/db"
 )
 
 func TestTheChangeLogSaysWhereARepositoryStood(t *testing.T) {
@@ -40,4 +42,25 @@ func TestAChangeWaitsForThoseWithLowerNumbers(t *testing.T) {
 	require.Empty(t, must(n.Changes(t.Context(), seen, 100)).Changes)
 	n.changes.end(slow)
 	require.Len(t, must(n.Changes(t.Context(), seen, 100)).Changes, 1)
+}
+
+func TestAnOldDiskUsesNoNumberThatAReaderHasSeen(t *testing.T) {
+	n, client := started(t, Options{})
+	before := n.changes.last
+	n.grow(demo, client, 3)
+	require.NoError(t, n.Sync())
+	seen := must(n.Changes(t.Context(), before, 100))
+
+	// The disk forgets those changes, as a copy from before them would have.
+	require.NoError(t, n.write(durably, func(b db.Batch) error {
+		for _, change := range seen.Changes {
+			b.Delete(db.ChangeKey(change.Sequence))
+			b.Delete(db.RepoChangeKey(change.Repo, change.Sequence))
+		}
+		return nil
+	}))
+	n.restart()
+	n.grow(demo, client, 1)
+	require.NoError(t, n.Sync())
+	require.Len(t, must(n.Changes(t.Context(), seen.Last, 100)).Changes, 1)
 }
