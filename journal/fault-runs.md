@@ -8,7 +8,7 @@ and [the first](#earlier-runs-on-separate-machines) on thirteen.
 ## Old disks and the event loop
 
 Two checks cover the changes since `7eb7592`: one after recovery (rule 20) was added, and one after the event loop, the transport, the log and the HTTP server were replaced.
-Neither found a lost, split or stale answer about references. **The cluster's feed can skip events, and that is not fixed** (finding 1).
+Neither found a lost, split or stale answer about references. **The cluster's feed skipped events** (finding 1).
 
 A new client recorded every request and answer. It used Git 2.39, Git's protocol directly, and the API with keyed retries, on 24 repositories and three or four nodes.
 It judged them as [the check below](#method) did: against the final history, both feeds, and the exports of every replica.
@@ -29,7 +29,8 @@ A power cut shut down a node's own ext4 image without a flush, which drops unsyn
 1. **The cluster's feed skips events after an old disk that keeps its id.** Stop control and node 3, copy node 1's folders, push for a second, and kill nodes 1 and 2.
    Put the copy back, delete node 2's `watermarks`, and start everything. Every push is kept, but a reader that was following never gets the next few. It gets no 410 and no `gap`.
    On b64f22a, four such episodes left holes in 24 of 48 branches. Each repository's own feed is whole.
-   The likely cause is that the disk hands out [sequence numbers](cluster-feed.md#why-it-is-right) again that the cursor has passed.
+   The disk handed out [sequence numbers](cluster-feed.md#why-it-is-right) again that the cursor had passed. It is fixed in 2b2c9d0.
+   Its author ran the same four episodes: 19 violations before the fix, and none after. The whole check has not been repeated since.
 2. **Restarted nodes refused requests for up to a minute while a disk was refilled,** with every node up. Each change of the map made the recovery walk all 16,384 groups,
    and a repository waited behind the questions about empty groups. Both are fixed. Refusals now end within 5 s on a busy machine, where `7eb7592` took 1 s.
 3. **A publish read up to sixteen commits of any size,** so a request after forty messages of 60 MiB was told `no quorum`. It is fixed.

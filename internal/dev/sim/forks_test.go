@@ -47,3 +47,25 @@ func (s *scene) forkWithAShortHistory() {
 	require.Equal(s.t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
 	require.Zero(s.t, s.counts["snapshots"])
 }
+
+// Two pushes wait for the fork's creation, which sets x without having compared it.
+func (s *scene) pushBehindAFork() {
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	parent := s.r
+	x := parent.head().refs[refX]
+	s.r = newRepo(s.world, 1, 1)
+	s.r.becomeForkOf(parent)
+	s.repos = append(s.repos, s.r)
+	creation := s.r.creation()
+	creation.Updates = []*pb.Update{update(refX, nil, x)}
+	s.twoRounds = true
+	release := s.jam(traffic{kind: settles})
+	created, moved, late := s.push(s.g1, creation), s.pushX(s.g1, x), s.push(s.g1, pushOf(update(refX, x, nil)))
+	release()
+	s.wait(time.Second)
+	s.accepted(created)
+	s.accepted(moved)
+	require.Equal(s.t, pb.Verdict_STALE, late.Outcome.GetVerdict())
+	require.NotEmpty(s.t, late.Outcome.Seen[0].Id, "x was never missing")
+}

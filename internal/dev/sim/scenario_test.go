@@ -58,6 +58,7 @@ func TestScenarios(t *testing.T) {
 		{"it discards nothing of the new lineage", (*scene).recordedAfterTheReopening},
 		{"a replica catches up with a parent before it votes on a fork", (*scene).forkOfAStaleParent},
 		{"a push that has won is not confined again", (*scene).forkWithAShortHistory},
+		{"a push behind the creation of a fork is no loser", (*scene).pushBehindAFork},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
 		{"replicas that have all diverged take a purge", (*scene).purgeWhileDiverged},
