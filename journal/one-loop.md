@@ -31,6 +31,16 @@ and `cost-sparse` for 15 s on 1,000. The loop is `4d4c2df`. Cells are the median
 | Its ms of processor time | 1.84 (1.68 to 2.10) | 1.60 (1.59 to 1.76) | **1.50** (1.42 to 1.51) |
 
 Both new builds wrote the witness's watermarks once a second, which has since been [taken out](idle.md#the-watermarks). That flatters `cost-sparse`.
+These were measured afterwards in the same way, on 1,000 repositories, for 12 and 8 s:
+
+| | `7eb7592` | The loop, at `82f032f` |
+|---|---|---|
+| `cost-sparse`, ms of processor time | 9.93 (9.30 to 11.3) | 6.12 (5.52 to 6.34) |
+| `cost-git`, ms of processor time | 15.8 (15.5 to 17.7) | 9.09 (8.47 to 9.46) |
+| Its p50, ms | 6.2 (6.1 to 7.3) | 8.2 (7.5 to 8.5) |
+| Its p99, ms | 15 (14 to 31) | 15 (15 to 16) |
+
+So with Git's connections the median wait is 2 ms longer. A likely cause is that work now queues behind TLS handshakes on one thread.
 
 **The loop was chosen**, for a tenth less processor time and a fifth of the p99 at the load where a forge lives.
 **It loses 18% when saturated**, where it uses 13 of 16 cores and the goroutines use 14.8. That cancels what the [leaner checks](lean-objects.md) gained.
