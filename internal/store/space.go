@@ -114,7 +114,7 @@ func (s *Store) synced(bytes int, took time.Duration, err error) {
 		s.options.Log.Error("a write to the disk failed", "error", err)
 		return
 	}
-	s.space.Spend(int64(bytes))
+	s.space.Flushed(int64(bytes))
 	logBytes.Add(float64(bytes))
 	syncSeconds.Observe(took.Seconds())
 }

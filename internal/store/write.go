@@ -106,6 +106,7 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 		}
 		err := c.s.space.Admit(0)
 		if err == nil {
+			c.s.space.Buffer(int64(len(one.pack)))
 			packs[i], err = c.s.log.Put(c.r.name, one.pack)
 		}
 		if err != nil {

@@ -52,6 +52,8 @@ type Meter struct {
 	Measure              func() error
 	Refusal              error
 	free, total, reserve atomic.Int64
+	// buffered is what the log has taken and not yet written, which no measurement shows.
+	buffered atomic.Int64
 }
 
 // Set takes a measurement. A reserve of zero is 1 GiB, or a twentieth of a smaller disk.
@@ -63,6 +65,15 @@ func (m *Meter) Set(freeBytes, totalBytes, reserveBytes uint64) {
 
 // Spend counts a write.
 func (m *Meter) Spend(bytes int64) { m.free.Add(-bytes) }
+
+// Buffer counts bytes that the log will write later, so that a burst of lazy writes cannot pass a floor.
+func (m *Meter) Buffer(bytes int64) { m.buffered.Add(bytes) }
+
+// Flushed is Spend for a write of the log, which may hold more than was given to Buffer. Only one caller may be in it at a time.
+func (m *Meter) Flushed(bytes int64) {
+	m.Spend(bytes)
+	m.buffered.Add(-min(bytes, m.buffered.Load()))
+}
 
 // FreeBytes returns the free space, with the reserve.
 func (m *Meter) FreeBytes() uint64 { return uint64(max(m.free.Load(), 0)) }
@@ -128,7 +139,7 @@ func (m *Meter) Watch(ctx context.Context, floor Floor, work func(context.Contex
 func (m *Meter) AllowsOpening() error { return m.has(lastBytes) }
 
 func (m *Meter) has(need int64) error {
-	if free := m.free.Load(); free < need {
+	if free := m.free.Load() - m.buffered.Load(); free < need {
 		return fmt.Errorf("%w: %d bytes are free, and this needs %d", ErrFull, max(free, 0), need)
 	}
 	return nil
