@@ -35,6 +35,8 @@ const (
 	pollGap = 200 * time.Microsecond
 	// yieldGap is how long a runner keeps its processor from other goroutines, once the runners have all the processors.
 	yieldGap = time.Millisecond
+	// delaySamples is about how many tasks' waits make up Delay.
+	delaySamples = 32
 )
 
 // scheduler is the one loop of a process. Like Go's own scheduler it is global, so that any code can call Detach.
@@ -54,6 +56,8 @@ type scheduler struct {
 	polling  bool
 	wakeAt   time.Duration
 	polledAt time.Duration
+	// delay is a moving mean of the tasks' waits in the queue, as of takenAt.
+	delay, takenAt time.Duration
 	// processors follows GOMAXPROCS.
 	processors int
 	watchdog   watchdog
@@ -101,6 +105,17 @@ func Detach() {
 		}
 		s.mu.Unlock()
 	}
+}
+
+// Delay returns how long tasks have lately waited for a thread. It falls to zero when none come.
+func Delay() time.Duration {
+	s := &shared
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.queue.len() == 0 && now()-s.takenAt > window {
+		return 0
+	}
+	return s.delay
 }
 
 // The methods below need mu.
@@ -180,6 +195,7 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 	t := s.queue.pop()
 	t.state, t.runner, r.task = running, r, t
 	t.moves.Add(1)
+	s.delay, s.takenAt = s.delay+(at-t.readyAt-s.delay)/delaySamples, at
 	s.running = append(s.running, r)
 	if s.queue.len() > 0 && at-t.readyAt > spillAfter && len(s.running) < s.processors {
 		s.addRunner()
