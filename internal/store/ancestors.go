@@ -19,14 +19,14 @@ func (v *View) Ancestors(branch string) ([][]byte, error) {
 	switch {
 	case tip == nil:
 		return nil, err
-	case string(v.h.ancestors.GetBranch()) != branch:
+	case string(v.state.ancestors.GetBranch()) != branch:
 		// Earlier releases kept none for a HEAD that is not the default branch. A read must not wait for the write that plans the task.
 		v.s.keeper.queues[ancestryTask].Add(v.r.name)
 		return nil, nil
-	case bytes.Equal(tip, v.h.ancestors.Ids[0]):
-		return v.h.ancestors.Ids[1:], nil
+	case bytes.Equal(tip, v.state.ancestors.Ids[0]):
+		return v.state.ancestors.Ids[1:], nil
 	}
-	return v.h.ancestors.Ids, nil
+	return v.state.ancestors.Ids, nil
 }
 
 func (c *change) setAncestors(list *db.StoredAncestors) {
@@ -80,18 +80,18 @@ func (s *Store) traceAncestors(name string) error {
 		return err
 	}
 	defer v.Close()
-	branch, tip, err := v.h.headTip()
-	if err != nil || tip == nil || v.h.row.Diverged || !strings.HasPrefix(branch, "refs/heads/") {
+	branch, tip, err := v.state.headTip()
+	if err != nil || tip == nil || v.state.row.Diverged || !strings.HasPrefix(branch, "refs/heads/") {
 		return err
 	}
-	source := v.h.source()
-	if v.h.ancestors == nil { // The way may be long.
+	source := v.state.source()
+	if v.state.ancestors == nil { // The way may be long.
 		if err := s.pace(); err != nil {
 			return err
 		}
 		source.Cache = pack.NewCache(privateCacheBytes)
 	}
-	list, err := ancestry.Follow(source, v.h.ancestors, branch, git.IDOf(tip), ancestry.MaxDistance)
+	list, err := ancestry.Follow(source, v.state.ancestors, branch, git.IDOf(tip), ancestry.MaxDistance)
 	if err != nil {
 		return err
 	}
@@ -100,10 +100,10 @@ func (s *Store) traceAncestors(name string) error {
 		if err != nil {
 			return err
 		}
-		if branchNow != branch || c.meta().GetPurgedMs() != v.h.meta().GetPurgedMs() || c.follows(v.h) != nil {
+		if branchNow != branch || c.meta().GetPurgedMs() != v.state.meta().GetPurgedMs() || c.follows(v.state) != nil {
 			return errOvertaken
 		}
-		if c.ancestors != v.h.ancestors { // A write has got further.
+		if c.ancestors != v.state.ancestors { // A write has got further.
 			return nil
 		}
 		c.setAncestors(list)

@@ -57,8 +57,8 @@ func (v *View) Unreached(ctx context.Context, ids []git.ID, seeHidden bool) ([]g
 func (v *View) browsable(seeHidden bool) *browse.Repo {
 	graphFile := v.commitGraphFile()
 	repo := &browse.Repo{
-		Source: v.source(), Refs: v, Head: v.h.headBranch,
-		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.h.storageID(), " ", graphFile),
+		Source: v.source(), Refs: v, Head: v.state.headBranch,
+		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.state.storageID(), " ", graphFile),
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
 		SharedGitDir: v.sharedGitDir,
 		GitDir: func() (string, io.Closer, error) {
@@ -69,7 +69,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 			return dir.Path, dir, nil
 		},
 	}
-	if settings := v.h.meta().GetSettings(); !seeHidden {
+	if settings := v.state.meta().GetSettings(); !seeHidden {
 		repo.Hidden = func(ref string) bool { return protocol.HidesFromReaders(settings, ref) }
 	}
 	return repo
@@ -77,7 +77,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 
 // commitGraphFile returns the path of the newest commit-graph, or nothing.
 func (v *View) commitGraphFile() (path string) {
-	for _, p := range v.h.published().Packs {
+	for _, p := range v.state.published().Packs {
 		if p.Bitmap {
 			path = v.r.folder.Base(p) + objects.GraphExt
 		}
@@ -87,13 +87,13 @@ func (v *View) commitGraphFile() (path string) {
 
 // readCommitGraph returns nothing if it fails: the commits are then read one by one.
 func (v *View) readCommitGraph(path string) []byte {
-	if v.h.wantsBitmap() {
+	if v.state.wantsBitmap() {
 		_ = v.s.request(repackTask, v.r.name)
 	}
 	if path == "" {
 		return nil
 	}
-	data, err := v.h.objects.ReadIndex(path, v.h.format())
+	data, err := v.state.objects.ReadIndex(path, v.state.format())
 	if errors.Is(err, git.ErrDamaged) {
 		v.s.options.Log.Error("found damage", "repo", v.r.name, "error", err)
 		v.s.options.Unsound(v.r.name)

@@ -26,8 +26,8 @@ type repo struct {
 	name   string
 	keys   db.Contents
 	folder *objects.Folder
-	// head is nil until it is loaded.
-	head    atomic.Pointer[head]
+	// state is nil until it is loaded.
+	state   atomic.Pointer[repoState]
 	loading sync.Mutex
 
 	// The locks, in the order in which they are taken. Whoever removes packs or
@@ -42,7 +42,7 @@ type repo struct {
 	pruneLost bool
 
 	pins atomic.Int32
-	// written is the log address after its last write. Until that is applied, only the head has it.
+	// written is the log address after its last write. Until that is applied, only the state has it.
 	written atomic.Uint64
 	// inFlightUntil, in Unix nanoseconds, is set by a push's check and cleared by the next publication.
 	inFlightUntil atomic.Int64
@@ -60,7 +60,7 @@ func (s *Store) newRepoCache() *cache.Cache[string, *repo] {
 	})
 }
 
-// pin returns a repository with its head loaded. The caller unpins it.
+// pin returns a repository with its state loaded. The caller unpins it.
 func (s *Store) pin(name string) (*repo, error) {
 	r := s.repos.Update(name, func(r *repo, found bool) *repo {
 		if !found {
@@ -69,18 +69,18 @@ func (s *Store) pin(name string) (*repo, error) {
 		r.pins.Add(1)
 		return r
 	})
-	if r.head.Load() != nil {
+	if r.state.Load() != nil {
 		return r, nil
 	}
 	loop.Lock(&r.loading)
 	defer r.loading.Unlock()
-	if r.head.Load() == nil {
-		h, err := s.loadHead(r)
+	if r.state.Load() == nil {
+		st, err := s.loadState(r)
 		if err != nil {
 			r.pins.Add(-1)
 			return nil, err
 		}
-		r.head.Store(h)
+		r.state.Store(st)
 	}
 	return r, nil
 }
@@ -91,7 +91,7 @@ func (r *repo) expectPublication() { r.inFlightUntil.Store(time.Now().Add(flight
 // unpin also has the cache count what the repository's use has added to its memory.
 func (r *repo) unpin() {
 	const sizeStep = 16 // Smaller changes than one part in this many are not worth the cache's lock.
-	size, charged := r.head.Load().memoryBytes(), r.charged.Load()
+	size, charged := r.state.Load().memoryBytes(), r.charged.Load()
 	if max(size-charged, charged-size) <= charged/sizeStep {
 		r.pins.Add(-1)
 		return

@@ -19,16 +19,16 @@ const (
 	lazily  durability = false
 )
 
-// change is one write to one repository: the head that it leads to, and the
+// change is one write to one repository: the state that it leads to, and the
 // batch that makes the database agree. Nothing shows until it is committed.
 type change struct {
-	head
+	repoState
 	s     *Store
 	r     *repo
-	was   *head
+	was   *repoState
 	batch db.Batch
 
-	// These change head.tables and head.objects.
+	// These change state.tables and state.objects.
 	tableChange  refs.TablesChange
 	objectChange objects.Change
 	// entry is the one that it publishes, if any.
@@ -67,8 +67,8 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 
 // begin starts a change. The caller holds r.writing.
 func (s *Store) begin(r *repo, b db.Batch) *change {
-	was := r.head.Load()
-	c := &change{head: *was, s: s, r: r, was: was, batch: b}
+	was := r.state.Load()
+	c := &change{repoState: *was, s: s, r: r, was: was, batch: b}
 	c.tableChange, c.objectChange = c.tables.Change(b), c.objects.Change(b, r.keys)
 	return c
 }
@@ -82,8 +82,8 @@ func (c *change) show(end uint64) {
 	c.tableChange.Keep(end <= s.log.Applied().Address)
 	r.written.Store(end)
 	retired := c.objectChange.Keep(func() {
-		next := c.head // A copy, which lets go of the change and the heads before it.
-		r.head.Store(&next)
+		next := c.repoState // A copy, which lets go of the change and the states before it.
+		r.state.Store(&next)
 	})
 	s.retire(retired, end)
 	if c.row.State != c.was.row.State {

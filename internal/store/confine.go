@@ -45,7 +45,7 @@ func (v *View) beyondReplaced(repo *browse.Repo, ids []git.ID, unreached reachTe
 // intakeFor returns the checker of a push to the view's repository.
 func (v *View) intakeFor(push *pb.Push) intake.Repo {
 	repo := v.s.intake(v.r.name, v.source())
-	if protocol.Confines(v.h.meta(), push) {
+	if protocol.Confines(v.state.meta(), push) {
 		repo.Foreign = func(ids []git.ID) ([]git.ID, error) { return v.foreignTo(push, ids) }
 	}
 	return repo
@@ -62,11 +62,11 @@ func (v *View) foreignTo(push *pb.Push, ids []git.ID) ([]git.ID, error) {
 		}
 		delete(left, git.IDOf(value))
 	}
-	published, err := sift(v.h.source(), left.List(), true) // An earlier push of the run may have brought the others.
+	published, err := sift(v.state.source(), left.List(), true) // An earlier push of the run may have brought the others.
 	if err != nil || len(published) == 0 {
 		return nil, err
 	}
-	if protocol.HidesObjectsFrom(v.h.meta(), push) { // Replaced values do not count, as an admin may have moved one to a hidden reference.
+	if protocol.HidesObjectsFrom(v.state.meta(), push) { // Replaced values do not count, as an admin may have moved one to a hidden reference.
 		return v.Unreached(v.s.ctx, parseIDs(published), false)
 	}
 	return v.beyondHistory(parseIDs(published))
@@ -81,22 +81,22 @@ func (v *View) Foreign(result replica.Checked) ([][]byte, error) {
 // CheckFork implements replica.View.
 func (v *View) CheckFork(push *pb.Push, meta *pb.Meta) (replica.Checked, error) {
 	loop.Detach()
-	if err := v.s.admit(v.h, push); err != nil {
+	if err := v.s.admit(v.state, push); err != nil {
 		return nil, err
 	}
 	v.r.expectPublication()
-	source := v.h.objectsOn(meta.StorageId).Source(git.Format(meta.Format))
+	source := v.state.objectsOn(meta.StorageId).Source(git.Format(meta.Format))
 	result, err := v.s.intake(v.r.name, source).Check(push, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &checked{Checked: result, storageID: v.h.storageID(), era: v.h.era}, nil
+	return &checked{Checked: result, storageID: v.state.storageID(), era: v.state.era}, nil
 }
 
 // ownOf returns those of some stored objects that a fork has itself, and not only because a relative does.
 func (v *View) ownOf(stored [][]byte) ([][]byte, error) {
-	own := v.h.unlinked()
-	linked, err := sift(own.Source(v.h.format()), stored, false)
+	own := v.state.unlinked()
+	linked, err := sift(own.Source(v.state.format()), stored, false)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func TestAForksRefusalOfADeltaTellsNothingOfARelativesObject(t *testing.T) {
 	n.run(demo, main, clean, nil).commit()
 	n.proposeFork().commit()
 	blob, commit := client.ID("HEAD:secret"), client.ID("HEAD")
-	commitSize := len(must(n.view(demo).h.source().Read(commit)).Data)
+	commitSize := len(must(n.view(demo).state.source().Read(commit)).Data)
 
 	for name, c := range map[string]struct {
 		base git.ID

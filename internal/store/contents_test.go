@@ -58,7 +58,7 @@ func TestGitReadsAnEmptyFileThatWasStoredAsADelta(t *testing.T) {
 			requireReadable()
 			require.NoError(t, n.repack(demo, nil))
 			requireReadable()
-			for _, p := range n.view(demo).h.objects.Packs {
+			for _, p := range n.view(demo).state.objects.Packs {
 				require.False(t, p.StopsGit())
 			}
 		})

@@ -39,7 +39,7 @@ func TestAFoldCopiesWhatWasPushedAndMergesOnlyIndexes(t *testing.T) {
 		files := n.glob("packs/*/*")
 		require.Len(t, files, 1)
 		require.Equal(t, 1, bytes.Count(must(os.ReadFile(files[0])), []byte("stored once")))
-		thin := n.view(demo).h.objects.Packs[0]
+		thin := n.view(demo).state.objects.Packs[0]
 		require.EqualValues(t, 3*20, thin.Objects)
 		require.LessOrEqual(t, len(thin.Indexes), 6)
 		n.requireSound(demo)
@@ -58,7 +58,7 @@ func TestAFullThinPackHasOneIndex(t *testing.T) {
 		client.Commit("more", "file", fmt.Sprint(i))
 		n.runHead(demo, client).commit()
 		n.foldNow(demo)
-		indexes = append(indexes, len(n.view(demo).h.objects.Packs[0].Indexes))
+		indexes = append(indexes, len(n.view(demo).state.objects.Packs[0].Indexes))
 	}
 	require.Equal(t, []int{1, 2, 3, 1}, indexes)
 	n.restart()
@@ -173,7 +173,7 @@ func TestAFetchFindsTheTagsOfWhatItSends(t *testing.T) {
 	first := n.ref(demo, main)
 	second := n.grow(demo, client, 1)
 	tagsOf := func(id git.ID) (tags []git.ID) {
-		require.NoError(t, n.view(demo).h.tables.Tags(id, func(tag git.ID) { tags = append(tags, tag) }))
+		require.NoError(t, n.view(demo).state.tables.Tags(id, func(tag git.ID) { tags = append(tags, tag) }))
 		return tags
 	}
 	tag := func(id git.ID) git.ID {
@@ -236,7 +236,7 @@ func TestAFullThinPackWaitsForThisReplicasTurn(t *testing.T) {
 	n.create(demo, git.SHA1)
 	n.grow(demo, client, 3)
 	n.foldNow(demo)
-	hasThinPack := func() bool { return slices.ContainsFunc(n.view(demo).h.objects.Packs, objects.Pack.Thin) }
+	hasThinPack := func() bool { return slices.ContainsFunc(n.view(demo).state.objects.Packs, objects.Pack.Thin) }
 
 	require.ErrorAs(t, n.merge(demo), new(notYet))
 	require.True(t, hasThinPack())

@@ -130,7 +130,7 @@ func TestAnIndexThatIsDamagedWhileInUseHidesNoObject(t *testing.T) {
 		_, err := read(v)
 		require.ErrorIs(t, err, git.ErrDamaged)
 	}
-	require.ErrorIs(t, v.rewrite(v.h.objects.Packs), git.ErrDamaged, "a merge would give the wrong id a right checksum")
+	require.ErrorIs(t, v.rewrite(v.state.objects.Packs), git.ErrDamaged, "a merge would give the wrong id a right checksum")
 }
 
 func TestAReferenceWithoutItsObjectIsDamage(t *testing.T) {
@@ -163,7 +163,7 @@ func (n *node) withEveryIndex() {
 	args := []string{"-c", "pack.writeReverseIndex=true", "pack-objects", "-q", "--all", "--write-bitmap-index", made}
 	made += "-" + strings.TrimSpace(string(must(dir.Git().Output(n.t.Context(), nil, args...))))
 	require.NoError(n.t, dir.WriteCommitGraph(n.t.Context(), made+objects.GraphExt))
-	p := must(v.h.objects.NewPack(1, git.SHA1, func(base string) error { return objects.Link(made, base, os.Link) }))
+	p := must(v.state.objects.NewPack(1, git.SHA1, func(base string) error { return objects.Link(made, base, os.Link) }))
 	require.NoError(n.t, n.update(demo, durably, func(c *change) error {
 		c.objectChange.DropRecents()
 		c.objectChange.AddPack(p)

@@ -31,7 +31,7 @@ func (s *Store) SetAside(repo string) error {
 	defer v.Close()
 	entry := v.Row().Recorded.GetEntry()
 	refs := discardedRefs(entry)
-	if len(refs) == 0 || v.h.storageID() == 0 { // A fork that was being created has only its parent's objects.
+	if len(refs) == 0 || v.state.storageID() == 0 { // A fork that was being created has only its parent's objects.
 		return nil
 	}
 	suffix := fmt.Sprintf("-discarded-%x", entry.Id[:8])

@@ -51,22 +51,22 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := v.downTo(space.None).layOut(out, v.writeRefs, copyFile); err != nil {
 		return Exported{}, err
 	}
-	if err := renamePacks(out, v.h.format()); err != nil {
+	if err := renamePacks(out, v.state.format()); err != nil {
 		return Exported{}, err
 	}
-	if protocol.IsFork(v.h.meta()) { // Even without links, as a repair may have brought a relative's object as a delta's base.
+	if protocol.IsFork(v.state.meta()) { // Even without links, as a repair may have brought a relative's object as a delta's base.
 		if err := s.dropUnreached(out); err != nil {
 			return Exported{}, err
 		}
 	}
-	all, err := v.h.tables.Refs.All()
+	all, err := v.state.tables.Refs.All()
 	if err != nil {
 		return Exported{}, err
 	}
 	if err := s.disk.SyncTree(out); err != nil {
 		return Exported{}, err
 	}
-	if err := v.h.published().VerifyFiles(); err != nil {
+	if err := v.state.published().VerifyFiles(); err != nil {
 		return Exported{}, fmt.Errorf("%s was written from damaged files, so export another replica: %w", out, err)
 	}
 	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, nil

@@ -296,9 +296,9 @@ func (n *node) copyFrom(source *node) {
 	v := source.view(demo)
 	snapshot := snapshotOf(n.t, v, n.row(demo).State.Position)
 	var data strings.Builder
-	mine := n.view(demo).h
-	require.NoError(n.t, v.WritePack(n.t.Context(), &data, must(v.h.tips()), must(sift(mine.source(), must(mine.tips()), true))))
-	require.NoError(n.t, n.Import(n.t.Context(), demo, v.h.storageID(), v.h.meta().Format, strings.NewReader(data.String())))
+	mine := n.view(demo).state
+	require.NoError(n.t, v.WritePack(n.t.Context(), &data, must(v.state.tips()), must(sift(mine.source(), must(mine.tips()), true))))
+	require.NoError(n.t, n.Import(n.t.Context(), demo, v.state.storageID(), v.state.meta().Format, strings.NewReader(data.String())))
 	require.NoError(n.t, n.Install(demo, snapshot))
 }
 

@@ -32,9 +32,9 @@ func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached reachTest
 	} else if unknown != nil {
 		return &pb.Fetched{Unknown: unknown}, nil
 	}
-	hides := !request.SeeHidden && len(v.h.meta().GetSettings().GetHiddenFromFetch()) > 0
-	if !hides && !protocol.IsFork(v.h.meta()) {
-		return fetch.Round(v.h.source(), request, v, budget)
+	hides := !request.SeeHidden && len(v.state.meta().GetSettings().GetHiddenFromFetch()) > 0
+	if !hides && !protocol.IsFork(v.state.meta()) {
+		return fetch.Round(v.state.source(), request, v, budget)
 	}
 	repo := v.browsable(!hides)
 	// Deltas against a have would show what it holds.
@@ -60,8 +60,8 @@ func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached reachTest
 	request = request.CloneVT()
 	request.Haves, request.Shallows = haves, slices.DeleteFunc(request.Shallows, isUnreached)
 	// Tags are indexed without their names. Git asks for those that it was told of and did not get.
-	request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(v.h.meta().GetSettings()))
-	return fetch.Round(v.h.source(), request, visibleRefs{v, repo.Hidden}, budget)
+	request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(v.state.meta().GetSettings()))
+	return fetch.Round(v.state.source(), request, visibleRefs{v, repo.Hidden}, budget)
 }
 
 // reachTest returns, in order, those of ids that no visible reference reaches.
@@ -75,7 +75,7 @@ func reachTestIn(ctx context.Context) reachTest {
 func (v *View) reachedCommits(repo *browse.Repo, raw [][]byte, unreached reachTest) ([][]byte, error) {
 	var commits []git.ID
 	for _, one := range raw {
-		if len(one) != v.h.format().Size() {
+		if len(one) != v.state.format().Size() {
 			continue
 		}
 		kind, err := repo.Source.Kind(git.IDOf(one))
@@ -112,9 +112,9 @@ func (r visibleRefs) Ref(name string) ([]byte, error) {
 // WriteRest is fetch.Write on the view. Stock Git is quick only for what a bitmap covers. It would
 // first have to wait for the rest to be repacked, so that does not count against the budget's commits.
 func (v *View) WriteRest(out io.Writer, rest *pb.Fetch, budget fetch.Budget) error {
-	uncovered := v.h.objects.Where(func(p objects.Pack) bool { return !p.Bitmap }).Size()
+	uncovered := v.state.objects.Where(func(p objects.Pack) bool { return !p.Bitmap }).Size()
 	budget.Commits += min(int(uncovered.Objects), budget.Objects) / 3
-	return fetch.Write(out, v.h.source(), rest, v, budget)
+	return fetch.Write(out, v.state.source(), rest, v, budget)
 }
 
 // FetchWhole returns an answer with its pack, or git.ErrLarge. Unless larger is set, the pack fits a message.
@@ -123,29 +123,29 @@ func (v *View) FetchWhole(request *pb.Fetch, larger bool) (*pb.Fetched, error) {
 	if larger {
 		budget = inProcess
 	}
-	return fetch.Answer(v.h.source(), request, v, budget)
+	return fetch.Answer(v.state.source(), request, v, budget)
 }
 
 // TagsOf implements fetch.Refs.
 func (v *View) TagsOf(peeled git.ID, each func(tag git.ID)) error {
-	return v.h.tables.Tags(peeled, each)
+	return v.state.tables.Tags(peeled, each)
 }
 
 // AllTags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
-func (v *View) AllTags(each func(tag, peeled git.ID)) error { return v.h.tables.AllTags(each) }
+func (v *View) AllTags(each func(tag, peeled git.ID)) error { return v.state.tables.AllTags(each) }
 
 // OnStorage returns a view of the objects on a storage id: the published one, or that of a fork whose creation is only
 // recorded. A replica that lacks those may be needed to commit the entry, and the parent may have lost them since.
 func (v *View) OnStorage(storageID uint64) (_ *View, found bool) {
-	if storageID == 0 || storageID == v.h.storageID() {
+	if storageID == 0 || storageID == v.state.storageID() {
 		return v, storageID != 0
 	}
-	for _, voted := range v.h.row.Recorded.GetEntry().GetPushes() {
+	for _, voted := range v.state.row.Recorded.GetEntry().GetPushes() {
 		if meta := voted.Outcome.GetMeta(); meta.GetStorageId() == storageID && protocol.IsFork(meta) {
-			h, state := *v.h, v.h.row.State.CloneVT()
+			st, state := *v.state, v.state.row.State.CloneVT()
 			state.Meta = meta
-			h.row, h.objects = &pb.Row{State: state}, v.h.objectsOn(storageID)
-			return v.of(&h), true
+			st.row, st.objects = &pb.Row{State: state}, v.state.objectsOn(storageID)
+			return v.of(&st), true
 		}
 	}
 	return nil, false

@@ -48,7 +48,7 @@ func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
 		n.restart()
 		require.True(t, version > 1 || n.keeper.queues[ancestryTask].Has("team/sha1"))
 		require.NoError(t, n.traceAncestors("team/sha1"))
-		tables, tags := n.view("team/sha1").h.tables, 0
+		tables, tags := n.view("team/sha1").state.tables, 0
 		require.NoError(t, tables.Tags(git.IDOf(must(tables.Refs.Get("refs/tags/v1")).Peeled), func(git.ID) { tags++ }))
 		require.Equal(t, 1, tags)
 		require.NotEmpty(t, must(n.view("team/sha1").Ancestors(main)))
@@ -108,7 +108,7 @@ func (n *node) describeRepo(out io.Writer, name string) {
 	defer v.Close()
 	row := v.Row()
 	fmt.Fprintf(out, "\n%s: group %d exists %t wrong %t purging %t packs %d recent %d\n",
-		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purgeOf(name) != nil, len(v.h.objects.Packs), v.h.objects.RecentSize().Objects)
+		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purgeOf(name) != nil, len(v.state.objects.Packs), v.state.objects.RecentSize().Objects)
 	for _, ref := range snapshotOf(n.t, v, 0).Refs {
 		fmt.Fprintf(out, "ref %s %x^%x\n", ref.Name, ref.Id, ref.Peeled)
 	}

@@ -71,7 +71,7 @@ func TestAFoldOrAMergeIsWrittenAgainAfterAFailedFsync(t *testing.T) {
 	for _, ext := range []string{".thin", ".thin", ".pack", ".idx"} { // The first makes the thin pack, and the second extends it.
 		n.grow(demo, client, 3)
 		disk.failOnce(ext)
-		work := func() error { return n.foldIf(demo, func(*head) bool { return true }) }
+		work := func() error { return n.foldIf(demo, func(*repoState) bool { return true }) }
 		if ext != ".thin" {
 			n.foldNow(demo)
 			work = func() error { return n.complete(demo, objects.Pack.Thin) }

@@ -44,7 +44,7 @@ func (v *View) addPush(repo *browse.Repo, id string, small bool) error {
 	value, found := v.s.held.Load(heldKey{v.r.name, id})
 	held, _ := value.(heldPush)
 	switch {
-	case small && (!found || held.Pack.GetStaged() || protocol.Confines(v.h.meta(), held.Push)):
+	case small && (!found || held.Pack.GetStaged() || protocol.Confines(v.state.meta(), held.Push)):
 		return git.ErrLarge
 	case !found:
 		return errNotHeld // Another replica may have it.
@@ -91,7 +91,7 @@ func (v *View) checkHeld(push *pb.Push, inline []byte) (*checked, error) {
 			_, _, err = result.Target(u.New)
 		}
 	}
-	if protocol.Confines(v.h.meta(), push) { // Or a webhook could read a foreign object, by naming it in a push.
+	if protocol.Confines(v.state.meta(), push) { // Or a webhook could read a foreign object, by naming it in a push.
 		foreign, failed := v.Foreign(result)
 		if len(foreign) > 0 {
 			return nil, &git.Missing{IDs: foreign}

@@ -86,7 +86,7 @@ func (n *node) ref(repo, name string) git.ID {
 func (n *node) has(id git.ID) bool {
 	v := n.view(demo)
 	defer v.Close()
-	return must(v.h.source().Has(id))
+	return must(v.state.source().Has(id))
 }
 
 // proposal is an entry that has been run.
@@ -227,7 +227,7 @@ func snapshotOf(t testing.TB, v *View, after uint64) *pb.Snapshot {
 }
 
 func (n *node) foldNow(repo string) {
-	require.NoError(n.t, n.foldIf(repo, func(*head) bool { return true }))
+	require.NoError(n.t, n.foldIf(repo, func(*repoState) bool { return true }))
 }
 
 // packNow moves all of a repository's recent objects to a pack of Git's.

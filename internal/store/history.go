@@ -19,8 +19,8 @@ const trimBatch = 4096
 
 // kept calls each, until it returns false, for the entries past after that are still kept.
 func (v *View) kept(after uint64, each func(*db.StoredEntry) bool) error {
-	inMemory := v.h.row.State.Position + 1 - uint64(len(v.h.newest))
-	if after >= v.h.row.State.Position {
+	inMemory := v.state.row.State.Position + 1 - uint64(len(v.state.newest))
+	if after >= v.state.row.State.Position {
 		return nil
 	}
 	more := true
@@ -40,8 +40,8 @@ func (v *View) kept(after uint64, each func(*db.StoredEntry) bool) error {
 			return err
 		}
 	}
-	for i := max(after+1, inMemory) - inMemory; more && i < uint64(len(v.h.newest)); i++ {
-		more = each(v.h.newest[i].StoredEntry)
+	for i := max(after+1, inMemory) - inMemory; more && i < uint64(len(v.state.newest)); i++ {
+		more = each(v.state.newest[i].StoredEntry)
 	}
 	return nil
 }
@@ -56,7 +56,7 @@ func (v *View) Entries(after uint64, each func(*pb.Entry) bool) error {
 		after, stopped = after+1, !each(stored.Entry)
 		return !stopped
 	})
-	if err == nil && !stopped && after < v.h.row.State.Position {
+	if err == nil && !stopped && after < v.state.row.State.Position {
 		return replica.ErrTrimmed
 	}
 	return err
@@ -75,13 +75,13 @@ func (v *View) entry(position uint64) (found *db.StoredEntry, err error) {
 
 // Keyed implements replica.View.
 func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
-	for _, logged := range slices.Backward(v.h.newest) {
+	for _, logged := range slices.Backward(v.state.newest) {
 		if voted := keyedIn(logged.Entry, key); voted != nil {
 			return voted, logged.Entry.Position, nil
 		}
 	}
 	var position uint64
-	err := v.s.db.Between(v.r.keys.Keyed(key, 0), v.r.keys.Keyed(key, v.h.row.State.Position+1), func(found, _ []byte) error {
+	err := v.s.db.Between(v.r.keys.Keyed(key, 0), v.r.keys.Keyed(key, v.state.row.State.Position+1), func(found, _ []byte) error {
 		position = db.NumberOfKey(found)
 		return nil
 	})
@@ -107,8 +107,8 @@ func keyedIn(entry *pb.Entry, key string) *pb.Voted {
 // Pack implements replica.View.
 func (v *View) Pack(position uint64, push *pb.Push) ([]byte, error) {
 	var address uint64
-	if position == v.h.row.State.Position+1 {
-		address = v.h.recordedPack(push, 0)
+	if position == v.state.row.State.Position+1 {
+		address = v.state.recordedPack(push, 0)
 	} else if stored, err := v.entry(position); err != nil {
 		return nil, err
 	} else {

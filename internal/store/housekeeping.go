@@ -149,8 +149,8 @@ func (s *Store) startHousekeeping() {
 	s.serve(foldTask, foldWorkers, s.foldIfDue)
 	s.serve(ancestryTask, lightWorkers, s.traceAncestors)
 	s.serve(mergeTask, min(lightWorkers, heavyWorkers), func(name string) error { return s.inTurn(name, s.merge) })
-	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*head).wantsBitmap) })
-	s.serve(pruneTask, 1, func(name string) error { return s.repackIfDue(name, func(*head) bool { return true }) })
+	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*repoState).wantsBitmap) })
+	s.serve(pruneTask, 1, func(name string) error { return s.repackIfDue(name, func(*repoState) bool { return true }) })
 	s.serve(relinkTask, 1, s.relinkIfDue)
 	for range heavyWorkers {
 		s.workers.Go(func() { s.keeper.prunes.Serve(s.ctx, s.pruneForPurge) })

@@ -34,7 +34,7 @@ func TestSmallPacksAreMergedAndTheOldFilesGo(t *testing.T) {
 	}
 	n.grow(demo, client, 1)
 	require.NoError(t, n.merge(demo))
-	require.Len(t, n.view(demo).h.objects.Packs, 1)
+	require.Len(t, n.view(demo).state.objects.Packs, 1)
 
 	n.restart()
 	require.Len(t, n.glob("packs/*/*.pack"), 1)
@@ -54,7 +54,7 @@ func TestARepackFindsTheDeltasBetweenFolds(t *testing.T) {
 	}
 	require.NoError(t, n.merge(demo))
 	require.NoError(t, n.repack(demo, nil))
-	require.Less(t, n.view(demo).h.objects.Packs[0].Bytes, uint64(2*text.Len()))
+	require.Less(t, n.view(demo).state.objects.Packs[0].Bytes, uint64(2*text.Len()))
 	n.requireSound(demo)
 }
 
@@ -65,8 +65,8 @@ func TestGitMergesWhatIsTooLargeForTheNode(t *testing.T) {
 		n.packNow(demo)
 	}
 	v := n.view(demo)
-	inputs := v.h.published()
-	merged, err := inputs.NewPack(v.h.storageID(), v.h.format(), func(base string) error { return v.mergeByGit(base, inputs) })
+	inputs := v.state.published()
+	merged, err := inputs.NewPack(v.state.storageID(), v.state.format(), func(base string) error { return v.mergeByGit(base, inputs) })
 	require.NoError(t, err)
 	require.ElementsMatch(t, must(inputs.IDs()), must(merged.IDs()))
 }
@@ -173,7 +173,7 @@ func TestAPurgeSparesWhatIsForcedAwayAfterIt(t *testing.T) {
 	copied, v := newNode(t, Options{}), n.view(demo)
 	var objects bytes.Buffer
 	require.NoError(t, v.WritePack(t.Context(), &objects, [][]byte{after.Bytes()}, nil))
-	require.NoError(t, copied.Import(t.Context(), demo, v.h.storageID(), pb.ObjectFormat_SHA1, &objects))
+	require.NoError(t, copied.Import(t.Context(), demo, v.state.storageID(), pb.ObjectFormat_SHA1, &objects))
 	snapshot := snapshotOf(t, v, 0)
 	require.NoError(t, copied.Install(demo, snapshot))
 	require.NoError(t, copied.purge())
@@ -260,7 +260,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 			n.foldNow(demo)
 			n.forceAway(client, secret+" staged", n.stageHead)
 			n.forceAway(client, secret+" in the log", n.runHead)
-			require.NoError(t, n.quarantine(n.view(demo).r, n.view(demo).h))
+			require.NoError(t, n.quarantine(n.view(demo).r, n.view(demo).state))
 			require.NoError(t, n.Sync())
 			require.GreaterOrEqual(t, len(n.filesWith(secret)), 6)
 
@@ -296,8 +296,8 @@ func TestMergesGoOnDuringARepack(t *testing.T) {
 		n.packNow(demo)
 	}
 	require.NoError(t, n.merge(demo))
-	require.Len(t, r.head.Load().objects.Packs, 2)
-	require.Equal(t, began.h.objects.Packs[0].Name, r.head.Load().objects.Packs[0].Name)
+	require.Len(t, r.state.Load().objects.Packs, 2)
+	require.Equal(t, began.state.objects.Packs[0].Name, r.state.Load().objects.Packs[0].Name)
 }
 
 func TestDropDestroysAGroupAndKeepsItsPromise(t *testing.T) {
@@ -340,7 +340,7 @@ func TestALargeRepositoryGetsABitmapAndACommitGraph(t *testing.T) {
 	odd := client.Pipe(fmt.Appendf(nil, atTheEndOfTime, client.ID("HEAD^{tree}"), client.ID("HEAD")), "hash-object", "-w", "--literally", "-t", "commit", "--stdin")
 	client.Git("update-ref", "HEAD", client.Git("commit-tree", "-m", "later", "-p", string(bytes.TrimSpace(odd)), "HEAD^{tree}"))
 	n.stageHead(demo, client).commit()
-	require.Eventually(t, func() bool { return n.view(demo).h.objects.Packs[0].Bitmap }, timeout, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return n.view(demo).state.objects.Packs[0].Bitmap }, timeout, 20*time.Millisecond)
 
 	v := n.view(demo)
 	dir, err := v.GitDir()
@@ -364,8 +364,8 @@ func TestHousekeepingKeepsUpBesidePushes(t *testing.T) {
 		n.runHead(demo, client).commit()
 	}
 	require.Eventually(t, func() bool {
-		h := n.view(demo).h
-		return !h.objects.RecentSize().Exceeds(foldSize) && len(h.objects.Packs) <= maxLoosePacks
+		st := n.view(demo).state
+		return !st.objects.RecentSize().Exceeds(foldSize) && len(st.objects.Packs) <= maxLoosePacks
 	}, timeout, 20*time.Millisecond)
 	n.requireSound(demo)
 	require.Empty(t, unsound)
@@ -388,7 +388,9 @@ func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
 		func() error { return cmp.Or(n.purge(), n.cleanLog(time.Now(), 0)) },
 		func() error { return n.repack(demo, nil) },
 		func() error { return cmp.Or(n.merge(demo), n.scrub(demo)) },
-		func() error { return cmp.Or(n.foldIf(demo, func(*head) bool { return true }), n.traceAncestors(demo)) },
+		func() error {
+			return cmp.Or(n.foldIf(demo, func(*repoState) bool { return true }), n.traceAncestors(demo))
+		},
 		func() error { return n.complete(demo, func(p objects.Pack) bool { return len(p.Indexes) > 1 }) },
 	} {
 		chores.Go(func() {
@@ -437,7 +439,7 @@ func TestAVerificationThatARepackOvertakesStartsAgain(t *testing.T) {
 		v := n.view(demo)
 		defer v.Close()
 		if results == nil {
-			old := v.r.folder.Base(v.h.objects.Packs[0])
+			old := v.r.folder.Base(v.state.objects.Packs[0])
 			require.NoError(t, n.repack(demo, nil))
 			_ = os.Remove(old + ".pack") // As happens once the repack is durable.
 		}

@@ -41,18 +41,18 @@ func (v *View) GitDirOfTags() (*gitdir.Dir, error) { return v.forStockGit().gitD
 func (v *View) forStockGit() *View {
 	// If either fails, as on a full disk, Git is only slower.
 	_ = v.s.run("complete", v.r.name, func() error { return v.s.complete(v.r.name, largeThinPack) })
-	now := v.r.head.Load()
+	now := v.r.state.Load()
 	if now.wantsBitmap() {
 		_ = v.s.request(repackTask, v.r.name)
 	}
 	if slices.ContainsFunc(now.objects.Packs, objects.Pack.StopsGit) { // Until then each layout rewrites that pack.
 		_ = v.s.request(pruneTask, v.r.name)
 	}
-	h := *v.h
-	if now.era == h.era && now.storageID() == h.storageID() {
-		h.objects = now.objects
+	st := *v.state
+	if now.era == st.era && now.storageID() == st.storageID() {
+		st.objects = now.objects
 	}
-	return v.of(&h)
+	return v.of(&st)
 }
 
 func (v *View) checkedGitDir() (*gitdir.Dir, error) {
@@ -66,7 +66,7 @@ func (v *View) uncheckedGitDir() (*gitdir.Dir, error) { return v.gitDirWith(v.wr
 
 func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
 	var largest uint64
-	published := v.h.published()
+	published := v.state.published()
 	if err := published.VerifyIndexes(); err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
 	if copied <= smallLayoutBytes {
 		v = v.downTo(space.Purge)
 	}
-	if err := v.s.space.Expect(v.h.objects.Floor(), copied); err != nil {
+	if err := v.s.space.Expect(v.state.objects.Floor(), copied); err != nil {
 		return nil, err
 	}
 	if err := v.layOut(dir.Path, refs, v.link); err != nil {
@@ -98,19 +98,19 @@ func (s *Store) Touch() {
 
 // layOut makes dir a bare repository. It goes on past damage, so that what is sound can be set aside.
 func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, to string) error) error {
-	if err := v.s.space.Take(v.h.objects.Floor(), newFilesBytes); err != nil {
+	if err := v.s.space.Take(v.state.objects.Floor(), newFilesBytes); err != nil {
 		return err
 	}
-	head, headErr := v.h.headBranch()
-	if err := stock.Init(dir, v.h.format(), cmp.Or(head, "refs/heads/main")); err != nil {
+	head, headErr := v.state.headBranch()
+	if err := stock.Init(dir, v.state.format(), cmp.Or(head, "refs/heads/main")); err != nil {
 		return err
 	}
-	metered := func(file io.Writer) error { return refs(v.h.objects.Scratch().Metered(file)) }
+	metered := func(file io.Writer) error { return refs(v.state.objects.Scratch().Metered(file)) }
 	if err := v.s.disk.Create(filepath.Join(dir, "packed-refs"), metered); err != nil {
 		return err
 	}
 	errs := []error{headErr}
-	packs, published, source := filepath.Join(dir, "objects", "pack"), v.h.published(), v.h.source()
+	packs, published, source := filepath.Join(dir, "objects", "pack"), v.state.published(), v.state.source()
 	source.Cache = pack.NewCache(privateCacheBytes) // The store's cache could hide damage.
 	for _, p := range published.Packs {
 		base := filepath.Join(packs, p.Name)
@@ -119,7 +119,7 @@ func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, t
 			continue
 		}
 		if p.StopsGit() {
-			alone := published.Only(p).Source(v.h.format())
+			alone := published.Only(p).Source(v.state.format())
 			alone.Cache = source.Cache
 			errs = append(errs, published.Only(p).WritePack(base, alone))
 			continue

@@ -41,7 +41,7 @@ func TestEverythingWorksAtTheLimitOfHardLinks(t *testing.T) {
 		func() { n.proposeFork().commit() },
 		func() { n.requireSound(demo) },
 		func() { n.requireSound(demoFork) },
-		func() { v := n.view(demoFork); require.NoError(t, n.quarantine(v.r, v.h)) },
+		func() { v := n.view(demoFork); require.NoError(t, n.quarantine(v.r, v.state)) },
 		func() { require.NoError(t, n.repack(demoFork, nil)) },
 		func() { require.NoError(t, n.repack(demo, nil)) },
 		func() { n.orderPrune(); require.NoError(t, n.purge()); require.NoError(t, n.purge()) },
@@ -60,7 +60,7 @@ func TestEverythingWorksAtTheLimitOfHardLinks(t *testing.T) {
 func TestForksShareANewCopyBeforeTheLinksRunOut(t *testing.T) {
 	n, _ := withBulk(t)
 	v, dir := n.view(demo), t.TempDir()
-	path := v.r.folder.Base(v.h.objects.Packs[0]) + ".pack"
+	path := v.r.folder.Base(v.state.objects.Packs[0]) + ".pack"
 	for i := range maxForkLinks {
 		require.NoError(t, os.Link(path, filepath.Join(dir, strconv.Itoa(i))))
 	}

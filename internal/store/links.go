@@ -88,8 +88,8 @@ func (s *Store) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte,
 	if err := from.giveTo(repo, meta.StorageId); err != nil {
 		return false, nil, err
 	}
-	commits, err = from.h.tips()
-	return true, append(commits, from.h.ancestors.GetIds()...), err
+	commits, err = from.state.tips()
+	return true, append(commits, from.state.ancestors.GetIds()...), err
 }
 
 // giveTo durably lists links to the donor's objects on a storage id of a fork, unless that is published and has objects.
@@ -121,14 +121,14 @@ func (d *donor) giveTo(repo string, storageID uint64) error {
 // linkInto makes durable links to all of the donor's objects, but for the packs that present has.
 func (d *donor) linkInto(set *objects.Set, storageID uint64, present []objects.Pack) (made []objects.Pack, _ error) {
 	add := func(origin, originName string, write func(base string) error) error {
-		p, err := set.NewPack(storageID, d.h.format(), write)
+		p, err := set.NewPack(storageID, d.state.format(), write)
 		if err == nil {
 			p.Origin, p.OriginName = origin, originName
 			made = append(made, p)
 		}
 		return err
 	}
-	published := d.h.published()
+	published := d.state.published()
 	for _, p := range published.Packs {
 		origin, name := cmp.Or(p.Origin, d.r.name), cmp.Or(p.OriginName, p.Name)
 		if p.Thin() || slices.ContainsFunc(present, func(q objects.Pack) bool { return q.OriginName == name }) {
@@ -139,7 +139,7 @@ func (d *donor) linkInto(set *objects.Set, storageID uint64, present []objects.P
 		}
 	}
 	if rest := published.Where(objects.Pack.Thin); rest.Size().Objects > 0 {
-		source := d.h.source()
+		source := d.state.source()
 		source.Cache = pack.NewCache(privateCacheBytes)
 		err := add(d.r.name, "", func(base string) error { return rest.WritePack(base, source) })
 		if errors.Is(err, git.ErrDamaged) { // It is the donor's damage, and not the fork's.
@@ -164,10 +164,10 @@ func (s *Store) donorFor(repo string, meta *pb.Meta, suits func(*View) (bool, er
 	if err != nil {
 		return nil, err
 	}
-	if v.h.published().Where(objects.Pack.Thin).Size().Bytes > maxCopiedBytes {
+	if v.state.published().Where(objects.Pack.Thin).Size().Bytes > maxCopiedBytes {
 		v.Close()
 		// If either fails, as during a repack, those objects are copied.
-		_ = s.run("fold", name, func() error { return s.foldIf(name, func(*head) bool { return true }) })
+		_ = s.run("fold", name, func() error { return s.foldIf(name, func(*repoState) bool { return true }) })
 		_ = s.run("complete", name, func() error { return s.complete(name, objects.Pack.Thin) })
 		v, err = s.Read(name)
 		if err != nil {
@@ -191,7 +191,7 @@ func (s *Store) findDonor(repo string, meta *pb.Meta, suits func(*View) (bool, e
 			return false
 		}
 		defer v.Close()
-		ok := v.canGive(repo, meta) && (name == meta.ForkOf || name == family || !v.h.hasLinks())
+		ok := v.canGive(repo, meta) && (name == meta.ForkOf || name == family || !v.state.hasLinks())
 		if ok {
 			ok, err = suits(v)
 		}
@@ -216,19 +216,21 @@ func (s *Store) findDonor(repo string, meta *pb.Meta, suits func(*View) (bool, e
 
 // canGive reports whether a fork may link to the view's packs. It never takes back its own, which it may be destroying.
 func (v *View) canGive(fork string, meta *pb.Meta) bool {
-	return v.r.name != fork && !v.h.row.Diverged && v.h.format() == git.Format(meta.Format) &&
-		v.h.published().Size().Objects > 0 && !v.h.linksTo(fork)
+	return v.r.name != fork && !v.state.row.Diverged && v.state.format() == git.Format(meta.Format) &&
+		v.state.published().Size().Objects > 0 && !v.state.linksTo(fork)
 }
 
-func (h *head) hasLinks() bool { return slices.ContainsFunc(h.objects.Packs, objects.Pack.Linked) }
+func (st *repoState) hasLinks() bool {
+	return slices.ContainsFunc(st.objects.Packs, objects.Pack.Linked)
+}
 
 // unlinked returns the published objects that are not in linked packs.
-func (h *head) unlinked() objects.Set {
-	return h.published().Where(func(p objects.Pack) bool { return !p.Linked() })
+func (st *repoState) unlinked() objects.Set {
+	return st.published().Where(func(p objects.Pack) bool { return !p.Linked() })
 }
 
-func (h *head) linksTo(origin string) bool {
-	return slices.ContainsFunc(h.objects.Packs, func(p objects.Pack) bool { return p.Origin == origin })
+func (st *repoState) linksTo(origin string) bool {
+	return slices.ContainsFunc(st.objects.Packs, func(p objects.Pack) bool { return p.Origin == origin })
 }
 
 // eachFork calls each for the repositories of a family whose names have a ~.
@@ -278,7 +280,7 @@ func (s *Store) searchLinks(origin string) error {
 	defer f.mu.Unlock()
 	f.searches++
 	return s.eachFork(protocol.FamilyOf(origin), func(v *View) error {
-		if !v.h.linksTo(origin) {
+		if !v.state.linksTo(origin) {
 			return nil
 		}
 		return s.update(v.r.name, lazily, func(c *change) error {
@@ -307,8 +309,8 @@ func (s *Store) isPurgingFamily(repo string) bool {
 }
 
 // suspectOrigins has the repositories checked whose packs a damaged fork links to, as the files are the same.
-func (h *head) suspectOrigins(s *Store) {
-	for _, p := range h.objects.Packs {
+func (st *repoState) suspectOrigins(s *Store) {
+	for _, p := range st.objects.Packs {
 		if p.Linked() {
 			s.options.Unsound(p.Origin)
 		}

@@ -89,7 +89,7 @@ func TestARecordedForkOutlivesARestartAndItsParentsPurge(t *testing.T) {
 	require.NoError(t, fork.publish())
 	require.NoError(t, n.purge())
 	require.False(t, must(n.Remains(demo, n.row(demo).State, nil)).Purging)
-	require.False(t, n.view(demoFork).h.hasLinks())
+	require.False(t, n.view(demoFork).state.hasLinks())
 	n.requireSound(demoFork)
 }
 
@@ -177,7 +177,7 @@ func TestAPruneReachesTheLinksThatAFailureLeftUnlisted(t *testing.T) {
 	client.Commit("more", "file", "in a second pack")
 	n.stageHead(demo, client).commit()
 	v := n.view(demo)
-	index := v.r.folder.Base(v.h.objects.Packs[1]) + objects.IndexExt
+	index := v.r.folder.Base(v.state.objects.Packs[1]) + objects.IndexExt
 	require.NoError(t, os.Rename(index, index+".away"))
 	_, _, err := n.Link(demoFork, &pb.Meta{StorageId: 7, ForkOf: demo})
 	require.ErrorIs(t, err, os.ErrNotExist)
@@ -194,7 +194,7 @@ func TestAPruneReachesTheLinksOfAForkThatWasSetAside(t *testing.T) {
 		"with its disk": (*node).quarantineDisk,
 		"alone": func(n *node) {
 			v := n.view(demoFork)
-			require.NoError(n.t, n.quarantine(v.r, v.h))
+			require.NoError(n.t, n.quarantine(v.r, v.state))
 			require.NoError(n.t, n.Drop(n.group(demo)))
 		},
 	} {

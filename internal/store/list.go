@@ -14,8 +14,8 @@ import (
 // Row implements replica.Store. Its State is never nil.
 func (s *Store) Row(repo string) (*pb.Row, error) {
 	// If it is not in memory, the database is up to date.
-	if r, found := s.repos.Peek(repo); found && r.head.Load() != nil {
-		return r.head.Load().row, nil
+	if r, found := s.repos.Peek(repo); found && r.state.Load() != nil {
+		return r.state.Load().row, nil
 	}
 	stored, _, err := s.loadRow(repo)
 	if err != nil {
@@ -26,10 +26,10 @@ func (s *Store) Row(repo string) (*pb.Row, error) {
 
 // Head returns the branch that HEAD points to in a repository with that row. It loads nothing, so a listing evicts nothing.
 func (s *Store) Head(repo string, row *pb.Row) (string, error) {
-	if r, found := s.repos.Peek(repo); found && r.head.Load() != nil {
-		return r.head.Load().headBranch()
+	if r, found := s.repos.Peek(repo); found && r.state.Load() != nil {
+		return r.state.Load().headBranch()
 	}
-	stored := head{row: row, tables: refs.Tables{Refs: refs.Stored(s.db, db.ContentsOf(s.group(repo), repo))}}
+	stored := repoState{row: row, tables: refs.Tables{Refs: refs.Stored(s.db, db.ContentsOf(s.group(repo), repo))}}
 	return stored.headBranch()
 }
 

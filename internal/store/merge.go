@@ -25,14 +25,14 @@ var maxOwnMerge = objects.Size{Objects: 1 << 16, Bytes: 32 << 20}
 
 func fullThinPack(p objects.Pack) bool { return p.Thin() && p.Size().Exceeds(objects.FullThinPack) }
 
-func (h *head) wantsMerge() bool {
-	return slices.ContainsFunc(h.objects.Packs, fullThinPack) || len(h.mergeable(nil)) > 0
+func (st *repoState) wantsMerge() bool {
+	return slices.ContainsFunc(st.objects.Packs, fullThinPack) || len(st.mergeable(nil)) > 0
 }
 
 // mergeable returns the smallest packs of Git's, so many that each of the others
 // is at least twice as large as they are together, or none. It leaves out the claimed.
-func (h *head) mergeable(claimed []objects.Pack) []objects.Pack {
-	packs := h.published().Where(func(p objects.Pack) bool {
+func (st *repoState) mergeable(claimed []objects.Pack) []objects.Pack {
+	packs := st.published().Where(func(p objects.Pack) bool {
 		return !p.Thin() && !p.Bitmap && !p.Linked() && !p.Remainder && !objects.Among(claimed)(p)
 	}).Packs
 	if len(packs) <= maxLoosePacks {
@@ -67,12 +67,12 @@ func (s *Store) merge(name string) error {
 	defer r.merging.Unlock()
 	v := r.view()
 	defer v.Close()
-	if inputs := v.h.mergeable(r.claimed); len(inputs) > 0 {
+	if inputs := v.state.mergeable(r.claimed); len(inputs) > 0 {
 		if err := v.rewrite(inputs); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(v.h.objects.Packs, fullThinPack) {
+	if slices.ContainsFunc(v.state.objects.Packs, fullThinPack) {
 		return wait
 	}
 	return nil
@@ -86,7 +86,7 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 	}
 	defer r.unpin()
 	wanted := func(p objects.Pack) bool { return p.Thin() && due(p) }
-	if !slices.ContainsFunc(r.head.Load().objects.Packs, wanted) {
+	if !slices.ContainsFunc(r.state.Load().objects.Packs, wanted) {
 		return nil
 	}
 	r.merging.Lock()
@@ -94,7 +94,7 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 	r.folding.Lock()
 	v := r.view()
 	defer v.Close()
-	inputs := v.h.published().Where(func(p objects.Pack) bool { return wanted(p) && !objects.Among(r.claimed)(p) }).Packs
+	inputs := v.state.published().Where(func(p objects.Pack) bool { return wanted(p) && !objects.Among(r.claimed)(p) }).Packs
 	r.completing = inputs
 	r.folding.Unlock()
 	defer func() {
@@ -113,18 +113,18 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 // rewrite replaces some of the view's packs by one of Git's. The caller holds r.merging.
 func (v *View) rewrite(inputs []objects.Pack) error {
 	v = v.downTo(space.Growth)
-	set := v.h.objects.Only(inputs...)
+	set := v.state.objects.Only(inputs...)
 	if err := v.s.space.Expect(space.Growth, set.Size().Bytes); err != nil {
 		return err
 	}
-	made, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
+	made, err := v.state.objects.NewPack(v.state.storageID(), v.state.format(), func(base string) error {
 		if inputs[0].Thin() {
-			return v.h.published().WriteCompleted(base, inputs[0], pack.NewCache(privateCacheBytes))
+			return v.state.published().WriteCompleted(base, inputs[0], pack.NewCache(privateCacheBytes))
 		}
 		if set.Size().Exceeds(maxOwnMerge) {
 			return v.mergeByGit(base, set)
 		}
-		source := set.Source(v.h.format())
+		source := set.Source(v.state.format())
 		source.Cache = pack.NewCache(privateCacheBytes)
 		return set.WritePack(base, source)
 	})
@@ -137,12 +137,12 @@ func (v *View) rewrite(inputs []objects.Pack) error {
 	}
 	return v.s.update(v.r.name, lazily, func(c *change) error {
 		c.objectChange.ReplacePacks(objects.Among(inputs), made)
-		return c.follows(v.h)
+		return c.follows(v.state)
 	})
 }
 
 func (v *View) mergeByGit(base string, inputs objects.Set) error {
-	only := v.of(&head{row: v.h.row, objects: inputs})
+	only := v.of(&repoState{row: v.state.row, objects: inputs})
 	dir, err := only.uncheckedGitDir()
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ var (
 	freeBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "quorate_store_free_bytes", Help: "Free space on the data folder's disk.",
 	})
-	headLoads = promauto.NewCounter(prometheus.CounterOpts{
+	stateLoads = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_store_loads_total", Help: "Repositories read from the disk because they were not in memory.",
 	})
 	choresWaiting = promauto.NewGaugeVec(prometheus.GaugeOpts{

@@ -16,7 +16,7 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 	for name, orphan := range map[string]func(*node){
 		"a replica of a group that left": func(n *node) {
 			v := n.view(demo)
-			require.NoError(n.t, n.quarantine(v.r, v.h))
+			require.NoError(n.t, n.quarantine(v.r, v.state))
 			require.NoError(n.t, n.Drop(n.group(demo)))
 		},
 		"a disk without its manifest and its log": func(n *node) {

@@ -31,11 +31,11 @@ var errGitFailed = errors.New("git could not repack")
 // repacked returns the packs that replace the view's, durable but not yet listed. The donor may be nil.
 // It returns those that it has made after an error too.
 func (v *View) repacked(ctx context.Context, from *donor, purge bool) (packs []objects.Pack, err error) {
-	if err := context.Cause(ctx); err != nil || len(v.h.published().Packs) == 0 {
+	if err := context.Cause(ctx); err != nil || len(v.state.published().Packs) == 0 {
 		return nil, err
 	}
 	if from != nil {
-		packs, err = from.linkInto(&v.h.objects, v.h.storageID(), nil)
+		packs, err = from.linkInto(&v.state.objects, v.state.storageID(), nil)
 		if err != nil {
 			return packs, err
 		}
@@ -57,7 +57,7 @@ func (v *View) extendForPurge(ctx context.Context, linked []objects.Pack) ([]obj
 			return packs, err
 		}
 	}
-	size := v.h.published().Size()
+	size := v.state.published().Size()
 	limit := purgeGitTime + time.Duration(size.Bytes>>20)*time.Second + time.Duration(size.Objects)*time.Millisecond/2
 	timed, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -74,7 +74,7 @@ func (v *View) extendForPurge(ctx context.Context, linked []objects.Pack) ([]obj
 
 // extendByGit adds to the linked packs, if there are any, one of whatever else the references and the history reach.
 func (v *View) extendByGit(ctx context.Context, linked []objects.Pack) ([]objects.Pack, error) {
-	p, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
+	p, err := v.state.objects.NewPack(v.state.storageID(), v.state.format(), func(base string) error {
 		if len(linked) > 0 {
 			return v.writeRemainder(ctx, base, linked)
 		}
@@ -100,7 +100,7 @@ func (v *View) discard(packs []objects.Pack) {
 
 // writeReachable writes a pack of what the references and the history reach.
 func (v *View) writeReachable(ctx context.Context, base string) error {
-	size := v.h.published().Size()
+	size := v.state.published().Size()
 	dir, err := v.checkedGitDir()
 	if err != nil {
 		return err
@@ -137,14 +137,14 @@ func (v *View) writeReachable(ctx context.Context, base string) error {
 func (v *View) searchMerged(ctx context.Context, dir *gitdir.Dir) error {
 	packs, flags := filepath.Join(dir.Path, "objects", "pack"), []string{"--no-reuse-delta"}
 	var merged []string
-	for _, p := range v.h.published().Packs {
+	for _, p := range v.state.published().Packs {
 		if (p.Merged || p.Thin()) && p.Bytes <= maxSearchedBytes {
 			merged = append(merged, filepath.Join(packs, p.Name))
 		} else {
 			flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
 		}
 	}
-	roomy := v.s.space.Admit(2*v.h.published().Size().Bytes) == nil // The search takes a second copy, and only saves some bytes.
+	roomy := v.s.space.Admit(2*v.state.published().Size().Bytes) == nil // The search takes a second copy, and only saves some bytes.
 	if merged == nil || !roomy {
 		return nil
 	}

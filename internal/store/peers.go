@@ -46,7 +46,7 @@ func (s *Store) importDownTo(
 		return err
 	}
 	defer v.Close()
-	source := v.h.objectsOn(storageID).Source(git.Format(format))
+	source := v.state.objectsOn(storageID).Source(git.Format(format))
 	checker := s.intake(repo, source)
 	source.Scratch = s.objects.Scratch[floor]
 	if err := checker.Stage(ctx, intake.Trusted, raw+objects.PackExt); err != nil {
@@ -63,7 +63,7 @@ func (s *Store) importDownTo(
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
-		if c.era != v.h.era {
+		if c.era != v.state.era {
 			return replica.ErrRecheck
 		}
 		p, err := c.objects.NewPack(storageID, source.Format(), func(base string) error { return objects.Link(raw, base, s.disk.FS.Link) })
@@ -85,7 +85,7 @@ func (s *Store) Lacks(repo string, storageID uint64, format pb.ObjectFormat, ids
 		return nil, err
 	}
 	defer v.Close()
-	return sift(v.h.objectsOn(storageID).Source(git.Format(format)), ids, false)
+	return sift(v.state.objectsOn(storageID).Source(git.Format(format)), ids, false)
 }
 
 // sift returns those of ids that a source holds, or those that it does not.
@@ -103,7 +103,7 @@ func sift(source *pack.Source, ids [][]byte, held bool) (result [][]byte, err er
 // WritePack writes a thin pack of what wants reach and haves do not. Haves
 // that are not here are ignored; wants that are not give a *git.Missing.
 func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte) error {
-	source := v.h.source()
+	source := v.state.source()
 	missing, err := sift(source, wants, false)
 	if len(missing) > 0 {
 		return &git.Missing{IDs: missing[:1]}

@@ -256,12 +256,12 @@ func (s *Store) sweepUnlessBusy(name string) error {
 	defer r.folding.Unlock()
 	r.writing.Lock()
 	children, err := os.ReadDir(folder)
-	h := r.head.Load()
+	st := r.state.Load()
 	r.writing.Unlock()
 	strays := map[string]bool{}
 	for _, child := range children {
 		base := strings.TrimSuffix(child.Name(), filepath.Ext(child.Name()))
-		if !slices.ContainsFunc(h.objects.Packs, func(p objects.Pack) bool { return p.Name == base }) {
+		if !slices.ContainsFunc(st.objects.Packs, func(p objects.Pack) bool { return p.Name == base }) {
 			strays[child.Name()] = true
 		}
 	}

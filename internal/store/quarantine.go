@@ -83,22 +83,22 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 		return err
 	}
 	defer v.Close()
-	tips, err := v.h.tips()
+	tips, err := v.state.tips()
 	if err != nil {
 		return err
 	}
-	tips, err = sift(v.h.source(), tips, true)
+	tips, err = sift(v.state.source(), tips, true)
 	if err == nil {
 		err = v.verifyObjects(ctx, tips)
 	}
-	for _, p := range v.h.objects.Packs {
-		err = errors.Join(err, v.h.source().Explain(p.Probe()))
+	for _, p := range v.state.objects.Packs {
+		err = errors.Join(err, v.state.source().Explain(p.Probe()))
 	}
 	if !errors.Is(err, git.ErrDamaged) {
 		return err
 	}
 	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
-	v.h.suspectOrigins(s)
+	v.state.suspectOrigins(s)
 	return s.update(repo, durably, func(c *change) error {
 		c.dropObjects(0)
 		c.markDiverged()
@@ -106,10 +106,10 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 	})
 }
 
-// quarantine keeps what can be read of a head for the operator, as a bare repository.
-func (s *Store) quarantine(r *repo, h *head) error {
+// quarantine keeps what can be read of a state for the operator, as a bare repository.
+func (s *Store) quarantine(r *repo, st *repoState) error {
 	dir := quarantinePath(s.path(), disk.NameOf(r.name))
-	v := &View{s: s, r: r, h: h}
+	v := &View{s: s, r: r, state: st}
 	err := v.layOut(dir, v.writeRefs, s.linkOrCopy)
 	if errors.Is(err, git.ErrDamaged) {
 		err = nil

@@ -23,7 +23,7 @@ func (v *View) keptRoots() ([]git.ID, error) {
 	if err := v.verifyRefs(); err != nil {
 		return nil, err
 	}
-	tips, err := v.h.tips()
+	tips, err := v.state.tips()
 	if err != nil {
 		return nil, err
 	}
@@ -44,14 +44,14 @@ func (v *View) extendToHistory(ctx context.Context, packs []objects.Pack, limit 
 // extend adds to packs, which have all that their objects refer to, an unlisted one of whatever else roots reach.
 // It returns git.ErrLarge if that is over limit objects. After any error, packs are returned as they were.
 func (v *View) extend(ctx context.Context, packs []objects.Pack, roots []git.ID, limit int) ([]objects.Pack, error) {
-	source := v.h.source()
+	source := v.state.source()
 	source.Cache, source.KeepBases = pack.NewCache(privateCacheBytes), true
 	source.Meter = func(uint64) error { return context.Cause(ctx) }
-	ids, err := reachedOutside(source, v.h.objects.Only(packs...).Source(v.h.format()), roots, limit)
+	ids, err := reachedOutside(source, v.state.objects.Only(packs...).Source(v.state.format()), roots, limit)
 	if err != nil || len(ids) == 0 {
 		return packs, source.Explain(err)
 	}
-	p, err := v.h.objects.NewPack(v.h.storageID(), v.h.format(), func(base string) error {
+	p, err := v.state.objects.NewPack(v.state.storageID(), v.state.format(), func(base string) error {
 		return objects.WritePack(v.s.disk, base, source, ids)
 	})
 	if err != nil {

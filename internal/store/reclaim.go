@@ -169,18 +169,18 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 	defer func() { s.keeper.floors[name] = r.logFloor() }()
 	inZone := func(address uint64) bool { return address >= zone.From && address < zone.To && address != 0 }
 	r.writing.Lock() // A write in progress may be about to point into the zone.
-	h := r.head.Load()
+	st := r.state.Load()
 	r.writing.Unlock()
 	switch {
-	case slices.ContainsFunc(h.recordedPacks, inZone):
+	case slices.ContainsFunc(st.recordedPacks, inZone):
 		return errOvertaken
-	case !h.objects.UsesLog(zone.From, zone.To):
+	case !st.objects.UsesLog(zone.From, zone.To):
 		return nil
-	case !h.objects.RecentSize().Exceeds(maxMovedSize):
+	case !st.objects.RecentSize().Exceeds(maxMovedSize):
 		// Those in later zones come too, or each of these would rewrite the list again.
 		return s.moveRecents(name, zone.From, math.MaxUint64)
 	}
-	if _, err := s.fold(r, h, space.Growth); errors.Is(err, ErrFull) {
+	if _, err := s.fold(r, st, space.Growth); errors.Is(err, ErrFull) {
 		return s.moveRecents(name, zone.From, zone.To) // Unlike a fold, that takes less room than the zone gives back.
 	} else if err != nil {
 		return err
@@ -205,9 +205,9 @@ func (s *Store) moveRecents(name string, from, to uint64) error {
 func (r *repo) logFloor() uint64 {
 	r.writing.Lock()
 	defer r.writing.Unlock()
-	h := r.head.Load()
-	floor := min(r.store.log.End(), h.objects.FirstInLog())
-	for _, address := range h.recordedPacks {
+	st := r.state.Load()
+	floor := min(r.store.log.End(), st.objects.FirstInLog())
+	for _, address := range st.recordedPacks {
 		if address != 0 {
 			floor = min(floor, address)
 		}

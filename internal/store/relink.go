@@ -26,20 +26,20 @@ func usefulTo(v *View) func(*View) (bool, error) {
 		if v.s.purgeOf(donor.r.name).GetPrune() {
 			return false, nil
 		}
-		tips, err := v.h.tips()
+		tips, err := v.state.tips()
 		if err != nil {
 			return false, err
 		}
-		theirs := donor.h.source()
+		theirs := donor.state.source()
 		has := func(id []byte) bool {
 			held, _ := theirs.Has(git.IDOf(id)) // A donor that cannot be read is of no use.
 			return held
 		}
-		if slices.ContainsFunc(tips[:min(len(tips), sampledTips)], has) || slices.ContainsFunc(v.h.ancestors.GetIds(), has) {
+		if slices.ContainsFunc(tips[:min(len(tips), sampledTips)], has) || slices.ContainsFunc(v.state.ancestors.GetIds(), has) {
 			return true, nil
 		}
-		_, tip, err := v.h.headTip()
-		id, ours := git.IDOf(tip), v.h.source()
+		_, tip, err := v.state.headTip()
+		id, ours := git.IDOf(tip), v.state.source()
 		for walked := 0; err == nil && !id.IsZero() && walked < sampledCommits; walked++ {
 			if has(id.Bytes()) {
 				return true, nil
@@ -55,7 +55,7 @@ func usefulTo(v *View) func(*View) (bool, error) {
 // wantsRelink reports whether a repack might well let a fork share bytes that it now keeps alone.
 func (v *View) wantsRelink() (bool, error) {
 	var shared, alone uint64
-	for _, p := range v.h.published().Packs {
+	for _, p := range v.state.published().Packs {
 		current, err := v.s.isListedByOrigin(p)
 		switch {
 		case err != nil:
@@ -69,7 +69,7 @@ func (v *View) wantsRelink() (bool, error) {
 	if alone < max(minRelinkedBytes, shared/4) {
 		return false, nil
 	}
-	name, err := v.s.findDonor(v.r.name, v.h.meta(), usefulTo(v))
+	name, err := v.s.findDonor(v.r.name, v.state.meta(), usefulTo(v))
 	return name != "", err
 }
 
@@ -82,7 +82,7 @@ func (s *Store) isListedByOrigin(p objects.Pack) (bool, error) {
 		return false, err
 	}
 	defer origin.Close()
-	return slices.ContainsFunc(origin.h.objects.Packs, func(q objects.Pack) bool { return q.Name == p.OriginName }), nil
+	return slices.ContainsFunc(origin.state.objects.Packs, func(q objects.Pack) bool { return q.Name == p.OriginName }), nil
 }
 
 // relinkIfDue repacks a fork that would gain by it. For another repository, it has that asked of its forks.
@@ -91,7 +91,7 @@ func (s *Store) relinkIfDue(name string) error {
 	if err != nil {
 		return err
 	}
-	if !protocol.IsFork(v.h.meta()) {
+	if !protocol.IsFork(v.state.meta()) {
 		defer v.Close()
 		return s.relinkForks(v.r)
 	}
@@ -100,16 +100,16 @@ func (s *Store) relinkIfDue(name string) error {
 	if !due {
 		return err
 	}
-	return s.repackIfDue(name, func(*head) bool { return true })
+	return s.repackIfDue(name, func(*repoState) bool { return true })
 }
 
 // relinkForks has a repository's relatives look for its new pack. If it has links itself that pack is small, and the scrub will do.
 func (s *Store) relinkForks(r *repo) error {
-	if r.head.Load().hasLinks() {
+	if r.state.Load().hasLinks() {
 		return nil
 	}
 	return s.eachFork(protocol.FamilyOf(r.name), func(v *View) error {
-		if v.r == r || !protocol.IsFork(v.h.meta()) {
+		if v.r == r || !protocol.IsFork(v.state.meta()) {
 			return nil
 		}
 		return s.request(relinkTask, v.r.name)
@@ -118,14 +118,14 @@ func (s *Store) relinkForks(r *repo) error {
 
 // writeRemainder is writeReachable without what the linked packs have.
 func (v *View) writeRemainder(ctx context.Context, base string, linked []objects.Pack) error {
-	both := *v.h
-	both.objects = v.h.objects.Only(slices.Concat(v.h.objects.Packs, linked)...)
+	both := *v.state
+	both.objects = v.state.objects.Only(slices.Concat(v.state.objects.Packs, linked)...)
 	dir, err := v.of(&both).checkedGitDir()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	if err := v.expectRepack(ctx, dir, v.h.unlinked().Size().Bytes); err != nil {
+	if err := v.expectRepack(ctx, dir, v.state.unlinked().Size().Bytes); err != nil {
 		return err
 	}
 	flags := []string{"--use-bitmap-index"}
@@ -141,7 +141,7 @@ func (v *View) writeRemainder(ctx context.Context, base string, linked []objects
 
 // hasOwnGarbage is hasGarbage for a fork with links, of which only its own packs count.
 func (v *View) hasOwnGarbage() (bool, error) {
-	own := v.h.unlinked()
+	own := v.state.unlinked()
 	ids, err := own.IDs()
 	if err != nil {
 		return false, err

@@ -68,8 +68,8 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 		return r, err
 	}
 	defer v.Close()
-	r.Objects, err = sift(v.h.source(), objects, true)
-	if err == nil && v.h.hasLinks() {
+	r.Objects, err = sift(v.state.source(), objects, true)
+	if err == nil && v.state.hasLinks() {
 		r.Objects, err = v.ownOf(r.Objects)
 	}
 	return r, err

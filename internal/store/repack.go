@@ -30,9 +30,9 @@ const (
 )
 
 // wantsBitmap reports whether a quarter of a large repository's packed objects are outside its bitmap.
-func (h *head) wantsBitmap() bool {
+func (st *repoState) wantsBitmap() bool {
 	var covered, loose uint64
-	for _, p := range h.objects.Packs {
+	for _, p := range st.objects.Packs {
 		if p.Bitmap || p.Linked() || p.Remainder {
 			covered += p.Objects
 		} else if !p.Thin() {
@@ -85,7 +85,7 @@ func (s *Store) checkReplicaTurn(name string) error {
 }
 
 // repackIfDue repacks a repository once it is this replica's turn.
-func (s *Store) repackIfDue(name string, due func(*head) bool) error {
+func (s *Store) repackIfDue(name string, due func(*repoState) bool) error {
 	if err := s.checkReplicaTurn(name); err != nil {
 		return err
 	}
@@ -94,19 +94,19 @@ func (s *Store) repackIfDue(name string, due func(*head) bool) error {
 		return err
 	}
 	v.Close()
-	if !due(v.h) || v.h.row.Diverged {
+	if !due(v.state) || v.state.row.Diverged {
 		return nil
 	}
-	if wait := v.h.borrowingFor(); wait > 0 {
+	if wait := v.state.borrowingFor(); wait > 0 {
 		return notYet(wait)
 	}
 	return s.inTurn(name, func(name string) error { return s.repack(name, nil) })
 }
 
 // borrowingFor returns how much longer objects from a peer are safe from a prune, or zero.
-func (h *head) borrowingFor() (wait time.Duration) {
-	for _, p := range h.objects.Packs {
-		if !p.Linked() || p.StorageId != h.storageID() {
+func (st *repoState) borrowingFor() (wait time.Duration) {
+	for _, p := range st.objects.Packs {
+		if !p.Linked() || p.StorageId != st.storageID() {
 			wait = max(wait, time.Until(time.UnixMilli(p.BorrowedMs).Add(borrowedLifetime)))
 		}
 	}
@@ -144,8 +144,8 @@ func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) (er
 	ctx, stop := s.untilPurge(v.r.name, purge)
 	defer stop()
 	var from *donor
-	if protocol.IsFork(v.h.meta()) {
-		from, err = s.donorFor(v.r.name, v.h.meta(), usefulTo(v))
+	if protocol.IsFork(v.state.meta()) {
+		from, err = s.donorFor(v.r.name, v.state.meta(), usefulTo(v))
 	}
 	if from != nil {
 		defer from.Close()
@@ -189,7 +189,7 @@ func (s *Store) replacePacks(v *View, result *[]objects.Pack, purge *db.StoredPu
 		} else if err != nil {
 			return err
 		}
-		c.objectChange.ReplacePacks(objects.Among(v.h.objects.Packs), *result...) // Those of other storage ids were never installed.
+		c.objectChange.ReplacePacks(objects.Among(v.state.objects.Packs), *result...) // Those of other storage ids were never installed.
 		c.era = s.eras.Add(1)
 		if r.pruning.spoiled || c.isForking() || purge != nil && s.purgeOf(name) != purge {
 			return errOvertaken
@@ -197,13 +197,13 @@ func (s *Store) replacePacks(v *View, result *[]objects.Pack, purge *db.StoredPu
 		if purge != nil {
 			c.setPurge(&db.StoredPurge{Before: folded, TimeMs: purge.TimeMs, Inherited: purge.Inherited})
 		}
-		return c.follows(v.h)
+		return c.follows(v.state)
 	})
 }
 
 // isForking reports whether the recorded entry makes a fork. Its packs are on a storage id that is not published yet, which a prune drops.
-func (h *head) isForking() bool {
-	return slices.ContainsFunc(h.row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return protocol.MakesFork(v.Push) })
+func (st *repoState) isForking() bool {
+	return slices.ContainsFunc(st.row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return protocol.MakesFork(v.Push) })
 }
 
 // beginPrune starts to watch pushes, and folds what came before. It returns a
@@ -214,29 +214,29 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 	r.folding.Lock()
 	defer r.folding.Unlock()
 	r.writing.Lock()
-	h, folded := *r.head.Load(), s.log.End()
-	r.pruning = &pruning{began: h.source(), relied: map[git.ID]bool{}}
-	for i, one := range h.recordedChecks {
+	st, folded := *r.state.Load(), s.log.End()
+	r.pruning = &pruning{began: st.source(), relied: map[git.ID]bool{}}
+	for i, one := range st.recordedChecks {
 		r.pruning.rely(one)
-		if address := h.recordedPacks[i]; address != 0 {
+		if address := st.recordedPacks[i]; address != 0 {
 			folded = min(folded, address)
 		}
 	}
 	r.writing.Unlock()
-	if h.row.Diverged || h.isForking() || h.row.Recorded != nil && h.recordedChecks == nil || !purge && h.borrowingFor() > 0 {
+	if st.row.Diverged || st.isForking() || st.row.Recorded != nil && st.recordedChecks == nil || !purge && st.borrowingFor() > 0 {
 		return nil, 0, errOvertaken
 	}
 	floor := space.Upkeep
 	if purge {
 		floor = space.Purge
 	}
-	packs, err := s.fold(r, &h, floor)
+	packs, err := s.fold(r, &st, floor)
 	if err != nil {
 		return nil, 0, err
 	}
 	v := r.view()
 	// Later objects are left out, and only a change of era, which voids the prune, can have taken any of these packs away.
-	h.objects, v.h, r.claimed = v.h.objects.Only(packs...).DownTo(floor), &h, packs
+	st.objects, v.state, r.claimed = v.state.objects.Only(packs...).DownTo(floor), &st, packs
 	return v, folded, nil
 }
 
@@ -249,7 +249,7 @@ func (s *Store) endPrune(r *repo) {
 	r.claimed = nil
 	r.folding.Unlock()
 	r.merging.Unlock()
-	if r.head.Load().wantsMerge() { // A merge may have passed over the claimed packs.
+	if r.state.Load().wantsMerge() { // A merge may have passed over the claimed packs.
 		_ = s.request(mergeTask, r.name) // Or the next pack asks again.
 	}
 }
@@ -265,7 +265,7 @@ func (v *View) eachReplaced(each func(git.ID)) error {
 	if err != nil {
 		return err
 	}
-	source := v.h.source()
+	source := v.state.source()
 	var failure error
 	err = v.kept(purged, func(stored *db.StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
@@ -285,7 +285,7 @@ func (v *View) eachReplaced(each func(git.ID)) error {
 // lastPurge returns the position of the last kept entry that purged unreachable objects, or that
 // made the repository again after it was purged whole, or zero. What earlier entries name is destroyed.
 func (v *View) lastPurge() (position uint64, err error) {
-	if v.h.meta().GetPurgedMs() == 0 && !destroyedAStorageID(v.h.row.State) {
+	if v.state.meta().GetPurgedMs() == 0 && !destroyedAStorageID(v.state.row.State) {
 		return 0, nil
 	}
 	err = v.kept(0, func(stored *db.StoredEntry) bool {

@@ -46,11 +46,11 @@ func (v *View) unproven(request *pb.Fetch, unreached reachTest) ([]git.ID, error
 	}
 	asked := git.SetOf(slices.Concat(request.Wants, fetch.Unshallowed(request)))
 	// On a busy branch the listed tip has often just been replaced, and this spares a look at every reference.
-	for _, logged := range v.h.newest {
+	for _, logged := range v.state.newest {
 		v.eachJustReplaced(logged.Entry, func(id git.ID) { delete(asked, id) })
 	}
 	var ids []git.ID
-	source := v.h.source()
+	source := v.state.source()
 	for id := range asked {
 		if len(id.Bytes()) != source.Format().Size() {
 			continue
@@ -76,7 +76,7 @@ func (v *View) pastGrace(ids []git.ID, unreached reachTest) ([]git.ID, error) {
 	}
 	var failure error
 	since := time.Now().Add(-protocol.ReadersGrace).UnixMilli()
-	after := sort.Search(int(v.h.row.State.Position), func(i int) bool {
+	after := sort.Search(int(v.state.row.State.Position), func(i int) bool {
 		stored, err := v.entry(uint64(i) + 1)
 		failure = cmp.Or(failure, err)
 		return stored.GetEntry().GetTimeMs() >= since
@@ -87,7 +87,7 @@ func (v *View) pastGrace(ids []git.ID, unreached reachTest) ([]git.ID, error) {
 		return true
 	})
 	if err == nil {
-		replaced, err = sift(v.h.source(), replaced, true)
+		replaced, err = sift(v.state.source(), replaced, true)
 	}
 	if err := cmp.Or(failure, err); err != nil || len(replaced) == 0 {
 		return ids, err
@@ -100,7 +100,7 @@ func (v *View) pastGrace(ids []git.ID, unreached reachTest) ([]git.ID, error) {
 // eachJustReplaced calls each for the values that an entry replaced, if it is within the grace and no prune has followed.
 // An entry from a clock that is far ahead gets no grace, and not a longer one.
 func (v *View) eachJustReplaced(entry *pb.Entry, each func(git.ID)) {
-	if time.Since(time.UnixMilli(entry.TimeMs)).Abs() > protocol.ReadersGrace || entry.TimeMs <= v.h.meta().GetPurgedMs() {
+	if time.Since(time.UnixMilli(entry.TimeMs)).Abs() > protocol.ReadersGrace || entry.TimeMs <= v.state.meta().GetPurgedMs() {
 		return
 	}
 	for _, voted := range entry.Pushes {

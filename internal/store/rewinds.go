@@ -20,7 +20,7 @@ func decodeRewinds(stored *pb.Ref) (*pb.Rewinds, error) {
 
 // Rewinds implements replica.View.
 func (v *View) Rewinds(branch string) (*pb.Rewinds, error) {
-	stored, err := v.h.tables.Rewinds.Get(branch)
+	stored, err := v.state.tables.Rewinds.Get(branch)
 	if stored == nil || err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (v *View) Rewinds(branch string) (*pb.Rewinds, error) {
 }
 
 func (v *View) allRewinds() (all []*pb.Rewinds, err error) {
-	stored, err := v.h.tables.Rewinds.All()
+	stored, err := v.state.tables.Rewinds.All()
 	for i := 0; err == nil && i < len(stored); i++ {
 		var rewinds *pb.Rewinds
 		rewinds, err = decodeRewinds(stored[i])
@@ -39,7 +39,7 @@ func (v *View) allRewinds() (all []*pb.Rewinds, err error) {
 
 func (v *View) verifyRewinds() error {
 	all, err := v.allRewinds()
-	if err == nil && !protocol.MatchesRewinds(v.h.row.State, all) {
+	if err == nil && !protocol.MatchesRewinds(v.state.row.State, all) {
 		return fmt.Errorf("%w: what was forced off its branches does not match its digest", git.ErrDamaged)
 	}
 	return err

@@ -62,13 +62,13 @@ func (s *Store) scrub(name string) error {
 		return err
 	}
 	defer v.Close()
-	if v.h.row.Diverged {
+	if v.state.row.Diverged {
 		return nil
 	}
 	if err := v.Verify(s.ctx); err != nil {
 		return err
 	}
-	if protocol.IsFork(v.h.meta()) {
+	if protocol.IsFork(v.state.meta()) {
 		if err := s.request(relinkTask, name); err != nil {
 			return err
 		}
@@ -87,15 +87,15 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 		return false, err
 	}
 	defer v.Close()
-	published := v.h.published()
+	published := v.state.published()
 	stored := published.Size().Objects
-	if abandoned := len(published.Packs) < len(v.h.objects.Packs); abandoned || stored == 0 {
+	if abandoned := len(published.Packs) < len(v.state.objects.Packs); abandoned || stored == 0 {
 		return abandoned, nil
 	}
-	if v.h.wantsBitmap() { // That repack prunes too.
+	if v.state.wantsBitmap() { // That repack prunes too.
 		return false, s.request(repackTask, name)
 	}
-	if v.h.hasLinks() {
+	if v.state.hasLinks() {
 		return v.hasOwnGarbage()
 	}
 	dir, err := v.checkedGitDir()

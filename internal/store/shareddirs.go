@@ -51,8 +51,8 @@ func (v *View) bareGitDir() (*gitdir.Dir, error) {
 
 // sharedGitDir returns a folder that has those objects, and must not be written to.
 func (v *View) sharedGitDir(needs []git.ID) (string, io.Closer, error) {
-	if d := v.s.sharedDirs.newest(v.r.name, v.h.era); d != nil {
-		if d.has(v.h.format(), needs) {
+	if d := v.s.sharedDirs.newest(v.r.name, v.state.era); d != nil {
+		if d.has(v.state.format(), needs) {
 			return d.Path, d, nil
 		}
 		_ = d.Close() // What stays is removed at the next start.
@@ -61,7 +61,7 @@ func (v *View) sharedGitDir(needs []git.ID) (string, io.Closer, error) {
 	if err != nil {
 		return "", nil, err
 	}
-	return dir.Path, v.s.sharedDirs.add(&sharedDir{Dir: dir, repo: v.r.name, era: v.h.era}), nil
+	return dir.Path, v.s.sharedDirs.add(&sharedDir{Dir: dir, repo: v.r.name, era: v.state.era}), nil
 }
 
 func (s *sharedDirs) newest(repo string, era uint64) *sharedDir {

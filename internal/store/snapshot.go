@@ -18,12 +18,12 @@ const historyPageBytes = 1 << 20
 
 // Snapshot returns the state, the references and the rewinds, with no entries.
 func (v *View) Snapshot() (*pb.Snapshot, error) {
-	all, err := v.h.tables.Refs.All()
+	all, err := v.state.tables.Refs.All()
 	if err != nil {
 		return nil, err
 	}
 	rewinds, err := v.allRewinds()
-	return &pb.Snapshot{State: v.h.row.State, Refs: all, Rewinds: rewinds}, err
+	return &pb.Snapshot{State: v.state.row.State, Refs: all, Rewinds: rewinds}, err
 }
 
 // History calls each for pages of the entries past after that are still kept.
@@ -63,8 +63,8 @@ func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
 
 // AddedHistory is History for what AddHistory has stored, up to a position.
 func (v *View) AddedHistory(last uint64, each func([]*pb.Entry) error) error {
-	ahead := v.of(&head{row: &pb.Row{State: &pb.State{Position: last}}})
-	return ahead.History(v.h.row.State.Position, each)
+	ahead := v.of(&repoState{row: &pb.Row{State: &pb.State{Position: last}}})
+	return ahead.History(v.state.row.State.Position, each)
 }
 
 // Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.

@@ -31,12 +31,12 @@ func (s *Store) meterWrites() {
 func (s *Store) TakeSpare(bytes uint64) error { return s.space.Take(space.Growth, bytes) }
 
 // admit returns an error unless there is room to record a push. On a full disk that leaves those that help to free space.
-func (s *Store) admit(h *head, push *pb.Push) error {
+func (s *Store) admit(st *repoState, push *pb.Push) error {
 	if s.space.Admit(0) == nil {
 		return nil
 	}
 	floor := space.Growth
-	switch recorded := h.row.Recorded.GetEntry().GetPushes(); {
+	switch recorded := st.row.Recorded.GetEntry().GetPushes(); {
 	case slices.ContainsFunc(recorded, func(v *pb.Voted) bool { return bytes.Equal(v.Push.Id, push.Id) }):
 		floor = space.Last // It takes no more room, and nothing can be deleted until it is settled.
 	case len(push.Updates) == 0 && push.Op == pb.Op_OP_CREATE:
@@ -51,15 +51,15 @@ func (s *Store) admit(h *head, push *pb.Push) error {
 
 // downTo returns the view for work that may fill the disk down to a floor. It needs no closing, and is valid while v is.
 func (v *View) downTo(floor space.Floor) *View {
-	h := *v.h
-	h.objects = h.objects.DownTo(floor)
-	return v.of(&h)
+	st := *v.state
+	st.objects = st.objects.DownTo(floor)
+	return v.of(&st)
 }
 
 // expectRepack returns an error unless there is room for a pack of what is reachable in dir, which takes at most so many bytes.
 func (v *View) expectRepack(ctx context.Context, dir *gitdir.Dir, atMost uint64) error {
-	full := v.s.space.Expect(v.h.objects.Floor(), atMost)
-	if !errors.Is(full, ErrFull) || v.s.space.Allows(v.h.objects.Floor(), 0) != nil {
+	full := v.s.space.Expect(v.state.objects.Floor(), atMost)
+	if !errors.Is(full, ErrFull) || v.s.space.Allows(v.state.objects.Floor(), 0) != nil {
 		return full
 	}
 	// The garbage may be what fills the disk.
@@ -68,7 +68,7 @@ func (v *View) expectRepack(ctx context.Context, dir *gitdir.Dir, atMost uint64)
 		return err
 	}
 	reachable, err := strconv.ParseUint(output, 10, 64)
-	return cmp.Or(err, v.s.space.Expect(v.h.objects.Floor(), reachable))
+	return cmp.Or(err, v.s.space.Expect(v.state.objects.Floor(), reachable))
 }
 
 func (s *Store) measureSpace() error {

@@ -81,7 +81,7 @@ func TestFoldsTogetherLeaveTheReserve(t *testing.T) {
 	n.leave(disk, testReserve+1<<20)
 	folded := 0
 	for _, repo := range repos {
-		if err := n.foldIf(repo, func(*head) bool { return true }); err == nil {
+		if err := n.foldIf(repo, func(*repoState) bool { return true }); err == nil {
 			folded++
 		} else {
 			require.ErrorIs(t, err, ErrFull)

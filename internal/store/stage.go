@@ -73,7 +73,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, offered b
 		return err
 	}
 	defer v.Close()
-	if v.h.storageID() == 0 { // This replica is behind, and does not know the object format.
+	if v.state.storageID() == 0 { // This replica is behind, and does not know the object format.
 		return &git.Missing{IDs: [][]byte{push.Pack.Hash}}
 	}
 	checker := v.intakeFor(push)
@@ -88,7 +88,7 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, offered b
 
 // finishStaging checks a raw pack.
 func (v *View) finishStaging(ctx context.Context, repo intake.Repo, push *pb.Push, p *staged.Pack) error {
-	return p.Finish(v.h.storageID(), v.h.format(), func(path string) error { return repo.Stage(ctx, push.Rules, path) })
+	return p.Finish(v.state.storageID(), v.state.format(), func(path string) error { return repo.Stage(ctx, push.Rules, path) })
 }
 
 func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Checked, result *checked) error {
@@ -103,7 +103,7 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 			return err
 		}
 	}
-	if storageID, ready := p.Ready(); !ready || storageID != v.h.storageID() {
+	if storageID, ready := p.Ready(); !ready || storageID != v.state.storageID() {
 		return replica.ErrNoPack
 	}
 	result.staged, result.file = p, p.File()
@@ -158,7 +158,7 @@ func (s *Store) guardStaged(repo string, p *staged.Pack, forget func()) error {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(r.head.Load().row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return p.Is(repo, v.Push.Pack) }) {
+	if !slices.ContainsFunc(r.state.Load().row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return p.Is(repo, v.Push.Pack) }) {
 		forget()
 	}
 	return nil

@@ -1,7 +1,7 @@
 // Package store is a node's disk: a log, a Pebble database and ordinary Git packs.
 //
 // Every write is one frame of the log (package wal), which reaches the
-// database once it is synced. A repository in use also has a head in memory,
+// database once it is synced. A repository in use also has a state in memory,
 // which each write replaces and never changes. So a view is a pointer, and
 // reads wait for no write.
 //
@@ -284,7 +284,7 @@ func (s *Store) setDurably(key []byte, value db.Record) error {
 	return s.write(durably, func(b db.Batch) error { b.Put(key, value); return nil })
 }
 
-// write changes keys that no head holds.
+// write changes keys that no state holds.
 func (s *Store) write(how durability, fill func(db.Batch) error) error {
 	b := s.db.NewBatch()
 	defer b.Close()

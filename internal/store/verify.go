@@ -33,9 +33,9 @@ func (v *View) Verify(ctx context.Context) error {
 func (v *View) VerifyPacks(clone bool) error {
 	const maxFetchedFromBytes = 256 << 20
 	if clone {
-		return v.h.published().VerifyPacks(math.MaxUint64)
+		return v.state.published().VerifyPacks(math.MaxUint64)
 	}
-	return v.h.published().VerifyPacks(maxFetchedFromBytes)
+	return v.state.published().VerifyPacks(maxFetchedFromBytes)
 }
 
 // confirmed passes on the result of a round of a fetch, unless only damage has made a want unknown.
@@ -43,7 +43,7 @@ func (v *View) confirmed(answer *pb.Fetched, err error) (*pb.Fetched, error) {
 	if err != nil || answer.Unknown == nil {
 		return answer, err
 	}
-	source, id := v.h.source(), git.IDOf(answer.Unknown)
+	source, id := v.state.source(), git.IDOf(answer.Unknown)
 	held, err := source.Has(id)
 	if !held && err == nil {
 		err = cmp.Or(source.Confirm(id), v.unnamed(id))
@@ -69,7 +69,7 @@ func (v *View) unnamed(absent git.ID) error {
 
 // verifyReachable is verifyObjects for what the references reach.
 func (v *View) verifyReachable(ctx context.Context) error {
-	tips, err := v.h.tips()
+	tips, err := v.state.tips()
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (v *View) verifyReachable(ctx context.Context) error {
 }
 
 func (v *View) verifyRefs() error {
-	state := v.h.row.State
+	state := v.state.row.State
 	if !protocol.IsSealed(state) {
 		return fmt.Errorf("%w: its state does not match its entry id", git.ErrDamaged)
 	}
@@ -94,13 +94,13 @@ func (v *View) verifyRefs() error {
 
 // verifyObjects checks the hashes of the published objects, and that all that tips reach is here.
 func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
-	published := v.h.published()
+	published := v.state.published()
 	if err := published.VerifyFiles(); err != nil {
 		return err
 	}
 	small := !published.Size().Exceeds(objects.Size{Objects: uint64(inProcess.Objects), Bytes: uint64(inProcess.Bytes)})
 	if small && !slices.ContainsFunc(published.Packs, func(p objects.Pack) bool { return !p.Thin() }) {
-		return published.VerifyContents(ctx, v.h.format(), tips, pack.NewCache(privateCacheBytes))
+		return published.VerifyContents(ctx, v.state.format(), tips, pack.NewCache(privateCacheBytes))
 	}
 	dir, err := v.uncheckedGitDir()
 	if err != nil {
@@ -113,7 +113,7 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	}
 	// Git also stops at some objects that are just as they were pushed. It then does so on every
 	// replica, and to call that damage would set them all aside. Our own reader has the last word.
-	if damage := published.VerifyContents(ctx, v.h.format(), tips, pack.NewCache(privateCacheBytes)); damage != nil {
+	if damage := published.VerifyContents(ctx, v.state.format(), tips, pack.NewCache(privateCacheBytes)); damage != nil {
 		return damage
 	}
 	v.s.options.Log.Warn("Git cannot read a repository that is not damaged", "repo", v.r.name, "error", err)

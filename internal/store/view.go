@@ -15,9 +15,9 @@ import (
 // View implements replica.View. The packs that it reads stay while it is open, unless they are
 // purged. One that stays open for minutes may find that the log has been cleaned, and then returns an error.
 type View struct {
-	s *Store
-	r *repo
-	h *head
+	s     *Store
+	r     *repo
+	state *repoState
 	// held is its hold on the repository's folder.
 	held   uint64
 	ahead  *intake.Ahead
@@ -48,12 +48,12 @@ func (s *Store) Read(repo string) (*View, error) {
 // view returns a pinned repository as it is now.
 func (r *repo) view() *View {
 	r.pins.Add(1)
-	held := r.folder.Hold() // First, so that it covers the head.
-	return &View{s: r.store, r: r, h: r.head.Load(), held: held}
+	held := r.folder.Hold() // First, so that it covers the state.
+	return &View{s: r.store, r: r, state: r.state.Load(), held: held}
 }
 
-// of returns a view of another head, which needs no closing and is valid while v is.
-func (v *View) of(h *head) *View { return &View{s: v.s, r: v.r, h: h, closed: true} }
+// of returns a view of another state, which needs no closing and is valid while v is.
+func (v *View) of(st *repoState) *View { return &View{s: v.s, r: v.r, state: st, closed: true} }
 
 // Close implements replica.View. It may be called twice.
 func (v *View) Close() {
@@ -66,32 +66,32 @@ func (v *View) Close() {
 }
 
 // Row implements replica.View. Its State is never nil.
-func (v *View) Row() *pb.Row { return v.h.row }
+func (v *View) Row() *pb.Row { return v.state.row }
 
 // source reads the published objects, for a view that may have been asked for signals.
 func (v *View) source() *pack.Source {
-	source := v.h.source()
+	source := v.state.source()
 	source.LookedUp = v.lookedUp
 	return source
 }
 
 // SizeBytes implements replica.View. A fork is not charged for linked packs, which grow as its parent does.
-func (v *View) SizeBytes() uint64 { return v.h.unlinked().Size().Bytes }
+func (v *View) SizeBytes() uint64 { return v.state.unlinked().Size().Bytes }
 
 // Ref implements replica.View.
 func (v *View) Ref(name string) ([]byte, error) {
-	ref, err := v.h.tables.Refs.Get(name)
+	ref, err := v.state.tables.Refs.Get(name)
 	return ref.GetId(), err
 }
 
 // Refs implements replica.View.
 func (v *View) Refs(prefix string, each func(*pb.Ref) bool) error {
-	return v.h.tables.Refs.Each(prefix, "", each)
+	return v.state.tables.Refs.Each(prefix, "", each)
 }
 
 // RefsFrom implements replica.View.
 func (v *View) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
-	return v.h.tables.Refs.Each(prefix, from, each)
+	return v.state.tables.Refs.Each(prefix, from, each)
 }
 
 // intake returns a checker, whose scratch files leave the reserve alone.
@@ -130,12 +130,12 @@ func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (replica.Checked, error) {
 	// A vote for what cannot be recorded would make the push unknown, where it should be refused.
 	if len(push.Updates) > 0 {
-		if err := v.s.admit(v.h, push); err != nil {
+		if err := v.s.admit(v.state, push); err != nil {
 			return nil, err
 		}
 	}
 	v.r.expectPublication()
-	result, repo := &checked{storageID: v.h.storageID(), era: v.h.era, packs: v.h.objects.Packs, push: push}, v.intakeFor(push)
+	result, repo := &checked{storageID: v.state.storageID(), era: v.state.era, packs: v.state.objects.Packs, push: push}, v.intakeFor(push)
 	var err error
 	var before *intake.Checked
 	if earlier != nil {

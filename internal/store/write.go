@@ -118,14 +118,14 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 
 // upholds returns replica.ErrRecheck unless all that a check relied on is still
 // here. The edge of a check made on top of another is not the whole of that.
-func (h *head) upholds(one *checked) error {
+func (st *repoState) upholds(one *checked) error {
 	switch {
-	case one.storageID != h.storageID(), one.era != h.era && one.stacked:
+	case one.storageID != st.storageID(), one.era != st.era && one.stacked:
 		return replica.ErrRecheck
-	case one.era == h.era:
+	case one.era == st.era:
 		return nil
 	}
-	source := h.source()
+	source := st.source()
 	for _, id := range one.Edge() {
 		if held, err := source.Has(id); !held {
 			return cmp.Or(err, replica.ErrRecheck)
@@ -136,8 +136,8 @@ func (h *head) upholds(one *checked) error {
 
 // recordedPack returns the address of a push's inline pack if the recorded
 // entry has it, or zero. Hint is its likely place there.
-func (h *head) recordedPack(push *pb.Push, hint int) uint64 {
-	return packAddress(h.row.Recorded.GetEntry(), h.recordedPacks, push, hint)
+func (st *repoState) recordedPack(push *pb.Push, hint int) uint64 {
+	return packAddress(st.row.Recorded.GetEntry(), st.recordedPacks, push, hint)
 }
 
 func packAddress(entry *pb.Entry, addresses []uint64, push *pb.Push, hint int) uint64 {
@@ -153,7 +153,7 @@ func packAddress(entry *pb.Entry, addresses []uint64, push *pb.Push, hint int) u
 }
 
 // trusts reports whether the log has a recorded pack intact. One from before
-// the head was loaded may have been damaged since, and fetched again.
+// the state was loaded may have been damaged since, and fetched again.
 func (c *change) trusts(address uint64, one *checked) bool {
 	if c.recordedChecks != nil {
 		return true
@@ -271,7 +271,7 @@ func (s *Store) Drop(group uint32) error {
 		pending := s.purgeOf(r.name)
 		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})
 		c.tableChange.Clear()
-		c.head = head{row: emptyRow(), tables: c.tables, objects: c.objects, era: c.era}
+		c.repoState = repoState{row: emptyRow(), tables: c.tables, objects: c.objects, era: c.era}
 		b.Delete(s.rowKey(r.name))
 		b.Delete(db.NamedKey(db.NameKeys, r.name))
 		changes = append(changes, c)

@@ -24,7 +24,7 @@ const (
 	UpgradeKey        = 'u' // → nothing, while the folder is between two formats
 )
 
-// The parts of a repository's contents. The first four make its head, and lie together.
+// The parts of a repository's contents. The first four make its state in memory, and lie together.
 const (
 	// DerivedPart → StoredAncestors. It also has contents of its own, in which a RefPart has peeled id, name → annotated tag.
 	DerivedPart = 0

@@ -10,14 +10,14 @@ import (
 	"quorate/internal/store/refs"
 )
 
-// head is a repository after one write. Nothing in it changes.
-type head struct {
+// repoState is a repository after one write. Nothing in it changes.
+type repoState struct {
 	row *pb.Row
 	// listed says that the database has a row.
 	listed bool
 	// recordedPacks is StoredRow.Packs.
 	recordedPacks []uint64
-	// recordedChecks is what Record was given; nil if that was before the head was loaded.
+	// recordedChecks is what Record was given; nil if that was before the state was loaded.
 	recordedChecks []*checked
 
 	tables refs.Tables
@@ -41,76 +41,76 @@ type loggedEntry struct {
 	updates int
 }
 
-// A head keeps entries for this long before its last one, with this many updates in all.
+// A state keeps entries for this long before its last one, with this many updates in all.
 const (
 	newestLifetimeMs = 1000
 	newestUpdates    = 4096
 )
 
 // remember adds an entry to the newest, and forgets old ones that the log has applied.
-func (h *head) remember(stored *db.StoredEntry, end, applied uint64) {
+func (st *repoState) remember(stored *db.StoredEntry, end, applied uint64) {
 	logged := loggedEntry{stored, end, 1}
 	for _, v := range stored.Entry.Pushes {
 		logged.updates += len(v.Push.GetUpdates())
 	}
-	h.updates += logged.updates
-	h.forget(func(old loggedEntry) bool {
-		return old.end <= applied && (h.updates > newestUpdates || stored.Entry.TimeMs-old.Entry.TimeMs > newestLifetimeMs)
+	st.updates += logged.updates
+	st.forget(func(old loggedEntry) bool {
+		return old.end <= applied && (st.updates > newestUpdates || stored.Entry.TimeMs-old.Entry.TimeMs > newestLifetimeMs)
 	})
-	h.newest = append(h.newest, logged)
+	st.newest = append(st.newest, logged)
 }
 
 // forget drops entries from the start of the newest while old holds.
-func (h *head) forget(old func(loggedEntry) bool) {
-	for len(h.newest) > 0 && old(h.newest[0]) {
-		h.newest, h.updates = h.newest[1:], h.updates-h.newest[0].updates
+func (st *repoState) forget(old func(loggedEntry) bool) {
+	for len(st.newest) > 0 && old(st.newest[0]) {
+		st.newest, st.updates = st.newest[1:], st.updates-st.newest[0].updates
 	}
-	if len(h.newest) == 0 {
-		h.newest = nil
+	if len(st.newest) == 0 {
+		st.newest = nil
 	}
 }
 
 func emptyRow() *pb.Row { return &pb.Row{State: &pb.State{}} }
 
-func (h *head) meta() *pb.Meta     { return h.row.State.GetMeta() }
-func (h *head) storageID() uint64  { return h.meta().GetStorageId() }
-func (h *head) format() git.Format { return git.Format(h.meta().GetFormat()) }
+func (st *repoState) meta() *pb.Meta     { return st.row.State.GetMeta() }
+func (st *repoState) storageID() uint64  { return st.meta().GetStorageId() }
+func (st *repoState) format() git.Format { return git.Format(st.meta().GetFormat()) }
 
 // headBranch returns the branch that HEAD points to.
-func (h *head) headBranch() (string, error) { return replica.Head(&View{h: h}) }
+func (st *repoState) headBranch() (string, error) { return replica.Head(&View{state: st}) }
 
 // headTip returns that branch, and its value or nil.
-func (h *head) headTip() (branch string, tip []byte, err error) {
-	branch, err = h.headBranch()
+func (st *repoState) headTip() (branch string, tip []byte, err error) {
+	branch, err = st.headBranch()
 	if err != nil {
 		return "", nil, err
 	}
-	ref, err := h.tables.Refs.Get(branch)
+	ref, err := st.tables.Refs.Get(branch)
 	return branch, ref.GetId(), err
 }
 
 // published returns the objects of the published storage id.
-func (h *head) published() objects.Set { return h.objectsOn(h.storageID()) }
+func (st *repoState) published() objects.Set { return st.objectsOn(st.storageID()) }
 
-func (h *head) objectsOn(storageID uint64) objects.Set {
-	set := h.objects.Where(func(p objects.Pack) bool { return p.StorageId == storageID })
-	if storageID != h.storageID() {
+func (st *repoState) objectsOn(storageID uint64) objects.Set {
+	set := st.objects.Where(func(p objects.Pack) bool { return p.StorageId == storageID })
+	if storageID != st.storageID() {
 		return set.Only(set.Packs...)
 	}
 	return set
 }
 
 // source reads the published objects.
-func (h *head) source() *pack.Source { return h.published().Source(h.format()) }
+func (st *repoState) source() *pack.Source { return st.published().Source(st.format()) }
 
 // memoryBytes estimates the memory held.
-func (h *head) memoryBytes() int64 {
-	return int64(2<<10 + h.tables.MemoryBytes() + h.objects.MemoryBytes() + 64*len(h.ancestors.GetIds()) + 600*h.updates)
+func (st *repoState) memoryBytes() int64 {
+	return int64(2<<10 + st.tables.MemoryBytes() + st.objects.MemoryBytes() + 64*len(st.ancestors.GetIds()) + 600*st.updates)
 }
 
 // tips returns the references' values.
-func (h *head) tips() (ids [][]byte, err error) {
-	err = h.tables.Refs.Each("", "", func(ref *pb.Ref) bool {
+func (st *repoState) tips() (ids [][]byte, err error) {
+	err = st.tables.Refs.Each("", "", func(ref *pb.Ref) bool {
 		ids = append(ids, ref.Id)
 		return true
 	})
@@ -123,16 +123,16 @@ func (s *Store) loadRow(name string) (stored *db.StoredRow, found bool, err erro
 	return stored, found, err
 }
 
-// loadHead reads a bounded amount, however large the repository is.
-func (s *Store) loadHead(r *repo) (*head, error) {
-	headLoads.Inc()
+// loadState reads a bounded amount, however large the repository is.
+func (s *Store) loadState(r *repo) (*repoState, error) {
+	stateLoads.Inc()
 	stored, found, err := s.loadRow(r.name)
-	h := &head{
+	st := &repoState{
 		row: stored.Row, listed: found, recordedPacks: stored.Packs,
 		tables: refs.NewTables(s.db, r.keys), objects: r.folder.NewSet(), era: s.eras.Load(),
 	}
-	if err == nil && len(h.row.State.GetRewindsDigest()) > 0 {
-		err = h.tables.Rewinds.LoadAll()
+	if err == nil && len(st.row.State.GetRewindsDigest()) > 0 {
+		err = st.tables.Rewinds.LoadAll()
 	}
 	if err != nil {
 		return nil, err
@@ -140,27 +140,27 @@ func (s *Store) loadHead(r *repo) (*head, error) {
 	derived := r.keys.Part(db.DerivedPart, 0)
 	err = s.db.Between(derived, db.PrefixEnd(derived), func(key, value []byte) error {
 		if len(key) > len(derived) {
-			return h.tables.LoadTag(key, value)
+			return st.tables.LoadTag(key, value)
 		}
-		h.ancestors = &db.StoredAncestors{}
-		return s.db.Decode(value, h.ancestors)
+		st.ancestors = &db.StoredAncestors{}
+		return s.db.Decode(value, st.ancestors)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return h, s.db.Between(r.keys.Part(db.PacksPart, 0), r.keys.Part(db.EntryPart, 0), func(key, value []byte) error {
+	return st, s.db.Between(r.keys.Part(db.PacksPart, 0), r.keys.Part(db.EntryPart, 0), func(key, value []byte) error {
 		switch key[len(r.keys)] {
 		case db.PacksPart:
 			var packs db.StoredPacks
 			err := s.db.Decode(value, &packs)
-			h.objects.LoadPacks(&packs)
+			st.objects.LoadPacks(&packs)
 			return err
 		case db.RecentPart:
-			if err := h.objects.LoadRecents(db.NumberOfKey(key), value); err != nil {
+			if err := st.objects.LoadRecents(db.NumberOfKey(key), value); err != nil {
 				return s.db.Damaged(err)
 			}
 		case db.RefPart:
-			return h.tables.Refs.Load(key, value)
+			return st.tables.Refs.Load(key, value)
 		}
 		return nil
 	})
