@@ -53,11 +53,9 @@ func newOrigin(address string) (origin, error) {
 func (o origin) git(ctx context.Context, input []byte, args ...string) ([]byte, error) {
 	var out bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", slices.Concat(o.flags, args)...)
-	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.WaitDelay = o.env, bytes.NewReader(input), &out, firstRetry
+	cmd.Env, cmd.Stdin, cmd.Stdout = o.env, bytes.NewReader(input), &out
 	err := stock.Run(&stock.Cmd{Cmd: cmd, Limits: stock.Unknown.Limits()})
-	if errors.Is(err, exec.ErrWaitDelay) { // A shared SSH connection may outlive Git.
-		err = nil
-	} else if err != nil {
+	if err != nil {
 		_, said, _ := strings.Cut(err.Error(), strings.Join(cmd.Args, " ")+": ")
 		err = errors.New("reading the source: " + said)
 	}

@@ -184,6 +184,5 @@ func packWithGit(ctx context.Context, w io.Writer, dir *gitdir.Dir, rest *pb.Fet
 	}
 	cmd := stock.Git{Dir: dir.Path}.Command(ctx, args...)
 	cmd.Stdin, cmd.Stdout = io.MultiReader(strings.NewReader(shallows.String()), stock.Revisions(rest.Wants, rest.Haves)), w
-	cmd.WaitDelay = 0 // Git may end while its last bytes wait for a slow reader. The writer itself ends with ctx.
 	return stock.RunNice(cmd)
 }

@@ -103,7 +103,6 @@ func writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) 
 	defer cancel()
 	cmd := g.Command(ctx, args...)
 	cmd.Stdout = &bounded{w, MaxArchiveBytes}
-	cmd.WaitDelay = ArchiveTimeout // Git may end while its last bytes wait for a slow reader.
 	return stock.RunNice(cmd)
 }
 

@@ -2,7 +2,10 @@ package stock
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"io"
+	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
@@ -41,35 +44,59 @@ func (c *Cmd) run(nice bool) error {
 	dieWithParent(c.Cmd)
 	var stderr tail
 	c.Stderr = &stderr
-	err := c.Start()
-	if err == nil {
-		restrict(c.Process.Pid, c.Limits)
-		if nice {
-			_ = syscall.Setpriority(syscall.PRIO_PGRP, c.Process.Pid, niceness) // Fails if it has ended, or is nicer already.
-		}
-		err = c.wait(&stderr)
-	}
-	if err != nil {
+	if err := c.execute(nice, &stderr); err != nil {
 		return fmt.Errorf("%s: %w: %s", strings.Join(c.Args, " "), err, bytes.TrimSpace(stderr))
 	}
 	return nil
 }
 
-var outOfMemory = regexp.MustCompile(`(?mi)^(fatal|error): (.*: )?out of memory`)
-
-// wait returns ErrOverLimit in place of the exit status of a Git that passed a limit.
-func (c *Cmd) wait(stderr *tail) error {
+func (c *Cmd) execute(nice bool, stderr *tail) error {
+	var outputs []*output
+	finish := func(err error) error {
+		for _, o := range outputs {
+			err = cmp.Or(err, o.finish())
+		}
+		return err
+	}
+	for _, to := range []*io.Writer{&c.Stdout, &c.Stderr} {
+		if _, direct := (*to).(*os.File); direct || *to == nil {
+			continue
+		}
+		o, err := newOutput(*to)
+		if err != nil {
+			return finish(err)
+		}
+		outputs, *to = append(outputs, o), o.gitsEnd
+	}
+	if err := c.Start(); err != nil {
+		return finish(err)
+	}
+	restrict(c.Process.Pid, c.Limits)
+	if nice {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, c.Process.Pid, niceness) // Fails if it has ended, or is nicer already.
+	}
 	deadline := time.AfterFunc(c.Limits.Deadline, func() { _ = c.Cancel() }) // Fails if it has just ended.
 	err := c.Wait()
-	switch late := !deadline.Stop(); {
-	case err == nil || c.ProcessState == nil:
+	late := !deadline.Stop()
+	if copying := finish(nil); err == nil {
+		return copying
+	}
+	return c.explain(err, late, *stderr)
+}
+
+var outOfMemory = regexp.MustCompile(`(?mi)^(fatal|error): (.*: )?out of memory`)
+
+// explain returns ErrOverLimit in place of the exit status of a Git that passed a limit.
+func (c *Cmd) explain(err error, late bool, stderr []byte) error {
+	switch {
+	case c.ProcessState == nil:
 		return err
 	case late:
 		return fmt.Errorf("%w: it did not end within %v", ErrOverLimit, c.Limits.Deadline)
 	case !c.ProcessState.Exited() && c.ProcessState.UserTime()+c.ProcessState.SystemTime() >= c.Limits.CPU/2:
 		// The kernel holds a sampled time against the limit, and reports an exact one.
 		return fmt.Errorf("%w: it needs over %v of processor time", ErrOverLimit, c.Limits.CPU)
-	case outOfMemory.Match(*stderr):
+	case outOfMemory.Match(stderr):
 		return fmt.Errorf("%w: it needs over %d MiB of memory", ErrOverLimit, c.Limits.MemoryBytes>>20)
 	default:
 		return err

@@ -17,13 +17,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"quorate/internal/git"
 )
-
-// pipeGrace is how long a cancelled command's pipes may stay open.
-const pipeGrace = 2 * time.Second
 
 var defaultConfig = []string{
 	"core.hooksPath=" + os.DevNull, "gc.auto=0", "maintenance.auto=false",
@@ -65,7 +61,6 @@ func (g Git) Command(ctx context.Context, args ...string) *Cmd {
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	cmd.WaitDelay = pipeGrace
 	if g.Limits == (Limits{}) {
 		g.Limits = SizeOf(g.Dir).Limits()
 	}
