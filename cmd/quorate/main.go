@@ -5,11 +5,14 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
+	"quorate/internal/config"
 	"quorate/internal/telemetry"
 )
 
@@ -46,6 +49,18 @@ type commands struct {
 	Version    kong.VersionFlag             `help:"Print the version."`
 }
 
+// decodeDuration reads a flag's time as the configuration does.
+func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	var d config.Duration
+	err := d.UnmarshalText([]byte(text))
+	target.SetInt(int64(d.Duration))
+	return err
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
@@ -54,6 +69,7 @@ func main() {
 		kong.Name("quorate"),
 		kong.Description("A replicated Git store. To see it work, run: quorate demo"),
 		kong.Vars{"version": "quorate " + telemetry.Version(), "dir": defaultDir},
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
 	"quorate/internal/backup"
+	"quorate/internal/config"
 	"quorate/internal/consensus/protocol"
 )
 
@@ -208,11 +209,11 @@ func (c *repoSettings) Run(s *session) error {
 		Hidden: prefixes(c.Hidden), HiddenFromFetch: prefixes(c.HiddenFromFetch),
 	}
 	if c.Quota != nil {
-		bytes, err := humanize.ParseBytes(*c.Quota)
-		if err != nil {
+		var size config.Size
+		if size.UnmarshalText([]byte(*c.Quota)) != nil {
 			return fmt.Errorf("--quota must be a size, such as 500MiB or 2GiB, and %q is not", *c.Quota)
 		}
-		patch.QuotaBytes = &bytes
+		patch.QuotaBytes = new(uint64(size))
 	}
 	if patch == (types.Settings{}) {
 		return s.printSettings(s.Settings(s.ctx, c.Name))

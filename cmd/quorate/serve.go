@@ -23,7 +23,7 @@ import (
 
 type configFlags struct {
 	Config  string `required:"" short:"c" type:"path" placeholder:"FILE" help:"The process's TOML file."`
-	Check   bool   `help:"Check the file and every key and certificate that it names, and exit."`
+	Check   bool   `help:"Check the file and every key and certificate that it names, print the settings as they were read, and exit."`
 	Sharers int    `default:"1" placeholder:"N" help:"How many nodes and gateways share this machine or cgroup. It divides the default memory budget."`
 }
 
@@ -69,7 +69,12 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 	if err := config.Load(flags.Config, cfg); err != nil {
 		return err
 	}
-	if err := checkKeys(cfg); err != nil || flags.Check {
+	if err := checkKeys(cfg); err != nil {
+		return err
+	}
+	if flags.Check {
+		text, err := config.Text(cfg)
+		fmt.Printf("%s", text)
 		return err
 	}
 	lock, err := process.Lock(cfg.Common().State)
@@ -77,7 +82,7 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 		return err
 	}
 	defer lock.Close()
-	memory.SetBudget(cmp.Or(cfg.Common().MemoryBytes, memory.DefaultBudget(flags.Sharers)))
+	memory.SetBudget(cmp.Or(int64(cfg.Common().MemoryBytes), memory.DefaultBudget(flags.Sharers)))
 	if role != auth.Control {
 		memory.GuideCollector()
 	}

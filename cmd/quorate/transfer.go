@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"quorate/internal/backup"
+	"quorate/internal/config"
 )
 
 // maxSilence is long, as a gateway at work on a push or a fetch says so every few seconds.
@@ -78,9 +79,7 @@ func (f *filled) Decode(ctx *kong.DecodeContext) error {
 type byteSize int64
 
 func (b *byteSize) UnmarshalText(text []byte) error {
-	size, err := humanize.ParseBytes(string(text))
-	*b = byteSize(size)
-	if err != nil || *b <= 0 {
+	if err := (*config.Size)(b).UnmarshalText(text); err != nil || *b <= 0 {
 		return fmt.Errorf("%q is not a size, such as 512MiB", text)
 	}
 	return nil

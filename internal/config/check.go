@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"quorate/internal/memory"
 	"quorate/internal/visible"
 )
@@ -26,7 +28,8 @@ const nameRule = "must be up to 63 lower-case letters, digits and inner hyphens,
 func (p *Process) check(c *checker) {
 	c.require(processName.MatchString(p.Name), "name", nameRule)
 	c.path("state", &p.State)
-	c.require(p.MemoryBytes == 0 || p.MemoryBytes >= memory.MinBytes, "memory_bytes", fmt.Sprint("must be 0 or at least ", memory.MinBytes))
+	c.require(p.MemoryBytes == 0 || p.MemoryBytes >= memory.MinBytes, "memory_bytes",
+		"must be 0 or at least "+humanize.IBytes(memory.MinBytes))
 	if p.Metrics != "" {
 		c.listen("metrics", p.Metrics)
 	}
@@ -73,6 +76,7 @@ func (f *Node) check(c *checker) {
 	c.require(f.Webhooks.Timeout.Duration > 0, "webhooks.timeout", "must be positive")
 	c.require(f.History.Duration >= 48*time.Hour, "history", "must be at least 48h, to outlast idempotency keys")
 	c.require(f.ScrubEvery.Duration > 0, "scrub_every", "must be positive")
+	c.require(f.ReserveBytes >= 0, "reserve_bytes", "must not be negative")
 	f.Health.check(c)
 }
 
@@ -136,8 +140,10 @@ func (l *Limits) check(c *checker) {
 	c.require(l.QueueTime.Duration > 0, "limits.queue_time", "must be positive")
 	c.require(l.RaceWait.Duration >= 0, "limits.race_wait", "must not be negative")
 	c.require(l.MaxConnections > 0, "limits.max_connections", "must be positive")
-	c.require(l.RequestMemoryBytes == 0 || l.RequestMemoryBytes >= 1<<20, "limits.request_memory_bytes", "must be 0 or at least 1048576")
+	c.require(l.RequestMemoryBytes == 0 || l.RequestMemoryBytes >= 1<<20, "limits.request_memory_bytes", "must be 0 or at least 1 MiB")
 	c.require(l.RefCacheBytes >= 0, "limits.ref_cache_bytes", "must not be negative")
+	c.require(l.MaxObjectBytes >= 0, "limits.max_object_bytes", "must not be negative")
+	c.require(l.MaxExpandedBytes >= 0, "limits.max_expanded_bytes", "must not be negative")
 	c.require(l.SpoolBytes >= l.MaxPackBytes, "limits.spool_bytes", "must be at least limits.max_pack_bytes")
 }
 

@@ -21,7 +21,7 @@ type Process struct {
 	// Metrics is where /metrics and /debug/pprof listen. Empty turns them off.
 	Metrics string `toml:"metrics"`
 	// MemoryBytes is a node's or gateway's memory budget. Zero takes it from the machine or its cgroup.
-	MemoryBytes int64 `toml:"memory_bytes"`
+	MemoryBytes Size `toml:"memory_bytes"`
 	// Controls has the host:port at which each control serves clients.
 	Controls []string `toml:"controls"`
 	TLS      TLS      `toml:"tls"`
@@ -117,7 +117,7 @@ type Node struct {
 	// ScrubEvery is how long the scrub takes to visit every repository.
 	ScrubEvery Duration `toml:"scrub_every"`
 	// ReserveBytes is the free space below which pushes are refused. Zero lets the store choose.
-	ReserveBytes uint64 `toml:"reserve_bytes"`
+	ReserveBytes Size   `toml:"reserve_bytes"`
 	Health       Health `toml:"health"`
 }
 
@@ -182,11 +182,11 @@ type SSH struct {
 
 // Limits bounds what a client may ask of a gateway.
 type Limits struct {
-	MaxPackBytes int64 `toml:"max_pack_bytes"`
+	MaxPackBytes Size `toml:"max_pack_bytes"`
 	// MaxUpdates counts the references in a push.
-	MaxUpdates           int   `toml:"max_updates"`
-	MaxRefNameBytes      int   `toml:"max_ref_name_bytes"`
-	MaxFetchRequestBytes int64 `toml:"max_fetch_request_bytes"`
+	MaxUpdates           int  `toml:"max_updates"`
+	MaxRefNameBytes      int  `toml:"max_ref_name_bytes"`
+	MaxFetchRequestBytes Size `toml:"max_fetch_request_bytes"`
 	// IdleTime is how long a client may neither send nor read when it is its turn.
 	IdleTime Duration `toml:"idle_time"`
 	// GreetingTime is how long a new client has for its TLS handshake and its headers, or for its first word of SSH.
@@ -198,29 +198,17 @@ type Limits struct {
 	// RaceWait is the longest that a fetch waits for its turn because its subject keeps losing a race.
 	RaceWait Duration `toml:"race_wait"`
 	// These bound all clients together. Zero bytes of memory is a share of the process's budget.
-	MaxConnections     int   `toml:"max_connections"`
-	RequestMemoryBytes int64 `toml:"request_memory_bytes"`
-	RefCacheBytes      int64 `toml:"ref_cache_bytes"`
-	SpoolBytes         int64 `toml:"spool_bytes"`
+	MaxConnections     int  `toml:"max_connections"`
+	RequestMemoryBytes Size `toml:"request_memory_bytes"`
+	RefCacheBytes      Size `toml:"ref_cache_bytes"`
+	SpoolBytes         Size `toml:"spool_bytes"`
 	// These go into each push's protocol.Rules. Zero is the rules' own default.
-	MaxObjectBytes   uint64 `toml:"max_object_bytes"`
+	MaxObjectBytes   Size   `toml:"max_object_bytes"`
 	MaxObjects       uint64 `toml:"max_objects"`
 	MaxDeltaDepth    uint32 `toml:"max_delta_depth"`
-	MaxExpandedBytes uint64 `toml:"max_expanded_bytes"`
+	MaxExpandedBytes Size   `toml:"max_expanded_bytes"`
 	MaxTreeDepth     uint32 `toml:"max_tree_depth"`
 }
-
-// Duration is a time.Duration written as "90s" or "14h".
-type Duration struct{ time.Duration }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 func defaultProcess() Process {
 	return Process{Log: Log{Format: "text"}, Tracing: Tracing{Sample: 0.01}}

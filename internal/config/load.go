@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"quorate/internal/visible"
@@ -47,12 +48,7 @@ func Load(path string, cfg File) error {
 		}
 	case errors.As(err, &malformed):
 		line, _ := malformed.Position()
-		problem := strings.TrimPrefix(malformed.Error(), "toml: ")
-		// The parser names only the first byte of such a character.
-		if err := visible.Check(c.lineText(line)); err != nil {
-			problem = "the line " + err.Error()
-		}
-		c.failAt(line, c.keyAt(line), problem)
+		c.failToDecode(line, strings.TrimPrefix(malformed.Error(), "toml: "))
 	case err != nil:
 		return fmt.Errorf("%s: %w", path, err)
 	default:
@@ -61,14 +57,17 @@ func Load(path string, cfg File) error {
 	return errors.Join(c.mistakes...)
 }
 
+// Text returns every setting of cfg, as a file would give it.
+func Text(cfg File) ([]byte, error) { return toml.Marshal(cfg) }
+
 // Format returns the text of cfg's file. Settings that have their default are
 // comments, so that the file follows the defaults of later versions.
 func Format(cfg, defaults File) ([]byte, error) {
-	text, err := toml.Marshal(cfg)
+	text, err := Text(cfg)
 	if err != nil {
 		return nil, err
 	}
-	usual, err := toml.Marshal(defaults)
+	usual, err := Text(defaults)
 	usual = append([]byte("\n"), usual...)
 	var out []byte
 	for line := range bytes.Lines(text) {
@@ -105,10 +104,28 @@ func (c *checker) failAt(line int, key, problem string) {
 	c.mistakes = append(c.mistakes, fmt.Errorf("%s: %s", where, problem))
 }
 
-// lineText returns a line without the spaces that TOML allows.
-func (c *checker) lineText(line int) string {
+// wrongType matches the decoder's complaint about a value's type, which it words in Go's terms.
+var wrongType = regexp.MustCompile(`^cannot decode TOML .* (\[\]|[a-z]+)\S*$`)
+
+// valueKinds says how to write a value, by the start of its Go type's name.
+var valueKinds = map[string]string{
+	"int": "a whole number, without quotes", "uint": "a whole number, without quotes", "float": "a number, without quotes",
+	"bool": "true or false, without quotes", "string": "text in quotes", "[]": `a list, such as ["a", "b"]`,
+}
+
+// failToDecode records the decoder's problem with a line.
+func (c *checker) failToDecode(line int, problem string) {
 	lines := strings.Split(string(c.text), "\n")
-	return strings.NewReplacer(" ", "", "\t", "", "\r", "").Replace(lines[min(max(line, 1), len(lines))-1])
+	text, key := strings.TrimSpace(lines[min(max(line, 1), len(lines))-1]), c.keyAt(line)
+	// The parser names only the first byte of an invisible character.
+	if err := visible.Check(strings.NewReplacer(" ", "", "\t", "").Replace(text)); err != nil {
+		problem = "the line " + err.Error()
+	} else if match := wrongType.FindStringSubmatch(problem); match != nil && valueKinds[match[1]] != "" {
+		problem = "must be " + valueKinds[match[1]]
+	} else if key == "" {
+		problem = fmt.Sprintf(`cannot read %.100q: %s. Write key = value, with quotes around text, times and sizes`, text, problem)
+	}
+	c.failAt(line, key, problem)
 }
 
 func (c *checker) keyAt(line int) string {

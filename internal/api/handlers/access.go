@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/xhit/go-str2duration/v2"
+
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
@@ -51,9 +53,9 @@ func (s *Server) createToken(c *call) error {
 	}
 	var ttl time.Duration
 	if request.TTL != "" {
-		ttl, err = time.ParseDuration(request.TTL)
+		ttl, err = str2duration.ParseDuration(request.TTL)
 		if err != nil || ttl <= 0 {
-			return invalid(`ttl must be a positive duration, such as "90m" or "24h"`)
+			return invalid(`ttl must be a positive duration, such as "90m", "24h" or "30d"`)
 		}
 	}
 	request.Subject = cmp.Or(request.Subject, c.token.Subject)

@@ -76,7 +76,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 	if err := svc.Repos.Admit(s); err != nil {
 		return err
 	}
-	read, in := wire.ReadWants, wire.NewReader(&metered{session: s, limit: svc.Limits.MaxFetchRequestBytes})
+	read, in := wire.ReadWants, wire.NewReader(&metered{session: s, limit: int64(svc.Limits.MaxFetchRequestBytes)})
 	if s.V2 {
 		read = wire.ReadCommand
 	}

@@ -103,7 +103,7 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 	switch {
 	case err != nil:
 		return err
-	case int64(len(data)) > svc.limits.MaxPackBytes:
+	case int64(len(data)) > int64(svc.limits.MaxPackBytes):
 		return svc.packTooLarge()
 	case !whole:
 		return offloop.Do(func() error { return svc.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p) })
@@ -120,7 +120,7 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 }
 
 func (svc *Service) packTooLarge() error {
-	return gateway.OverLimit("the pack's size in bytes is", "max_pack_bytes", svc.limits.MaxPackBytes)
+	return gateway.OverLimit("the pack's size in bytes is", "max_pack_bytes", int64(svc.limits.MaxPackBytes))
 }
 
 // readSmall reads until io.EOF, which it returns, or until it should hold no more.
@@ -167,7 +167,7 @@ func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack) error {
 			return err
 		}
 		size += int64(n)
-		if size > svc.limits.MaxPackBytes {
+		if size > int64(svc.limits.MaxPackBytes) {
 			return svc.packTooLarge()
 		}
 		if err := spool.room.Take(int64(n)); err != nil {

@@ -104,7 +104,7 @@ func (svc *Service) hold(ctx context.Context, w *write) (token string, _ error) 
 	}
 	push := svc.submission(w)
 	// A pack that expands past the tight limit of an inline one will be staged, not refused.
-	push.Id, push.Rules.MaxExpandedBytes = []byte(issued.ID), svc.limits.MaxExpandedBytes
+	push.Id, push.Rules.MaxExpandedBytes = []byte(issued.ID), uint64(svc.limits.MaxExpandedBytes)
 	return issued.Secret, svc.Stager.Hold(ctx, svc.Map.Config(svc.Map.Group(w.repo)), w.repo, push, w.pack.inline)
 }
 

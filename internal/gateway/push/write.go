@@ -59,7 +59,7 @@ func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack 
 	defer r.Finish()
 	w := &write{repo: repo, push: push}
 	defer w.pack.discard()
-	if int64(len(pack)) > svc.limits.MaxPackBytes {
+	if int64(len(pack)) > int64(svc.limits.MaxPackBytes) {
 		return failed(svc.packTooLarge())
 	}
 	if len(pack) > 0 {
@@ -209,8 +209,8 @@ func (svc *Service) submission(w *write) *pb.Push {
 func (svc *Service) rules(pack *pb.Pack) *pb.Rules {
 	l := svc.limits
 	rules := &pb.Rules{
-		Version: svc.Rules(), MaxObjectBytes: l.MaxObjectBytes, MaxObjects: l.MaxObjects,
-		MaxDeltaDepth: l.MaxDeltaDepth, MaxExpandedBytes: l.MaxExpandedBytes, MaxTreeDepth: l.MaxTreeDepth,
+		Version: svc.Rules(), MaxObjectBytes: uint64(l.MaxObjectBytes), MaxObjects: l.MaxObjects,
+		MaxDeltaDepth: l.MaxDeltaDepth, MaxExpandedBytes: uint64(l.MaxExpandedBytes), MaxTreeDepth: l.MaxTreeDepth,
 	}
 	if protocol.IsInline(pack) && (l.MaxExpandedBytes == 0 || l.MaxExpandedBytes > maxInlineExpandedBytes) {
 		rules.MaxExpandedBytes = maxInlineExpandedBytes

@@ -79,14 +79,14 @@ type parts struct {
 
 func assemble(o options) *parts {
 	limits := &o.Config.Limits
-	requestBytes := cmp.Or(limits.RequestMemoryBytes, memory.Requests.Bytes())
+	requestBytes := cmp.Or(int64(limits.RequestMemoryBytes), memory.Requests.Bytes())
 	// Waiters may take half of the connections and of the memory. The rest is for those who need not wait.
 	maxWaiting := min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes)) / 2
 	policies := admission.GatewayPolicies(maxWaiting, limits.QueueTime.Duration)
 	cluster := gateway.Cluster{Cluster: o.Cluster, Queue: admission.NewQueue(&admission.Load{}, policies), Reachable: func(repo string) bool {
 		return o.reachable(o.Map.Group(repo))
 	}}
-	refBytes := cmp.Or(limits.RefCacheBytes, memory.References.Bytes())
+	refBytes := cmp.Or(int64(limits.RefCacheBytes), memory.References.Bytes())
 	repos := &gateway.Repos{
 		Cluster: cluster, Refs: refs.New(gateway.Admitted{Cluster: cluster}, o.Reads, refBytes), StaleRefs: refs.New(router.StaleReads{Cluster: cluster}, o.Reads, refBytes/8),
 	}
@@ -96,14 +96,14 @@ func assemble(o options) *parts {
 		cluster:    cluster,
 		requests:   &request.Log{Lines: o.Log.Handler(), Activity: &activity.Tally{}, Tracer: o.Tracer},
 		memory:     gateway.NewBudget("memory", requestBytes),
-		spool:      gateway.NewBudget("spool", limits.SpoolBytes),
+		spool:      gateway.NewBudget("spool", int64(limits.SpoolBytes)),
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),
 	}
 	g.pushes = push.New(push.Options{
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access,
 		Spool: g.spool, Rules: o.Rules, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
 	})
-	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, limits.SpoolBytes)
+	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, int64(limits.SpoolBytes))
 	packs.IdleFor = types.GatewayPackIdle
 	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs}
 	g.Transfers = gateway.Transfers{Repos: repos, Streams: o.Reads, Packs: packs}

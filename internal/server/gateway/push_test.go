@@ -174,7 +174,7 @@ func TestPushesThatNoRepositoryWouldTake(t *testing.T) {
 
 func TestAPackTravelsByItsSize(t *testing.T) {
 	const overhead = 32
-	for _, memory := range []int64{1 << 30, 1 << 20} { // With little memory, even the inline pack is spooled first.
+	for _, memory := range []config.Size{1 << 30, 1 << 20} { // With little memory, even the inline pack is spooled first.
 		r := newRig(t, func(cfg *config.Gateway) { cfg.Limits.RequestMemoryBytes = memory })
 		inline, staged := packOf(1, protocol.MaxInlinePackBytes-overhead), packOf(1, protocol.MaxInlinePackBytes-overhead+1)
 		for i, pack := range [][]byte{packOf(0, 0), inline, staged} {
