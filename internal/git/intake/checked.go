@@ -127,6 +127,10 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 		packed.Base = from.id
 	}
 	stored, err := j.sameAsStored(object.id, func(meter meter) (pack.Loaded, error) {
+		if object.spliced != nil {
+			joined, err := j.scratch.Join(object.spliced)
+			return pack.Loaded{Kind: object.kind, Buffer: joined}, err
+		}
 		if object.Data == nil { // It was hashed as a stream.
 			alone := pack.Source{Scratch: j.scratch, Meter: meter, Recent: func(git.ID) (git.Packed, bool) { return packed, true }}
 			return alone.Load(object.id)
@@ -136,6 +140,8 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 	if stored {
 		c.rely(object.id)
 		c.resent = append(c.resent, object.id)
+	} else if err == nil && object.spliced != nil { // It is too large to be cached, or to be rewritten before maxDeferredDepth.
+		c.add(object.id, packed)
 	} else if err == nil {
 		object.storedDepth = c.keep(object.id, packed, object.Buffer)
 	}
@@ -154,6 +160,11 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 	if content != nil && !buffer.Mapped {
 		c.all.Cache.Add(id, git.Object{Kind: packed.Kind, Data: content}, packed.Depth)
 	}
+	c.add(id, packed)
+	return packed.Depth
+}
+
+func (c *Checked) add(id git.ID, packed git.Packed) {
 	c.objects = append(c.objects, object{id, packed})
 	if len(c.objects) > maxUnindexed {
 		if c.index == nil {
@@ -163,7 +174,6 @@ func (c *Checked) keep(id git.ID, packed git.Packed, buffer pack.Buffer) uint32 
 			c.index[c.objects[i].id] = i
 		}
 	}
-	return packed.Depth
 }
 
 // checkEdge fails unless each object of the edge is stored and of that kind.

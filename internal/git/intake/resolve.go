@@ -34,6 +34,8 @@ type base struct {
 	id   git.ID
 	kind git.Kind
 	pack.Buffer
+	// spliced, unless nil, is the content. Buffer then has the delta that made it.
+	spliced *pack.Spliced
 	// depth counts the deltas below it in this pack, and storedDepth those below it once stored.
 	depth, storedDepth uint32
 	// byOffset and byID are its first deltas that are still to do.
@@ -165,7 +167,7 @@ func (w *worker) descend(object base) error {
 			w.release(&result)
 			return err
 		}
-		if object.byOffset|object.byID == 0 {
+		if object.byOffset|object.byID == 0 && result.spliced == nil {
 			// After the last delta the base can go, so a plain chain holds two objects.
 			w.release(&object)
 			object = result
@@ -197,6 +199,12 @@ func (w *worker) patch(i int32, result, from *base) error {
 	}
 	defer w.release(&delta)
 	size, _ := pack.DeltaSize(delta.Data) // The scan has read it.
+	if w.splice(result, from, &delta, size) {
+		return w.checkSpliced(i, result, from)
+	}
+	if err := w.join(from); err != nil {
+		return err
+	}
 	spilled, err := w.alloc(result, size)
 	if err != nil {
 		return err
@@ -321,6 +329,10 @@ func (w *worker) alloc(object *base, size uint64) (spilled bool, err error) {
 }
 
 func (w *worker) release(object *base) {
+	if object.spliced != nil {
+		w.heldBytes -= object.spliced.MemoryBytes()
+		object.spliced = nil
+	}
 	if !object.Mapped && !object.shared {
 		w.heldBytes -= cap(object.Data)
 		if len(w.spares) < maxSpares && cap(object.Data) <= maxSpareBytes {

@@ -13,13 +13,16 @@ import (
 // meter is a pack.Source's Meter.
 type meter = func(bytes uint64) error
 
+// The comparisons of a pack may read comparedBaseBytes, and comparedRatio times its size more.
+const comparedBaseBytes, comparedRatio = 64 << 20, 100
+
 var errComparedEnough = errors.New("the comparisons have used up their share of work")
 
 // sameAsStored reports whether the repository has an object already. If its content there is another than
 // what load gives, the push is refused. This is a second guard beside the hash's own detection of attacks,
-// and it stops comparing once it has done as much work as the pack itself may cause.
+// and it stops comparing once it has done work in proportion to the pack's size.
 func (j *job) sameAsStored(id git.ID, load func(meter) (pack.Loaded, error)) (bool, error) {
-	allowed := min(j.limits.expandedBytes, defaultExpandedBytes(len(j.data)))
+	allowed := min(j.limits.expandedBytes, comparedBaseBytes+comparedRatio*uint64(len(j.data)))
 	if stored, err := j.source.Has(id); !stored || j.comparedBytes > allowed {
 		return stored, err
 	}

@@ -120,8 +120,9 @@ func (unreadable) Addr() uintptr { return 0 }
 
 // Shed keeps the pages that have been read from counting as the process's
 // memory, until stop is called, which must be before Free. They stay in the kernel's cache.
-func (m *Mapping) Shed() (stop func()) {
-	const gap = 50 * time.Millisecond
+func (m *Mapping) Shed() (stop func()) { return shed(m.Data, 50*time.Millisecond) }
+
+func shed(mapped []byte, gap time.Duration) (stop func()) {
 	done := make(chan struct{})
 	go func() {
 		for tick := time.Tick(gap); ; {
@@ -129,7 +130,7 @@ func (m *Mapping) Shed() (stop func()) {
 			case <-done:
 				return
 			case <-tick:
-				_ = unix.Madvise(m.Data, unix.MADV_DONTNEED) // Only advice.
+				_ = unix.Madvise(mapped, unix.MADV_DONTNEED) // Only advice.
 			}
 		}
 	}()

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,10 +25,15 @@ const MaxHeapBytes = 16 << 20
 type Buffer struct {
 	Data   []byte
 	Mapped bool
+	// done, unless nil, is called before a mapped file is freed.
+	done func()
 }
 
 // Free ends the use of the bytes.
 func (b *Buffer) Free() {
+	if b.done != nil {
+		b.done()
+	}
 	if b.Mapped {
 		_ = unix.Munmap(b.Data) // Fails only for what was never mapped.
 	}
@@ -99,7 +105,11 @@ func (m metered) Write(p []byte) (written int, _ error) {
 // keep returns what fill writes. It is mapped only to be read, as a write to a mapping
 // could wait in a page fault for a stalled disk. Its pages are fresh, and need no Need.
 func (s Scratch) keep(fill func(io.Writer) error) (Buffer, error) {
-	return s.mapped(unix.PROT_READ, fill)
+	buffer, err := s.mapped(unix.PROT_READ, fill)
+	if buffer.Mapped {
+		buffer.done = shed(buffer.Data, 10*time.Millisecond) // Copying from it touches 20 MB in that time.
+	}
+	return buffer, err
 }
 
 // Spill returns size zero bytes that may be changed.

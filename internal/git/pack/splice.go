@@ -2,7 +2,9 @@ package pack
 
 import (
 	"io"
+	"slices"
 	"sort"
+	"unsafe"
 
 	"quorate/internal/git"
 )
@@ -125,12 +127,48 @@ func (s *Source) join(object spans, buffers [][]byte) (out Buffer, _ error) {
 		return Buffer{}, err
 	}
 	if object.size() > MaxHeapBytes {
-		return s.Scratch.keep(func(file io.Writer) error {
-			object.each(buffers, func(data []byte) { _, _ = file.Write(data) }) // The file keeps its first error.
-			return nil
-		})
+		return s.Scratch.Join(&Spliced{object, buffers})
 	}
 	out.Data = make([]byte, 0, object.size())
 	object.each(buffers, func(data []byte) { out.Data = append(out.Data, data...) })
 	return out, nil
+}
+
+// Spliced is an object that is never written out: spans of a base and of the deltas on it. Those must outlive it.
+type Spliced struct {
+	spans   spans
+	buffers [][]byte
+}
+
+// Splice returns a base in that form.
+func Splice(base []byte) *Spliced { return &Spliced{spans{}.add(0, 0, uint64(len(base))), [][]byte{base}} }
+
+// Patched returns what a delta makes of the object, or nil if the delta is bad or its result is in too many spans.
+func (s *Spliced) Patched(delta []byte) *Spliced {
+	next, ok := s.spans.patched(nil, delta, len(s.buffers))
+	if !ok {
+		return nil
+	}
+	return &Spliced{next, append(slices.Clip(s.buffers), delta)}
+}
+
+// Size returns the object's length.
+func (s *Spliced) Size() uint64 { return s.spans.size() }
+
+// MemoryBytes returns the memory that it takes besides the base and the deltas.
+func (s *Spliced) MemoryBytes() int {
+	return cap(s.spans)*int(unsafe.Sizeof(span{})) + cap(s.buffers)*int(unsafe.Sizeof([]byte{}))
+}
+
+// CopyTo gives the object to a writer that keeps its own first error.
+func (s *Spliced) CopyTo(out io.Writer) {
+	s.spans.each(s.buffers, func(data []byte) { _, _ = out.Write(data) })
+}
+
+// Join writes an object out to a scratch file.
+func (s Scratch) Join(object *Spliced) (Buffer, error) {
+	return s.keep(func(file io.Writer) error {
+		object.CopyTo(file)
+		return nil
+	})
 }
