@@ -19,8 +19,11 @@ Revocations were deleted by one gateway's clock. A forced restore replaced a rep
 | **A lease of 5 s, renewed by the watch on control or by a majority of up to five nodes** | One atomic load and one reading of the clock for a request |
 
 The watch already checked control every 2 s, so a healthy cluster sends nothing more. With all three controls paused for 20 s, the slowest of a stream of requests
-took 11 ms, as the nodes take over before the lease ends. The lease bounds how stale a copy is, and does not make it exact: a gateway that was paused for 1 s
-honoured a revoked token as it woke, and one that was paused for 6 s did not.
+took 11 ms, as the nodes take over before the lease ends.
+
+The lease alone only bounded how stale a copy was. A gateway that had been paused for 1 s honoured a revoked token as it woke, and even a running one lagged by up to 25 ms.
+So a change now waits until every gateway has said that it has it, or until the leases of the silent ones have run out. A request pays nothing for that.
+A shorter lease would shorten that wait, but requests would then wait whenever control changed its leader.
 
 Deleting expired revocations saved almost nothing, since a deleted row stays as a tombstone. Those tombstones now count as revocations, which brings back any that a wrong clock removed.
 

@@ -72,6 +72,8 @@ type claims struct {
 type Access struct {
 	// Forge, unless nil, decides on credentials that are not the cluster's. Set it before the first request.
 	Forge *Forge
+	// AwaitChanges returns once the tables are fit to decide a request, which is nearly always at once. Set it before the first request.
+	AwaitChanges func() error
 
 	tables   Tables
 	first    ed25519.PrivateKey
@@ -91,7 +93,9 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 		// A token holds about as much as its text does.
 		Size: func(secret string, _ *Token) int64 { return 2 * int64(len(secret)) },
 	})
-	return &Access{tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now}, nil
+	return &Access{
+		AwaitChanges: func() error { return nil }, tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now,
+	}, nil
 }
 
 // UseClock has credentials expire by now, in place of this machine's clock. Call it before the first request.
@@ -127,6 +131,7 @@ func (a *Access) revoked(id string) bool { return a.tables.Revoked.Had(id) }
 // AsOf returns an Access that judges expiry at an earlier time, and everything else as it is now.
 // It is for checking a slow request again: that may outlast its credentials, but not their revocation.
 func (a *Access) AsOf(began time.Time) *Access {
+	_ = a.AwaitChanges() // It fails only if no node answers, and then the request can read or change nothing.
 	earlier := *a
 	earlier.now = func() time.Time { return a.now().Add(-time.Since(began)) }
 	return &earlier

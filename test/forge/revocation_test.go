@@ -3,6 +3,7 @@ package forge_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -127,4 +128,46 @@ func (b *lateBody) Read(p []byte) (int, error) {
 		b.first = nil
 	}
 	return b.Reader.Read(p)
+}
+
+func TestAPausedGatewayNeverHonoursWhatWasRevokedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	token := tokenFor(c, "read", "*")
+	c.REST(token, 1).Call("GET tokens/self", "").Is(http.StatusOK)
+	admin := client.New(c.URLs[:1], c.Token, nil)
+	// A gateway takes in the first change of a burst at once, and gathers the others.
+	require.NoError(t, admin.RevokeToken(t.Context(), types.RevokeRequest{Token: tokenFor(c, "read", "*")}))
+	c.Pause("gateway2")
+	defer c.Resume("gateway2")
+	require.NoError(t, admin.RevokeToken(t.Context(), types.RevokeRequest{Token: token}))
+
+	// The kernel accepts the connections and queues the requests.
+	queued := make([]net.Conn, 20)
+	for i := range queued {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(c.URLs[1], "http://"))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "GET %stokens/self HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", types.Prefix, token)
+		require.NoError(t, err)
+		queued[i] = conn
+	}
+	c.Resume("gateway2")
+	for _, conn := range queued {
+		answer, err := io.ReadAll(conn)
+		require.NoError(t, err)
+		require.Contains(t, string(answer), "the token was revoked")
+	}
+}
+
+func TestARevocationHoldsAtEveryGatewayOnceItIsAnswered(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	for i := range 20 {
+		admin, other := client.New(c.URLs[i%2:][:1], c.Token, nil), 1-i%2
+		token := tokenFor(c, "read", "*")
+		c.REST(token, other).Call("GET tokens/self", "").Is(http.StatusOK)
+		require.NoError(t, admin.RevokeToken(t.Context(), types.RevokeRequest{Token: token}))
+		c.REST(token, other).Call("GET tokens/self", "").Is(http.StatusUnauthorized)
+	}
 }

@@ -175,17 +175,21 @@ func (c *Client) Watch(ctx context.Context, at *Loaded) error {
 // checkWatch returns once the watch that began at a revision cannot be trusted.
 // A watch is silent both on a member that is cut off and on one that went back in time.
 func (c *Client) checkWatch(ctx context.Context, at *Loaded) error {
-	for wake.After(ctx, wake.OnBeat(checkEvery)) == nil {
+	for tablesAt := at.revision; wake.After(ctx, wake.OnBeat(checkEvery)) == nil; {
 		if c.checkedByReport.within(reportCheckLasts) {
 			continue
 		}
 		asked := time.Now()
-		found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey))
+		found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey), etcd.OpGet(tablesCallKey))
 		if err != nil {
 			return err
 		}
 		if !at.continuesIn(found[0], revision) {
 			break
+		}
+		_, announced := First(found[1])
+		if tablesAt, err = c.catchUp(ctx, tablesAt, announced); err != nil {
+			return err
 		}
 		c.confirmed.extend(asked)
 	}

@@ -74,19 +74,19 @@ func (c *Client) Tables(theirs uint64, offered []byte) []byte {
 	return frame(answer)
 }
 
-// pull takes in control's rows whose keys start with prefix.
-func (c *Client) pull(ctx context.Context, prefix string) error {
-	found, _, err := c.link.Get(ctx, etcd.OpGet(RowKeys+ClusterRow), etcd.OpGet(RowKeys+prefix, etcd.WithPrefix()))
+// pull takes in control's rows whose keys start with prefix, and returns the revision at which it read them.
+func (c *Client) pull(ctx context.Context, prefix string, filters ...etcd.OpOption) (revision int64, _ error) {
+	found, revision, err := c.link.Get(ctx, etcd.OpGet(RowKeys+ClusterRow), etcd.OpGet(RowKeys+prefix, append(filters, etcd.WithPrefix())...))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	cluster, err := parseRow(found[0])
 	if err != nil || cluster.GetCluster().GetId() != c.View().Cluster().GetId() {
-		return errors.Join(ErrUnavailable, errors.New("it does not have this cluster's data"))
+		return 0, errors.Join(ErrUnavailable, errors.New("it does not have this cluster's data"))
 	}
 	rows, err := parseRows(found[1])
 	c.publish(rows...)
-	return err
+	return revision, err
 }
 
 // Relay keeps a gateway's tables current where its watch on control does not: at a start,
@@ -108,10 +108,11 @@ func (r *Relay) Now() time.Time {
 	return now
 }
 
-// Run asks for the tables whenever the watch fails to confirm them, until ctx ends.
+// Run exchanges the tables whenever the watch fails to confirm them, or a gateway is slow to take a change, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
 	for {
-		if r.Client.synced.Load() == nil || !r.Client.confirmed.within(checkEvery+relayEvery/2) || r.clock.due() {
+		c := r.Client
+		if c.synced.Load() == nil || !c.confirmed.within(checkEvery+relayEvery/2) || c.announcing.Load() > 0 || r.clock.due() {
 			_, _ = r.join() // A request that needs the answer asks again.
 		}
 		if wake.After(ctx, wake.OnBeat(relayEvery)) != nil {
@@ -163,7 +164,7 @@ func (r *Relay) round() (confirmed bool, _ error) {
 	answers := make(chan answer, 1+len(nodes))
 	go func() {
 		var control answer
-		if r.Client.pull(ctx, valueRows) == nil {
+		if _, err := r.Client.pull(ctx, valueRows); err == nil {
 			control.weight = majority
 		}
 		answers <- control

@@ -17,29 +17,45 @@ import (
 // Asking through etcd needs no route from one gateway to another.
 func (c *Client) answerRollCalls(ctx context.Context) {
 	for {
-		if reply, err := c.link.Txn(ctx, nil, c.answer()); err == nil {
-			_ = c.link.Watch(ctx, rollCallKey, reply.Header.Revision, func(Entries) error { // It is begun again.
-				_, err := c.link.Txn(ctx, nil, c.answer())
-				return err
-			})
-		}
+		_ = c.watchRollCalls(ctx) // It is begun again.
 		if wake.After(ctx, 200*time.Millisecond) != nil {
 			return
 		}
 	}
 }
 
+func (c *Client) watchRollCalls(ctx context.Context) error {
+	var tablesAt int64
+	reply, err := c.link.Txn(ctx, nil, c.answer(tablesAt))
+	if err != nil {
+		return err
+	}
+	return c.link.Watch(ctx, rollCallKey, reply.Header.Revision, func(calls Entries) (err error) {
+		for _, call := range calls.Kvs {
+			if string(call.Key) == tablesCallKey && err == nil {
+				tablesAt, err = c.catchUp(ctx, tablesAt, call.ModRevision)
+			}
+		}
+		if err == nil {
+			_, err = c.link.Txn(ctx, nil, c.answer(tablesAt))
+		}
+		return err
+	})
+}
+
 // rollCallAnswer is the value of a process's key.
 type rollCallAnswer struct {
 	types.Process
 	Busiest []types.Busy `json:"busiest,omitempty"`
+	// TablesAt is a revision up to which a gateway has every change to the tables.
+	TablesAt int64 `json:"tables_at,omitempty"`
 }
 
 // TellBusiest has the process add its busiest repositories to its answers.
 func (c *Client) TellBusiest(list func() []types.Busy) { c.busiest.Store(&list) }
 
-func (c *Client) answer() etcd.Op {
-	answer := rollCallAnswer{Process: c.options.Process}
+func (c *Client) answer(tablesAt int64) etcd.Op {
+	answer := rollCallAnswer{Process: c.options.Process, TablesAt: tablesAt}
 	if list := c.busiest.Load(); list != nil {
 		answer.Busiest = (*list)()
 	}
@@ -49,7 +65,15 @@ func (c *Client) answer() etcd.Op {
 
 // RollCall asks every process that has ever run, and gives them timeout to answer.
 func (c *Client) RollCall(ctx context.Context, timeout time.Duration) (map[string]*types.Presence, error) {
-	reply, err := c.link.Txn(ctx, nil, etcd.OpPut(rollCallKey, rand.Text()), etcd.OpGet(ProcessKeys, etcd.WithPrefix()))
+	return c.call(ctx, rollCallKey, timeout, func(_ rollCallAnswer, written, asked int64) bool { return written > asked })
+}
+
+// call writes a key that every process watches. A process is up once counts holds for its answer,
+// given the revisions at which that was written and at which it was asked for.
+func (c *Client) call(
+	ctx context.Context, key string, timeout time.Duration, counts func(answer rollCallAnswer, written, asked int64) bool,
+) (map[string]*types.Presence, error) {
+	reply, err := c.link.Txn(ctx, nil, etcd.OpPut(key, rand.Text()), etcd.OpGet(ProcessKeys, etcd.WithPrefix()))
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +85,8 @@ func (c *Client) RollCall(ctx context.Context, timeout time.Duration) (map[strin
 			if err := json.Unmarshal(kv.Value, &answer); err != nil {
 				return err
 			}
-			roll[answer.Name] = &types.Presence{Process: answer.Process, Up: kv.ModRevision > reply.Header.Revision, Busiest: answer.Busiest}
+			up := counts(answer, kv.ModRevision, reply.Header.Revision)
+			roll[answer.Name] = &types.Presence{Process: answer.Process, Up: up, Busiest: answer.Busiest}
 		}
 		for _, p := range roll {
 			if !p.Up {

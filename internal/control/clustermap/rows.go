@@ -26,7 +26,9 @@ const (
 	PlanKey     = "/quorate/plan"
 	ReportKeys  = "/quorate/report/"
 	rollCallKey = "/quorate/roll-call"
-	ProcessKeys = "/quorate/process/"
+	// tablesCallKey is written after a Table has changed. The watch on rollCallKey sees it too.
+	tablesCallKey = rollCallKey + "/tables"
+	ProcessKeys   = "/quorate/process/"
 )
 
 const (

@@ -13,6 +13,7 @@ import (
 const maxValueBytes = 16 << 10
 
 // Table is a small map, stored as JSON, that every process caches. Get and All never block.
+// A change returns once it is in force at every gateway.
 type Table[T any] struct {
 	client *Client
 	prefix string
@@ -74,7 +75,8 @@ func (t *Table[T]) Refresh(ctx context.Context, prefix string) error {
 	if _, err := t.client.sync(ctx); err != nil {
 		return err
 	}
-	return t.client.pull(ctx, t.prefix+prefix)
+	_, err := t.client.pull(ctx, t.prefix+prefix)
+	return err
 }
 
 // AddNew stores the values whose keys have never had one.
@@ -82,7 +84,7 @@ func (t *Table[T]) AddNew(ctx context.Context, values map[string]T) error {
 	if len(values) == 0 {
 		return nil
 	}
-	return t.client.Amend(ctx, func(view *View) (rows []*Row, err error) {
+	err := t.client.Amend(ctx, func(view *View) (rows []*Row, err error) {
 		for key, value := range values {
 			if view.rows[t.prefix+key] != nil {
 				continue
@@ -96,6 +98,10 @@ func (t *Table[T]) AddNew(ctx context.Context, values map[string]T) error {
 		}
 		return rows, nil
 	})
+	if err != nil {
+		return err
+	}
+	return t.client.announce(ctx)
 }
 
 func encodeValue[T any](key string, value T) ([]byte, error) {
@@ -106,7 +112,7 @@ func encodeValue[T any](key string, value T) ([]byte, error) {
 	return data, err
 }
 
-// Put stores a value. When it returns, Get shows it.
+// Put stores a value.
 func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
 	return t.Update(ctx, key, func(T, bool) (T, error) { return value, nil })
 }
@@ -146,7 +152,7 @@ func (t *Table[T]) write(ctx context.Context, key string, change func(old []byte
 		n, err := c.link.Swap(ctx, view, []*Row{row})
 		if n == 1 {
 			c.publish(row)
-			return nil
+			return c.announce(ctx)
 		}
 		if err == nil {
 			view, err = c.Fresh(ctx)

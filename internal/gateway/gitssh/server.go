@@ -35,9 +35,7 @@ var errNotGit = wire.Error("this server has no shell: it runs only git-upload-pa
 type Options struct {
 	Services gateway.Services
 	Access   *auth.Access
-	// AwaitRights returns once Access has the latest changes.
-	AwaitRights func() error
-	HostKeys    []ssh.Signer
+	HostKeys []ssh.Signer
 	// Memory bounds what commands hold.
 	Memory *admission.Budget
 	// IdleTime is how long a client may keep a command waiting.
@@ -68,7 +66,7 @@ func Serve(listener net.Listener, o Options) *Server {
 		s.config.AddHostKey(key)
 	}
 	s.config.PublicKeyCallback = func(_ ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
-		if err := s.AwaitRights(); err != nil {
+		if err := s.Access.AwaitChanges(); err != nil {
 			return nil, &ssh.BannerError{Err: err, Message: err.Error() + "\n"}
 		}
 		grant, _, err := s.Access.AdmitSSH(key, "", auth.LogIn)

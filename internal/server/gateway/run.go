@@ -86,7 +86,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	relay := &clustermap.Relay{Client: ctl, Ask: inspector.Tables, Up: up}
 	go relay.Run(ctx)
 	access.UseClock(relay.Now)
-	awaitRights := func() error {
+	access.AwaitChanges = func() error {
 		if err := relay.Await(); err != nil {
 			return fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
 		}
@@ -105,7 +105,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	})
 	ctl.TellBusiest(g.busiest)
 	g.cluster.Queue.Load().ExportMetric()
-	closeSSH, err := g.listenSSH(awaitRights)
+	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks,
 	})
 	routes.open(&endpoints{
-		parts: g, awaitRights: awaitRights,
+		parts: g, awaitRights: access.AwaitChanges,
 		// A browser that has shown the page sends its admin token with any site's forms too.
 		api:  http.NewCrossOriginProtection().Handler(rest),
 		page: statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: g.requests.Activity, Access: access, Status: rest.Admin().Status}),
@@ -184,7 +184,7 @@ func (rs *routes) serve(listener *net.TCPListener, https *tls.Config, limits *co
 	return httploop.Serve(connlimit.Listen(onLoop, limits.MaxConnections), settings), nil
 }
 
-func (g *parts) listenSSH(awaitRights func() error) (stop func(), err error) {
+func (g *parts) listenSSH() (stop func(), err error) {
 	if g.Config.SSH.Listen == "" {
 		return func() {}, nil
 	}
@@ -197,7 +197,7 @@ func (g *parts) listenSSH(awaitRights func() error) (stop func(), err error) {
 		return nil, err
 	}
 	return gitssh.Serve(connlimit.Listen(listener, g.Config.Limits.MaxConnections), gitssh.Options{
-		Services: g.services, Access: g.Access, AwaitRights: awaitRights, HostKeys: hostKeys,
+		Services: g.services, Access: g.Access, HostKeys: hostKeys,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
 		Requests: g.requests, Drain: &g.drain, Log: g.Log,
 	}).Close, nil
