@@ -38,6 +38,8 @@ const (
 	Voting       Share = 75
 	// LogQueue is the writes that wait for the log.
 	LogQueue Share = 30
+	// FullDisk is what reads use in place of a full disk. It is not in the sum, as such a node takes no pushes.
+	FullDisk Share = 250
 )
 
 // The shares of a gateway.

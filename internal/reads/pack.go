@@ -139,6 +139,9 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 			return err
 		}
 		dir, err = view.GitDirOfTags()
+		if errors.Is(err, store.ErrFull) {
+			return writeWithoutGit(w, view, rest, err)
+		}
 		return err
 	})
 	if dir == nil {
@@ -161,6 +164,17 @@ func writeInProcess(w io.Writer, view *store.View, rest *pb.Fetch) error {
 	}
 	buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
 	if err := view.WriteRest(buffered, rest, inProcess); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+// writeWithoutGit returns full, which is why Git cannot run, if the pack is too large for that too.
+func writeWithoutGit(w *spool.Writer, view *store.View, rest *pb.Fetch, full error) error {
+	buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
+	if err := view.WriteRestWithoutGit(w.Context(), buffered, rest); errors.Is(err, git.ErrLarge) {
+		return full
+	} else if err != nil {
 		return err
 	}
 	return buffered.Flush()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
 	"quorate/internal/git/fetch"
+	"quorate/internal/memory"
 	"quorate/internal/store/objects"
 )
 
@@ -115,6 +117,27 @@ func (v *View) WriteRest(out io.Writer, rest *pb.Fetch, budget fetch.Budget) err
 	uncovered := v.state.objects.Where(func(p objects.Pack) bool { return !p.Bitmap }).Size()
 	budget.Commits += min(int(uncovered.Objects), budget.Objects) / 3
 	return fetch.Write(out, v.state.source(), rest, v, budget)
+}
+
+// WriteRestWithoutGit is WriteRest for a disk that has no room for stock Git's folder. It takes any pack whose list of objects
+// fits in borrowed memory. A filter that only Git knows is left out, as a reader may be sent more than it asked for.
+func (v *View) WriteRestWithoutGit(ctx context.Context, out io.Writer, rest *pb.Fetch) error {
+	const bytesPerObject = 400
+	most := memory.FullDisk.Bytes() / 2 // The other half is for large objects.
+	count := min(int64(v.state.objects.Size().Objects), most/bytesPerObject)
+	var loan memory.Loan
+	defer loan.Close()
+	if err := loan.Await(ctx, count*bytesPerObject); err != nil {
+		return err
+	}
+	budget := fetch.Budget{Objects: int(count), Commits: 2 * int(count), Bytes: int(most)}
+	err := fetch.Write(out, v.state.source(), rest, v, budget)
+	if errors.Is(err, git.ErrLarge) && rest.Filter != "" {
+		rest = rest.CloneVT()
+		rest.Filter, rest.Thin = "", false // Such a reader may lack any base.
+		err = fetch.Write(out, v.state.source(), rest, v, budget)
+	}
+	return err
 }
 
 // FetchWhole returns an answer with its pack, or git.ErrLarge. Unless larger is set, the pack fits a message.

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
+	"quorate/internal/memory"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
@@ -33,10 +34,34 @@ func largeThinPack(p objects.Pack) bool { return p.Size().Exceeds(maxTemporaryPa
 // early. It may have objects that were published after the view.
 //
 // This use is what makes a repository worth the work of packing it well.
-func (v *View) GitDir() (*gitdir.Dir, error) { return v.forStockGit().checkedGitDir() }
+func (v *View) GitDir() (*gitdir.Dir, error) {
+	if err := v.verifyRefs(); err != nil {
+		return nil, err
+	}
+	return v.gitDirToRead(v.writeRefs)
+}
 
 // GitDirOfTags is GitDir with no references but the annotated tags, each under its id. It costs the same however many others there are.
-func (v *View) GitDirOfTags() (*gitdir.Dir, error) { return v.forStockGit().gitDirWith(v.writeTags) }
+func (v *View) GitDirOfTags() (*gitdir.Dir, error) { return v.gitDirToRead(v.writeTags) }
+
+// gitDirToRead puts the packs that it has to write in memory if the disk has no room for them.
+func (v *View) gitDirToRead(refs func(io.Writer) error) (*gitdir.Dir, error) {
+	v = v.forStockGit()
+	dir, full := v.gitDirWith(refs, nil)
+	if !errors.Is(full, ErrFull) || v.state.copiedBytes() > uint64(memory.FullDisk.Bytes()) {
+		return dir, full
+	}
+	dir, err := v.gitDirWith(refs, &memory.Loan{})
+	if errors.Is(err, memory.ErrLent) {
+		return nil, fmt.Errorf("%w, and %w", full, memory.ErrLent)
+	}
+	return dir, err
+}
+
+// copiedBytes is the least that a folder for stock Git has to write.
+func (st *repoState) copiedBytes() uint64 {
+	return st.published().Where(objects.Pack.Thin).Size().Bytes
+}
 
 func (v *View) forStockGit() *View {
 	// If either fails, as on a full disk, Git is only slower.
@@ -62,9 +87,10 @@ func (v *View) checkedGitDir() (*gitdir.Dir, error) {
 	return v.uncheckedGitDir()
 }
 
-func (v *View) uncheckedGitDir() (*gitdir.Dir, error) { return v.gitDirWith(v.writeRefs) }
+func (v *View) uncheckedGitDir() (*gitdir.Dir, error) { return v.gitDirWith(v.writeRefs, nil) }
 
-func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
+// gitDirWith takes over the loan, which is nil unless the packs that it writes belong in memory.
+func (v *View) gitDirWith(refs func(io.Writer) error, loan *memory.Loan) (*gitdir.Dir, error) {
 	var largest uint64
 	published := v.state.published()
 	if err := published.VerifyIndexes(); err != nil {
@@ -74,8 +100,13 @@ func (v *View) gitDirWith(refs func(io.Writer) error) (*gitdir.Dir, error) {
 		largest = max(largest, p.Bytes)
 	}
 	dir := &gitdir.Dir{Path: v.s.path(tempDir, disk.UniqueName()), ScatteredBytes: published.Size().Bytes - largest}
-	dir.Space, dir.Floor = &v.s.space, published.Floor()
-	copied := published.Where(objects.Pack.Thin).Size().Bytes
+	dir.Space, dir.Floor, dir.Loan = &v.s.space, published.Floor(), loan
+	copied := v.state.copiedBytes()
+	if loan != nil {
+		st := *v.state
+		st.objects = st.objects.InMemory(loan)
+		v, copied = v.of(&st), 0
+	}
 	if copied <= smallLayoutBytes {
 		v = v.downTo(space.Purge)
 	}

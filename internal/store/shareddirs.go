@@ -46,7 +46,7 @@ type sharedDir struct {
 
 // bareGitDir is GitDir without references.
 func (v *View) bareGitDir() (*gitdir.Dir, error) {
-	return v.forStockGit().gitDirWith(func(io.Writer) error { return nil })
+	return v.gitDirToRead(func(io.Writer) error { return nil })
 }
 
 // sharedGitDir returns a folder that has those objects, and must not be written to.

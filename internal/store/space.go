@@ -25,6 +25,9 @@ func (s *Store) meterWrites() {
 	for floor := range space.Floors {
 		s.objects.Scratch[floor] = pack.Scratch{Dir: s.temp, Take: func(bytes uint64) error { return s.space.Take(floor, bytes) }}
 	}
+	for _, floor := range []space.Floor{space.Upkeep, space.Purge} { // Reads use these.
+		s.objects.Scratch[floor].Fits = func(bytes uint64) bool { return s.space.Expect(floor, bytes) == nil }
+	}
 }
 
 // TakeSpare counts bytes that are about to be written to TempDir, or refuses them if they would eat into the reserve.

@@ -128,7 +128,7 @@ func TestCompletingAThinPackLeavesTheReserve(t *testing.T) {
 	require.ErrorIs(t, n.complete(demo, objects.Pack.Thin), ErrFull)
 	require.Len(t, n.glob("packs/*/*.pack"), 1)
 	n.leave(disk, testReserve/2+1<<20)
-	_, err := n.view(demo).GitDir()
+	_, err := n.view(demo).checkedGitDir()
 	require.ErrorIs(t, err, ErrFull)
 	require.Empty(t, n.glob("tmp/*"))
 	n.leave(disk, testReserve-1)

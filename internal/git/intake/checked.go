@@ -137,12 +137,14 @@ func (c *Checked) keepEntry(j *job, i int32, object, from *base) error {
 		}
 		return pack.Loaded{Kind: object.kind, Buffer: pack.Buffer{Data: object.Data}}, nil
 	})
-	if stored {
+	switch {
+	case stored:
 		c.rely(object.id)
 		c.resent = append(c.resent, object.id)
-	} else if err == nil && object.spliced != nil { // It is too large to be cached, or to be rewritten before maxDeferredDepth.
+	case err != nil:
+	case object.spliced != nil: // It is too large to be cached, or to be rewritten before maxDeferredDepth.
 		c.add(object.id, packed)
-	} else if err == nil {
+	default:
 		object.storedDepth = c.keep(object.id, packed, object.Buffer)
 	}
 	return err

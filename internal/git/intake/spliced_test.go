@@ -20,7 +20,7 @@ func TestVersionsOfALargeFileAreNotWrittenOut(t *testing.T) {
 	t.Parallel()
 	s := emptyServer(t)
 	var scratchBytes atomic.Uint64
-	s.Store.Scratch.Take = func(bytes uint64) error {
+	s.Scratch.Take = func(bytes uint64) error {
 		scratchBytes.Add(bytes)
 		return nil
 	}

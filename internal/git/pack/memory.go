@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/loop"
+	"quorate/internal/memory"
 )
 
 // MaxHeapBytes is the largest buffer that belongs on the heap.
@@ -74,6 +76,8 @@ type Scratch struct {
 	Dir string
 	// Take, unless nil, is asked before bytes are written to the folder's disk. Its error fails the write.
 	Take func(bytes uint64) error
+	// Fits, unless nil, is asked before an object goes to the folder. If it does not fit, it stays in memory where that can be lent.
+	Fits func(bytes uint64) bool
 }
 
 // Metered returns a writer that asks Take, for any file on the folder's disk.
@@ -102,12 +106,31 @@ func (m metered) Write(p []byte) (written int, _ error) {
 	return written, nil
 }
 
-// keep returns what fill writes. It is mapped only to be read, as a write to a mapping
-// could wait in a page fault for a stalled disk. Its pages are fresh, and need no Need.
-func (s Scratch) keep(fill func(io.Writer) error) (Buffer, error) {
+// keep returns the size bytes that fill writes. They are mapped only to be read, as a write to a mapping
+// could wait in a page fault for a stalled disk. The pages are fresh, and need no Need.
+func (s Scratch) keep(size uint64, fill func(io.Writer) error) (Buffer, error) {
+	if loan := new(memory.Loan); size > 0 && s.Fits != nil && !s.Fits(size) && loan.Take(int64(size)) == nil {
+		return keepInMemory(loan, int(size), fill)
+	}
 	buffer, err := s.mapped(unix.PROT_READ, fill)
 	if buffer.Mapped {
 		buffer.done = shed(buffer.Data, 10*time.Millisecond) // Copying from it touches 20 MB in that time.
+	}
+	return buffer, err
+}
+
+// keepInMemory maps its bytes too, so that they are free as soon as the loan ends.
+func keepInMemory(loan *memory.Loan, size int, fill func(io.Writer) error) (Buffer, error) {
+	loop.Detach()
+	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		loan.Close()
+		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)
+	}
+	buffer := Buffer{Data: data, Mapped: true, done: loan.Close}
+	err = fill(bytes.NewBuffer(data[:0]))
+	if err != nil {
+		buffer.Free()
 	}
 	return buffer, err
 }
@@ -155,7 +178,7 @@ func (s Scratch) mapped(access int, fill func(io.Writer) error) (Buffer, error) 
 
 // Inflate is the package's Inflate into a scratch file.
 func (s Scratch) Inflate(size uint64, in []byte) (Buffer, error) {
-	return s.keep(func(out io.Writer) error {
+	return s.keep(size, func(out io.Writer) error {
 		_, err := InflateTo(out, size, in)
 		return err
 	})
@@ -163,5 +186,6 @@ func (s Scratch) Inflate(size uint64, in []byte) (Buffer, error) {
 
 // Patch is the package's Patch into a scratch file.
 func (s Scratch) Patch(base, delta []byte) (Buffer, error) {
-	return s.keep(func(out io.Writer) error { return patchTo(out, base, delta) })
+	size, _ := DeltaSize(delta) // PatchTo reports a bad header.
+	return s.keep(size, func(out io.Writer) error { return patchTo(out, base, delta) })
 }

@@ -455,7 +455,7 @@ func (s *Source) inflate(l *link) (out Buffer, err error) {
 	in := l.stream()
 	if l.Size > MaxHeapBytes {
 		in := in // Only this copy goes to the heap.
-		out, err = s.Scratch.keep(func(out io.Writer) error {
+		out, err = s.Scratch.keep(l.Size, func(out io.Writer) error {
 			_, err := in.inflate(copying(out, l.Size))
 			return err
 		})

@@ -141,7 +141,9 @@ type Spliced struct {
 }
 
 // Splice returns a base in that form.
-func Splice(base []byte) *Spliced { return &Spliced{spans{}.add(0, 0, uint64(len(base))), [][]byte{base}} }
+func Splice(base []byte) *Spliced {
+	return &Spliced{spans{}.add(0, 0, uint64(len(base))), [][]byte{base}}
+}
 
 // Patched returns what a delta makes of the object, or nil if the delta is bad or its result is in too many spans.
 func (s *Spliced) Patched(delta []byte) *Spliced {
@@ -167,7 +169,7 @@ func (s *Spliced) CopyTo(out io.Writer) {
 
 // Join writes an object out to a scratch file.
 func (s Scratch) Join(object *Spliced) (Buffer, error) {
-	return s.keep(func(file io.Writer) error {
+	return s.keep(object.Size(), func(file io.Writer) error {
 		object.CopyTo(file)
 		return nil
 	})

@@ -39,9 +39,10 @@ func SizeOf(dir string) (size Size) {
 	if dir == "" {
 		return size
 	}
-	files, _ := os.ReadDir(filepath.Join(dir, "objects", "pack"))
+	packs := filepath.Join(dir, "objects", "pack")
+	files, _ := os.ReadDir(packs)
 	for _, file := range files {
-		info, err := file.Info()
+		info, err := os.Stat(filepath.Join(packs, file.Name())) // It may be a symbolic link.
 		switch ext := filepath.Ext(file.Name()); {
 		case err != nil:
 		case ext == ".idx":

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
+	"quorate/internal/memory"
 	"quorate/internal/store/space"
 )
 
@@ -24,10 +25,15 @@ type Dir struct {
 	// Space, unless nil, stops a Git that writes to the folder once the free space falls under Floor.
 	Space *space.Meter
 	Floor space.Floor
+	// Loan, unless nil, holds the packs for which the disk had no room.
+	Loan *memory.Loan
 }
 
 // Close removes it.
-func (d *Dir) Close() error { return os.RemoveAll(d.Path) }
+func (d *Dir) Close() error {
+	defer d.Loan.Close()
+	return os.RemoveAll(d.Path)
+}
 
 // Git syncs nothing. The store syncs what it keeps, and more gently.
 func (d *Dir) Git() stock.Git { return stock.Git{Dir: d.Path, Config: []string{"core.fsync=none"}} }

@@ -163,14 +163,23 @@ func (s Set) WritePack(base string, source *pack.Source) error {
 	if err != nil {
 		return err
 	}
+	if s.loan != nil {
+		return writePack(s.loan.Create, base, source, ids)
+	}
 	return WritePack(s.folder.shared.Disk, base, source, ids)
 }
 
 // WritePack writes some objects of source as a pack of Git's, with its index, down to the floor of the source's scratch files.
 func WritePack(d *disk.Disk, base string, source *pack.Source, ids []git.ID) error {
-	return d.Create(base+PackExt, func(packOut io.Writer) error {
-		return d.Create(base+IndexExt, func(indexOut io.Writer) error {
-			_, err := pack.Complete(source, ids, source.Scratch.Metered(packOut), source.Scratch.Metered(indexOut))
+	return writePack(func(path string, fill func(io.Writer) error) error {
+		return d.Create(path, func(file io.Writer) error { return fill(source.Scratch.Metered(file)) })
+	}, base, source, ids)
+}
+
+func writePack(create func(path string, fill func(io.Writer) error) error, base string, source *pack.Source, ids []git.ID) error {
+	return create(base+PackExt, func(packOut io.Writer) error {
+		return create(base+IndexExt, func(indexOut io.Writer) error {
+			_, err := pack.Complete(source, ids, packOut, indexOut)
 			return err
 		})
 	})

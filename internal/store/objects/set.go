@@ -23,6 +23,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/memory"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/space"
@@ -99,6 +100,14 @@ type Set struct {
 	version uint64
 	// floor is how far work on the set may fill the disk.
 	floor space.Floor
+	// loan, unless nil, holds the packs that are written of the set.
+	loan *memory.Loan
+}
+
+// InMemory returns the set for work whose packs must take no room on the disk.
+func (s Set) InMemory(loan *memory.Loan) Set {
+	s.loan = loan
+	return s
 }
 
 // DownTo returns the set for work that may fill the disk down to a floor. The default is space.Upkeep.

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
+	"quorate/internal/git/stock"
+)
+
+func TestAFullDiskServesReadsThatNeedACopyOfAThinPack(t *testing.T) {
+	n, client, disk := onSmallDisk(t, Options{})
+	for range 6 {
+		n.pushNoise(demo, client, 400<<10)
+	}
+	n.foldNow(demo)
+	n.pushNoise(demo, client, 100)
+	tip := n.ref(demo, main)
+	requireWhole := func(data []byte) {
+		clone := gittest.New(t, git.SHA1)
+		clone.Pipe(data, "index-pack", "--stdin", "--strict")
+		clone.Git("rev-list", "--objects", tip.String())
+	}
+
+	n.leave(disk, testReserve/2)
+	dir := must(n.view(demo).GitDirOfTags())
+	var byGit bytes.Buffer
+	cmd := dir.Git().Command(t.Context(), "pack-objects", "--quiet", "--revs", "--stdout")
+	cmd.Stdin, cmd.Stdout = strings.NewReader(tip.String()+"\n"), &byGit
+	require.NoError(t, stock.Run(cmd))
+	require.Greater(t, stock.SizeOf(dir.Path).PackBytes, uint64(2<<20))
+	require.NoError(t, dir.Close())
+	requireWhole(byGit.Bytes())
+
+	n.leave(disk, 0)
+	_, err := n.view(demo).GitDirOfTags()
+	require.ErrorIs(t, err, ErrFull)
+	for _, filter := range []string{"", "blob:limit=1m"} {
+		var own bytes.Buffer
+		rest := &pb.Fetch{Wants: [][]byte{tip.Bytes()}, Filter: filter, Done: true}
+		require.NoError(t, n.view(demo).WriteRestWithoutGit(t.Context(), &own, rest))
+		requireWhole(own.Bytes())
+	}
+}
+
+func TestAFullDiskReadsAFileThatIsTooLargeForTheHeap(t *testing.T) {
+	n, client, disk := onSmallDisk(t, Options{})
+	content := strings.Repeat("a line\n", pack.MaxHeapBytes/6)
+	client.Git("config", "core.compression", "1")
+	client.Commit("large", "large", content)
+	n.stageHead(demo, client).commit()
+	n.leave(disk, 0)
+	file := must(n.view(demo).source().Read(gittest.Hash(git.SHA1, gittest.Blob(content))))
+	require.True(t, string(file.Data) == content)
+}
