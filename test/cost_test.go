@@ -17,7 +17,10 @@ import (
 )
 
 // cost is what the nodes and gateways together do.
-type cost struct{ allocations, messages float64 }
+type cost struct{ allocations, messages, detachments float64 }
+
+// rarely bounds the times that a task leaves the event loop for an operation that waits for nothing.
+const rarely = 0.5
 
 // The bounds are about 15% above what was measured. Lower them when a change makes that possible.
 func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
@@ -30,14 +33,15 @@ func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 		do   func(*smart.Session)
 		most cost
 	}{
-		{"a push", user.push, cost{allocations: 1030, messages: 13.8}},
-		{"a listing", user.list, cost{allocations: 145, messages: 4.6}},
-		{"a fetch", user.fetch, cost{allocations: 460, messages: 6.9}},
+		{"a push", user.push, cost{allocations: 1030, messages: 13.8, detachments: rarely}},
+		{"a listing", user.list, cost{allocations: 145, messages: 4.6, detachments: rarely}},
+		{"a fetch", user.fetch, cost{allocations: 460, messages: 6.9, detachments: rarely}},
 	} {
 		least := leastCost(c, operation.most, func() { user.run(operation.do) })
-		t.Logf("%s: %.0f allocations, %.1f messages", operation.name, least.allocations, least.messages)
+		t.Logf("%s: %.0f allocations, %.1f messages, %.2f detachments", operation.name, least.allocations, least.messages, least.detachments)
 		assert.LessOrEqual(t, least.allocations, operation.most.allocations, "allocations for %s", operation.name)
 		assert.LessOrEqual(t, least.messages, operation.most.messages, "messages for %s", operation.name)
+		assert.LessOrEqual(t, least.detachments, operation.most.detachments, "tasks that left the loop for %s", operation.name)
 		assert.Positive(t, min(least.allocations, least.messages), "the metrics did not count %s", operation.name)
 	}
 }
@@ -46,8 +50,8 @@ func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 // A busy machine only adds to a round, by hedges, pings and the chores of the time that it takes.
 func leastCost(c *harness.Cluster, enough cost, do func()) cost {
 	const rounds, calls = 15, 100
-	least := cost{math.Inf(1), math.Inf(1)}
-	for round := 0; round < rounds && (least.allocations > enough.allocations || least.messages > enough.messages); round++ {
+	least := cost{math.Inf(1), math.Inf(1), math.Inf(1)}
+	for round := 0; round < rounds && least.exceeds(enough); round++ {
 		// Reading the metrics allocates too, which two readings in a row show.
 		earlier, before := spent(c), spent(c)
 		for range calls {
@@ -56,8 +60,13 @@ func leastCost(c *harness.Cluster, enough cost, do func()) cost {
 		after := spent(c)
 		least.allocations = min(least.allocations, (after.allocations-before.allocations-(before.allocations-earlier.allocations))/calls)
 		least.messages = min(least.messages, (after.messages-before.messages)/calls)
+		least.detachments = min(least.detachments, (after.detachments-before.detachments)/calls)
 	}
 	return least
+}
+
+func (c cost) exceeds(most cost) bool {
+	return c.allocations > most.allocations || c.messages > most.messages || c.detachments > most.detachments
 }
 
 func spent(c *harness.Cluster) cost {
@@ -65,6 +74,7 @@ func spent(c *harness.Cluster) cost {
 	return cost{
 		allocations: c.Metric("go_memstats_mallocs_total", processes...),
 		messages:    c.Metric("quorate_transport_sent_messages_total", processes...),
+		detachments: c.Metric("quorate_loop_detached_total", processes...),
 	}
 }
 

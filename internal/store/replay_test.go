@@ -104,8 +104,9 @@ func (t *tally) report(b *testing.B, name string) {
 	}
 }
 
-// BenchmarkReplay reports what one replica spends to check a small push, to publish it, and to answer the fetch that follows.
-// Run it with -benchtime 1x. QUORATE_REPLAY lists folders of real pushes, which journal/lean-objects.md says how to make.
+// BenchmarkReplay reports what one replica spends to check a small push, to record and publish it, and to answer the next fetch.
+// Run it with -benchtime 1x, and TMPDIR in memory.
+// QUORATE_REPLAY lists folders of real pushes, which journal/lean-objects.md says how to make.
 func BenchmarkReplay(b *testing.B) {
 	histories := map[string][]replayed{"generator": generated()}
 	for _, dir := range filepath.SplitList(os.Getenv("QUORATE_REPLAY")) {
@@ -127,7 +128,7 @@ func replay(b *testing.B, pushes []replayed, cold, counting bool) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	n := newNode(b, Options{})
-	var check, publish, fetch tally
+	var check, record, publish, fetch tally
 	haves := map[string][][]byte{}
 	for _, one := range pushes {
 		older := haves[one.repo]
@@ -154,6 +155,7 @@ func replay(b *testing.B, pushes []replayed, cold, counting bool) {
 		})
 		v.Close()
 		p := n.propose(one.repo, push, &pb.Outcome{}, result)
+		record.add(counting, func() { require.NoError(b, p.record()) })
 		publish.add(counting, func() { require.NoError(b, p.publish()) })
 		request := &pb.Fetch{Wants: [][]byte{one.tip.Bytes()}, Haves: older, Thin: true, Offsets: true, IncludeTag: true}
 		v = must(n.Read(one.repo))
@@ -162,6 +164,7 @@ func replay(b *testing.B, pushes []replayed, cold, counting bool) {
 		require.NoError(b, n.foldIfDue(one.repo))
 	}
 	check.report(b, "check")
+	record.report(b, "record")
 	publish.report(b, "publish")
 	fetch.report(b, "fetch")
 }

@@ -212,10 +212,10 @@ func (c *change) publishObjects(checks []*checked) error {
 
 // publishStaged gives the repository a check's staged pack, if it has one.
 func (c *change) publishStaged(one *checked) error {
-	loop.Detach()
 	if one.staged == nil {
 		return nil
 	}
+	loop.Detach()
 	p, err := c.objects.NewPack(c.storageID(), c.format(), func(base string) error {
 		return objects.Link(pack.Sibling(one.file.Path(), ""), base, c.s.linkOrCopy)
 	})
