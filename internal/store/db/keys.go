@@ -14,7 +14,8 @@ const (
 	PurgeKeys         = 'd' // name → StoredPurge
 	ChangeKeys        = 'f' // sequence number → feed.Change
 	RepoChangeKeys    = 'g' // length of name, name, sequence number → the position before that change
-	TrimmedChangesKey = 'h' // → feed.Place
+	TrimmedChangesKey = 'h' // → feed.Trimmed
+	MarkKeys          = 'i' // a session's start time and id, page → feed.Place
 	LiveKeys          = 'l' // zone → bytes of recent objects in it, a sum
 	NameKeys          = 'n' // name → nothing
 	PromiseKeys       = 'p' // group → protocol.Epoch
@@ -63,6 +64,12 @@ func ChangeKey(sequence uint64) []byte {
 func RepoChangeKey(name string, sequence uint64) []byte {
 	key := binary.AppendUvarint(append(make([]byte, 0, len(name)+12), RepoChangeKeys), uint64(len(name)))
 	return binary.BigEndian.AppendUint64(append(key, name...), sequence)
+}
+
+// MarkKey returns the key of the place that a session of the feed had reached at one of its pages.
+func MarkKey(beganMs int64, id, page uint64) []byte {
+	key := binary.BigEndian.AppendUint64([]byte{MarkKeys}, uint64(beganMs))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, id), page)
 }
 
 // RowKey returns the key of a repository's row.

@@ -28,6 +28,8 @@ const (
 	PingTimeout = 2 * time.Second
 	// idleFor is how long an unused connection stays open.
 	idleFor = time.Minute
+	// maxRedial is the longest rest between attempts to connect. Calls fail at once meanwhile, so a node that returns must be noticed soon.
+	maxRedial = 200 * time.Millisecond
 )
 
 // Window is how many bytes of one stream may wait at its receiver.
@@ -52,6 +54,8 @@ type ClientOptions struct {
 	Address func(node string) string
 	// Up, unless nil, reports whether a node is answering heartbeats.
 	Up func(node string) bool
+	// MaxRedial, unless zero, replaces maxRedial.
+	MaxRedial time.Duration
 }
 
 // Client opens streams to nodes. It is safe for concurrent use.
@@ -157,6 +161,17 @@ func Call[Stub any](ctx context.Context, c *Client, node string, window Window,
 	return s.Explain(fn(s.Ctx, newStub(s.Conn)))
 }
 
+// CallUnwatched is Call with no pings, so a silent node does not end it. It is for a call that has a deadline, or that nobody waits for.
+func CallUnwatched[Stub any](ctx context.Context, c *Client, node string, window Window,
+	newStub func(grpc.ClientConnInterface) Stub, fn func(context.Context, Stub) error,
+) error {
+	conn, err := c.connect(route{node, window})
+	if err != nil {
+		return err
+	}
+	return (&Session{node: node, Ctx: ctx}).Explain(fn(ctx, newStub(conn)))
+}
+
 type pinger func(context.Context, *streamspb.Empty, ...grpc.CallOption) (*streamspb.Empty, error)
 
 // Watch pings a node until ctx ends, and calls silent if it misses too many. A short call sends no ping.
@@ -196,9 +211,8 @@ func (c *Client) connect(to route) (*connection, error) {
 		}),
 		// The authority, which is the node's name, is what its certificate must show.
 		grpc.WithTransportCredentials(credentials.NewTLS(c.opts.TLS)),
-		// Calls fail at once between attempts, so a node that returns must be noticed soon.
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond},
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, MaxDelay: cmp.Or(c.opts.MaxRedial, maxRedial)},
 			MinConnectTimeout: missedPings * PingTimeout,
 		}),
 		grpc.WithIdleTimeout(idleFor),
