@@ -23,6 +23,8 @@ const (
 	minGCPercent = 30
 	// The runtime scales its least heap, of this size, by the percentage too.
 	leastHeapBytes = 4 << 20
+	// mappedBytes is about the most that mapped files add to a process's memory.
+	mappedBytes = 128 << 20
 
 	// A process is idle if it allocates under idleAllocBytes in idleCheckGap. It may keep spareBytes.
 	idleCheckGap   = 10 * time.Second
@@ -66,7 +68,7 @@ func retune(last cycle) {
 	tuning.Lock()
 	defer tuning.Unlock()
 	next := markCycle()
-	percent, limit := collectorGoals(Budget(), runtime.GOMAXPROCS(0), heap{
+	percent, limit := collectorGoals(runtimeBudget(), runtime.GOMAXPROCS(0), heap{
 		scannedBytes:          total("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes"),
 		outsideBytes:          outsideHeap(),
 		garbageBytesPerSecond: float64(next.allocatedBytes-last.allocatedBytes) / max(next.began.Sub(last.began), time.Millisecond).Seconds(),
@@ -75,6 +77,9 @@ func retune(last cycle) {
 	debug.SetMemoryLimit(limit)
 	runtime.AddCleanup(new([32]byte), retune, next)
 }
+
+// runtimeBudget leaves out what the runtime does not count: the program's own pages, and mapped files while they are read.
+func runtimeBudget() int64 { return Budget() - min(mappedBytes, Budget()/4) }
 
 func collectorGoals(budgetBytes int64, cores int, h heap) (percent int, limitBytes int64) {
 	usualRoom := min(int64(cores)*garbageBytesPerCore, budgetBytes/1000*int64(garbage))

@@ -22,5 +22,5 @@ func TestAnIdleProcessStillCollectsOnceItsGarbageReachesTheGoal(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return total("/gc/cycles/total:gc-cycles") > cycles && total("/gc/gogc:percent") > 0
 	}, time.Minute, time.Millisecond)
-	require.Equal(t, Budget(), total("/gc/gomemlimit:bytes"))
+	require.Equal(t, runtimeBudget(), total("/gc/gomemlimit:bytes"))
 }
