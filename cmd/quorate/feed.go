@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"quorate/internal/api/types"
@@ -45,12 +46,9 @@ func printFeedPage(asJSON bool, page types.FeedPage) error {
 		return json.NewEncoder(os.Stdout).Encode(page)
 	}
 	for _, e := range page.Events {
-		start := fmt.Sprintf("%s %s %d %s %q", e.Time.Format(time.RFC3339), e.Repository, e.Position, e.Op, e.Pusher)
-		if len(e.Updates) == 0 {
-			fmt.Println(start)
-		}
-		for _, u := range e.Updates {
-			fmt.Printf("%s %q %s %s\n", start, u.Ref, u.Old, *u.New)
+		start := fmt.Sprintf("%s %s %d %s %q", e.Time.Format(time.RFC3339), e.Repository, e.Position, e.Op, e.Pusher) + forUser(e.Event)
+		for _, change := range changesOf(e.Event, func(u types.Update) string { return fmt.Sprintf("%q %s %s", u.Ref, u.Old, *u.New) }) {
+			fmt.Println(strings.TrimSpace(start + " " + change))
 		}
 	}
 	return nil

@@ -73,7 +73,7 @@ func printUnsettled(w io.Writer, r *types.Reopening) {
 	for _, entry := range r.Unsettled {
 		for _, push := range entry.Pushes {
 			who := fmt.Sprintf("%s\t%s\t%q\t%s\t%s", entry.Repo, cmp.Or(entry.Choice, "-"), push.Pusher, push.Time.Format(time.RFC3339), push.Op)
-			printUpdates(w, who, push.Updates)
+			printEvent(w, who, push)
 		}
 	}
 	fmt.Fprintln(w)

@@ -347,18 +347,8 @@ func (c *repoEvents) Run(s *session) error {
 	}
 	return output(s.json, all, func(w io.Writer) {
 		for _, e := range all.Events {
-			who := fmt.Sprintf("%d\t%s\t%s\t%q\t%s", e.Position, e.Time.Format(time.RFC3339), e.Pusher, e.IssuedBy, e.Op)
-			printUpdates(w, who, e.Updates)
+			who := fmt.Sprintf("%d\t%s\t%s\t%q\t%s", e.Position, e.Time.Format(time.RFC3339), e.Pusher+forUser(e), e.IssuedBy, e.Op)
+			printEvent(w, who, e)
 		}
 	})
-}
-
-// printUpdates gives each update a line that begins with the same columns.
-func printUpdates(w io.Writer, columns string, updates []types.Update) {
-	if len(updates) == 0 {
-		fmt.Fprintf(w, "%s\t\n", columns)
-	}
-	for _, u := range updates {
-		fmt.Fprintf(w, "%s\t%s %s %s\n", columns, u.Old, *u.New, u.Ref)
-	}
 }

@@ -237,7 +237,7 @@ func (q Question) grant(consent Consent) (*Grant, error) {
 	switch q.Action {
 	case LogIn:
 		grant.Repo = ""
-		return grant, checkSubject(grant.Subject)
+		return grant, CheckSubject(grant.Subject)
 	case Read:
 		grant.Subject = cmp.Or(grant.Subject, Anonymous)
 	case Write:

@@ -111,13 +111,14 @@ func (g *Grant) check() error {
 			return err
 		}
 	}
-	if err := checkSubject(g.Subject); err != nil {
+	if err := CheckSubject(g.Subject); err != nil {
 		return fmt.Errorf("%w: subject %w", ErrInvalid, err)
 	}
 	return nil
 }
 
-func checkSubject(s string) error {
+// CheckSubject returns an error, worded to follow the name of a field, unless s may name a pusher.
+func CheckSubject(s string) error {
 	switch {
 	case s == "" || len(s) > maxSubjectBytes || !utf8.ValidString(s):
 		return fmt.Errorf("must be 1 to %d bytes of printable text", maxSubjectBytes)

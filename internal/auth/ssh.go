@@ -39,7 +39,7 @@ func (a *Access) VerifySSH(key ssh.PublicKey) (*Grant, error) {
 	}
 	// The checker lets source-address through, for the server to enforce, so refuse every option here.
 	if cert.CertType != ssh.UserCert || len(cert.CriticalOptions) > 0 ||
-		len(cert.ValidPrincipals) == 0 || checkSubject(cert.ValidPrincipals[0]) != nil {
+		len(cert.ValidPrincipals) == 0 || CheckSubject(cert.ValidPrincipals[0]) != nil {
 		return nil, fmt.Errorf("%w: need a user certificate with a principal and no critical options", ErrUnauthenticated)
 	}
 	for _, names := range []Certificates{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
@@ -63,7 +64,7 @@ func (s *Server) listEvents(c *call) error {
 			}
 			for _, event := range types.EventsOf(entry, place.Lineage, all) {
 				if !c.admin() {
-					event.Options = nil // Pushers put secrets for CI there.
+					event.Options, event.Settings = nil, nil // Pushers put secrets for CI in options.
 				}
 				if c.admin() || leaveOut(&event, hidden) {
 					page.Events, updates = append(page.Events, event), updates+len(event.Updates)
@@ -88,7 +89,11 @@ func (s *Server) trimmed(ctx context.Context, place router.Place, gone uint64) e
 	if err != nil {
 		return err
 	}
+	retention, err := router.Retention(ctx, s.Cluster, place)
+	if err != nil {
+		return err
+	}
 	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", place.At(last))
-	e.Resume = new(uint64(place.At(last)))
+	e.Resume, e.KeptSince = new(uint64(place.At(last))), time.Now().Add(-retention).UTC()
 	return e
 }

@@ -59,6 +59,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 		return invalid("a fork has its parent's object_format, which is %s", git.Format(state.Meta.Format))
 	}
 	meta.Format, meta.ForkPosition = state.Meta.Format, state.Position
+	meta.Settings.LfsUrl = state.Meta.Settings.GetLfsUrl() // The fork's commits point to files on that server.
 	if request.DefaultBranch == "" {
 		meta.Head = head
 	}

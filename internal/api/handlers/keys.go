@@ -94,11 +94,11 @@ func (s *Server) keyed(c *call, key string, position uint64) (*pb.Push, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := router.Entries(c.Context(), s.Cluster, place, position-1, 1)
+	entry, err := router.Entry(c.Context(), s.Cluster, place, position)
 	if err != nil {
 		return nil, err
 	}
-	for _, voted := range entries[0].Pushes {
+	for _, voted := range entry.Pushes {
 		if voted.Push.Key == key {
 			return voted.Push, nil
 		}

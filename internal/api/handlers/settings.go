@@ -24,30 +24,6 @@ const (
 	maxSettingsAttempts = 32
 )
 
-func describeSettings(meta *pb.Meta) types.Settings {
-	s := ownSettings(meta)
-	protections := []types.Protection{}
-	for _, p := range s.Protections {
-		protections = append(protections, types.Protection{Pattern: types.EscapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
-	}
-	return types.Settings{
-		DefaultBranch: new(strings.TrimPrefix(types.EscapeRef(meta.Head), branches)),
-		Landing:       &s.Landing, LandingStrict: &s.LandingStrict, LandingMergeCommits: &s.LandingMergeCommits,
-		ReadOnly: &s.ReadOnly, Blocked: new(meta.Settings.GetBlocked()), StaleReads: &s.StaleReads,
-		Hidden: describePrefixes(s.Hidden), HiddenFromFetch: describePrefixes(s.HiddenFromFetch), QuotaBytes: &s.QuotaBytes,
-		Protections: &protections, LFSURL: &s.LfsUrl,
-		PreReceive: &types.Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &types.Webhook{URL: s.PostReceive.GetUrl()},
-	}
-}
-
-func describePrefixes(prefixes []string) *[]string {
-	escaped := []string{}
-	for _, prefix := range prefixes {
-		escaped = append(escaped, types.EscapeRef(prefix))
-	}
-	return &escaped
-}
-
 func (s *Server) getSettings(c *call) error {
 	state, _, err := s.state(c.Context(), c.repo)
 	if err != nil {
@@ -57,7 +33,7 @@ func (s *Server) getSettings(c *call) error {
 		return errNoRepo
 	}
 	c.tag(state)
-	return reply(c, http.StatusOK, describeSettings(state.Meta))
+	return reply(c, http.StatusOK, types.SettingsOf(state.Meta))
 }
 
 func (s *Server) changeSettings(c *call) error {
@@ -141,7 +117,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		if err := rejection(push, answer.Outcome); err != nil {
 			return err
 		}
-		return reply(c, http.StatusOK, describeSettings(cmp.Or(answer.Outcome.Meta, state.Meta)))
+		return reply(c, http.StatusOK, types.SettingsOf(cmp.Or(answer.Outcome.Meta, state.Meta)))
 	}
 	return fmt.Errorf("%w: the settings keep changing", admission.ErrBusy)
 }

@@ -144,11 +144,11 @@ func (s *Server) compare(ctx context.Context, node string, found inspect.Verifie
 	case position > committed.Position:
 		// Pushes went on meanwhile. Another replica's history says what this one should hold.
 		place.Position, place.Nodes = position, slices.DeleteFunc(slices.Clone(place.Nodes), func(n string) bool { return n == node && len(place.Nodes) > 1 })
-		entries, err := router.Entries(ctx, s.Cluster, place, position-1, 1)
+		entry, err := router.Entry(ctx, s.Cluster, place, position)
 		if err != nil {
 			return finding(types.Stale, fmt.Sprintf("no other replica confirms position %d: %v", place.At(position), err))
 		}
-		id = entries[0].Id
+		id = entry.Id
 	}
 	// The id seals the digest, which the node has just recomputed from its references.
 	if !protocol.IsSealed(found.State) || !bytes.Equal(found.State.Id, id) {

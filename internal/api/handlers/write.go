@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
@@ -15,6 +16,23 @@ func (c *call) pushOp() pb.Op {
 		return pb.Op_OP_UPDATE
 	}
 	return pb.Op_OP_PUSH
+}
+
+// onBehalfOf returns the user that the caller names, if any. It takes an admin, who could as well make a token in that name.
+func (c *call) onBehalfOf() (string, error) {
+	users := c.Header.Values(types.OnBehalfOfHeader)
+	switch {
+	case len(users) == 0:
+		return "", nil
+	case !c.admin():
+		return "", problem(http.StatusForbidden, "%s needs a token with admin scope over %s", types.OnBehalfOfHeader, c.repo)
+	case len(users) > 1:
+		return "", invalid("%s may be given only once", types.OnBehalfOfHeader)
+	}
+	if err := auth.CheckSubject(users[0]); err != nil {
+		return "", invalid("%s %v", types.OnBehalfOfHeader, err)
+	}
+	return users[0], nil
 }
 
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
@@ -29,8 +47,12 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 	if c.transfer() {
 		push.Pusher += types.ImportSuffix
 	}
+	var err error
+	push.OnBehalfOf, err = c.onBehalfOf()
+	if err != nil {
+		return router.Answer{}, err
+	}
 	if push.Generation == 0 {
-		var err error
 		push.Generation, err = c.generation()
 		if err != nil {
 			return router.Answer{}, err

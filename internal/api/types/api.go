@@ -29,6 +29,9 @@ const (
 	ImportSuffix = auth.ImportSuffix
 )
 
+// OnBehalfOfHeader names the user for whom an admin makes a write through the API.
+const OnBehalfOfHeader = "Quorate-On-Behalf-Of"
+
 const (
 	// PositionHeader names the position of the state from which contents were read.
 	PositionHeader = "Quorate-Position"

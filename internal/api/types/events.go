@@ -31,13 +31,18 @@ func FeedEventsOf(repo string, entry *pb.Entry, lineage uint64) (events []FeedEv
 		event := Event{
 			Position: uint64(protocol.PositionIn(lineage, entry.Position)), Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
 			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{}, Options: v.Push.Options,
+			OnBehalfOf: v.Push.OnBehalfOf,
 		}
 		if v.Push.Op == pb.Op_OP_CONFIGURE {
-			event.Head = EscapeRef(v.Push.Meta.GetHead())
+			event.Head, event.Settings = EscapeRef(v.Push.Meta.GetHead()), changeOf(v.Push.OldSettings, v.Push.Meta.GetSettings())
 		}
-		for _, u := range protocol.Changes(v) {
+		for i, u := range protocol.Changes(v) {
 			size := max(len(u.Old), len(u.New))
-			event.Updates = append(event.Updates, Update{Ref: EscapeRef(u.Ref), Old: HexID(u.Old, size), New: new(HexID(u.New, size))})
+			update := Update{Ref: EscapeRef(u.Ref), Old: HexID(u.Old, size), New: new(HexID(u.New, size))}
+			if i < len(v.Forced) && v.Forced[i] != pb.Forced_FORCED_UNKNOWN {
+				update.Forced = new(v.Forced[i] == pb.Forced_FORCED_YES)
+			}
+			event.Updates = append(event.Updates, update)
 		}
 		events = append(events, FeedEvent{Event: event, Repository: repo, Generation: cmp.Or(v.Outcome.Meta.GetGeneration(), v.Push.Generation)})
 	}

@@ -43,6 +43,7 @@ paths:
       x-go-name: Create
       summary: Create a repository or a fork. A deleted name gets 409 until it is purged.
       x-scope: admin
+      parameters: [{$ref: "#/components/parameters/onBehalfOf"}]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}}}
       responses:
         "200": {description: "It exists, and is unchanged.", content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}}
@@ -53,12 +54,12 @@ paths:
       x-go-name: Delete
       summary: Delete a repository. It can be brought back for 14 days.
       x-scope: admin
-      parameters: [{$ref: "#/components/parameters/ifMatch"}]
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/onBehalfOf"}]
       responses: &done
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/undelete:
-    parameters: &write [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/ifMatch"}]
+    parameters: &write [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/onBehalfOf"}]
     post:
       operationId: undeleteRepo
       x-go-name: Undelete
@@ -108,7 +109,7 @@ paths:
       x-go-name: Configure
       summary: Change the settings that the body has, all at once. A list is replaced whole.
       x-scope: admin
-      parameters: [{$ref: "#/components/parameters/ifMatch"}]
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/onBehalfOf"}]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
       responses: *settings
   /repos/{name}/-/description:
@@ -167,6 +168,7 @@ paths:
       x-scope: write
       parameters:
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/onBehalfOf"
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UpdateRequest"}}}}
       responses:
@@ -224,6 +226,7 @@ paths:
       x-scope: write
       parameters:
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/onBehalfOf"
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CommitRequest"}}}}
       responses:
@@ -307,6 +310,7 @@ paths:
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/onBehalfOf"
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MergeRequest"}}}}
       responses:
@@ -563,6 +567,7 @@ components:
     after: {name: after, in: query, description: The next of the page before., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     ifMatch: {name: If-Match, in: header, description: The generation that the write is meant for., schema: {type: string}}
+    onBehalfOf: {name: Quorate-On-Behalf-Of, in: header, description: "The user for whom an admin writes. It is recorded, and changes no rights.", schema: {type: string, maxLength: 200}}
     idempotencyKey: {name: Idempotency-Key, in: header, description: "For 24 hours, a request by the same subject with this key gets the first answer.", schema: {type: string, maxLength: 255}}
     rev: {name: rev, in: query, description: "A reference, a short branch or tag name, or a full object id. The default is HEAD.", schema: {type: string}}
     path: {name: path, in: query, description: A path from the root. It is never a pattern., schema: {type: string}}
@@ -597,6 +602,7 @@ components:
         refs: {type: array, description: "With 409, the present values of those that differed.", items: {$ref: "#/components/schemas/Ref"}}
         conflicts: {type: array, description: "With 409 from a merge, the paths that conflict.", items: {type: string}}
         resume: {type: integer, format: int64, x-go-type: uint64, x-go-type-skip-optional-pointer: false, description: "With 410, the earliest cursor that still works."}
+        kept_since: {allOf: [{$ref: "#/components/schemas/Time"}], x-go-type: time.Time, x-omitzero: true, x-omitempty: false, description: "With 410 for a cursor that is too old, the time since which the nodes' history keeps every event."}
     CreateRequest:
       type: object
       additionalProperties: false
@@ -761,6 +767,7 @@ components:
         ref: {type: string}
         old: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: string, x-omitempty: false}
         new: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: "*string", description: "Leaving it out is an error, and never a delete."}
+        forced: {type: boolean, x-go-type-skip-optional-pointer: false, description: "In an event, whether the update replaced a value other than by a fast-forward. It is absent if that is not known. A request ignores it."}
     UpdateRequest:
       type: object
       additionalProperties: false
@@ -994,10 +1001,20 @@ components:
         op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap], x-go-type: string}
         pusher: {type: string}
         issued_by: {$ref: "#/components/schemas/Issuers"}
+        on_behalf_of: {type: string, description: The user that the pusher named in Quorate-On-Behalf-Of.}
         time: {$ref: "#/components/schemas/Time"}
         options: {type: array, items: {type: string}, description: "The push options. A repository's own feed shows them only to an admin."}
         head: {type: string, description: "The new default branch, if the write set one."}
+        settings: {allOf: [{$ref: "#/components/schemas/SettingsChange"}], x-go-type: "*SettingsChange"}
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "For read scope, an update to an id that no reference reaches now is left out, and such an old value is empty."}
+    SettingsChange:
+      type: object
+      description: The settings that a configure event changed, and of the protections only the rules that it changed. Only an admin is shown them.
+      additionalProperties: false
+      required: [old, new]
+      properties:
+        old: {$ref: "#/components/schemas/Settings"}
+        new: {$ref: "#/components/schemas/Settings"}
     FeedEvent:
       allOf:
         - $ref: "#/components/schemas/Event"

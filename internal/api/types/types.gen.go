@@ -223,6 +223,9 @@ type ErrorBody struct {
 	Conflicts []string `json:"conflicts,omitempty"`
 	Message   string   `json:"error"`
 
+	// KeptSince With 410 for a cursor that is too old, the time since which the nodes' history keeps every event.
+	KeptSince time.Time `json:"kept_since,omitzero"`
+
 	// Refs With 409, the present values of those that differed.
 	Refs []Ref `json:"refs,omitempty"`
 
@@ -237,13 +240,17 @@ type Event struct {
 
 	// IssuedBy The subjects by whose tokens a token or key was made, from the first admin's down. Set by the server.
 	IssuedBy Issuers `json:"issued_by,omitempty"`
-	Op       string  `json:"op"`
+
+	// OnBehalfOf The user that the pusher named in Quorate-On-Behalf-Of.
+	OnBehalfOf string `json:"on_behalf_of,omitempty"`
+	Op         string `json:"op"`
 
 	// Options The push options. A repository's own feed shows them only to an admin.
-	Options  []string `json:"options,omitempty"`
-	Position Count    `json:"position"`
-	Pusher   string   `json:"pusher"`
-	Time     Time     `json:"time,omitzero"`
+	Options  []string        `json:"options,omitempty"`
+	Position Count           `json:"position"`
+	Pusher   string          `json:"pusher"`
+	Settings *SettingsChange `json:"settings,omitempty"`
+	Time     Time            `json:"time,omitzero"`
 
 	// Updates For read scope, an update to an id that no reference reaches now is left out, and such an old value is empty.
 	Updates []Update `json:"updates"`
@@ -744,6 +751,15 @@ type Settings struct {
 	StaleReads *bool `json:"stale_reads,omitempty"`
 }
 
+// SettingsChange The settings that a configure event changed, and of the protections only the rules that it changed. Only an admin is shown them.
+type SettingsChange struct {
+	// New An answer has every setting, and a request has those to change.
+	New Settings `json:"new"`
+
+	// Old An answer has every setting, and a request has those to change.
+	Old Settings `json:"old"`
+}
+
 // Snapshot defines model for Snapshot.
 type Snapshot struct {
 	Data []byte `json:"data"`
@@ -846,6 +862,9 @@ type Unsettled struct {
 
 // Update defines model for Update.
 type Update struct {
+	// Forced In an event, whether the update replaced a value other than by a fast-forward. It is absent if that is not known. A request ignores it.
+	Forced *bool `json:"forced,omitempty"`
+
 	// New Leaving it out is an error, and never a delete.
 	New *string `json:"new"`
 	Old string  `json:"old"`
@@ -911,6 +930,9 @@ type Name = string
 // NamePrefix defines model for namePrefix.
 type NamePrefix = string
 
+// OnBehalfOf defines model for onBehalfOf.
+type OnBehalfOf = string
+
 // Path defines model for path.
 type Path = string
 
@@ -963,6 +985,15 @@ type ListReposParams struct {
 type DeleteRepoParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
+}
+
+// CreateRepoParams defines parameters for CreateRepo.
+type CreateRepoParams struct {
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // GetArchiveParams defines parameters for GetArchive.
@@ -1017,6 +1048,9 @@ type CreateCommitParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
+
 	// IdempotencyKey For 24 hours, a request by the same subject with this key gets the first answer.
 	IdempotencyKey IdempotencyKey `json:"Idempotency-Key,omitempty"`
 }
@@ -1067,6 +1101,9 @@ type MergeParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
+
 	// IdempotencyKey For 24 hours, a request by the same subject with this key gets the first answer.
 	IdempotencyKey IdempotencyKey `json:"Idempotency-Key,omitempty"`
 }
@@ -1077,30 +1114,45 @@ type UnprotectParams struct {
 
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // TightenParams defines parameters for Tighten.
 type TightenParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // ProtectParams defines parameters for Protect.
 type ProtectParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // PruneRepoParams defines parameters for PruneRepo.
 type PruneRepoParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // PurgeRepoParams defines parameters for PurgeRepo.
 type PurgeRepoParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // ListPushedObjectsParams defines parameters for ListPushedObjects.
@@ -1140,6 +1192,9 @@ type UpdateRefsParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
+
 	// IdempotencyKey For 24 hours, a request by the same subject with this key gets the first answer.
 	IdempotencyKey IdempotencyKey `json:"Idempotency-Key,omitempty"`
 }
@@ -1154,6 +1209,9 @@ type ShowRemainsParams struct {
 type ChangeSettingsParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // ListTreeParams defines parameters for ListTree.
@@ -1176,6 +1234,9 @@ type ListTreeParams struct {
 type UndeleteRepoParams struct {
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // RetireSigningKeyParams defines parameters for RetireSigningKey.

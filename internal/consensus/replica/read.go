@@ -114,6 +114,10 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 		err = readRefs(v, what.Refs, r)
 	case *pb.Read_Entries:
 		r.Entries, err = page(v, what.Entries.After, int(what.Entries.Limit))
+		r.HistoryMs = v.Retention().Milliseconds()
+		if err == nil && what.Entries.Forced {
+			r.Entries = v.MarkForced(r.Entries)
+		}
 	case *pb.Read_Find:
 		r.Found, err = find(v, what.Find)
 	case *pb.Read_Fetch:

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -71,6 +72,10 @@ type View interface {
 	// Entries calls each for the published entries past after, in order, until
 	// it returns false. It returns ErrTrimmed if the first of them is gone.
 	Entries(after uint64, each func(*pb.Entry) bool) error
+	// Retention returns the age at which an entry is trimmed.
+	Retention() time.Duration
+	// MarkForced returns copies of published entries, with Voted.Forced set. It may leave out some at the end, but never the first.
+	MarkForced([]*pb.Entry) []*pb.Entry
 	// Keyed returns the newest published push with that key and its position, or nil.
 	Keyed(key string) (*pb.Voted, uint64, error)
 	// Pack returns the inline pack of a push in the recorded or a published

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -31,17 +32,35 @@ func SizeBytes(ctx context.Context, c Cluster, repo string) (size, position uint
 }
 
 // Entries returns from one to limit of the entries that follow after, which must be before place.
+// They are for events, so the replica works out which of their updates were forced.
 func Entries(ctx context.Context, c Cluster, place Place, after, limit uint64) ([]*pb.Entry, error) {
-	reading, err := c.Read(ctx, place, &pb.Read{
-		What: &pb.Read_Entries{Entries: &pb.ReadEntries{After: after, Limit: uint32(limit)}},
-	})
+	return readEntries(ctx, c, place, &pb.ReadEntries{After: after, Limit: uint32(limit), Forced: true})
+}
+
+// Entry returns the entry at a position, as it is stored. The position must not be past place.
+func Entry(ctx context.Context, c Cluster, place Place, position uint64) (*pb.Entry, error) {
+	entries, err := readEntries(ctx, c, place, &pb.ReadEntries{After: position - 1, Limit: 1})
 	if err != nil {
 		return nil, err
 	}
-	if len(reading.Entries) == 0 || reading.Entries[0].Position != after+1 {
-		return nil, fmt.Errorf("%w: none gave entry %d", ErrNoQuorum, after+1)
+	return entries[0], nil
+}
+
+func readEntries(ctx context.Context, c Cluster, place Place, asked *pb.ReadEntries) ([]*pb.Entry, error) {
+	reading, err := c.Read(ctx, place, &pb.Read{What: &pb.Read_Entries{Entries: asked}})
+	if err != nil {
+		return nil, err
+	}
+	if len(reading.Entries) == 0 || reading.Entries[0].Position != asked.After+1 {
+		return nil, fmt.Errorf("%w: none gave entry %d", ErrNoQuorum, asked.After+1)
 	}
 	return reading.Entries, nil
+}
+
+// Retention returns how long one of a repository's replicas keeps entries, or zero if it does not say.
+func Retention(ctx context.Context, c Cluster, place Place) (time.Duration, error) {
+	reading, err := c.Read(ctx, place, &pb.Read{What: &pb.Read_Entries{Entries: &pb.ReadEntries{After: place.Position}}})
+	return time.Duration(reading.GetHistoryMs()) * time.Millisecond, err
 }
 
 // LastTrimmed returns the position after which history begins, given that the entry after gone is trimmed.
@@ -49,7 +68,7 @@ func LastTrimmed(ctx context.Context, c Cluster, place Place, gone uint64) (uint
 	kept := place.Position
 	for gone+1 < kept {
 		middle := gone + (kept-gone)/2
-		switch _, err := Entries(ctx, c, place, middle, 1); {
+		switch _, err := Entry(ctx, c, place, middle+1); {
 		case errors.Is(err, ErrTrimmed):
 			gone = middle
 		case err != nil:

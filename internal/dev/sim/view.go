@@ -132,6 +132,12 @@ func (s *stored) pack(position uint64, wanted *pb.Pack) ([]byte, error) {
 // SizeBytes is zero, as simulated objects take no room.
 func (view) SizeBytes() uint64 { return 0 }
 
+// Retention is zero, as the simulator trims by count.
+func (view) Retention() time.Duration { return 0 }
+
+// MarkForced leaves every update unknown.
+func (view) MarkForced(entries []*pb.Entry) []*pb.Entry { return entries }
+
 // Browse has no answer, as simulated commits hold no files.
 func (view) Browse(*pb.Browse) (*pb.Browsed, error) { return nil, git.ErrLarge }
 

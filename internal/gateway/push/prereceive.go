@@ -24,6 +24,7 @@ type question struct {
 	Generation uint64   `json:"generation"`
 	Pusher     string   `json:"pusher"`
 	IssuedBy   []string `json:"issued_by,omitempty"`
+	OnBehalfOf string   `json:"on_behalf_of,omitempty"`
 	// Landing says that the one update is to be replayed on its branch, so it has no old value.
 	Landing bool       `json:"landing"`
 	Updates []proposal `json:"updates"`
@@ -111,7 +112,7 @@ func (svc *Service) hold(ctx context.Context, w *write) (token string, _ error) 
 func (w *write) question(view *refs.View, token string) question {
 	q := question{
 		Repository: w.repo, Generation: view.State.Meta.Generation, Pusher: w.push.Pusher, IssuedBy: w.push.Issuers,
-		Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...), Token: token,
+		OnBehalfOf: w.push.OnBehalfOf, Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...), Token: token,
 	}
 	text := func(id []byte) string {
 		if len(id) == 0 {

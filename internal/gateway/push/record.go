@@ -34,6 +34,9 @@ func (svc *Service) record(ctx context.Context, w *write, answer router.Answer) 
 		slog.String("id", hex.EncodeToString(answer.ID)), slog.String("op", pb.Op_name[int32(w.push.Op)]),
 		slog.Int("updates", len(w.push.Updates)), slog.Uint64("position", answer.Position),
 	}}
+	if w.push.OnBehalfOf != "" {
+		r.Pushed.Details = append(r.Pushed.Details, slog.String("on_behalf_of", w.push.OnBehalfOf))
+	}
 	if answer.Status == router.Decided {
 		r.Pushed.Verdict = verdictName(answer.Outcome.Verdict)
 	}

@@ -200,7 +200,7 @@ func (svc *Service) submission(w *write) *pb.Push {
 	rules.Lenient = w.transfer && w.pack.about != nil && rules.Version >= 2
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
-		Options: w.options, Pack: w.pack.about, Rules: rules,
+		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules,
 	}
 }
 

@@ -1981,9 +1981,11 @@ func (x *RefChange) GetWinner() string {
 }
 
 type ReadEntries struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Asks for Voted.forced.
+	Forced        bool `protobuf:"varint,3,opt,name=forced,proto3" json:"forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2030,6 +2032,13 @@ func (x *ReadEntries) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ReadEntries) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
 }
 
 type FindPush struct {
@@ -2408,8 +2417,10 @@ type Reading struct {
 	Delta   bool         `protobuf:"varint,5,opt,name=delta,proto3" json:"delta,omitempty"`
 	Changes []*RefChange `protobuf:"bytes,11,rep,name=changes,proto3" json:"changes,omitempty"`
 	Entries []*Entry     `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	Found   *Result      `protobuf:"bytes,7,opt,name=found,proto3" json:"found,omitempty"`
-	Fetched *Fetched     `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
+	// With entries, the age at which this replica drops one.
+	HistoryMs int64    `protobuf:"varint,60,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`
+	Found     *Result  `protobuf:"bytes,7,opt,name=found,proto3" json:"found,omitempty"`
+	Fetched   *Fetched `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	// With references, unless nothing changed: commits at growing distances behind the tip of HEAD's branch.
 	Ancestors [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Browsed   *Browsed `protobuf:"bytes,20,opt,name=browsed,proto3" json:"browsed,omitempty"`
@@ -2510,6 +2521,13 @@ func (x *Reading) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Reading) GetHistoryMs() int64 {
+	if x != nil {
+		return x.HistoryMs
+	}
+	return 0
 }
 
 func (x *Reading) GetFound() *Result {
@@ -4194,10 +4212,11 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12'\n" +
 	"\x03ref\x18\x03 \x01(\v2\x15.quorate.protocol.RefR\x03ref\x12\x16\n" +
-	"\x06winner\x182 \x01(\tR\x06winner\"9\n" +
+	"\x06winner\x182 \x01(\tR\x06winner\"Q\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"0\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06forced\x18\x03 \x01(\bR\x06forced\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"\xe7\x02\n" +
@@ -4229,7 +4248,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
 	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
 	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
-	"\arefusal\x18\a \x01(\tR\arefusal\"\xb0\x04\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"\xcf\x04\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1a\n" +
@@ -4240,7 +4259,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	" \x03(\v2\x16.quorate.protocol.SpanR\x05spans\x12\x14\n" +
 	"\x05delta\x18\x05 \x01(\bR\x05delta\x125\n" +
 	"\achanges\x18\v \x03(\v2\x1b.quorate.protocol.RefChangeR\achanges\x121\n" +
-	"\aentries\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12.\n" +
+	"\aentries\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12\x1d\n" +
+	"\n" +
+	"history_ms\x18< \x01(\x03R\thistoryMs\x12.\n" +
 	"\x05found\x18\a \x01(\v2\x18.quorate.protocol.ResultR\x05found\x123\n" +
 	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\x12\x1c\n" +
 	"\tancestors\x18\t \x03(\fR\tancestors\x123\n" +

@@ -839,6 +839,7 @@ func (m *ReadEntries) CloneVT() *ReadEntries {
 	r := new(ReadEntries)
 	r.After = m.After
 	r.Limit = m.Limit
+	r.Forced = m.Forced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1013,6 +1014,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.Diverged = m.Diverged
 	r.Large = m.Large
 	r.Delta = m.Delta
+	r.HistoryMs = m.HistoryMs
 	r.Found = m.Found.CloneVT()
 	r.Fetched = m.Fetched.CloneVT()
 	r.Browsed = m.Browsed.CloneVT()
@@ -3375,6 +3377,9 @@ func (this *ReadEntries) EqualVT(that *ReadEntries) bool {
 	if this.Limit != that.Limit {
 		return false
 	}
+	if this.Forced != that.Forced {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3674,6 +3679,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 		return false
 	}
 	if this.SizeBytes != that.SizeBytes {
+		return false
+	}
+	if this.HistoryMs != that.HistoryMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6408,6 +6416,16 @@ func (m *ReadEntries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Forced {
+		i--
+		if m.Forced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -6797,6 +6815,13 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
@@ -9346,6 +9371,9 @@ func (m *ReadEntries) SizeVT() (n int) {
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
+	if m.Forced {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9559,6 +9587,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.SizeBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
+	}
+	if m.HistoryMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14255,6 +14286,26 @@ func (m *ReadEntries) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15596,6 +15647,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryMs", wireType)
+			}
+			m.HistoryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -244,6 +244,56 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{2}
 }
 
+// Forced says whether an update replaced a value other than by a fast-forward.
+type Forced int32
+
+const (
+	Forced_FORCED_UNKNOWN Forced = 0
+	Forced_FORCED_NO      Forced = 1
+	Forced_FORCED_YES     Forced = 2
+)
+
+// Enum value maps for Forced.
+var (
+	Forced_name = map[int32]string{
+		0: "FORCED_UNKNOWN",
+		1: "FORCED_NO",
+		2: "FORCED_YES",
+	}
+	Forced_value = map[string]int32{
+		"FORCED_UNKNOWN": 0,
+		"FORCED_NO":      1,
+		"FORCED_YES":     2,
+	}
+)
+
+func (x Forced) Enum() *Forced {
+	p := new(Forced)
+	*p = x
+	return p
+}
+
+func (x Forced) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Forced) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_consensus_protocol_pb_state_proto_enumTypes[3].Descriptor()
+}
+
+func (Forced) Type() protoreflect.EnumType {
+	return &file_internal_consensus_protocol_pb_state_proto_enumTypes[3]
+}
+
+func (x Forced) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Forced.Descriptor instead.
+func (Forced) EnumDescriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{3}
+}
+
 // Member is one disk of one node. A node that loses its disk is a new member.
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1592,7 +1642,10 @@ type Push struct {
 	// What the client gave to git push --push-option.
 	Options []string `protobuf:"bytes,60,rep,name=options,proto3" json:"options,omitempty"`
 	// Set if the repository has a quota that the pack counts against.
-	Allowance     *Allowance `protobuf:"bytes,90,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	Allowance *Allowance `protobuf:"bytes,90,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// The user for whom the pusher says that it writes. No rule reads it. Earlier releases encode
+	// the fields that they do not know last, so with the highest number it leaves their votes equal.
+	OnBehalfOf    string `protobuf:"bytes,100,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,6 +1811,13 @@ func (x *Push) GetAllowance() *Allowance {
 		return x.Allowance
 	}
 	return nil
+}
+
+func (x *Push) GetOnBehalfOf() string {
+	if x != nil {
+		return x.OnBehalfOf
+	}
+	return ""
 }
 
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
@@ -1956,10 +2016,12 @@ func (x *Outcome) GetRewound() []*Rewound {
 }
 
 type Voted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Push          *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
-	Outcome       *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Vote          []byte                 `protobuf:"bytes,3,opt,name=vote,proto3" json:"vote,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Push    *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
+	Outcome *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Vote    []byte                 `protobuf:"bytes,3,opt,name=vote,proto3" json:"vote,omitempty"`
+	// One for each of protocol.Changes, if ReadEntries.forced asked for them. They are never stored or voted on.
+	Forced        []Forced `protobuf:"varint,4,rep,packed,name=forced,proto3,enum=quorate.protocol.Forced" json:"forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2011,6 +2073,13 @@ func (x *Voted) GetOutcome() *Outcome {
 func (x *Voted) GetVote() []byte {
 	if x != nil {
 		return x.Vote
+	}
+	return nil
+}
+
+func (x *Voted) GetForced() []Forced {
+	if x != nil {
+		return x.Forced
 	}
 	return nil
 }
@@ -2400,7 +2469,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xc0\x05\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xe2\x05\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -2424,7 +2493,9 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\rexpiry_quorum\x18\x16 \x01(\rR\fexpiryQuorum\x12#\n" +
 	"\rcomputed_from\x18F \x01(\fR\fcomputedFrom\x12\x18\n" +
 	"\aoptions\x18< \x03(\tR\aoptions\x129\n" +
-	"\tallowance\x18Z \x01(\v2\x1b.quorate.protocol.AllowanceR\tallowance\"^\n" +
+	"\tallowance\x18Z \x01(\v2\x1b.quorate.protocol.AllowanceR\tallowance\x12 \n" +
+	"\fon_behalf_of\x18d \x01(\tR\n" +
+	"onBehalfOf\"^\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
@@ -2441,11 +2512,12 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x05first\x18\b \x01(\v2\x19.quorate.protocol.OutcomeR\x05first\x12%\n" +
 	"\x0efirst_position\x18\t \x01(\x04R\rfirstPosition\x12=\n" +
 	"\rlanded_before\x18\x14 \x01(\v2\x18.quorate.protocol.UpdateR\flandedBefore\x123\n" +
-	"\arewound\x18\x15 \x03(\v2\x19.quorate.protocol.RewoundR\arewound\"|\n" +
+	"\arewound\x18\x15 \x03(\v2\x19.quorate.protocol.RewoundR\arewound\"\xae\x01\n" +
 	"\x05Voted\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x12\n" +
-	"\x04vote\x18\x03 \x01(\fR\x04vote\"\xad\x01\n" +
+	"\x04vote\x18\x03 \x01(\fR\x04vote\x120\n" +
+	"\x06forced\x18\x04 \x03(\x0e2\x18.quorate.protocol.ForcedR\x06forced\"\xad\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x0e\n" +
@@ -2501,7 +2573,12 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\bREPEATED\x10\v\x12\f\n" +
 	"\bANSWERED\x10(\x12\x0e\n" +
 	"\n" +
-	"OVER_QUOTA\x10)B(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
+	"OVER_QUOTA\x10)*;\n" +
+	"\x06Forced\x12\x12\n" +
+	"\x0eFORCED_UNKNOWN\x10\x00\x12\r\n" +
+	"\tFORCED_NO\x10\x01\x12\x0e\n" +
+	"\n" +
+	"FORCED_YES\x10\x02B(Z&quorate/internal/consensus/protocol/pbb\x06proto3"
 
 var (
 	file_internal_consensus_protocol_pb_state_proto_rawDescOnce sync.Once
@@ -2515,84 +2592,86 @@ func file_internal_consensus_protocol_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_protocol_pb_state_proto_rawDescData
 }
 
-var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),  // 0: quorate.protocol.ObjectFormat
 	(Op)(0),            // 1: quorate.protocol.Op
 	(Verdict)(0),       // 2: quorate.protocol.Verdict
-	(*Member)(nil),     // 3: quorate.protocol.Member
-	(*Config)(nil),     // 4: quorate.protocol.Config
-	(*Reopening)(nil),  // 5: quorate.protocol.Reopening
-	(*Epoch)(nil),      // 6: quorate.protocol.Epoch
-	(*Watermark)(nil),  // 7: quorate.protocol.Watermark
-	(*Absence)(nil),    // 8: quorate.protocol.Absence
-	(*Protection)(nil), // 9: quorate.protocol.Protection
-	(*Webhook)(nil),    // 10: quorate.protocol.Webhook
-	(*Settings)(nil),   // 11: quorate.protocol.Settings
-	(*Meta)(nil),       // 12: quorate.protocol.Meta
-	(*State)(nil),      // 13: quorate.protocol.State
-	(*Ref)(nil),        // 14: quorate.protocol.Ref
-	(*Rewinds)(nil),    // 15: quorate.protocol.Rewinds
-	(*Rewound)(nil),    // 16: quorate.protocol.Rewound
-	(*Update)(nil),     // 17: quorate.protocol.Update
-	(*Pack)(nil),       // 18: quorate.protocol.Pack
-	(*Rules)(nil),      // 19: quorate.protocol.Rules
-	(*Push)(nil),       // 20: quorate.protocol.Push
-	(*Allowance)(nil),  // 21: quorate.protocol.Allowance
-	(*Outcome)(nil),    // 22: quorate.protocol.Outcome
-	(*Voted)(nil),      // 23: quorate.protocol.Voted
-	(*Entry)(nil),      // 24: quorate.protocol.Entry
-	(*Recorded)(nil),   // 25: quorate.protocol.Recorded
-	(*Row)(nil),        // 26: quorate.protocol.Row
-	(*Snapshot)(nil),   // 27: quorate.protocol.Snapshot
+	(Forced)(0),        // 3: quorate.protocol.Forced
+	(*Member)(nil),     // 4: quorate.protocol.Member
+	(*Config)(nil),     // 5: quorate.protocol.Config
+	(*Reopening)(nil),  // 6: quorate.protocol.Reopening
+	(*Epoch)(nil),      // 7: quorate.protocol.Epoch
+	(*Watermark)(nil),  // 8: quorate.protocol.Watermark
+	(*Absence)(nil),    // 9: quorate.protocol.Absence
+	(*Protection)(nil), // 10: quorate.protocol.Protection
+	(*Webhook)(nil),    // 11: quorate.protocol.Webhook
+	(*Settings)(nil),   // 12: quorate.protocol.Settings
+	(*Meta)(nil),       // 13: quorate.protocol.Meta
+	(*State)(nil),      // 14: quorate.protocol.State
+	(*Ref)(nil),        // 15: quorate.protocol.Ref
+	(*Rewinds)(nil),    // 16: quorate.protocol.Rewinds
+	(*Rewound)(nil),    // 17: quorate.protocol.Rewound
+	(*Update)(nil),     // 18: quorate.protocol.Update
+	(*Pack)(nil),       // 19: quorate.protocol.Pack
+	(*Rules)(nil),      // 20: quorate.protocol.Rules
+	(*Push)(nil),       // 21: quorate.protocol.Push
+	(*Allowance)(nil),  // 22: quorate.protocol.Allowance
+	(*Outcome)(nil),    // 23: quorate.protocol.Outcome
+	(*Voted)(nil),      // 24: quorate.protocol.Voted
+	(*Entry)(nil),      // 25: quorate.protocol.Entry
+	(*Recorded)(nil),   // 26: quorate.protocol.Recorded
+	(*Row)(nil),        // 27: quorate.protocol.Row
+	(*Snapshot)(nil),   // 28: quorate.protocol.Snapshot
 }
 var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
-	3,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
-	3,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
-	3,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
-	5,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
-	7,  // 4: quorate.protocol.Absence.since:type_name -> quorate.protocol.Watermark
-	9,  // 5: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
-	10, // 6: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
-	10, // 7: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
-	11, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
+	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
+	4,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
+	4,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
+	6,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
+	8,  // 4: quorate.protocol.Absence.since:type_name -> quorate.protocol.Watermark
+	10, // 5: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
+	11, // 6: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
+	11, // 7: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
+	12, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
 	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
-	11, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	12, // 11: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	15, // 12: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	12, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
+	13, // 11: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	16, // 12: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
 	1,  // 13: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	17, // 14: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	18, // 15: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	19, // 16: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	12, // 17: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	11, // 18: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	22, // 19: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	21, // 20: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	18, // 14: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	19, // 15: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	20, // 16: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	13, // 17: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	12, // 18: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	23, // 19: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	22, // 20: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
 	2,  // 21: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	14, // 22: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	14, // 23: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	17, // 24: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 25: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	22, // 26: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	17, // 27: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	16, // 28: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	20, // 29: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	22, // 30: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	23, // 31: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	6,  // 32: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	24, // 33: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	13, // 34: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	25, // 35: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	13, // 36: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	14, // 37: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	24, // 38: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	15, // 39: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	15, // 22: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	15, // 23: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	18, // 24: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	13, // 25: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	23, // 26: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	18, // 27: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	17, // 28: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	21, // 29: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	23, // 30: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 31: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	24, // 32: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	7,  // 33: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	25, // 34: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	14, // 35: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	26, // 36: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	14, // 37: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	15, // 38: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	25, // 39: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	16, // 40: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }
@@ -2605,7 +2684,7 @@ func file_internal_consensus_protocol_pb_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_state_proto_rawDesc), len(file_internal_consensus_protocol_pb_state_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,

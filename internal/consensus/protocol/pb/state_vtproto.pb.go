@@ -487,6 +487,7 @@ func (m *Push) CloneVT() *Push {
 	r.Rejected = m.Rejected.CloneVT()
 	r.ExpiryQuorum = m.ExpiryQuorum
 	r.Allowance = m.Allowance.CloneVT()
+	r.OnBehalfOf = m.OnBehalfOf
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -605,6 +606,11 @@ func (m *Voted) CloneVT() *Voted {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Vote = tmpBytes
+	}
+	if rhs := m.Forced; rhs != nil {
+		tmpContainer := make([]Forced, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Forced = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1434,6 +1440,9 @@ func (this *Push) EqualVT(that *Push) bool {
 	if !this.Allowance.EqualVT(that.Allowance) {
 		return false
 	}
+	if this.OnBehalfOf != that.OnBehalfOf {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1574,6 +1583,15 @@ func (this *Voted) EqualVT(that *Voted) bool {
 	}
 	if string(this.Vote) != string(that.Vote) {
 		return false
+	}
+	if len(this.Forced) != len(that.Forced) {
+		return false
+	}
+	for i, vx := range this.Forced {
+		vy := that.Forced[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2973,6 +2991,15 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OnBehalfOf) > 0 {
+		i -= len(m.OnBehalfOf)
+		copy(dAtA[i:], m.OnBehalfOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OnBehalfOf)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Allowance != nil {
 		size, err := m.Allowance.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3359,6 +3386,27 @@ func (m *Voted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Forced) > 0 {
+		var pksize2 int
+		for _, num := range m.Forced {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.Forced {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Vote) > 0 {
 		i -= len(m.Vote)
@@ -4220,6 +4268,10 @@ func (m *Push) SizeVT() (n int) {
 		l = m.Allowance.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.OnBehalfOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4318,6 +4370,13 @@ func (m *Voted) SizeVT() (n int) {
 	l = len(m.Vote)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Forced) > 0 {
+		l = 0
+		for _, e := range m.Forced {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8106,6 +8165,38 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnBehalfOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OnBehalfOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8771,6 +8862,75 @@ func (m *Voted) UnmarshalVT(dAtA []byte) error {
 				m.Vote = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType == 0 {
+				var v Forced
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= Forced(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Forced = append(m.Forced, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.Forced) == 0 {
+					m.Forced = make([]Forced, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v Forced
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= Forced(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Forced = append(m.Forced, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forced", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

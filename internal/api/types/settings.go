@@ -1,0 +1,75 @@
+package types
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"strings"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// SettingsOf describes a repository's settings, without the webhooks' secrets.
+// During a restore they are the repository's own, apart from blocked.
+func SettingsOf(meta *pb.Meta) Settings {
+	s := own(meta.Settings)
+	protections := []Protection{}
+	for _, p := range s.Protections {
+		protections = append(protections, Protection{Pattern: EscapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
+	}
+	return Settings{
+		DefaultBranch: new(strings.TrimPrefix(EscapeRef(meta.Head), "refs/heads/")),
+		Landing:       new(s.Landing), LandingStrict: new(s.LandingStrict), LandingMergeCommits: new(s.LandingMergeCommits),
+		ReadOnly: new(s.ReadOnly), Blocked: new(meta.Settings.GetBlocked()), StaleReads: new(s.StaleReads),
+		Hidden: escapeAll(s.Hidden), HiddenFromFetch: escapeAll(s.HiddenFromFetch), QuotaBytes: new(s.QuotaBytes),
+		Protections: &protections, LFSURL: new(s.LfsUrl),
+		PreReceive: &Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &Webhook{URL: s.PostReceive.GetUrl()},
+	}
+}
+
+func own(s *pb.Settings) *pb.Settings { return cmp.Or(s.GetSuspended(), s, &pb.Settings{}) }
+
+func escapeAll(prefixes []string) *[]string {
+	escaped := []string{}
+	for _, prefix := range prefixes {
+		escaped = append(escaped, EscapeRef(prefix))
+	}
+	return &escaped
+}
+
+// changeOf returns the settings that differ between before and after, or nil if none does.
+func changeOf(before, after *pb.Settings) *SettingsChange {
+	if before == nil || after == nil {
+		return nil
+	}
+	was, is := SettingsOf(&pb.Meta{Settings: before}), SettingsOf(&pb.Meta{Settings: after})
+	change := &SettingsChange{Old: was, New: is}
+	change.Old.Protections, change.New.Protections = without(*was.Protections, *is.Protections), without(*is.Protections, *was.Protections)
+	olds, news := reflect.ValueOf(&change.Old).Elem(), reflect.ValueOf(&change.New).Elem()
+	for i := range olds.NumField() {
+		if reflect.DeepEqual(olds.Field(i).Interface(), news.Field(i).Interface()) {
+			olds.Field(i).SetZero()
+			news.Field(i).SetZero()
+		}
+	}
+	// A webhook whose secret alone has changed is listed with the same URL on both sides.
+	if !own(before).PreReceive.EqualVT(own(after).PreReceive) {
+		change.Old.PreReceive, change.New.PreReceive = was.PreReceive, is.PreReceive
+	}
+	if !own(before).PostReceive.EqualVT(own(after).PostReceive) {
+		change.Old.PostReceive, change.New.PostReceive = was.PostReceive, is.PostReceive
+	}
+	if *change == (SettingsChange{}) {
+		return nil
+	}
+	return change
+}
+
+// without returns the rules that are not among others.
+func without(rules, others []Protection) *[]Protection {
+	byPattern := map[string]Protection{}
+	for _, other := range others {
+		byPattern[other.Pattern] = other
+	}
+	return new(slices.DeleteFunc(slices.Clone(rules), func(rule Protection) bool { return reflect.DeepEqual(rule, byPattern[rule.Pattern]) }))
+}

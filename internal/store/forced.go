@@ -1,0 +1,96 @@
+package store
+
+// Whether an update was forced is worked out when its event is read, so that a push pays nothing for it.
+
+import (
+	"bytes"
+	"strings"
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+	"quorate/internal/loop"
+)
+
+const (
+	// forcedReads is how many commits may be read for one entry. A page of entries ends once it has read as many.
+	forcedReads = 50_000
+	// A large commit counts as a read for every forcedReadBytes of it, and one over maxForcedCommitBytes is not read.
+	forcedReadBytes      = 4 << 10
+	maxForcedCommitBytes = 4 << 20
+)
+
+// Retention implements replica.View.
+func (v *View) Retention() time.Duration { return v.s.options.History }
+
+// MarkForced implements replica.View.
+func (v *View) MarkForced(entries []*pb.Entry) (marked []*pb.Entry) {
+	source := v.source()
+	source.MaxBytes = maxForcedCommitBytes
+	for reads := 0; len(entries) > 0 && reads < forcedReads; entries = entries[1:] {
+		e, commits := entries[0], &countedSource{Source: source}
+		pushes := make([]*pb.Voted, len(e.Pushes))
+		for i, voted := range e.Pushes {
+			pushes[i] = &pb.Voted{Push: voted.Push, Outcome: voted.Outcome, Vote: voted.Vote, Forced: markForced(commits, voted)}
+		}
+		marked = append(marked, &pb.Entry{Position: e.Position, Parent: e.Parent, Id: e.Id, Digest: e.Digest, TimeMs: e.TimeMs, Pushes: pushes})
+		reads += commits.reads
+	}
+	return marked
+}
+
+func markForced(commits *countedSource, voted *pb.Voted) (marks []pb.Forced) {
+	rewound := map[string]bool{}
+	for _, change := range voted.Outcome.Rewound {
+		rewound[change.New.Ref] = true
+	}
+	for _, u := range protocol.Changes(voted) {
+		switch {
+		case len(u.Old) == 0 || len(u.New) == 0 || bytes.Equal(u.Old, u.New) || voted.Outcome.Landed != nil:
+			marks = append(marks, pb.Forced_FORCED_NO)
+		case rewound[u.Ref] || strings.HasPrefix(u.Ref, "refs/tags/"): // As in Git, any change of a tag takes force.
+			marks = append(marks, pb.Forced_FORCED_YES)
+		default:
+			marks = append(marks, commits.forced(git.IDOf(u.Old), git.IDOf(u.New)))
+		}
+	}
+	return marks
+}
+
+// countedSource fails with git.ErrLarge after forcedReads.
+type countedSource struct {
+	git.Source
+	reads int
+}
+
+func (s *countedSource) Read(id git.ID) (git.Object, error) {
+	if s.reads >= forcedReads {
+		return git.Object{}, git.ErrLarge
+	}
+	object, err := s.Source.Read(id)
+	s.reads += 1 + len(object.Data)/forcedReadBytes
+	return object, err
+}
+
+// forced leaves an update unknown whatever the error, as one update must not hold up a feed. The scrub finds damage.
+func (s *countedSource) forced(from, to git.ID) pb.Forced {
+	if s.reads >= forcedReads || len(to.Bytes()) != s.Format().Size() { // The name may have been purged, and made anew in another format.
+		return pb.Forced_FORCED_UNKNOWN
+	}
+	loop.Detach()
+	kind, err := s.Kind(to)
+	forward := false
+	if err == nil && kind == git.Commit {
+		forward, err = graph.Reaches(s, to, from)
+	}
+	switch {
+	case err != nil || kind == git.None: // A prune may have destroyed it.
+		return pb.Forced_FORCED_UNKNOWN
+	case forward:
+		return pb.Forced_FORCED_NO
+	default:
+		return pb.Forced_FORCED_YES
+	}
+}
