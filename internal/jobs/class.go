@@ -1,0 +1,170 @@
+package jobs
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Class is a kind of work. Each gets the processor time that the earlier ones leave, and at least its floor.
+type Class int
+
+const (
+	// Staging is checking a push's large pack.
+	Staging Class = iota
+	// Request is other work that a client waits for, such as a clone, an archive or a purge.
+	Request
+	// Repair is copying for a stale replica.
+	Repair
+	// Maintenance is merging, repacking, cleaning, scrubbing and verifying.
+	Maintenance
+	classes
+)
+
+func (c Class) String() string {
+	return [classes]string{"staging", "request", "repair", "maintenance"}[c]
+}
+
+// floor returns how many of so many cores the class may use under any load.
+func (c Class) floor(cores float64) float64 {
+	return [classes]float64{max(4, cores/2), max(1, cores/8), max(1, cores/8), max(0.25, cores/32)}[c]
+}
+
+// Spec describes a job.
+type Spec struct {
+	Class Class
+	// Repo and then Subject say whose share of the class the job uses. One subject's jobs go in order of arrival.
+	Repo, Subject string
+	// MemoryBytes is about the most that the job and its children hold. It counts as at least leastMemoryBytes.
+	MemoryBytes int64
+	// DiskPart is about how much of the disk's spare room the job fills, from 0 to 1.
+	DiskPart float64
+}
+
+const (
+	leastMemoryBytes = 16 << 20
+	// A class saves up at most maxCredit of processor time, and owes at most as much.
+	maxCredit = 50 * time.Millisecond
+)
+
+// class is the jobs of one Class. The scheduler's lock guards it.
+type class struct {
+	floor       float64
+	memoryBytes int64
+	metrics     classMetrics
+
+	jobs     []*job
+	accounts account
+	// cores is how many the class may use, and credit the processor time that it may still use at that rate.
+	cores  float64
+	credit time.Duration
+	// reservedBytes and reservedDisk are the sums for the started jobs, apart from extra.
+	reservedBytes int64
+	reservedDisk  float64
+	// extra is the one job that started although it did not fit.
+	extra *job
+}
+
+func newClass(kind Class, o Options) class {
+	floor := kind.floor(float64(o.Cores))
+	return class{floor: floor, cores: floor, memoryBytes: o.MemoryBytes, metrics: metricsOf(kind)}
+}
+
+func (c *class) add(j *job) {
+	j.repo = c.accounts.open(j.Repo, j.arrived)
+	j.subject = j.repo.open(j.Subject, j.arrived)
+	c.jobs = append(c.jobs, j)
+}
+
+func (c *class) remove(j *job) {
+	c.collect(j)
+	c.unreserve(j)
+	j.repo.close(j.Subject)
+	c.accounts.close(j.Repo)
+	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
+}
+
+// collect charges a job's accounts with the processor time that it has used since the last call, and returns that.
+func (c *class) collect(j *job) time.Duration {
+	used := j.takeUsed()
+	c.credit = max(c.credit-used, -maxCredit)
+	c.accounts.used += used
+	j.repo.used += used
+	j.subject.used += used
+	c.metrics.seconds.Add(used.Seconds())
+	return used
+}
+
+// charge ends a tick that has lasted so long.
+func (c *class) charge(elapsed time.Duration) {
+	c.credit += time.Duration(c.cores * float64(min(elapsed, remembered)))
+	for _, j := range c.jobs {
+		if !j.started {
+			continue
+		}
+		if used := c.collect(j); j.running() && elapsed > 0 {
+			j.cores += (float64(used)/float64(elapsed) - j.cores) / 2
+		}
+	}
+	c.credit = min(c.credit, maxCredit)
+	c.accounts.settle()
+}
+
+// plan runs the first jobs in the fair order that fit in so many cores, and pauses the rest. It returns the cores that it expects in use.
+func (c *class) plan(now time.Time, cores float64) (busy float64) {
+	c.cores = max(cores, c.floor)
+	slices.SortFunc(c.jobs, func(a, b *job) int {
+		return cmp.Or(a.repo.compare(b.repo), a.subject.compare(b.subject), a.arrived.Compare(b.arrived))
+	})
+	for _, j := range c.jobs {
+		if j.mustRun() {
+			busy += j.cores
+		}
+	}
+	running := 0
+	for _, j := range c.jobs {
+		// Half a core is room for another job. Below one core, the credit makes a single job run part of the time.
+		room := c.credit > 0 && busy+0.5 <= max(c.cores, 1)
+		switch {
+		case j.mustRun():
+		case room && c.start(j):
+			busy += j.cores
+		default:
+			j.pause(now)
+			continue
+		}
+		j.resume(now)
+		running++
+	}
+	c.metrics.running.Set(float64(running))
+	c.metrics.waiting.Set(float64(len(c.jobs) - running))
+	return min(busy, c.cores)
+}
+
+// start reports whether a job has started, or has room to start now.
+func (c *class) start(j *job) bool {
+	switch {
+	case j.started:
+		return true
+	case c.reservedBytes+j.MemoryBytes <= c.memoryBytes && c.reservedDisk+j.DiskPart <= 1:
+		j.reserved = true
+		c.reservedBytes += j.MemoryBytes
+		c.reservedDisk += j.DiskPart
+	case c.extra == nil:
+		c.extra = j
+	default:
+		return false
+	}
+	j.started = true
+	return true
+}
+
+func (c *class) unreserve(j *job) {
+	if c.extra == j {
+		c.extra = nil
+	} else if j.reserved {
+		j.reserved = false
+		c.reservedBytes -= j.MemoryBytes
+		c.reservedDisk -= j.DiskPart
+	}
+}

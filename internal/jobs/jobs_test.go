@@ -1,0 +1,219 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const patience = time.Minute
+
+// model drives a scheduler by hand, with jobs that use as many cores as they are given here.
+type model struct {
+	*Scheduler
+	now    time.Time
+	demand map[*job]float64
+	used   map[*job]time.Duration
+}
+
+func newModel(o Options) *model {
+	m := &model{Scheduler: New(o), now: time.Now(), demand: map[*job]float64{}, used: map[*job]time.Duration{}}
+	m.ticking, m.tickedAt = true, m.now
+	return m
+}
+
+func (m *model) job(spec Spec, cores float64) *job {
+	j := m.add(spec)
+	m.demand[j] = cores
+	return j
+}
+
+// run passes time, and returns how many cores each of those jobs has used on average.
+func (m *model) run(d time.Duration, pushes bool, delay time.Duration, of ...*job) (cores []float64) {
+	clear(m.used)
+	for range d / tick {
+		m.now = m.now.Add(tick)
+		for j, demand := range m.demand {
+			if j.running() {
+				j.unpaid += time.Duration(demand * float64(tick))
+				m.used[j] += time.Duration(demand * float64(tick))
+			}
+		}
+		m.pushed.Store(pushes)
+		m.adjust(m.now, delay)
+		m.charge(m.now)
+		m.plan(m.now)
+	}
+	for _, j := range of {
+		cores = append(cores, float64(m.used[j])/float64(d))
+	}
+	return cores
+}
+
+func TestJobsUseWhatPushesLeaveAndNeverLessThanTheFloors(t *testing.T) {
+	m := newModel(Options{Cores: 8})
+	all := []*job{m.job(Spec{Class: Staging}, 1), m.job(Spec{Class: Request}, 2), m.job(Spec{Class: Maintenance}, 4)}
+	require.InDeltaSlice(t, []float64{1, 2, 4}, m.run(10*time.Second, false, time.Second, all...), 0.05, "there is no push to give way to")
+	require.InDeltaSlice(t, []float64{1, 2, 4}, m.run(10*time.Second, true, 0, all...), 0.05, "pushes do not wait")
+	m.run(time.Second/5, true, time.Second)
+	require.InDeltaSlice(t, []float64{1, 1, 0.25}, m.run(10*time.Second, true, time.Second, all...), 0.05)
+	m.run(2*time.Second, true, 0)
+	require.InDeltaSlice(t, []float64{1, 2, 4}, m.run(10*time.Second, true, 0, all...), 0.05)
+}
+
+func TestRepositoriesAndThenSubjectsGetEqualTime(t *testing.T) {
+	m := newModel(Options{Cores: 1})
+	all := []*job{
+		m.job(Spec{Class: Request, Repo: "a", Subject: "bot"}, 1), m.job(Spec{Class: Request, Repo: "a", Subject: "bot"}, 1),
+		m.job(Spec{Class: Request, Repo: "a", Subject: "ann"}, 1), m.job(Spec{Class: Request, Repo: "b"}, 4),
+	}
+	require.InDeltaSlice(t, []float64{0.25, 0, 0.25, 0.5}, m.run(time.Minute, false, 0, all...), 0.02)
+}
+
+func TestNewcomersDoNotStarveALongJob(t *testing.T) {
+	m := newModel(Options{Cores: 1})
+	long, total := m.job(Spec{Class: Request, Repo: "long"}, 1), 0.0
+	for i := range 100 {
+		short := m.job(Spec{Class: Request, Repo: fmt.Sprint(i)}, 1)
+		total += m.run(4*tick, false, 0, long)[0] / 100
+		m.remove(short)
+		delete(m.demand, short)
+	}
+	require.InDelta(t, 0.5, total, 0.1)
+}
+
+func TestJobsThatOnlyWaitKeepNobodyFromRunning(t *testing.T) {
+	m := newModel(Options{Cores: 1})
+	for range 10 {
+		m.job(Spec{Class: Request}, 0)
+	}
+	last := m.job(Spec{Class: Request}, 1)
+	m.run(time.Second, false, 0)
+	require.InDelta(t, 1, m.run(time.Second, false, 0, last)[0], 0.05)
+}
+
+func TestJobsStartOnlyWithinMemoryAndDiskButForOne(t *testing.T) {
+	for _, large := range []Spec{{MemoryBytes: 600 << 20}, {DiskPart: 0.6}} {
+		m := newModel(Options{Cores: 8, MemoryBytes: 1 << 30})
+		fits, extra, waits, small := m.job(large, 0), m.job(large, 0), m.job(large, 0), m.job(Spec{}, 0)
+		m.run(time.Second, false, 0)
+		require.Equal(t, []bool{true, true, false, true}, []bool{fits.started, extra.started, waits.started, small.started})
+		Unreserve(context.WithValue(t.Context(), jobKey{}, fits))
+		m.run(tick, false, 0)
+		require.True(t, waits.started)
+	}
+}
+
+func TestTheHolderOfALockIsNotPausedWhileAnybodyWaitsForIt(t *testing.T) {
+	m := newModel(Options{Cores: 8})
+	holder := m.job(Spec{Class: Maintenance}, 1)
+	var lock Mutex
+	lock.Lock(context.WithValue(t.Context(), jobKey{}, holder))
+	require.InDelta(t, 0.25, m.run(10*time.Second, true, time.Second, holder)[0], 0.05)
+	taken := make(chan struct{})
+	go func() {
+		lock.Lock(t.Context())
+		close(taken)
+	}()
+	require.Eventually(t, func() bool { return lock.waiters.Load() == 1 }, patience, time.Millisecond)
+	require.InDelta(t, 1, m.run(10*time.Second, true, time.Second, holder)[0], 0.05)
+	lock.Unlock()
+	<-taken
+}
+
+func TestATimeoutDoesNotCountPauses(t *testing.T) {
+	m := newModel(Options{Cores: 1})
+	j := m.job(Spec{Class: Request}, 1)
+	j.pause(time.Now())
+	ctx, cancel := WithTimeout(context.WithValue(t.Context(), jobKey{}, j), time.Millisecond)
+	defer cancel()
+	time.Sleep(5 * tick)
+	require.NoError(t, ctx.Err())
+	m.mu.Lock()
+	j.resume(time.Now())
+	m.mu.Unlock()
+	<-ctx.Done()
+	require.ErrorIs(t, context.Cause(ctx), context.DeadlineExceeded)
+}
+
+// pressed returns a scheduler on which pushes always wait.
+func pressed() (s *Scheduler) {
+	s = New(Options{Cores: 1, Delay: func() time.Duration {
+		s.NotePush()
+		return time.Second
+	}})
+	return s
+}
+
+func TestAChildIsStoppedAndContinuedAndEndsWithItsAsker(t *testing.T) {
+	s := pressed()
+	ctx, leave := context.WithCancel(t.Context())
+	pids, ended := make(chan int), make(chan error, 4)
+	// With several, some have to be paused however little of a busy machine each gets.
+	for i := range cap(ended) {
+		go func() {
+			ended <- s.Run(ctx, Spec{Class: Maintenance, Repo: fmt.Sprint(i)}, func(ctx context.Context) error {
+				cmd := exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")
+				cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+				if err := cmd.Start(); err != nil {
+					return err
+				}
+				defer Adopt(ctx, cmd.Process.Pid)(0)
+				select {
+				case pids <- cmd.Process.Pid:
+				case <-ctx.Done():
+				}
+				return cmd.Wait()
+			})
+		}()
+	}
+	pid := <-pids
+	for _, state := range []string{") T ", ") R ", ") T "} {
+		require.Eventually(t, func() bool {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+			return strings.Contains(string(stat), state)
+		}, patience, time.Millisecond)
+	}
+	leave()
+	for range cap(ended) {
+		require.Error(t, <-ended)
+	}
+}
+
+func TestGoCodeIsChargedAndPausedAndStillFinishes(t *testing.T) {
+	s := pressed()
+	var paused atomic.Int32
+	ended := make(chan error, 4)
+	for i := range cap(ended) {
+		go func() {
+			ended <- s.Run(t.Context(), Spec{Class: Maintenance, Repo: fmt.Sprint(i)}, func(ctx context.Context) error {
+				for began := time.Now(); jobOf(ctx).running() && time.Since(began) < patience && paused.Load() == 0; {
+				}
+				if !jobOf(ctx).running() {
+					paused.Add(1)
+				}
+				return Yield(ctx)
+			})
+		}()
+	}
+	for range cap(ended) {
+		require.NoError(t, <-ended)
+	}
+	require.NotZero(t, paused.Load())
+	require.Empty(t, s.classes[Maintenance].accounts.children)
+}
+
+func TestAJobWhoseAskerHasLeftNeverStarts(t *testing.T) {
+	ctx, leave := context.WithCancel(t.Context())
+	leave()
+	err := New(Options{}).Run(ctx, Spec{}, func(context.Context) error { return nil })
+	require.ErrorIs(t, err, context.Canceled)
+}
