@@ -32,21 +32,11 @@ const (
 	Push Class = iota
 	// Read is a listing, an advertisement or a small fetch.
 	Read
-	// Stage is indexing and checking a push's large pack. It has its own turns, so that no push waits for a clone.
-	Stage
-	// Pack is making a large pack for a client.
-	Pack
-	// Repair is copying for a stale replica.
-	Repair
-	// Verify is checking a replica for an operator.
-	Verify
-	// Upkeep is folding, repacking, cleaning and scrubbing.
-	Upkeep
 	classes
 )
 
 func (c Class) String() string {
-	return [classes]string{"push", "read", "stage", "pack", "repair", "verify", "upkeep"}[c]
+	return [classes]string{"push", "read"}[c]
 }
 
 // Work says whom a turn is for.
@@ -74,19 +64,14 @@ type Policy struct {
 }
 
 // Policies has a Policy for each pool.
-type Policies struct{ Live, Stage, Pack, Repair, Verify, Upkeep Policy }
+type Policies struct{ Live Policy }
 
 // NodePolicies returns the policies of a node. Its live work never gives way, and is only put in a fair order.
 func NodePolicies() Policies {
 	cores := runtime.GOMAXPROCS(0)
 	const maxWaiting = 1 << 16
 	return Policies{
-		Live:   Policy{Least: 2 * cores, Most: 2 * cores, MaxWaiting: maxWaiting},
-		Stage:  Policy{Least: max(4, cores/2), Most: max(4, cores), Tolerance: 3, MaxWaiting: maxWaiting},
-		Pack:   Policy{Least: max(2, cores/4), Most: max(4, cores), Tolerance: 2, MaxWaiting: maxWaiting},
-		Repair: Policy{Least: 2, Most: max(8, 2*cores), Tolerance: 1.75, MaxWaiting: maxWaiting},
-		Verify: Policy{Least: 2, Most: max(4, cores/2), Tolerance: 1.5, MaxWaiting: maxWaiting},
-		Upkeep: Policy{Least: 1, Most: max(1, cores/2), Tolerance: 1.5, MaxWaiting: maxWaiting},
+		Live: Policy{Least: 2 * cores, Most: 2 * cores, MaxWaiting: maxWaiting},
 	}
 }
 

@@ -6,13 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/loop"
-	"quorate/internal/wake"
-)
-
-// Under load, long work rests for at most maxRestRatio times as long as it has just worked, and for maxRest.
-const (
-	maxRestRatio = 3
-	maxRest      = time.Second
 )
 
 // Queue gives out a process's turns. It is safe for concurrent use.
@@ -26,11 +19,6 @@ func NewQueue(load *Load, p Policies) *Queue {
 	live := newPool("live", p.Live, load)
 	return &Queue{load: load, pools: [classes]*pool{
 		Push: live, Read: live,
-		Stage:  newPool(Stage.String(), p.Stage, load),
-		Pack:   newPool(Pack.String(), p.Pack, load),
-		Repair: newPool(Repair.String(), p.Repair, load),
-		Verify: newPool(Verify.String(), p.Verify, load),
-		Upkeep: newPool(Upkeep.String(), p.Upkeep, load),
 	}}
 }
 
@@ -143,29 +131,4 @@ func (t *Turn) Observe() {
 		now := time.Now()
 		t.pool.load.Observe(now, t.work.Class, now.Sub(t.granted))
 	}
-}
-
-// Yield lets more deserving work go first, and returns with a new turn. Long work calls it between steps
-// of some milliseconds. While live work is slow it also rests, as even one task can fill a disk's queue.
-// After an error the turn is not held.
-func (t *Turn) Yield(ctx context.Context) error {
-	return t.Outside(ctx, func() error {
-		now := time.Now()
-		excess := t.pool.load.Slowdown(now)/t.pool.policy.Tolerance - 1
-		if t.pool.live || excess <= 0 {
-			return ctx.Err()
-		}
-		return wake.After(ctx, min(time.Duration(float64(now.Sub(t.granted))*min(excess, maxRestRatio)), maxRest))
-	})
-}
-
-// Outside gives up the turn while wait runs, such as a write to a slow peer, and then takes a new one.
-// After an error the turn is not held.
-func (t *Turn) Outside(ctx context.Context, wait func() error) error {
-	t.Release()
-	if err := wait(); err != nil {
-		return err
-	}
-	t.work.Begun = true
-	return t.acquire(ctx)
 }

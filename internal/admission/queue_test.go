@@ -18,7 +18,7 @@ import (
 // These tests run on synctest's clock, so their times are exact on any machine.
 
 func queueOf(p Policy) *Queue {
-	return NewQueue(&Load{}, Policies{Live: p, Pack: p, Repair: p, Upkeep: p})
+	return NewQueue(&Load{}, Policies{Live: p})
 }
 
 // order queues works behind a held turn, and returns them as they are served.
@@ -57,7 +57,7 @@ func TestPushesDoNotStarveTheirRepositorysReads(t *testing.T) {
 
 func TestAFullQueueRefusesTheLongestLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		storm, quiet := Work{Class: Pack, Repo: "storm"}, Work{Class: Pack, Repo: "quiet"}
+		storm, quiet := Work{Class: Read, Repo: "storm"}, Work{Class: Read, Repo: "quiet"}
 		served := order(t, queueOf(Policy{Least: 1, Most: 1, MaxWaiting: 3}), storm, storm, storm, storm, storm, quiet)
 		require.Equal(t, []Work{quiet, storm, storm}, served)
 	})
@@ -66,18 +66,18 @@ func TestAFullQueueRefusesTheLongestLine(t *testing.T) {
 func TestStormsLeaveAQuarterOfTheTurns(t *testing.T) {
 	q, taken := queueOf(Policy{Least: 8, Most: 8}), 0
 	for i := range 20 {
-		if q.TryAcquire(Work{Class: Pack, Repo: fmt.Sprint("storm", i%2)}) != nil {
+		if q.TryAcquire(Work{Class: Read, Repo: fmt.Sprint("storm", i%2)}) != nil {
 			taken++
 		}
 	}
 	require.Equal(t, 6, taken)
-	require.NotNil(t, q.TryAcquire(Work{Class: Pack, Repo: "quiet"}))
-	require.NotNil(t, q.TryAcquire(Work{Class: Repair, Repo: "storm0"}), "each class has its own turns")
+	require.NotNil(t, q.TryAcquire(Work{Class: Read, Repo: "quiet"}))
 }
 
 func TestAWaiterThatLeavesHoldsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, w := queueOf(Policy{Least: 1, Most: 1, MaxWaiting: 1, MaxWait: time.Minute}), Work{Class: Pack}
+		q, w := queueOf(Policy{Least: 1, Most: 1, MaxWaiting: 1, MaxWait: time.Minute}), Work{Class: Read}
+		q.pools[Read].live = false // Or the first turn would lapse.
 		first := q.TryAcquire(w)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -90,25 +90,6 @@ func TestAWaiterThatLeavesHoldsNothing(t *testing.T) {
 		require.NotNil(t, q.TryAcquire(w))
 		require.Nil(t, q.TryAcquire(w))
 		time.Sleep(reviewGap)
-	})
-}
-
-func TestLongWorkRestsOnlyWhileLiveWorkIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(&Load{}, NodePolicies())
-		turn := q.TryAcquire(Work{Class: Upkeep})
-		rest := func(live time.Duration) time.Duration {
-			for range 200 {
-				time.Sleep(time.Millisecond)
-				q.Load().Observe(time.Now(), Push, live)
-			}
-			began := time.Now()
-			require.NoError(t, turn.Yield(t.Context()))
-			return time.Since(began)
-		}
-		require.Zero(t, rest(20*time.Millisecond), "a slow disk has its own calm")
-		require.Equal(t, maxRestRatio*200*time.Millisecond, rest(200*time.Millisecond))
-		require.Zero(t, rest(20*time.Millisecond))
 	})
 }
 

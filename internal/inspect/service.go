@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/inspect/inspectpb"
+	"quorate/internal/jobs"
 	"quorate/internal/reads/views"
 	"quorate/internal/transport/streams"
 	"quorate/internal/transport/streams/streamspb"
@@ -24,7 +24,7 @@ const verifyWorkers = 4
 type Service struct {
 	inspectpb.UnimplementedInspectServer
 	Views *views.Opener
-	Queue *admission.Queue
+	Jobs  *jobs.Scheduler
 	// Groups returns, in order, the groups of which the node's disk is a member.
 	Groups func() []uint32
 	// ControlTables answers Client.Tables.
@@ -50,7 +50,7 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 				return err
 			}
 			_ = s.Views.Replica.Await(lag, repo, at.Min) // The caller sees the position of one that stays behind.
-			return s.Queue.Do(ctx, admission.Work{Class: admission.Verify, Repo: repo}, func() error {
+			return s.Jobs.Run(ctx, s.Views.Store.WalkJob(jobs.Maintenance, repo), func(ctx context.Context) error {
 				state, err := s.Views.Verify(ctx, repo)
 				r.State = state
 				if err != nil {

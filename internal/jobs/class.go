@@ -16,18 +16,20 @@ const (
 	Request
 	// Repair is copying for a stale replica.
 	Repair
-	// Maintenance is merging, repacking, cleaning, scrubbing and verifying.
+	// Cleaning is what has to keep pace with pushes, such as emptying old parts of the log.
+	Cleaning
+	// Maintenance is merging, repacking, scrubbing and verifying.
 	Maintenance
 	classes
 )
 
 func (c Class) String() string {
-	return [classes]string{"staging", "request", "repair", "maintenance"}[c]
+	return [classes]string{"staging", "request", "repair", "cleaning", "maintenance"}[c]
 }
 
 // floor returns how many of so many cores the class may use under any load.
 func (c Class) floor(cores float64) float64 {
-	return [classes]float64{max(4, cores/2), max(1, cores/8), max(1, cores/8), max(0.25, cores/32)}[c]
+	return [classes]float64{max(4, cores/2), max(1, cores/8), max(1, cores/8), max(0.25, cores/32), max(0.25, cores/32)}[c]
 }
 
 // Spec describes a job.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"os/exec"
 
 	"google.golang.org/grpc"
@@ -20,7 +21,7 @@ import (
 type Question struct {
 	From       Source
 	Generation uint64
-	// Subject is whose turn the work takes.
+	// Subject is whose share the work uses.
 	Subject string
 	// Body is for Service.Answer.
 	Body []byte
@@ -49,23 +50,18 @@ func (s *Service) Compute(request *readspb.ComputeRequest, stream grpc.ServerStr
 	}
 	r, w := s.packs.Open(request.At.Repo, spool.Key{})
 	defer r.Close()
-	s.background.Go(func() { w.End(s.compute(request, w)) })
+	s.produce(jobFor(request), w, func(ctx context.Context) error { return s.compute(ctx, request, w) })
 	return send(stream.Context(), r, stream.Send)
 }
 
-func (s *Service) compute(request *readspb.ComputeRequest, w *spool.Writer) error {
-	turn, err := s.turnToWrite(request, w)
-	if err != nil {
-		return err
-	}
-	defer turn.Release()
+func (s *Service) compute(ctx context.Context, request *readspb.ComputeRequest, w io.Writer) error {
 	return s.Views.With(request.At, func(view *store.View) error {
 		if err := suits(request, view); err != nil {
 			return err
 		}
 		buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
-		err := s.Answer(w.Context(), view, request.Question, buffered)
-		if errors.As(err, new(*exec.ExitError)) && w.Context().Err() == nil {
+		err := s.Answer(ctx, view, request.Question, buffered)
+		if errors.As(err, new(*exec.ExitError)) && ctx.Err() == nil {
 			s.Views.Suspect(request.At.Repo, err)
 		}
 		if stock.GaveUp(err) {

@@ -17,7 +17,7 @@ import (
 type Fetch struct {
 	From       Source
 	Generation uint64
-	// Subject is whose turn the work takes.
+	// Subject is whose share the work uses.
 	Subject string
 	Request *pb.Fetch
 }

@@ -43,8 +43,8 @@ func (s *Service) Round(request *readspb.FetchRequest, stream grpc.ServerStreami
 		if err := suits(request, view); err != nil {
 			return err
 		}
-		return s.Queue.Do(stream.Context(), packing(request), func() (err error) {
-			fetched, err = view.Round(stream.Context(), request.Fetch, anyNegotiation)
+		return s.Jobs.Run(stream.Context(), jobFor(request), func(ctx context.Context) (err error) {
+			fetched, err = view.Round(ctx, request.Fetch, anyNegotiation)
 			return err
 		})
 	})
@@ -61,7 +61,11 @@ func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, str
 		return err
 	}
 	var key spool.Key
+	spec := jobFor(request)
 	if err := s.takeUp(stream, request.At, func(view *store.View) (err error) {
+		if isWholeHistory(request.Fetch) {
+			spec.MemoryBytes += view.WalkBytes()
+		}
 		key, err = s.keyOf(request, view)
 		return err
 	}); err != nil {
@@ -79,7 +83,7 @@ func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, str
 	if w == nil {
 		cacheHits.Inc()
 	} else {
-		s.background.Go(func() { w.End(s.makePack(request, w)) })
+		s.produce(spec, w, func(ctx context.Context) error { return s.makePack(ctx, request, w) })
 	}
 	return send(stream.Context(), r, stream.Send)
 }
@@ -111,20 +115,15 @@ func digestOf(request *pb.Fetch) [sha256.Size]byte {
 	return sha256.Sum256(data)
 }
 
-func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error {
-	ctx, rest := w.Context(), request.Fetch.CloneVT()
-	turn, err := s.turnToWrite(request, w)
-	if err != nil {
-		return err
-	}
-	defer turn.Release()
+func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w io.Writer) error {
+	rest := request.Fetch.CloneVT()
 	packings.Inc()
 	var dir *gitdir.Dir
-	err = s.Views.With(request.At, func(view *store.View) (err error) { // A view of its own, as the wait may have been long.
+	err := s.Views.With(request.At, func(view *store.View) (err error) { // A view of its own, as the wait may have been long.
 		if err := suits(request, view); err != nil {
 			return err
 		}
-		if err := writeInProcess(w, view, rest); !errors.Is(err, git.ErrLarge) {
+		if err := writeInProcess(ctx, w, view, rest); !errors.Is(err, git.ErrLarge) {
 			return err
 		}
 		// Replicas prune at different times, and Git stops at a commit that it cannot find.
@@ -140,7 +139,7 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 		}
 		dir, err = view.GitDirOfTags()
 		if errors.Is(err, store.ErrFull) {
-			return writeWithoutGit(w, view, rest, err)
+			return writeWithoutGit(ctx, w, view, rest, err)
 		}
 		return err
 	})
@@ -157,22 +156,24 @@ func (s *Service) makePack(request *readspb.FetchRequest, w *spool.Writer) error
 	return err
 }
 
+func isWholeHistory(rest *pb.Fetch) bool { return len(rest.GetHaves())+len(rest.GetShallows()) == 0 }
+
 // writeInProcess leaves a whole history to stock Git, which copies it from its packs with their bitmaps.
-func writeInProcess(w io.Writer, view *store.View, rest *pb.Fetch) error {
-	if len(rest.Haves)+len(rest.Shallows) == 0 && rest.Filter == "" {
+func writeInProcess(ctx context.Context, w io.Writer, view *store.View, rest *pb.Fetch) error {
+	if isWholeHistory(rest) && rest.Filter == "" {
 		return git.ErrLarge
 	}
 	buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
-	if err := view.WriteRest(buffered, rest, inProcess); err != nil {
+	if err := view.WriteRest(ctx, buffered, rest, inProcess); err != nil {
 		return err
 	}
 	return buffered.Flush()
 }
 
 // writeWithoutGit returns full, which is why Git cannot run, if the pack is too large for that too.
-func writeWithoutGit(w *spool.Writer, view *store.View, rest *pb.Fetch, full error) error {
+func writeWithoutGit(ctx context.Context, w io.Writer, view *store.View, rest *pb.Fetch, full error) error {
 	buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
-	if err := view.WriteRestWithoutGit(w.Context(), buffered, rest); errors.Is(err, git.ErrLarge) {
+	if err := view.WriteRestWithoutGit(ctx, buffered, rest); errors.Is(err, git.ErrLarge) {
 		return full
 	} else if err != nil {
 		return err

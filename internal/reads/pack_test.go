@@ -2,17 +2,18 @@ package reads
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"os"
 	"testing"
 	"time"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/dev/nodetest"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
+	"quorate/internal/jobs"
 	"quorate/internal/reads/spool"
 	"quorate/internal/transport/streams"
 
@@ -27,18 +28,18 @@ type cluster struct {
 }
 
 type limits struct {
-	policies   admission.Policies
+	jobs       jobs.Options
 	cacheBytes int64
 }
 
 func newCluster(t *testing.T, adjust ...func(*limits)) *cluster {
-	l := limits{admission.NodePolicies(), CacheBytes}
+	l := limits{cacheBytes: CacheBytes}
 	for _, change := range adjust {
 		change(&l)
 	}
 	c := &cluster{services: map[*nodetest.Node]*Service{}}
 	c.Cluster = nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service {
-		c.services[n] = NewService(n.Views, admission.NewQueue(&admission.Load{}, l.policies), l.cacheBytes)
+		c.services[n] = NewService(n.Views, jobs.New(l.jobs), l.cacheBytes)
 		t.Cleanup(c.services[n].Close)
 		return c.services[n]
 	})
@@ -190,12 +191,13 @@ func TestEqualFetchesShareOnePackWhileItIsRight(t *testing.T) {
 	require.ErrorIs(t, err, ErrGeneration)
 }
 
-// oneTurn gives a node one turn for packing.
-func oneTurn(l *limits) { l.policies.Pack.Least, l.policies.Pack.Most = 1, 1 }
+// oneJob gives a node one turn for packing.
+// oneJob leaves no memory, so only the one job that need not fit can start.
+func oneJob(l *limits) { l.jobs.MemoryBytes = 1 }
 
 func TestAPackThatFitsNowhereHoldsNoTurnWhileItsClientWaits(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, oneTurn, func(l *limits) { l.cacheBytes = 300 << 10 })
+	c := newCluster(t, oneJob, func(l *limits) { l.cacheBytes = 300 << 10 })
 	small := c.Commit(100)
 	large := c.Commit(8 << 20)
 	c.Push(nodetest.Main, c.A)
@@ -217,15 +219,23 @@ func TestAPackThatFitsNowhereHoldsNoTurnWhileItsClientWaits(t *testing.T) {
 
 func TestAFetchWaitsForItsTurnAndLeavesANodeThatGoesSilentMeanwhile(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, oneTurn)
+	c := newCluster(t, oneJob)
 	tip := c.Commit(100)
 	c.Push(nodetest.Main, c.A, c.B)
-	var turns []*admission.Turn
+	var end context.CancelFunc
 	for _, n := range []*nodetest.Node{c.A, c.B} {
-		turn, err := c.services[n].Queue.Acquire(t.Context(), admission.Work{Class: admission.Pack, Repo: "other"})
-		require.NoError(t, err)
-		defer turn.Release()
-		turns = append(turns, turn)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		started := make(chan error)
+		go func() {
+			_ = c.services[n].Jobs.Run(ctx, jobs.Spec{Class: jobs.Request, Repo: "other"}, func(context.Context) error {
+				close(started)
+				<-ctx.Done()
+				return nil
+			})
+		}()
+		<-started
+		end = cancel
 	}
 	var read errgroup.Group
 	f, packs, before := c.firstTo("a", cloneOf(tip), "a", "b"), c.spool(nodetest.Unlimited), c.B.Sent.Load()
@@ -233,7 +243,7 @@ func TestAFetchWaitsForItsTurnAndLeavesANodeThatGoesSilentMeanwhile(t *testing.T
 	time.Sleep(3 * hurriedTimeout)
 	c.A.Allowance.Store(0)
 	require.Eventually(t, func() bool { return c.B.Sent.Load() > before }, 30*time.Second, time.Millisecond)
-	turns[1].Release()
+	end()
 	require.NoError(t, read.Wait())
 }
 

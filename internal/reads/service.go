@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/jobs"
 	"quorate/internal/reads/readspb"
 	"quorate/internal/reads/spool"
 	"quorate/internal/reads/views"
@@ -36,7 +36,7 @@ var (
 type Service struct {
 	readspb.UnimplementedReadsServer
 	Views *views.Opener
-	Queue *admission.Queue
+	Jobs  *jobs.Scheduler
 	// Answer writes the answer to a question of Client.Compute.
 	Answer func(ctx context.Context, view *store.View, question []byte, w io.Writer) error
 
@@ -47,10 +47,10 @@ type Service struct {
 }
 
 // NewService returns a service, which must be closed.
-func NewService(v *views.Opener, q *admission.Queue, cacheBytes int64) *Service {
+func NewService(v *views.Opener, scheduler *jobs.Scheduler, cacheBytes int64) *Service {
 	packs := spool.InDir(v.Store.TempDir(), keepPacksFor, cacheBytes)
 	packs.Take = v.Store.TakeSpare
-	return &Service{Views: v, Queue: q, packs: packs}
+	return &Service{Views: v, Jobs: scheduler, packs: packs}
 }
 
 // Register implements streams.Service.
@@ -102,8 +102,11 @@ type request interface {
 	GetSubject() string
 }
 
-func packing(r request) admission.Work {
-	return admission.Work{Class: admission.Pack, Repo: r.GetAt().GetRepo(), Subject: r.GetSubject()}
+// answerBytes is about the most that an answer takes to make, unless it walks a whole history.
+const answerBytes = 32 << 20
+
+func jobFor(r request) jobs.Spec {
+	return jobs.Spec{Class: jobs.Request, Repo: r.GetAt().GetRepo(), Subject: r.GetSubject(), MemoryBytes: answerBytes}
 }
 
 func suits(r request, view *store.View) error {
@@ -113,13 +116,14 @@ func suits(r request, view *store.View) error {
 	return nil
 }
 
-// turnToWrite waits for a turn, which ends early if the writer has to wait for its readers.
-func (s *Service) turnToWrite(r request, w *spool.Writer) (*admission.Turn, error) {
-	turn, err := s.Queue.Acquire(w.Context(), packing(r))
-	if err == nil {
-		w.OnOverflow = turn.Release
-	}
-	return turn, err
+// produce writes an answer in a job, which outlives the stream that asked for it and ends when the last reader leaves.
+func (s *Service) produce(spec jobs.Spec, w *spool.Writer, write func(context.Context) error) {
+	s.background.Go(func() {
+		w.End(s.Jobs.Run(w.Context(), spec, func(ctx context.Context) error {
+			w.OnOverflow = func() { jobs.Unreserve(ctx) }
+			return write(ctx)
+		}))
+	})
 }
 
 func send(ctx context.Context, r *spool.Reader, to func(*streamspb.Chunk) error) error {

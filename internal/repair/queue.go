@@ -9,9 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"quorate/internal/admission"
-	"quorate/internal/consensus/protocol"
 )
 
 // A repair waits for the network and then for a processor, and only the second
@@ -34,13 +31,13 @@ const (
 	urgencies
 )
 
-// Cost is how many of the load's turns a running repair takes.
+// Cost is how many slots a running repair takes.
 type Cost int
 
 const (
 	// Copying a snapshot mostly waits, for the network and the disk.
 	Copying Cost = 1
-	// Replaying entries keeps a processor busy. There are two turns for each, so replays get half of them at most.
+	// Replaying entries keeps a processor busy. There are two slots for each, so replays get half of them at most.
 	Replaying Cost = 4
 )
 
@@ -77,10 +74,9 @@ type job struct {
 	cost    Cost
 }
 
-// Queue starts and runs repairs in order of urgency. Call it only from its Env's events.
+// Queue starts and runs repairs in order of urgency. It is not safe for concurrent use.
 type Queue struct {
-	env        protocol.Env
-	limit      *admission.Limit
+	slots      func() int
 	maxStarted int
 	start      func(repo string)
 
@@ -97,8 +93,8 @@ type Queue struct {
 
 // NewQueue returns a queue that calls start for each repair whose turn has come, up to
 // maxStarted at once. That repair lasts until the repository is added again or removed.
-func NewQueue(env protocol.Env, limit *admission.Limit, maxStarted int, start func(repo string)) *Queue {
-	return &Queue{env: env, limit: limit, maxStarted: maxStarted, start: start, jobs: map[string]*job{}}
+func NewQueue(slots func() int, maxStarted int, start func(repo string)) *Queue {
+	return &Queue{slots: slots, maxStarted: maxStarted, start: start, jobs: map[string]*job{}}
 }
 
 // Add queues a repository, or moves it up.
@@ -191,7 +187,7 @@ func (q *Queue) runNext() bool {
 		}
 	}
 	j := q.ready[first]
-	if slots := q.limit.Slots(q.env.Now(), q.running); j.urgency != Awaited && q.running > 0 && q.running+int(j.cost) > slots {
+	if j.urgency != Awaited && q.running > 0 && q.running+int(j.cost) > q.slots() {
 		return false
 	}
 	work := j.work

@@ -3,22 +3,14 @@ package repair
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"quorate/internal/admission"
-	"quorate/internal/consensus/protocol"
 )
-
-type stillClock struct{ protocol.Env }
-
-func (stillClock) Now() time.Time { return time.Unix(1, 0) }
 
 // newPullingQueue has room for four repairs to start and one to run. Each is ready as soon as it starts.
 func newPullingQueue() (q *Queue, started, ran *[]string) {
 	started, ran = new([]string), new([]string)
-	q = NewQueue(stillClock{}, admission.NewLimit(&admission.Load{}, admission.Policy{Least: 1, Most: 1}), 4, func(repo string) {
+	q = NewQueue(func() int { return 1 }, 4, func(repo string) {
 		*started = append(*started, repo)
 		q.Run(repo, Replaying, func() { *ran = append(*ran, repo) })
 	})
@@ -51,7 +43,7 @@ func TestFewerReplaysRunAtOnceThanCopies(t *testing.T) {
 	for cost, want := range map[Cost]int{Copying: 8, Replaying: 2} {
 		var q *Queue
 		ran := 0
-		q = NewQueue(stillClock{}, admission.NewLimit(&admission.Load{}, admission.Policy{Least: 8, Most: 8}), 20, func(repo string) {
+		q = NewQueue(func() int { return 8 }, 20, func(repo string) {
 			q.Run(repo, cost, func() { ran++ })
 		})
 		for i := range 20 {

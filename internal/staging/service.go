@@ -1,14 +1,15 @@
 package staging
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"google.golang.org/grpc"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
+	"quorate/internal/jobs"
 	"quorate/internal/reads/views"
 	"quorate/internal/staging/stagingpb"
 	"quorate/internal/transport/streams"
@@ -21,7 +22,7 @@ const stageAwait = time.Second
 type Service struct {
 	stagingpb.UnimplementedStagingServer
 	Views *views.Opener
-	Queue *admission.Queue
+	Jobs  *jobs.Scheduler
 }
 
 // Register implements streams.Service.
@@ -43,8 +44,9 @@ func (s *Service) Stage(stream grpc.ClientStreamingServer[stagingpb.StageRequest
 	}
 	_ = s.Views.Await(ctx, first.At, stageAwait) // See stageAwait.
 	pack := streams.ReadChunks(nil, stream.Recv)
-	work := admission.Work{Class: admission.Stage, Repo: repo, Subject: first.Push.Pusher}
-	err = s.Queue.Do(ctx, work, func() error { return Outcome(pack, s.Views.Store.Stage(ctx, repo, first.Push, pack)) })
+	err = s.Jobs.Run(ctx, jobs.Spec{Class: jobs.Staging, Repo: repo, Subject: first.Push.Pusher}, func(ctx context.Context) error {
+		return Outcome(pack, s.Views.Store.Stage(ctx, repo, first.Push, pack))
+	})
 	staged := &stagingpb.Staged{Disk: s.Views.Store.Watermark().GetDisk()}
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		staged.Verdict, staged.Reason = rejection.Verdict, rejection.Reason

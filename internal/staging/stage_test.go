@@ -21,7 +21,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service { return &Service{Views: n.Views, Queue: n.Queue} })
+	c := nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service { return &Service{Views: n.Views, Jobs: n.Jobs} })
 	return &cluster{c, NewClient(c.Gateway, nodetest.Quiet)}
 }
 

@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"strings"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/jobs"
 	"quorate/internal/store/ancestry"
 	"quorate/internal/store/db"
 )
@@ -75,6 +77,10 @@ func (c *change) follow(branch string, tip []byte) {
 
 // traceAncestors brings a repository's ancestors up to date, however far that is.
 func (s *Store) traceAncestors(name string) error {
+	return s.inJob(jobs.Spec{Class: jobs.Cleaning, Repo: name}, func(ctx context.Context) error { return s.traceAncestorsIn(ctx, name) })
+}
+
+func (s *Store) traceAncestorsIn(ctx context.Context, name string) error {
 	v, err := s.Read(name)
 	if err != nil {
 		return err
@@ -84,11 +90,8 @@ func (s *Store) traceAncestors(name string) error {
 	if err != nil || tip == nil || v.state.row.Diverged || !strings.HasPrefix(branch, "refs/heads/") {
 		return err
 	}
-	source := v.state.source()
+	source := v.sourceFor(ctx)
 	if v.state.ancestors == nil { // The way may be long.
-		if err := s.pace(); err != nil {
-			return err
-		}
 		source.Cache = pack.NewCache(privateCacheBytes)
 	}
 	list, err := ancestry.Follow(source, v.state.ancestors, branch, git.IDOf(tip), ancestry.MaxDistance)

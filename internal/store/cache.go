@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/cache"
+	"quorate/internal/jobs"
 	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
@@ -32,7 +33,9 @@ type repo struct {
 
 	// The locks, in the order in which they are taken. Whoever removes packs or
 	// recent objects holds one of the first three, unless it starts a new era.
-	repacking, merging, folding, writing sync.Mutex
+	repacking        sync.Mutex
+	merging          jobs.Mutex
+	folding, writing sync.Mutex
 	// claimed is the packs that a repack is rewriting, and completing the thin ones that
 	// a merge is. No fold appends to either. They change only under both merging and folding.
 	claimed, completing []objects.Pack

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"quorate/internal/feed/feedpb"
+	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 	"quorate/internal/wake"
@@ -169,6 +170,10 @@ func (s *Store) PositionAt(repo string, sequence uint64) (uint64, error) {
 
 // trimChanges removes the changes that were made before a time.
 func (s *Store) trimChanges(before time.Time) error {
+	return s.paced(jobs.Cleaning, "changes", func(pace func() error) error { return s.trimChangesAt(pace, before) })
+}
+
+func (s *Store) trimChangesAt(pace func() error, before time.Time) error {
 	e := newExpiry(before)
 	for {
 		after, err := s.trimmedChanges()
@@ -192,7 +197,7 @@ func (s *Store) trimChanges(before time.Time) error {
 			return nil
 		})
 		if err == nil {
-			err = s.pace()
+			err = pace()
 		}
 		if err != nil {
 			return err

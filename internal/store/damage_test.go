@@ -130,7 +130,7 @@ func TestAnIndexThatIsDamagedWhileInUseHidesNoObject(t *testing.T) {
 		_, err := read(v)
 		require.ErrorIs(t, err, git.ErrDamaged)
 	}
-	require.ErrorIs(t, v.rewrite(v.state.objects.Packs), git.ErrDamaged, "a merge would give the wrong id a right checksum")
+	require.ErrorIs(t, v.rewrite(n.ctx, v.state.objects.Packs), git.ErrDamaged, "a merge would give the wrong id a right checksum")
 }
 
 func TestAReferenceWithoutItsObjectIsDamage(t *testing.T) {
@@ -266,7 +266,7 @@ func TestATableThatCannotBeReadIsDamage(t *testing.T) {
 			_, err := n.Read(demo)
 			return err
 		},
-		"to the scrub": func(n *node) error { return n.db.Verify(n.pace) },
+		"to the scrub": func(n *node) error { return n.db.Verify(n.ctx.Err) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			reported := make(chan error, 1)

@@ -113,10 +113,10 @@ func (r visibleRefs) Ref(name string) ([]byte, error) {
 
 // WriteRest is fetch.Write on the view. Stock Git is quick only for what a bitmap covers. It would
 // first have to wait for the rest to be repacked, so that does not count against the budget's commits.
-func (v *View) WriteRest(out io.Writer, rest *pb.Fetch, budget fetch.Budget) error {
+func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, budget fetch.Budget) error {
 	uncovered := v.state.objects.Where(func(p objects.Pack) bool { return !p.Bitmap }).Size()
 	budget.Commits += min(int(uncovered.Objects), budget.Objects) / 3
-	return fetch.Write(out, v.state.source(), rest, v, budget)
+	return fetch.Write(out, v.sourceFor(ctx), rest, v, budget)
 }
 
 // WriteRestWithoutGit is WriteRest for a disk that has no room for stock Git's folder. It takes any pack whose list of objects

@@ -74,7 +74,7 @@ func TestAFoldOrAMergeIsWrittenAgainAfterAFailedFsync(t *testing.T) {
 		work := func() error { return n.foldIf(demo, func(*repoState) bool { return true }) }
 		if ext != ".thin" {
 			n.foldNow(demo)
-			work = func() error { return n.complete(demo, objects.Pack.Thin) }
+			work = func() error { return n.complete(n.ctx, demo, objects.Pack.Thin) }
 		}
 		require.ErrorIs(t, work(), syscall.EIO)
 		require.NoError(t, work())

@@ -233,7 +233,7 @@ func (n *node) foldNow(repo string) {
 // packNow moves all of a repository's recent objects to a pack of Git's.
 func (n *node) packNow(repo string) {
 	n.foldNow(repo)
-	require.NoError(n.t, n.complete(repo, func(objects.Pack) bool { return true }))
+	require.NoError(n.t, n.complete(n.ctx, repo, func(objects.Pack) bool { return true }))
 }
 
 // requireSound has both the store and stock Git check a repository.

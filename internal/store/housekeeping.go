@@ -3,16 +3,13 @@ package store
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
-	"quorate/internal/memory"
 	"quorate/internal/store/db"
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
@@ -46,14 +43,10 @@ const (
 	retryAfter = 15 * time.Second
 	// failedRest is how many times as long as a failed attempt took its task waits, if that is longer.
 	failedRest = 4
-	// A task that has run for patience, or a purge's repack for purgePatience, no longer keeps other repositories waiting.
-	patience      = 2 * time.Minute
-	purgePatience = 5 * time.Second
-	// restStep is how long reading through the log rests between segments while live work is slowSlowdown times slower than usual.
-	restStep     = 50 * time.Millisecond
-	slowSlowdown = 2
-	// bytesPerRepack of the memory budget allow for one more run of stock Git at a time.
-	bytesPerRepack = 512 << 20
+	// failurePause is how long a worker waits after a failure.
+	failurePause = 50 * time.Millisecond
+	// heavyWorkers is how many repositories offer the scheduler a job for one task at a time. It decides how many of them run.
+	heavyWorkers = 16
 )
 
 // errOvertaken says that a repository changed under a task, which left it as it was.
@@ -95,11 +88,10 @@ type retiredPack struct {
 func (k *keeper) init() {
 	for t := range tasks {
 		k.queues[t] = maintenance.NewQueue(choresWaiting.WithLabelValues(t.String()))
-		k.queues[t].Patience = patience
 	}
 	k.prunes = maintenance.NewQueue(choresWaiting.WithLabelValues("prune"))
 	// Forks go one at a time, as each may link to what the one before has packed.
-	k.prunes.Family, k.prunes.Patience, k.queues[relinkTask].Family = protocol.FamilyOf, purgePatience, protocol.FamilyOf
+	k.prunes.Family, k.queues[relinkTask].Family = protocol.FamilyOf, protocol.FamilyOf
 	k.interrupts, k.failures = map[string]context.CancelCauseFunc{}, map[job]int{}
 	k.stuck, k.floors = map[uint64]time.Time{}, map[string]uint64{}
 	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*db.StoredPurge{}
@@ -143,15 +135,13 @@ func (s *Store) request(t task, name string) error {
 
 func (s *Store) startHousekeeping() {
 	// Folds keep pace with pushes and wait for nothing: putting one off would only make the next push dearer.
-	// The heavy tasks take turns, of which there are more while the machine is calm.
 	const foldWorkers, lightWorkers = 4, 2
-	heavyWorkers := max(1, min(runtime.GOMAXPROCS(0)/2, int(memory.Budget()/bytesPerRepack)))
 	s.serve(foldTask, foldWorkers, s.foldIfDue)
 	s.serve(ancestryTask, lightWorkers, s.traceAncestors)
-	s.serve(mergeTask, min(lightWorkers, heavyWorkers), func(name string) error { return s.inTurn(name, s.merge) })
+	s.serve(mergeTask, heavyWorkers, s.merge)
 	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*repoState).wantsBitmap) })
-	s.serve(pruneTask, 1, func(name string) error { return s.repackIfDue(name, func(*repoState) bool { return true }) })
-	s.serve(relinkTask, 1, s.relinkIfDue)
+	s.serve(pruneTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, func(*repoState) bool { return true }) })
+	s.serve(relinkTask, lightWorkers, s.relinkIfDue)
 	for range heavyWorkers {
 		s.workers.Go(func() { s.keeper.prunes.Serve(s.ctx, s.pruneForPurge) })
 	}
@@ -164,22 +154,6 @@ func (s *Store) startHousekeeping() {
 		s.deleteRetired(objects.Retired.Held)
 		return s.expireStaged(s.space.Cutoff(staged.Lifetime))
 	})
-}
-
-// inTurn does heavy work once the process has room for it.
-func (s *Store) inTurn(name string, work func(name string) error) error {
-	turn, err := s.options.Queue.Acquire(s.ctx, admission.Work{Class: admission.Upkeep, Repo: name})
-	if err != nil {
-		return err
-	}
-	release := sync.OnceFunc(turn.Release)
-	defer release()
-	overrun := time.AfterFunc(patience, release)
-	err = work(name)
-	if inTime := overrun.Stop(); err != nil || !inTime {
-		return err
-	}
-	return turn.Yield(s.ctx)
 }
 
 func (s *Store) serve(t task, workers int, work func(name string) error) {
@@ -247,7 +221,7 @@ func (s *Store) run(chore, repo string, work func() error) error {
 	if repo != "" && errors.Is(err, git.ErrDamaged) {
 		s.options.Unsound(repo)
 	}
-	_ = s.sleep(restStep) // The next may fail alike.
+	_ = s.sleep(failurePause) // The next may fail alike.
 	return err
 }
 
@@ -262,14 +236,6 @@ func (s *Store) runJob(j job, work func() error) error {
 
 // sleep returns an error if the store closes.
 func (s *Store) sleep(d time.Duration) error { return wake.After(s.ctx, d) }
-
-// pace rests a little while live work is slow. It is for work that must not wait for a turn behind a repack.
-func (s *Store) pace() error {
-	if s.options.Queue.Load().Slowdown(time.Now()) > slowSlowdown {
-		return s.sleep(restStep)
-	}
-	return s.ctx.Err()
-}
 
 func (s *Store) retire(packs []objects.Retired, end uint64) {
 	for _, p := range packs {

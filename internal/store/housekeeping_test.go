@@ -66,7 +66,7 @@ func TestGitMergesWhatIsTooLargeForTheNode(t *testing.T) {
 	}
 	v := n.view(demo)
 	inputs := v.state.published()
-	merged, err := inputs.NewPack(v.state.storageID(), v.state.format(), func(base string) error { return v.mergeByGit(base, inputs) })
+	merged, err := inputs.NewPack(v.state.storageID(), v.state.format(), func(base string) error { return v.mergeByGit(n.ctx, base, inputs) })
 	require.NoError(t, err)
 	require.ElementsMatch(t, must(inputs.IDs()), must(merged.IDs()))
 }
@@ -148,7 +148,7 @@ func TestAPruneKeepsWhatHistoryNames(t *testing.T) {
 	require.NoError(t, n.repack(demo, nil))
 	require.False(t, n.has(old))
 	require.True(t, n.has(young))
-	garbage, err := n.hasGarbage(demo)
+	garbage, err := n.hasGarbage(n.ctx, demo)
 	require.NoError(t, err)
 	require.False(t, garbage)
 	n.requireSound(demo)
@@ -213,7 +213,7 @@ func TestAStagedPackReliesOnTheBasesOfItsDeltas(t *testing.T) {
 		v, folded, err := n.beginPrune(n.view(demo).r, true)
 		require.NoError(t, err)
 		n.propose(demo, p.push(), &pb.Outcome{}, p.checks[0]).commit()
-		require.ErrorIs(t, n.completePrune(v, n.purgeOf(demo), folded), errOvertaken)
+		require.ErrorIs(t, n.completePrune(n.ctx, v, n.purgeOf(demo), folded), errOvertaken)
 		n.requireSound(demo)
 	})
 }
@@ -391,7 +391,7 @@ func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
 		func() error {
 			return cmp.Or(n.foldIf(demo, func(*repoState) bool { return true }), n.traceAncestors(demo))
 		},
-		func() error { return n.complete(demo, func(p objects.Pack) bool { return len(p.Indexes) > 1 }) },
+		func() error { return n.complete(n.ctx, demo, func(p objects.Pack) bool { return len(p.Indexes) > 1 }) },
 	} {
 		chores.Go(func() {
 			for !done.Load() {

@@ -65,7 +65,7 @@ func (st *repoState) copiedBytes() uint64 {
 
 func (v *View) forStockGit() *View {
 	// If either fails, as on a full disk, Git is only slower.
-	_ = v.s.run("complete", v.r.name, func() error { return v.s.complete(v.r.name, largeThinPack) })
+	_ = v.s.run("complete", v.r.name, func() error { return v.s.complete(v.s.ctx, v.r.name, largeThinPack) })
 	now := v.r.state.Load()
 	if now.wantsBitmap() {
 		_ = v.s.request(repackTask, v.r.name)
@@ -146,7 +146,7 @@ func (v *View) layOut(dir string, refs func(io.Writer) error, place func(from, t
 	for _, p := range published.Packs {
 		base := filepath.Join(packs, p.Name)
 		if p.Thin() {
-			errs = append(errs, published.WriteCompleted(base, p, source.Cache))
+			errs = append(errs, published.WriteCompleted(base, p, source.Cache, nil))
 			continue
 		}
 		if p.StopsGit() {

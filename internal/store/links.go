@@ -168,7 +168,7 @@ func (s *Store) donorFor(repo string, meta *pb.Meta, suits func(*View) (bool, er
 		v.Close()
 		// If either fails, as during a repack, those objects are copied.
 		_ = s.run("fold", name, func() error { return s.foldIf(name, func(*repoState) bool { return true }) })
-		_ = s.run("complete", name, func() error { return s.complete(name, objects.Pack.Thin) })
+		_ = s.run("complete", name, func() error { return s.complete(s.ctx, name, objects.Pack.Thin) })
 		v, err = s.Read(name)
 		if err != nil {
 			return nil, err

@@ -61,7 +61,7 @@ func TestAForkFollowsItsParentsRepacks(t *testing.T) {
 	n.proposeFork().commit()
 	own := n.grow(demoFork, client, 2)
 	require.False(t, must(n.view(demoFork).wantsRelink()))
-	require.False(t, must(n.hasGarbage(demoFork)))
+	require.False(t, must(n.hasGarbage(n.ctx, demoFork)))
 
 	require.NoError(t, n.repack(demo, nil))
 	require.Equal(t, 2, n.largePacks())
@@ -151,7 +151,7 @@ func TestAPruneKeepsTheLinksOfAForkThatIsRecordedMeanwhile(t *testing.T) {
 	require.NoError(t, err)
 	defer v.Close()
 	require.NoError(t, fork.record())
-	require.ErrorIs(t, n.completePrune(v, n.purgeOf(demoFork), folded), errOvertaken)
+	require.ErrorIs(t, n.completePrune(n.ctx, v, n.purgeOf(demoFork), folded), errOvertaken)
 	n.endPrune(r)
 	require.NoError(t, fork.publish())
 	n.requireSound(demoFork)

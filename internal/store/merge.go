@@ -3,11 +3,13 @@ package store
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"path/filepath"
 	"slices"
 
 	"quorate/internal/git/pack"
+	"quorate/internal/jobs"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
@@ -52,9 +54,14 @@ func (st *repoState) mergeable(claimed []objects.Pack) []objects.Pack {
 
 // merge completes a repository's full thin packs, and copies its small packs into one. It keeps every object.
 func (s *Store) merge(name string) error {
+	spec := s.rewriteJob(jobs.Maintenance, name, mergeTask.String(), func(p objects.Pack) bool { return !p.Bitmap && !p.Linked() })
+	return s.inJob(spec, func(ctx context.Context) error { return s.mergeIn(ctx, name) })
+}
+
+func (s *Store) mergeIn(ctx context.Context, name string) error {
 	wait := s.checkReplicaTurn(name) // A thin pack fills up on all replicas at the same moment.
 	if wait == nil {
-		if err := s.complete(name, fullThinPack); err != nil {
+		if err := s.complete(ctx, name, fullThinPack); err != nil {
 			return err
 		}
 	}
@@ -63,12 +70,12 @@ func (s *Store) merge(name string) error {
 		return err
 	}
 	defer r.unpin()
-	r.merging.Lock()
+	r.merging.Lock(ctx)
 	defer r.merging.Unlock()
 	v := r.view()
 	defer v.Close()
 	if inputs := v.state.mergeable(r.claimed); len(inputs) > 0 {
-		if err := v.rewrite(inputs); err != nil {
+		if err := v.rewrite(ctx, inputs); err != nil {
 			return err
 		}
 	}
@@ -79,7 +86,7 @@ func (s *Store) merge(name string) error {
 }
 
 // complete replaces each thin pack for which due holds by one that stock Git can read.
-func (s *Store) complete(name string, due func(objects.Pack) bool) error {
+func (s *Store) complete(ctx context.Context, name string, due func(objects.Pack) bool) error {
 	r, err := s.pin(name)
 	if err != nil {
 		return err
@@ -89,7 +96,7 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 	if !slices.ContainsFunc(r.state.Load().objects.Packs, wanted) {
 		return nil
 	}
-	r.merging.Lock()
+	r.merging.Lock(ctx)
 	defer r.merging.Unlock()
 	r.folding.Lock()
 	v := r.view()
@@ -103,7 +110,7 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 		r.completing = nil
 	}()
 	for i := range inputs {
-		if err := v.rewrite(inputs[i : i+1]); err != nil {
+		if err := v.rewrite(ctx, inputs[i:i+1]); err != nil {
 			return err
 		}
 	}
@@ -111,7 +118,7 @@ func (s *Store) complete(name string, due func(objects.Pack) bool) error {
 }
 
 // rewrite replaces some of the view's packs by one of Git's. The caller holds r.merging.
-func (v *View) rewrite(inputs []objects.Pack) error {
+func (v *View) rewrite(ctx context.Context, inputs []objects.Pack) error {
 	v = v.downTo(space.Growth)
 	set := v.state.objects.Only(inputs...)
 	if err := v.s.space.Expect(space.Growth, set.Size().Bytes); err != nil {
@@ -119,13 +126,13 @@ func (v *View) rewrite(inputs []objects.Pack) error {
 	}
 	made, err := v.state.objects.NewPack(v.state.storageID(), v.state.format(), func(base string) error {
 		if inputs[0].Thin() {
-			return v.state.published().WriteCompleted(base, inputs[0], pack.NewCache(privateCacheBytes))
+			return v.state.published().WriteCompleted(base, inputs[0], pack.NewCache(privateCacheBytes), jobs.Meter(ctx))
 		}
 		if set.Size().Exceeds(maxOwnMerge) {
-			return v.mergeByGit(base, set)
+			return v.mergeByGit(ctx, base, set)
 		}
 		source := set.Source(v.state.format())
-		source.Cache = pack.NewCache(privateCacheBytes)
+		source.Cache, source.Meter = pack.NewCache(privateCacheBytes), jobs.Meter(ctx)
 		return set.WritePack(base, source)
 	})
 	if err != nil {
@@ -141,7 +148,7 @@ func (v *View) rewrite(inputs []objects.Pack) error {
 	})
 }
 
-func (v *View) mergeByGit(base string, inputs objects.Set) error {
+func (v *View) mergeByGit(ctx context.Context, base string, inputs objects.Set) error {
 	only := v.of(&repoState{row: v.state.row, objects: inputs})
 	dir, err := only.uncheckedGitDir()
 	if err != nil {
@@ -149,7 +156,7 @@ func (v *View) mergeByGit(base string, inputs objects.Set) error {
 	}
 	defer dir.Close()
 	// Given the packs' names instead, Git would walk every tree in them.
-	output, err := dir.RunOn(v.s.ctx, func(w *bufio.Writer) error {
+	output, err := dir.RunOn(ctx, func(w *bufio.Writer) error {
 		for _, p := range inputs.Packs {
 			ids, err := p.IDs()
 			if err != nil {
@@ -162,7 +169,7 @@ func (v *View) mergeByGit(base string, inputs objects.Set) error {
 		return nil
 	}, "pack-objects", "--quiet", "--delta-base-offset", "--window=0", filepath.Join(dir.Path, "new"))
 	if err != nil {
-		return errors.Join(err, only.verifyObjects(v.s.ctx, nil)) // Which tells whether damage is the cause.
+		return errors.Join(err, only.verifyObjects(ctx, nil)) // Which tells whether damage is the cause.
 	}
 	return objects.Link(filepath.Join(dir.Path, "new-"+output), base, v.s.disk.FS.Link)
 }

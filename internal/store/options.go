@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/jobs"
 	"quorate/internal/memory"
 )
 
@@ -33,8 +33,8 @@ type Options struct {
 	// Undelivered is told of each state that has events for a webhook, at Open
 	// too, and of the state that follows one. It must not block.
 	Undelivered func(repo string, state *pb.State)
-	// Queue gives heavy housekeeping its turns. The default is one that sees no other work.
-	Queue *admission.Queue
+	// Jobs runs maintenance. The default is a scheduler that sees no other work.
+	Jobs *jobs.Scheduler
 	// MemberDown reports whether a node that shares a group with this one is down. The log is kept for it meanwhile.
 	MemberDown func() bool
 	// Turn returns this node's index among a repository's replicas, and their
@@ -86,8 +86,8 @@ func (o Options) withDefaults() Options {
 	if o.Purged == nil {
 		o.Purged = func(string) {}
 	}
-	if o.Queue == nil {
-		o.Queue = admission.NewQueue(&admission.Load{}, admission.NodePolicies())
+	if o.Jobs == nil {
+		o.Jobs = jobs.New(jobs.Options{})
 	}
 	if o.MemberDown == nil {
 		o.MemberDown = func() bool { return false }

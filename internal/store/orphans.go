@@ -19,6 +19,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/wal"
 )
@@ -197,11 +198,14 @@ func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
 			s.options.Log.Warn("cannot read all of a table that was set aside", "disk", dir, "table", table, "error", err)
 		}
 	}
-	err = errors.Join(err, wal.Batches(vfs.Default, filepath.Join(dir, logDir), func() error { return cmp.Or(ctx.Err(), s.pace()) }, func(changes []byte) {
+	noteBatch := func(changes []byte) {
 		reader := batchrepr.Read(changes)
 		for _, key, value, ok, _ := reader.Next(); ok; _, key, value, ok, _ = reader.Next() {
 			note(key, value)
 		}
+	}
+	err = errors.Join(err, s.options.Jobs.Run(ctx, jobs.Spec{Class: jobs.Maintenance}, func(ctx context.Context) error {
+		return wal.Batches(vfs.Default, filepath.Join(dir, logDir), func() error { return jobs.Yield(ctx) }, noteBatch)
 	}), ctx.Err())
 	maps.Copy(repos, unfinished)
 	return repos, err

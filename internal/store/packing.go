@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/jobs"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
 )
@@ -59,7 +60,7 @@ func (v *View) extendForPurge(ctx context.Context, linked []objects.Pack) ([]obj
 	}
 	size := v.state.published().Size()
 	limit := purgeGitTime + time.Duration(size.Bytes>>20)*time.Second + time.Duration(size.Objects)*time.Millisecond/2
-	timed, cancel := context.WithTimeout(ctx, limit)
+	timed, cancel := jobs.WithTimeout(ctx, limit)
 	defer cancel()
 	packs, err := v.extendByGit(timed, linked)
 	if errors.Is(err, ErrFull) && size.Objects <= maxObjectsWithoutRoom { // Git first needs a copy of the thin packs, with their garbage.

@@ -10,13 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
@@ -63,8 +63,8 @@ func (k *keeper) interrupt(name string) {
 }
 
 // untilPurge returns the context of a repack for a purge, which may be nil. It ends as soon as another purge needs the repository.
-func (s *Store) untilPurge(name string, purge *db.StoredPurge) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(s.ctx)
+func (s *Store) untilPurge(ctx context.Context, name string, purge *db.StoredPurge) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	k := &s.keeper
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -159,7 +159,7 @@ func (s *Store) finishPurges(due map[string]*db.StoredPurge) error {
 	if err := errors.Join(s.purgeQuarantine(due), s.db.Flush(s.ctx)); err != nil {
 		return err
 	}
-	if err := wal.Erase(s.options.fs, s.path(logDir), before, s.pace); err != nil {
+	if err := s.eraseLog(s.options.fs, s.path(logDir), before); err != nil {
 		return err
 	}
 	for name, purge := range due {
@@ -179,6 +179,10 @@ func (s *Store) finishPurges(due map[string]*db.StoredPurge) error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) eraseLog(files vfs.FS, dir string, before map[string]uint64) error {
+	return s.paced(jobs.Cleaning, purgeChore, func(pace func() error) error { return wal.Erase(files, dir, before, pace) })
 }
 
 // purgeQuarantine deletes the repositories' set-aside copies.
@@ -212,7 +216,7 @@ func (s *Store) purgeQuarantine(due map[string]*db.StoredPurge) error {
 		if disk := s.path(quarantineDir, aside.Name()); isQuarantinedDisk(aside) {
 			err = errors.Join(err,
 				removeIn(filepath.Join(disk, packsDir), theirs), removeIn(filepath.Join(disk, stagedDir), theirs),
-				wal.Erase(vfs.Default, filepath.Join(disk, logDir), destroyed, s.pace))
+				s.eraseLog(vfs.Default, filepath.Join(disk, logDir), destroyed))
 		}
 	}
 	return err
@@ -246,12 +250,14 @@ func (s *Store) sweepUnlessBusy(name string) error {
 	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for _, lock := range []*sync.Mutex{&r.repacking, &r.merging} {
-		if !lock.TryLock() {
-			return errOvertaken
-		}
-		defer lock.Unlock()
+	if !r.repacking.TryLock() {
+		return errOvertaken
 	}
+	defer r.repacking.Unlock()
+	if !r.merging.TryLock() {
+		return errOvertaken
+	}
+	defer r.merging.Unlock()
 	r.folding.Lock()
 	defer r.folding.Unlock()
 	r.writing.Lock()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/fsck"
 	"quorate/internal/git/pack"
+	"quorate/internal/jobs"
 	"quorate/internal/store/objects"
 )
 
@@ -46,7 +48,7 @@ func (v *View) extendToHistory(ctx context.Context, packs []objects.Pack, limit 
 func (v *View) extend(ctx context.Context, packs []objects.Pack, roots []git.ID, limit int) ([]objects.Pack, error) {
 	source := v.state.source()
 	source.Cache, source.KeepBases = pack.NewCache(privateCacheBytes), true
-	source.Meter = func(uint64) error { return context.Cause(ctx) }
+	source.Meter = func(uint64) error { return cmp.Or(context.Cause(ctx), jobs.Yield(ctx)) }
 	ids, err := reachedOutside(source, v.state.objects.Only(packs...).Source(v.state.format()), roots, limit)
 	if err != nil || len(ids) == 0 {
 		return packs, source.Explain(err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
@@ -91,9 +92,23 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 	return nil
 }
 
-// emptyZone evicts a zone's owners. It rests in between, unless room is short or a purge waits.
+// emptyZone evicts a zone's owners. Its job is not paused if room is short, a purge waits, or the zone has been due for long.
 func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err error) {
-	if err := errors.Join(s.pace(), s.space.Allows(space.Last, 0)); err != nil {
+	late := zone.Closed.Add(time.Since(before) + maintenance.LogLifetime)
+	err = s.paced(jobs.Cleaning, "clean", func(pace func() error) (err error) {
+		empty, err = s.evictOwners(zone, func() error {
+			if s.space.Tight() || len(s.keeper.purgeDue) > 0 || time.Now().After(late) {
+				return s.ctx.Err()
+			}
+			return pace()
+		})
+		return err
+	})
+	return empty, err
+}
+
+func (s *Store) evictOwners(zone wal.Zone, pace func() error) (empty bool, err error) {
+	if err := s.space.Allows(space.Last, 0); err != nil {
 		return false, err
 	}
 	owners, err := s.ownersOf(zone)
@@ -101,20 +116,15 @@ func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err erro
 		return false, err
 	}
 	empty = true
-	pacer := maintenance.NewPacer(zone.Closed.Add(time.Since(before)))
 	for name := range owners {
 		if s.keeper.floors[name] >= zone.To {
 			continue
 		}
-		began := time.Now()
 		if s.run("evict", name, func() error { return s.evict(name, zone) }) != nil {
 			empty = false
 		}
-		if rest := pacer.Rest(began, time.Now()); rest > 0 && len(s.keeper.purgeDue) == 0 && !s.space.Tight() {
-			_ = s.sleep(rest) // The next line tells.
-		}
-		if s.ctx.Err() != nil {
-			return false, s.ctx.Err()
+		if err := pace(); err != nil {
+			return false, err
 		}
 	}
 	return empty, nil

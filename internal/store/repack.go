@@ -12,6 +12,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
@@ -100,7 +101,7 @@ func (s *Store) repackIfDue(name string, due func(*repoState) bool) error {
 	if wait := v.state.borrowingFor(); wait > 0 {
 		return notYet(wait)
 	}
-	return s.inTurn(name, func(name string) error { return s.repack(name, nil) })
+	return s.repack(name, nil)
 }
 
 // borrowingFor returns how much longer objects from a peer are safe from a prune, or zero.
@@ -119,6 +120,15 @@ func (st *repoState) borrowingFor() (wait time.Duration) {
 // Pushes go on meanwhile. If they rely on objects that it left out, the result is dropped, as the next attempt may do
 // without those. If that happens twice in a row the objects are kept, or a pusher could put off the prune for ever.
 func (s *Store) repack(name string, purge *db.StoredPurge) error {
+	class := jobs.Maintenance
+	if purge != nil {
+		class = jobs.Request
+	}
+	spec := s.rewriteJob(class, name, repackTask.String(), func(p objects.Pack) bool { return !p.Linked() })
+	return s.inJob(spec, func(ctx context.Context) error { return s.repackIn(ctx, name, purge) })
+}
+
+func (s *Store) repackIn(ctx context.Context, name string, purge *db.StoredPurge) error {
 	r, err := s.pin(name)
 	if err != nil {
 		return err
@@ -132,7 +142,7 @@ func (s *Store) repack(name string, purge *db.StoredPurge) error {
 		return err
 	}
 	defer v.Close()
-	if err := s.completePrune(v, purge, folded); err != nil {
+	if err := s.completePrune(ctx, v, purge, folded); err != nil {
 		return err
 	}
 	r.pruneLost = false
@@ -140,8 +150,8 @@ func (s *Store) repack(name string, purge *db.StoredPurge) error {
 }
 
 // completePrune replaces the packs of the view that beginPrune gave.
-func (s *Store) completePrune(v *View, purge *db.StoredPurge, folded uint64) (err error) {
-	ctx, stop := s.untilPurge(v.r.name, purge)
+func (s *Store) completePrune(ctx context.Context, v *View, purge *db.StoredPurge, folded uint64) (err error) {
+	ctx, stop := s.untilPurge(ctx, v.r.name, purge)
 	defer stop()
 	var from *donor
 	if protocol.IsFork(v.state.meta()) {
@@ -209,7 +219,7 @@ func (st *repoState) isForking() bool {
 // beginPrune starts to watch pushes, and folds what came before. It returns a
 // view of that moment with packs alone, and the log address before which the repository needs nothing.
 func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
-	r.merging.Lock()
+	r.merging.Lock(s.ctx)
 	defer r.merging.Unlock()
 	r.folding.Lock()
 	defer r.folding.Unlock()
@@ -244,7 +254,7 @@ func (s *Store) endPrune(r *repo) {
 	r.writing.Lock()
 	r.pruning = nil
 	r.writing.Unlock()
-	r.merging.Lock()
+	r.merging.Lock(s.ctx)
 	r.folding.Lock()
 	r.claimed = nil
 	r.folding.Unlock()

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"time"
 
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/wake"
 )
@@ -27,11 +29,9 @@ func (s *Store) scrubLoop() {
 			}
 			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), time.Duration(s.options.scrubRest)*took, 10*time.Millisecond) - time.Since(began)
 		}
-		_ = s.inTurn("", func(string) error { // The next round goes on, or finds the store closed.
-			began = time.Now()
-			defer func() { took = time.Since(began) }()
-			return s.run("scrub", "", func() error { return s.scrubNext(&place) })
-		})
+		began = time.Now()
+		_ = s.run("scrub", "", func() error { return s.scrubNext(&place) }) // The next round goes on, or finds the store closed.
+		took = time.Since(began)
 	}
 }
 
@@ -46,7 +46,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 	}
 	place.After = next
 	if next == "" {
-		return errors.Join(s.expireQuarantine(time.Now().Add(-s.options.History)), s.db.Verify(s.pace))
+		return errors.Join(s.expireQuarantine(time.Now().Add(-s.options.History)), s.paced(jobs.Maintenance, "scrub", s.db.Verify))
 	}
 	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.
 	return s.write(lazily, func(b db.Batch) error { b.Put([]byte{db.ScrubKey}, place); return nil })
@@ -54,7 +54,11 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 
 // scrub checks one repository, and does whatever housekeeping an idle one misses.
 func (s *Store) scrub(name string) error {
-	if err := errors.Join(s.trim(name), s.sweep(name), s.complete(name, largeThinPack)); err != nil {
+	return s.inJob(s.WalkJob(jobs.Maintenance, name), func(ctx context.Context) error { return s.scrubIn(ctx, name) })
+}
+
+func (s *Store) scrubIn(ctx context.Context, name string) error {
+	if err := errors.Join(s.trim(name), s.sweep(name), s.complete(ctx, name, largeThinPack)); err != nil {
 		return err
 	}
 	v, err := s.Read(name)
@@ -65,7 +69,7 @@ func (s *Store) scrub(name string) error {
 	if v.state.row.Diverged {
 		return nil
 	}
-	if err := v.Verify(s.ctx); err != nil {
+	if err := v.Verify(ctx); err != nil {
 		return err
 	}
 	if protocol.IsFork(v.state.meta()) {
@@ -73,7 +77,7 @@ func (s *Store) scrub(name string) error {
 			return err
 		}
 	}
-	garbage, err := s.hasGarbage(name)
+	garbage, err := s.hasGarbage(ctx, name)
 	if garbage {
 		return s.request(pruneTask, name)
 	}
@@ -81,7 +85,7 @@ func (s *Store) scrub(name string) error {
 }
 
 // hasGarbage reports whether a repack would leave any object out.
-func (s *Store) hasGarbage(name string) (bool, error) {
+func (s *Store) hasGarbage(ctx context.Context, name string) (bool, error) {
 	v, err := s.Read(name)
 	if err != nil {
 		return false, err
@@ -103,7 +107,7 @@ func (s *Store) hasGarbage(name string) (bool, error) {
 		return false, err
 	}
 	defer dir.Close()
-	output, err := dir.RunOn(s.ctx, v.writeNamed, "rev-list", "--objects", "--count", "--all", "--stdin")
+	output, err := dir.RunOn(ctx, v.writeNamed, "rev-list", "--objects", "--count", "--all", "--stdin")
 	if err != nil {
 		return false, err
 	}

@@ -125,7 +125,7 @@ func TestCompletingAThinPackLeavesTheReserve(t *testing.T) {
 	n.foldNow(demo) // The thin pack is tiny, but Git's must have the file whole.
 
 	n.leave(disk, testReserve+1<<20)
-	require.ErrorIs(t, n.complete(demo, objects.Pack.Thin), ErrFull)
+	require.ErrorIs(t, n.complete(n.ctx, demo, objects.Pack.Thin), ErrFull)
 	require.Len(t, n.glob("packs/*/*.pack"), 1)
 	n.leave(disk, testReserve/2+1<<20)
 	_, err := n.view(demo).checkedGitDir()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/recovery"
@@ -40,7 +39,7 @@ func TestASurvivorDoesNotSeekTheCommitsOfALostLineage(t *testing.T) {
 	cluster.Learn(&pb.Config{Version: 1, Members: members})
 	r := New(Options{
 		Env: a, Self: "survivor", Map: cluster, Log: slog.New(slog.DiscardHandler), Store: a,
-		Load: &admission.Load{}, RepairPolicy: admission.Policy{Least: 1, Most: 1}, Recovery: &recovery.Recovery{},
+		NotePush: func() {}, RepairSlots: func() int { return 1 }, Recovery: &recovery.Recovery{},
 	})
 	hear := func(from string, body protocol.Body) {
 		r.Receive(protocol.Peer{Node: from}, &pb.Message{Id: 1, Repo: "repo", Body: body})

@@ -24,7 +24,6 @@ import (
 	"container/list"
 	"log/slog"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/call"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -54,9 +53,9 @@ type Options struct {
 	// group's promise, and the repositories with a recorded entry or the diverged flag.
 	Promises          map[uint32]*pb.Epoch
 	UnfinishedAtStart []string
-	// Load is told how long records take. It and RepairPolicy say how many repairs run, and are served, at once.
-	Load         *admission.Load
-	RepairPolicy admission.Policy
+	// NotePush is called for each entry that is recorded. RepairSlots says how many repairs may run, and be served, at once.
+	NotePush    func()
+	RepairSlots func() int
 	// Advance asks the group's coordinator to commit up to a position. It must not block.
 	Advance func(repo string, position uint64)
 	// Damaged says that the disk as a whole cannot be trusted. It must not block.
@@ -95,10 +94,9 @@ func New(o Options) *Replica {
 		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{}, disks: map[string]uint64{},
 	}
 	r.sweeper = o.Env.NewTimer(r.sweep)
-	r.pulls.limit = admission.NewLimit(o.Load, o.RepairPolicy)
 	// A quarter of the replica's memory holds the first pages of the repairs that have started.
 	maxStarted := min(int(memory.Voting.Bytes()/4/firstPageBytes), maxStartedRepairs)
-	r.repairs = repair.NewQueue(o.Env, admission.NewLimit(o.Load, o.RepairPolicy), maxStarted, func(name string) { r.repos[name].startRepair() })
+	r.repairs = repair.NewQueue(o.RepairSlots, maxStarted, func(name string) { r.repos[name].startRepair() })
 	for id, epoch := range o.Promises {
 		r.groups[id] = &group{replica: r, env: r.Env, id: id, promised: epoch, durable: epoch}
 	}

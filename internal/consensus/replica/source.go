@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -17,7 +16,6 @@ const (
 
 // sourcing is the pulls that the replica serves.
 type sourcing struct {
-	limit   *admission.Limit
 	serving int
 	// waiting is in order of arrival, and is empty unless some are being served.
 	waiting []func()
@@ -25,7 +23,7 @@ type sourcing struct {
 
 // serveWaitingPulls serves as many as the load allows.
 func (r *Replica) serveWaitingPulls() {
-	for s := &r.pulls; len(s.waiting) > 0 && s.serving < s.limit.Slots(r.Env.Now(), s.serving); {
+	for s := &r.pulls; len(s.waiting) > 0 && s.serving < r.RepairSlots(); {
 		serve := s.waiting[0]
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		serve()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -244,7 +243,7 @@ func follow(state, known *pb.State, e *pb.Entry) (*pb.State, error) {
 }
 
 func (p *repo) record(o *offer) {
-	state, next, checked, since := p.row.State, o.next, o.checked, o.at
+	state, next, checked := p.row.State, o.next, o.checked
 	recorded := &pb.Recorded{Epoch: o.asker.Epoch, Entry: o.Entry}
 	protocol.Assert(o.Entry.Position == p.published()+1, "only the next entry is recorded")
 	protocol.Assert(protocol.CompareEpochs(recorded.Epoch, p.group.durable) == 0 && !p.group.promising, "an entry is recorded in the epoch that is promised on disk")
@@ -264,7 +263,7 @@ func (p *repo) record(o *offer) {
 		}
 		o.next = next
 		p.setRow(&pb.Row{State: state, Recorded: recorded, Diverged: p.row.Diverged})
-		p.replica.Load.Observe(p.changedAt, admission.Push, p.changedAt.Sub(since))
+		p.replica.NotePush()
 		if o.asker.Message != nil && protocol.CompareEpochs(o.asker.Epoch, recorded.Epoch) == 0 {
 			p.replica.acknowledge(o.takeAsker())
 		}

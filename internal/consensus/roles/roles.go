@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/coordinator"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -44,9 +43,9 @@ type Options struct {
 	Peers replica.Peers
 	// Recovery needs no Env, Self, Map, Log or Disk.
 	Recovery recovery.Options
-	// Load and RepairPolicy are those of replica.Options.
-	Load         *admission.Load
-	RepairPolicy admission.Policy
+	// NotePush and RepairSlots are those of replica.Options.
+	NotePush    func()
+	RepairSlots func() int
 	// Moved and Damaged are those of coordinator.Options and replica.Options.
 	Moved   func(*pb.Config)
 	Damaged func(error)
@@ -75,7 +74,7 @@ func Start(o Options) *Set {
 	})
 	o.ReplicaLoop.Do(func() {
 		s.Replica = replica.New(replica.Options{
-			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, Load: o.Load, RepairPolicy: o.RepairPolicy,
+			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, NotePush: o.NotePush, RepairSlots: o.RepairSlots,
 			Promises: o.Disk.Promises(), UnfinishedAtStart: o.Disk.Unfinished(), Damaged: o.Damaged, Recovery: s.Recovery,
 			Advance: func(repo string, position uint64) {
 				o.ClientLoop.Do(func() { s.Client.Advance(repo, position, func() {}) })

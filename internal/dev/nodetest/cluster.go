@@ -17,7 +17,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/admission"
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/consensus/protocol"
@@ -25,6 +24,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/jobs"
 	"quorate/internal/reads/views"
 	"quorate/internal/store"
 	"quorate/internal/transport"
@@ -58,7 +58,7 @@ type Node struct {
 	Name, Dir string
 	Store     *store.Store
 	Views     *views.Opener
-	Queue     *admission.Queue
+	Jobs      *jobs.Scheduler
 	Server    *streams.Server
 	Client    *streams.Client
 	Port      net.Listener
@@ -128,7 +128,7 @@ func New(t *testing.T, format git.Format, serve func(*Node) streams.Service) *Cl
 		t.Cleanup(func() { n.Store.Close() })
 		require.NoError(t, n.Store.Start(uint64(i+1)))
 
-		n.Views, n.Queue = views.New(n.Store, n, Quiet), admission.NewQueue(&admission.Load{}, admission.NodePolicies())
+		n.Views, n.Jobs = views.New(n.Store, n, Quiet), jobs.New(jobs.Options{})
 		t.Cleanup(n.Views.Close)
 		n.Server = streams.NewServer(serve(n))
 		l, err := net.Listen("tcp", "127.0.0.1:0")

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/health"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -120,7 +119,7 @@ func (p *process) serve(start recovery.Start) {
 	p.set = roles.Start(roles.Options{
 		Self: p.name, Map: p.cluster, Log: p.logger(),
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
-		Disk: p.disk, Peers: peers{p}, Load: &admission.Load{}, RepairPolicy: admission.Policy{Least: 1, Most: 2, Tolerance: 2},
+		Disk: p.disk, Peers: peers{p}, NotePush: func() {}, RepairSlots: func() int { return 2 },
 		Moved: func(c *pb.Config) {
 			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
 		},

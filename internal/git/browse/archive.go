@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
+	"quorate/internal/jobs"
 )
 
 const (
@@ -99,7 +100,7 @@ func (r *reader) prepareArchive(rev object, p path) error {
 }
 
 func writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) error {
-	ctx, cancel := context.WithTimeout(ctx, ArchiveTimeout)
+	ctx, cancel := jobs.WithTimeout(ctx, ArchiveTimeout)
 	defer cancel()
 	cmd := g.Command(ctx, args...)
 	cmd.Stdout = &bounded{w, MaxArchiveBytes}

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/mailmap"
 	"quorate/internal/git/pack"
+	"quorate/internal/jobs"
 )
 
 const (
@@ -162,7 +163,7 @@ func (r *reader) spend() error {
 	if r.small && r.reads > smallReads {
 		return git.ErrLarge
 	}
-	return r.ctx.Err()
+	return jobs.Yield(r.ctx)
 }
 
 // step accounts for a visit to one commit of the graph, or to one reference.

@@ -3,14 +3,15 @@ package browse
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"quorate/internal/git"
 	"quorate/internal/git/charset"
 	"quorate/internal/git/graph"
+	"quorate/internal/jobs"
 )
 
 // MaxRebased bounds the commits of one rebase.
@@ -18,7 +19,8 @@ const MaxRebased = 1000
 
 // rebase replays commits as git rebase does: without merges, and without those whose change the branch has.
 func (m *merger) rebase(ours, theirs git.ID, base graph.Commit) (git.ID, error) {
-	deadline := time.Now().Add(GitTimeout)
+	deadline, cancel := jobs.WithTimeout(m.r.ctx, GitTimeout)
+	defer cancel()
 	if err := m.checkSize(base); err != nil {
 		return git.ID{}, err
 	}
@@ -36,7 +38,7 @@ func (m *merger) rebase(ours, theirs git.ID, base graph.Commit) (git.ID, error) 
 	}, "rev-list", "--reverse", "--topo-order", "--no-merges", "--cherry-mark", "--right-only", ours.String()+"..."+theirs.String())
 	tip := step{ours, m.r.history().Tree(m.ours)}
 	for i := 0; i < len(marked) && err == nil; i++ {
-		if time.Now().After(deadline) {
+		if errors.Is(context.Cause(deadline), context.DeadlineExceeded) {
 			return git.ID{}, overLimit("the rebase did not end within %v", GitTimeout)
 		}
 		id, _ := m.r.Format().ParseID([]byte(marked[i][1:]))

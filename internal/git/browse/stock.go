@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
+	"quorate/internal/jobs"
 )
 
 // GitTimeout bounds one run of stock Git, other than for an archive.
@@ -70,7 +71,7 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, GitTimeout)
+	ctx, cancel := jobs.WithTimeout(r.ctx, GitTimeout)
 	defer cancel()
 	output, printed := io.Pipe()
 	cmd := g.Command(ctx, args...)
@@ -100,7 +101,7 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	switch {
 	case running == nil:
 		return reading
-	case r.ctx.Err() == nil && errors.Is(ctx.Err(), context.DeadlineExceeded):
+	case r.ctx.Err() == nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded):
 		return overLimit("git %s did not end within %v", args[0], GitTimeout)
 	default:
 		return running

@@ -3,6 +3,7 @@ package stock
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"quorate/internal/jobs"
 	"quorate/internal/loop"
 )
 
@@ -25,6 +27,8 @@ const (
 type Cmd struct {
 	*exec.Cmd
 	Limits Limits
+	// ctx, unless nil, may have a job, which the process then belongs to.
+	ctx context.Context
 }
 
 // Run runs a command within its limits. Its error quotes the end of what Git said.
@@ -75,13 +79,30 @@ func (c *Cmd) execute(nice bool, stderr *tail) error {
 	if nice {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, c.Process.Pid, niceness) // Fails if it has ended, or is nicer already.
 	}
-	deadline := time.AfterFunc(c.Limits.Deadline, func() { _ = c.Cancel() }) // Fails if it has just ended.
-	err := c.Wait()
-	late := !deadline.Stop()
+	late, err := c.wait()
 	if copying := finish(nil); err == nil {
 		return copying
 	}
 	return c.explain(err, late, *stderr)
+}
+
+// wait also reports whether Git was stopped at its deadline.
+func (c *Cmd) wait() (late bool, err error) {
+	ctx := context.WithoutCancel(cmp.Or(c.ctx, context.Background()))
+	ended := jobs.Adopt(ctx, c.Process.Pid)
+	deadline, cancel := jobs.WithTimeout(ctx, c.Limits.Deadline)
+	defer cancel()
+	stop := context.AfterFunc(deadline, func() { _ = c.Cancel() }) // Fails if it has just ended.
+	err = c.Wait()
+	ended(c.processorTime())
+	return !stop(), err
+}
+
+func (c *Cmd) processorTime() time.Duration {
+	if c.ProcessState == nil {
+		return 0
+	}
+	return c.ProcessState.UserTime() + c.ProcessState.SystemTime()
 }
 
 var outOfMemory = regexp.MustCompile(`(?mi)^(fatal|error): (.*: )?out of memory`)
@@ -93,7 +114,7 @@ func (c *Cmd) explain(err error, late bool, stderr []byte) error {
 		return err
 	case late:
 		return fmt.Errorf("%w: it did not end within %v", ErrOverLimit, c.Limits.Deadline)
-	case !c.ProcessState.Exited() && c.ProcessState.UserTime()+c.ProcessState.SystemTime() >= c.Limits.CPU/2:
+	case !c.ProcessState.Exited() && c.processorTime() >= c.Limits.CPU/2:
 		// The kernel holds a sampled time against the limit, and reports an exact one.
 		return fmt.Errorf("%w: it needs over %v of processor time", ErrOverLimit, c.Limits.CPU)
 	case outOfMemory.Match(stderr):

@@ -64,7 +64,7 @@ func (g Git) Command(ctx context.Context, args ...string) *Cmd {
 	if g.Limits == (Limits{}) {
 		g.Limits = SizeOf(g.Dir).Limits()
 	}
-	return &Cmd{Cmd: cmd, Limits: g.Limits}
+	return &Cmd{Cmd: cmd, Limits: g.Limits, ctx: ctx}
 }
 
 func (g Git) environment() []string {

@@ -23,7 +23,7 @@ type cluster struct {
 
 func newCluster(t *testing.T, format git.Format) *cluster {
 	c := &cluster{peers: map[*nodetest.Node]*peers{}}
-	c.Cluster = nodetest.New(t, format, func(n *nodetest.Node) streams.Service { return &Service{Views: n.Views, Queue: n.Queue} })
+	c.Cluster = nodetest.New(t, format, func(n *nodetest.Node) streams.Service { return &Service{Views: n.Views, Jobs: n.Jobs} })
 	for _, n := range c.Nodes {
 		c.peers[n] = Peers(n.Client, n.Store).(*peers)
 	}

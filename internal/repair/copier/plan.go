@@ -31,7 +31,7 @@ const (
 // Plan sends a small copy whole, and says how to cut a long one.
 func (s *Service) Plan(ctx context.Context, request *copierpb.ObjectsRequest) (*copierpb.Milestones, error) {
 	plan := &copierpb.Milestones{}
-	// A small copy takes no turn, as a push may be waiting for it.
+	// A small copy is no job, as a push may be waiting for it.
 	err := s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) error {
 		small, err := view.FetchWhole(&pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true}, request.Step)
 		plan.Pack = small.GetPack()
@@ -41,7 +41,7 @@ func (s *Service) Plan(ctx context.Context, request *copierpb.ObjectsRequest) (*
 		copiedBytes.Add(float64(len(plan.Pack)))
 		err = nil
 	} else if errors.Is(err, git.ErrLarge) {
-		err = s.Queue.Do(ctx, repairOf(request.Repo), func() error {
+		err = s.Jobs.Run(ctx, s.walkFor(request.Repo), func(ctx context.Context) error {
 			return s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) (err error) {
 				plan.Items, err = milestones(ctx, view, wants, haves)
 				return err

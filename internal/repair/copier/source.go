@@ -2,6 +2,7 @@ package copier
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,11 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
-	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
+	"quorate/internal/jobs"
 	"quorate/internal/reads/views"
 	"quorate/internal/repair/copier/copierpb"
 	"quorate/internal/store"
@@ -31,7 +32,7 @@ var (
 type Service struct {
 	copierpb.UnimplementedSourceServer
 	Views *views.Opener
-	Queue *admission.Queue
+	Jobs  *jobs.Scheduler
 }
 
 // Register implements streams.Service.
@@ -50,21 +51,21 @@ func (s *Service) CopyPack(request *copierpb.CopyRequest, stream grpc.ServerStre
 	if _, err := io.CopyN(io.Discard, pack, int64(request.Offset)); err != nil {
 		return err
 	}
-	// It takes no turn, as a push is waiting for it.
+	// It is no job, as a push is waiting for it.
 	return chunksAt(request.Offset, stream.Send).CopyFrom(pack)
 }
 
 // Snapshot does not wait for the replica to be current: a published state is true, however old.
 func (s *Service) Snapshot(at *streamspb.At, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
-	turn, err := s.Queue.Acquire(stream.Context(), repairOf(at.Repo))
-	if err != nil {
-		return err
-	}
-	defer turn.Release()
-	send := func(part *pb.Snapshot) error {
-		copiedBytes.Add(float64(part.SizeVT()))
-		return turn.Outside(stream.Context(), func() error { return stream.Send(part) })
-	}
+	return s.Jobs.Run(stream.Context(), repairOf(at.Repo), func(ctx context.Context) error {
+		return s.snapshot(at, func(part *pb.Snapshot) error {
+			copiedBytes.Add(float64(part.SizeVT()))
+			return cmp.Or(stream.Send(part), jobs.Yield(ctx))
+		})
+	})
+}
+
+func (s *Service) snapshot(at *streamspb.At, send func(*pb.Snapshot) error) error {
 	return s.Views.With(at, func(view *store.View) error {
 		snapshot, err := views.Snapshot(view)
 		if err != nil {
@@ -79,8 +80,7 @@ func (s *Service) Snapshot(at *streamspb.At, stream grpc.ServerStreamingServer[p
 
 // Objects sends one pack.
 func (s *Service) Objects(request *copierpb.ObjectsRequest, stream grpc.ServerStreamingServer[streamspb.Chunk]) error {
-	ctx := stream.Context()
-	return s.Queue.Do(ctx, repairOf(request.Repo), func() error { // Stock Git computes throughout, so the turn lasts.
+	return s.Jobs.Run(stream.Context(), s.walkFor(request.Repo), func(ctx context.Context) error {
 		return s.withObjects(ctx, request, func(view *store.View, wants, haves [][]byte) error {
 			w := bufio.NewWriterSize(chunksAt(0, stream.Send), streams.ChunkBytes)
 			if err := view.WritePack(ctx, w, wants, haves); err != nil {
@@ -91,7 +91,9 @@ func (s *Service) Objects(request *copierpb.ObjectsRequest, stream grpc.ServerSt
 	})
 }
 
-func repairOf(repo string) admission.Work { return admission.Work{Class: admission.Repair, Repo: repo} }
+func repairOf(repo string) jobs.Spec { return jobs.Spec{Class: jobs.Repair, Repo: repo} }
+
+func (s *Service) walkFor(repo string) jobs.Spec { return s.Views.Store.WalkJob(jobs.Repair, repo) }
 
 // chunksAt returns a writer of data that starts at offset.
 func chunksAt(offset uint64, send func(*streamspb.Chunk) error) streams.ChunkWriter {

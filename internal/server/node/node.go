@@ -33,6 +33,7 @@ import (
 	"quorate/internal/feed"
 	"quorate/internal/feed/webhook"
 	"quorate/internal/inspect"
+	"quorate/internal/jobs"
 	"quorate/internal/reads"
 	"quorate/internal/reads/views"
 	"quorate/internal/repair/copier"
@@ -62,8 +63,7 @@ type process struct {
 	log     *slog.Logger
 	tls     *tls.Config
 	control *clustermap.Client
-	load    admission.Load
-	// queue shares the machine between repositories and classes of work.
+	// queue shares the machine between the short work of repositories.
 	queue *admission.Queue
 	// tracer is nil if tracing is off.
 	tracer trace.Tracer
@@ -78,6 +78,7 @@ type node struct {
 	*process
 	stop      context.CancelCauseFunc
 	store     *store.Store
+	jobs      *jobs.Scheduler
 	network   *transport.Transport
 	heat      heatMeter
 	traced    *tracedNetwork
@@ -106,8 +107,7 @@ type node struct {
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, cfg *config.Node) (err error) {
 	p := &process{cfg: cfg, log: slog.Default(), mapChanged: newBatch[uint32]()}
-	p.queue = admission.NewQueue(&p.load, admission.NodePolicies())
-	p.load.ExportMetric()
+	p.queue = admission.NewQueue(&admission.Load{}, admission.NodePolicies())
 	tracer, flushTraces, err := telemetry.Tracer(&cfg.Process, string(auth.Node))
 	if err != nil {
 		return err
@@ -180,11 +180,12 @@ func (p *process) run(ctx context.Context) (err error) {
 
 func (n *node) openStore() (err error) {
 	n.deliverer = feed.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
+	n.jobs = jobs.New(jobs.Options{Delay: n.pushDelay})
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: uint64(n.cfg.ReserveBytes),
 		Roomy:   func() { n.stop(errRoomy) },
-		Damaged: n.diskDamaged, Unsound: n.Damaged, Queue: n.queue, MemberDown: n.memberDown, Turn: n.turn,
+		Damaged: n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,
 		Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
 	})
 	return err
@@ -270,7 +271,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 	set := roles.Start(roles.Options{
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
-		Disk: queuedDisk{n.store, n.queue}, Peers: copier.Peers(peers, n.store), Load: &n.load, RepairPolicy: admission.NodePolicies().Repair,
+		Disk: queuedDisk{n.store, n.queue}, Peers: copier.Peers(peers, n.store), NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
 		Recovery: recovery.Options{
 			Start: start, Waived: n.waived, Report: func() { wake.Signal(n.reportDue) },
@@ -298,11 +299,11 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 // serveStreams returns a function that stops them, after which they no longer use the store.
 func (n *node) serveStreams(port net.Listener) (stop func()) {
 	opener := views.New(n.store, n, n.log)
-	reader := reads.NewService(opener, n.queue, reads.CacheBytes)
+	reader := reads.NewService(opener, n.jobs, reads.CacheBytes)
 	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
-	server := streams.NewServer(reader, &staging.Service{Views: opener, Queue: n.queue}, &copier.Service{Views: opener, Queue: n.queue},
-		&inspect.Service{Views: opener, Queue: n.queue, Groups: n.listed, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
+	server := streams.NewServer(reader, &staging.Service{Views: opener, Jobs: n.jobs}, &copier.Service{Views: opener, Jobs: n.jobs},
+		&inspect.Service{Views: opener, Jobs: n.jobs, Groups: n.listed, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
 	go func() { n.stop(server.Serve(port)) }()
 	return func() {
 		server.Close()

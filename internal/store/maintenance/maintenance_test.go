@@ -55,36 +55,25 @@ func TestTheLogIsKeptFromBeforeAnOutageUntilAWhileAfterIt(t *testing.T) {
 	require.Equal(t, 9*time.Hour-maxOutage-LogLifetime, cutoffAfter(2*time.Hour, 9*time.Hour, true))
 }
 
-func TestPacerRestsLessTheLaterTheWorkIs(t *testing.T) {
-	due := time.Now()
-	restOfASecond := func(late time.Duration) (rest time.Duration) {
-		pacer, now := NewPacer(due), due.Add(late)
-		for range 1000 {
-			rest += pacer.Rest(now.Add(-time.Millisecond), now)
-		}
-		return rest
-	}
-	require.Equal(t, 9*time.Second, restOfASecond(0))
-	require.Equal(t, 4500*time.Millisecond, restOfASecond(maxLateness/2))
-	require.Zero(t, restOfASecond(maxLateness))
-	require.Equal(t, maxRest, NewPacer(due).Rest(due.Add(-2*time.Second), due), "the disk stalled")
-}
-
 func TestFamiliesTakeTurnsAndARunThatNeverEndsHoldsUpOnlyItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := NewQueue(prometheus.NewGauge(prometheus.GaugeOpts{Name: "length"}))
-		q.Family, q.Patience = func(repo string) string { return repo[:1] }, time.Minute
+		q.Family = func(repo string) string { return repo[:1] }
 		for _, repo := range []string{"a1", "a2", "a3", "a", "stuck", "s2", "b"} {
 			q.Add(repo)
 		}
 		began := make(chan string, 8)
-		go q.Serve(t.Context(), func(repo string) time.Duration {
-			began <- repo
-			if repo == "stuck" {
-				<-t.Context().Done()
-			}
-			return 0
-		})
+		for range 2 {
+			go q.Serve(t.Context(), func(repo string) time.Duration {
+				began <- repo
+				if repo == "stuck" {
+					<-t.Context().Done()
+				}
+				return 0
+			})
+			synctest.Wait()
+		}
+		time.Sleep(time.Second)
 		for _, repo := range []string{"a", "stuck", "b", "a1", "a2", "a3"} {
 			require.Equal(t, repo, <-began)
 		}

@@ -13,9 +13,6 @@ import (
 	"quorate/internal/wake"
 )
 
-// maxOverruns is how many runs of one queue may go on beside its workers, once they have outlasted its patience.
-const maxOverruns = 3
-
 type state int
 
 const (
@@ -34,12 +31,9 @@ type Queue struct {
 	// Family, unless nil, groups repositories. Families take turns, and one runs one task at a time.
 	// The repository with the family's own name goes first, and the others in the order in which they came.
 	Family func(repo string) string
-	// Patience, unless zero, is how long a worker waits for a run before it goes on to the next repository.
-	Patience time.Duration
 
-	length   prometheus.Gauge
-	wake     chan struct{}
-	overruns chan struct{}
+	length prometheus.Gauge
+	wake   chan struct{}
 
 	mu sync.Mutex
 	// order has the families that wait and do not run.
@@ -55,7 +49,7 @@ type Queue struct {
 func NewQueue(length prometheus.Gauge) *Queue {
 	length.Set(0)
 	return &Queue{
-		length: length, wake: make(chan struct{}, 1), overruns: make(chan struct{}, maxOverruns),
+		length: length, wake: make(chan struct{}, 1),
 		lines: map[string][]string{}, states: map[string]state{}, since: map[string]time.Time{},
 	}
 }
@@ -127,43 +121,15 @@ func (q *Queue) offer(family string) {
 
 // Serve is one worker, until ctx ends. Work returns zero, or how long to wait before it is tried again.
 func (q *Queue) Serve(ctx context.Context, work func(repo string) time.Duration) {
-	var runs sync.WaitGroup
-	defer runs.Wait()
 	for ctx.Err() == nil {
 		if repo, found := q.take(); found {
-			done := make(chan struct{})
-			runs.Go(func() {
-				defer close(done)
-				q.finish(repo, work(repo))
-			})
-			q.await(done)
+			q.finish(repo, work(repo))
 			continue
 		}
 		select {
 		case <-q.wake:
 		case <-ctx.Done():
 		}
-	}
-}
-
-// await returns once a run is done, or counts as an overrun.
-func (q *Queue) await(done <-chan struct{}) {
-	var outlasted <-chan time.Time
-	if q.Patience > 0 {
-		outlasted = time.After(q.Patience)
-	}
-	select {
-	case <-done:
-		return
-	case <-outlasted:
-	}
-	select {
-	case <-done:
-	case q.overruns <- struct{}{}:
-		go func() {
-			<-done
-			<-q.overruns
-		}()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/fsck"
 	"quorate/internal/git/pack"
+	"quorate/internal/jobs"
 )
 
 // StopsGit reports whether the pack has an entry that stock Git cannot read, as older releases stored.
@@ -24,7 +25,7 @@ func (p Pack) StopsGit() bool {
 func (s Set) VerifyContents(ctx context.Context, format git.Format, tips [][]byte, cache *pack.Cache) error {
 	sourceOf := func(part Set) *pack.Source {
 		source := part.Source(format)
-		source.Cache, source.KeepBases, source.Meter = cache, true, func(uint64) error { return ctx.Err() }
+		source.Cache, source.KeepBases, source.Meter = cache, true, jobs.Meter(ctx)
 		return source
 	}
 	for _, p := range s.Packs {

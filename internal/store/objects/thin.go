@@ -187,7 +187,7 @@ func recordsOf(indexes []*thinIndex) (all [][]byte, err error) {
 }
 
 // WriteCompleted is WritePack for one of the set's thin packs, whose bases may be anywhere in the set.
-func (s Set) WriteCompleted(base string, thin Pack, cache *pack.Cache) error {
+func (s Set) WriteCompleted(base string, thin Pack, cache *pack.Cache, meter func(uint64) error) error {
 	// Most searches are for its own objects, so it is tried first, with its indexes in memory.
 	loaded := Pack{StoredPack: thin.StoredPack}
 	for _, x := range thin.indexes {
@@ -199,7 +199,7 @@ func (s Set) WriteCompleted(base string, thin Pack, cache *pack.Cache) error {
 	}
 	s.Packs = append(slices.DeleteFunc(slices.Clone(s.Packs), Among([]Pack{thin})), loaded)
 	source := s.Source(git.Format(thin.Format))
-	source.Cache = cache
+	source.Cache, source.Meter = cache, meter
 	return s.Only(thin).WritePack(base, source)
 }
 
