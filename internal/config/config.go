@@ -127,6 +127,8 @@ type Gateway struct {
 	Listen string `toml:"listen"`
 	// BehindProxy allows plain HTTP off loopback, for a proxy that ends TLS.
 	BehindProxy bool `toml:"behind_proxy"`
+	// TrustedProxies are the networks whose X-Forwarded-For names the client in the log.
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies"`
 	// TokenKey is the file of the cluster's first token-signing key.
 	TokenKey string `toml:"token_key"`
 	HTTPS    HTTPS  `toml:"https"`
@@ -140,6 +142,14 @@ type Gateway struct {
 	Health   Health   `toml:"health"`
 	Webhooks Webhooks `toml:"webhooks"`
 	Forge    Forge    `toml:"forge"`
+}
+
+// Proxies returns the trusted proxies. A gateway that is behind a proxy and lists none trusts its own machine.
+func (f *Gateway) Proxies() []netip.Prefix {
+	if f.BehindProxy && len(f.TrustedProxies) == 0 {
+		return []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
+	}
+	return f.TrustedProxies
 }
 
 // Forge has a gateway ask a forge about credentials that are not the cluster's. It is off unless URL is set.

@@ -70,8 +70,8 @@ type Session struct {
 	// Issuers made that token or key.
 	Issuers []string
 	V2      bool
-	// Transfer says that an admin is importing or backing up.
-	Transfer bool
+	// Transfer says that an admin is importing or backing up, and Imports that its pushes are marked as an import's.
+	Transfer, Imports bool
 	// MayWrite says that the client has the write scope, even if this session only reads.
 	MayWrite bool
 	// Writable is what the client's token or key confines a push to, and Prefixes what the client narrows it to, if anything.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -20,9 +21,11 @@ func TestAudit(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--gateways=1")
 	configure(t, c, "[webhooks]", allowLoopback, "gateway1")
+	configure(t, c, "# behind_proxy = false", "behind_proxy = true", "gateway1")
 	for name, scenario := range map[string]func(*testing.T, *harness.Cluster, string){
 		"forced":   eventsSayWhatWasForced,
 		"settings": eventsSayWhichSettingsChanged,
+		"proxy":    theLogHasTheClientBehindAProxy,
 		"behalf":   aForgeNamesItsUser,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -136,10 +139,23 @@ func aForgeNamesItsUser(t *testing.T, c *harness.Cluster, repo string) {
 	require.Contains(t, <-asked, `"on_behalf_of":"adá"`)
 	events := eventsAs(c, c.Token, repo)
 	require.Equal(t, "forge for adá", events[len(events)-1].Pusher+" for "+events[len(events)-1].OnBehalfOf)
+	awaitLogged(t, c, "on_behalf_of=adá")
+}
+
+func awaitLogged(t *testing.T, c *harness.Cluster, pattern string) {
 	harness.Eventually(t, func() error {
-		if log, err := os.ReadFile(c.Process("gateway1").Log); !strings.Contains(string(log), "on_behalf_of=adá") {
-			return fmt.Errorf("the log does not name the user: %w", err)
+		if log, err := os.ReadFile(c.Process("gateway1").Log); !regexp.MustCompile(pattern).Match(log) {
+			return fmt.Errorf("the log lacks %s: %w", pattern, err)
 		}
 		return nil
 	})
+}
+
+func theLogHasTheClientBehindAProxy(t *testing.T, c *harness.Cluster, repo string) {
+	work := c.NewRepo(repo)
+	work.Commit("first")
+	work.Git("-c", "http.extraHeader=X-Forwarded-For: 198.51.100.1, 192.0.2.7", "push", "origin", "HEAD:refs/heads/main")
+	awaitLogged(t, c, `msg=push .*remote=192.0.2.7 proxy=127.0.0.1:\d+ repo=`+repo)
+	c.REST(c.Token, 0).Call("POST repos/"+repo+"/-/prune", "", "X-Forwarded-For", "192.0.2.8").Is(http.StatusNoContent)
+	awaitLogged(t, c, `msg=push .*remote=192.0.2.8 proxy=127.0.0.1:\d+ repo=`+repo)
 }

@@ -20,9 +20,13 @@ func (c *Client) Transfer(ctx context.Context, repo, service string, body io.Rea
 	if err != nil {
 		return nil, err
 	}
+	transfer := types.TransferAsSelf
+	if c.Transferring {
+		transfer = "true"
+	}
 	request.ContentLength, request.Header = size, http.Header{
 		"Authorization": {"Bearer " + c.Token}, "Content-Type": {"application/x-" + service + "-request"},
-		"Git-Protocol": {"version=2"}, types.TransferHeader: {"true"},
+		"Git-Protocol": {"version=2"}, types.TransferHeader: {transfer},
 	}
 	return c.open(request)
 }

@@ -27,6 +27,8 @@ const (
 	TransferHeader = "Quorate-Transfer"
 	// ImportSuffix ends the pusher's name in a push with that header.
 	ImportSuffix = auth.ImportSuffix
+	// TransferAsSelf, as that header's value in a Git request, leaves the suffix off.
+	TransferAsSelf = "self"
 )
 
 // OnBehalfOfHeader names the user for whom an admin makes a write through the API.

@@ -118,6 +118,7 @@ func Begin(log *request.Log, w http.ResponseWriter, r *http.Request, operation r
 		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(r.Header))
 	}
 	ctx, record := log.Begin(ctx, operation, "http", r.RemoteAddr)
+	record.Forwarded(r.Header["X-Forwarded-For"])
 	w.Header()[RequestIDHeader] = []string{record.ID}
 	return ctx, record
 }
@@ -139,6 +140,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	}
 	c.began = s.Authorized
 	s.Transfer = header[types.TransferHeader] != nil
+	s.Imports = s.Transfer && header.Get(types.TransferHeader) != types.TransferAsSelf
 	if s.Transfer && !grant.Allows(repo, auth.Admin) {
 		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}

@@ -44,7 +44,10 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
 	if s.Transfer {
-		w.push.Op, w.push.Pusher = pb.Op_OP_UPDATE, s.Subject+types.ImportSuffix
+		w.push.Op = pb.Op_OP_UPDATE
+	}
+	if s.Imports {
+		w.push.Pusher += types.ImportSuffix
 	}
 	if err == nil {
 		err = s.Memory.Take(gateway.SessionBytes + unpaid + int64(p.OptionBytes))

@@ -65,7 +65,8 @@ type Log struct {
 	Lines    slog.Handler
 	Activity *activity.Tally
 	// Tracer is nil if tracing is off.
-	Tracer trace.Tracer
+	Tracer  trace.Tracer
+	Proxies Proxies
 }
 
 // Begin returns a new request, and a context that carries it. The caller must Finish it.
@@ -87,7 +88,7 @@ func (l *Log) Begin(ctx context.Context, operation Operation, transport, remote 
 func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (context.Context, *Request) {
 	whole := From(ctx)
 	ctx, r := l.Begin(ctx, operation, whole.Transport, whole.Remote)
-	r.ID, r.Repo, r.Subject = whole.ID, repo, whole.Subject
+	r.ID, r.Repo, r.Subject, r.proxy = whole.ID, repo, whole.Subject, whole.proxy
 	return ctx, r
 }
 
@@ -166,6 +167,7 @@ func (r *Request) writeLine(now time.Time, took time.Duration) {
 			attrs = append(attrs, slog.String(key, value[:min(len(value), maxLoggedBytes)]))
 		}
 	}
+	text("proxy", r.proxy)
 	text("call", r.Call)
 	text("repo", r.Repo)
 	message := r.Operation.String()

@@ -111,6 +111,8 @@ type Request struct {
 	log   *Log
 	began time.Time
 	spent [phases]atomic.Int64
+	// proxy is the peer that passed the request on, if Remote is not the peer.
+	proxy string
 	// span is nil unless the request is traced.
 	span trace.Span
 	// ended says that outcome and reason are set.

@@ -94,7 +94,7 @@ func assemble(o options) *parts {
 	g := &parts{
 		options:    o,
 		cluster:    cluster,
-		requests:   &request.Log{Lines: o.Log.Handler(), Activity: &activity.Tally{}, Tracer: o.Tracer},
+		requests:   &request.Log{Lines: o.Log.Handler(), Activity: &activity.Tally{}, Tracer: o.Tracer, Proxies: o.Config.Proxies()},
 		memory:     gateway.NewBudget("memory", requestBytes),
 		spool:      gateway.NewBudget("spool", int64(limits.SpoolBytes)),
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),
