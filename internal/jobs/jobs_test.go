@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -196,6 +197,7 @@ func TestGoCodeIsChargedAndPausedAndStillFinishes(t *testing.T) {
 		go func() {
 			ended <- s.Run(t.Context(), Spec{Class: Maintenance, Repo: fmt.Sprint(i)}, func(ctx context.Context) error {
 				for began := time.Now(); jobOf(ctx).running() && time.Since(began) < patience && paused.Load() == 0; {
+					runtime.Gosched()
 				}
 				if !jobOf(ctx).running() {
 					paused.Add(1)

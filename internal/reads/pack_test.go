@@ -226,7 +226,7 @@ func TestAFetchWaitsForItsTurnAndLeavesANodeThatGoesSilentMeanwhile(t *testing.T
 	for _, n := range []*nodetest.Node{c.A, c.B} {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		started := make(chan error)
+		started := make(chan struct{})
 		go func() {
 			_ = c.services[n].Jobs.Run(ctx, jobs.Spec{Class: jobs.Request, Repo: "other"}, func(context.Context) error {
 				close(started)

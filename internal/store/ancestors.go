@@ -5,6 +5,7 @@ import (
 	"context"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/jobs"
@@ -90,11 +91,11 @@ func (s *Store) traceAncestorsIn(ctx context.Context, name string) error {
 	if err != nil || tip == nil || v.state.row.Diverged || !strings.HasPrefix(branch, "refs/heads/") {
 		return err
 	}
-	source := v.sourceFor(ctx)
-	if v.state.ancestors == nil { // The way may be long.
-		source.Cache = pack.NewCache(privateCacheBytes)
+	source, earlier := v.sourceFor(ctx), v.state.ancestors
+	if earlier == nil { // The way may be long.
+		source.Cache, earlier = pack.NewCache(privateCacheBytes), v.parentsAncestors()
 	}
-	list, err := ancestry.Follow(source, v.state.ancestors, branch, git.IDOf(tip), ancestry.MaxDistance)
+	list, err := ancestry.Follow(source, earlier, branch, git.IDOf(tip), ancestry.MaxDistance)
 	if err != nil {
 		return err
 	}
@@ -115,4 +116,18 @@ func (s *Store) traceAncestorsIn(ctx context.Context, name string) error {
 		}
 		return nil
 	})
+}
+
+// parentsAncestors returns the list of a fork's parent, or nil. A walk that meets one of its commits can take the rest,
+// as those are that commit's ancestors in any repository.
+func (v *View) parentsAncestors() *db.StoredAncestors {
+	if !protocol.IsFork(v.state.meta()) {
+		return nil
+	}
+	parent, err := v.s.Read(v.state.meta().ForkOf)
+	if err != nil {
+		return nil
+	}
+	defer parent.Close()
+	return parent.state.ancestors
 }

@@ -215,3 +215,13 @@ func TestAPruneReachesTheLinksOfAForkThatWasSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestAForkTakesItsParentsAncestorsWithoutWalkingThem(t *testing.T) {
+	n, client := started(t, Options{})
+	n.grow(demo, client, 3*maxFollowedCommits)
+	n.proposeFork().commit()
+	require.NoError(t, n.traceAncestors(demoFork))
+	// A walk of its own would count heights down from the tip, where the parent has counted them up from its first push.
+	require.Equal(t, n.view(demo).state.ancestors.Heights, n.view(demoFork).state.ancestors.Heights)
+	require.Equal(t, must(n.view(demo).Ancestors(main)), must(n.view(demoFork).Ancestors(main)))
+}
