@@ -2,17 +2,17 @@ package feed
 
 import (
 	"context"
-	"errors"
+	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/feed/webhook"
 )
 
 const hooksRow = "cluster"
-
-var errTurnedOff = errors.New("it has been turned off")
 
 // Hooks are the webhooks of every repository. Either may be nil.
 type Hooks struct {
@@ -50,25 +50,23 @@ func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) erro
 		if err := edit(&hooks); err != nil || old.PostReceive != nil || hooks.PostReceive == nil {
 			return hooks, err
 		}
-		now, err := c.Feed.start(ctx, Now)
+		now, err := c.Feed.Read(ctx, Now, MaxPage, 0)
 		if err != nil {
 			return hooks, err
 		}
-		return hooks, c.job.Reset(ctx, now.String())
+		return hooks, c.job.Reset(ctx, now.Cursor)
 	})
 }
 
 // Run takes its turn at calling the post-receive webhook, until ctx ends.
-func (c *ClusterHooks) Run(ctx context.Context, self string, client *webhook.Client) {
-	wanted := func() bool { return c.Get().PostReceive != nil }
-	call := func(ctx context.Context, delivery Delivery) error {
-		hook := c.Get().PostReceive
-		if hook == nil { // The job ends a moment later.
-			return errTurnedOff
-		}
-		return post(ctx, client, hook, delivery)
-	}
-	c.job.Run(ctx, self, wanted, func(ctx context.Context, checkpoint *atomic.Pointer[string]) {
-		(&relay{feed: c.Feed, post: call, checkpoint: checkpoint}).run(ctx)
+func (c *ClusterHooks) Run(ctx context.Context, self string, cluster router.Cluster, client *webhook.Client) {
+	hook := func() *pb.Webhook { return c.Get().PostReceive }
+	c.job.Run(ctx, self, func() bool { return hook() != nil }, func(ctx context.Context, checkpoint *atomic.Pointer[string]) {
+		r := &relay{feed: c.Feed, hook: hook, lags: map[string]lag{}, shrunk: make(chan struct{}, 1)}
+		r.engine = newEngine(r, client, clusterCalls, slog.Default())
+		var following sync.WaitGroup
+		following.Go(func() { r.follow(ctx, checkpoint) })
+		r.run(ctx, cluster)
+		following.Wait()
 	})
 }

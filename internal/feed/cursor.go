@@ -5,58 +5,84 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"maps"
+	"math/rand/v2"
 	"slices"
+	"time"
+
+	"quorate/internal/feed/feedpb"
 )
 
 // ErrBadCursor says that a cursor is not one that the feed gave out.
 var ErrBadCursor = errors.New("the cursor is damaged: give the cursor of an earlier page exactly, or nothing, or \"now\"")
 
-const cursorVersion = 1
+const (
+	// A cursor of version 1 has a place for each disk. Such cursors are still read, as readers have stored them.
+	placesVersion = 1
+	linksVersion  = 2
+	// maxLinks bounds a cursor to about 600 characters.
+	maxLinks = 16
+)
 
-// cursor says how far each disk's change log has been read, by disk id.
-// It also has an empty offset under the cluster's id, by which it is recognised once all its disks are gone.
-type cursor map[uint64]offset
-
-// offset is a place in one change log.
-type offset struct {
-	// sequence is the last change whose events have all been delivered.
-	sequence uint64
-	// partial, unless zero, is the position up to which those of the next change have. A repair makes one change of many entries.
-	partial uint64
+// cursor has links, unless it starts a reader off. It may then have places, by disk id.
+type cursor struct {
+	*feedpb.Cursor
+	places map[uint64]*feedpb.Place
 }
 
-// String returns the version, then each disk's id and offset, then a checksum, as text that is safe in a URL.
-func (c cursor) String() string {
-	data := []byte{cursorVersion}
-	for _, disk := range slices.Sorted(maps.Keys(c)) {
-		data = binary.BigEndian.AppendUint64(data, disk)
-		data = binary.AppendUvarint(binary.AppendUvarint(data, c[disk].sequence), c[disk].partial)
-	}
+// formatCursor returns the version, the cursor and a checksum, as text that is safe in a URL.
+func formatCursor(c *feedpb.Cursor) string {
+	data, _ := c.MarshalVT() // Numbers and strings always encode.
+	data = slices.Insert(data, 0, linksVersion)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
 func parseCursor(text string) (cursor, error) {
-	c := cursor{}
-	if text == "" {
+	c := cursor{Cursor: &feedpb.Cursor{}, places: map[uint64]*feedpb.Place{}}
+	if text == "" || text == Now {
 		return c, nil
 	}
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	end := len(data) - crc32.Size
-	if err != nil || end < 1 || data[0] != cursorVersion || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return nil, ErrBadCursor
+	switch {
+	case err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
+	case data[0] == linksVersion && c.UnmarshalVT(data[1:end]) == nil && len(c.Links) > 0 && len(c.Links) <= maxLinks:
+		return c, nil
+	case data[0] == placesVersion && c.parsePlaces(data[1:end]):
+		return c, nil
 	}
-	for rest := data[1:end]; len(rest) > 0; {
-		if len(rest) < 8 {
-			return nil, ErrBadCursor
-		}
-		sequence, first := binary.Uvarint(rest[8:])
-		partial, second := binary.Uvarint(rest[8+max(first, 0):])
+	return c, ErrBadCursor
+}
+
+func (c cursor) parsePlaces(data []byte) (ok bool) {
+	for len(data) >= 8 {
+		sequence, first := binary.Uvarint(data[8:])
+		partial, second := binary.Uvarint(data[8+max(first, 0):])
 		if first <= 0 || second <= 0 {
-			return nil, ErrBadCursor
+			return false
 		}
-		c[binary.BigEndian.Uint64(rest)] = offset{sequence, partial}
-		rest = rest[8+first+second:]
+		c.places[binary.BigEndian.Uint64(data)] = &feedpb.Place{Sequence: sequence, Partial: partial}
+		data = data[8+first+second:]
 	}
-	return c, nil
+	return len(data) == 0
+}
+
+// withNewLink puts a new session before the links of those that it takes over from.
+//
+// A disk that missed the newer sessions goes on from its mark of an older one. If that link is gone, it only reads again what that
+// session read. So the link to give up is the one whose session was shortest for its age, and never the oldest, which is the last resort.
+func withNewLink(links []*feedpb.Link, now time.Time) []*feedpb.Link {
+	links = slices.Concat([]*feedpb.Link{{BeganMs: now.UnixMilli(), Id: rand.Uint64()}}, links)
+	if len(links) <= maxLinks {
+		return links
+	}
+	worth := func(i int) float64 {
+		return float64(links[i-1].BeganMs-links[i].BeganMs) / float64(max(links[0].BeganMs-links[i].BeganMs, 1))
+	}
+	least := 2 // The two newest stay, as most disks have no newer mark than the second's.
+	for i := least; i < len(links)-1; i++ {
+		if worth(i) < worth(least) {
+			least = i
+		}
+	}
+	return slices.Delete(links, least, least+1)
 }

@@ -3,248 +3,268 @@ package feed
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/consensus/router"
 	"quorate/internal/feed/feedpb"
 )
 
 const (
 	// maxPageBytes of entries end a page early, so that a run of huge pushes cannot fill memory.
 	maxPageBytes = 16 << 20
-	// parallelReads bounds the repositories whose entries are read at one time.
-	parallelReads = 32
 	// changesPerEvent bounds the changes that a page looks at. Each replica logs each event.
 	changesPerEvent = 5
 )
 
-// page turns one round of changes into events, and moves the cursor past the changes that it has delivered.
+// page turns the changes that a session has received into entries, and finds how far that takes each disk.
 type page struct {
-	reader  *Reader
-	at      cursor
-	sources []source
+	session *session
 	limit   int
 
 	changes []logged
-	repos   map[string]*history
-	// bytes counts the entries that have been read.
-	bytes atomic.Int64
+	repos   map[string]*repoProgress
 
-	events   []types.FeedEvent
-	advanced bool
+	histories     []*feedpb.History
+	events, bytes int
+	steps         map[*source]*step
+	// cut says that the page has left changes for the next, only because it is full.
+	cut bool
 }
 
-// logged is a change in one disk's log.
+// logged is a change in one disk's log. Its time never goes back within that log, whatever the disk's clock did.
 type logged struct {
 	*feedpb.Change
-	by protocol.Peer
+	by     *source
+	timeMs int64
+	repo   *repoProgress
 }
 
-// history is what a page knows of one repository.
-type history struct {
+// step is how far a page takes one disk.
+type step struct {
+	at      *feedpb.Place
+	taken   int
+	stopped bool
+	// full says that the disk may have more changes than it has sent.
+	full bool
+}
+
+// repoProgress is what a page knows of one repository.
+type repoProgress struct {
 	name   string
 	config *pb.Config
 	// delivered is the position up to which the reader has every event, and wanted is where this page would take it.
 	delivered, wanted uint64
-	// loggedBy has the nodes that have a change of it past the cursor.
-	loggedBy []string
-	// entries follow delivered, or else lostThrough if that is later.
-	entries []*pb.Entry
-	// lostThrough is the last position whose entry no replica keeps.
-	lostThrough uint64
-	// end, if set, is the repository's present position. Changes go past it only if its group was reopened and lost them.
-	end *uint64
+	// known says that the session has delivered from it lately, so its other replicas have nothing to add.
+	known bool
+	// loggedBy has the disks that have a change of it in this page, and replicas its members that have a stream open.
+	loggedBy, replicas []*source
+	// read is what follows delivered, or nil if the page had no room for it.
+	read *feedpb.History
 }
 
-func newPage(r *Reader, at cursor, sources []source, limit int) *page {
-	return &page{reader: r, at: at, sources: sources, limit: limit, repos: map[string]*history{}, events: []types.FeedEvent{}}
+// newPage takes the oldest changes that the session has.
+func newPage(s *session, limit int) *page {
+	p := &page{session: s, limit: limit, repos: map[string]*repoProgress{}, steps: map[*source]*step{}}
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for src := range s.ready {
+		if now.Before(src.restUntil) {
+			continue
+		}
+		var latest int64
+		for _, change := range src.changes {
+			latest = max(latest, change.TimeMs)
+			p.changes = append(p.changes, logged{Change: change, by: src, timeMs: latest})
+		}
+	}
+	slices.SortFunc(p.changes, func(a, b logged) int {
+		return cmp.Or(cmp.Compare(a.timeMs, b.timeMs), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	if p.cut = len(p.changes) > changesPerEvent*limit; p.cut {
+		p.changes = p.changes[:changesPerEvent*limit]
+	}
+	for i := range p.changes {
+		p.note(&p.changes[i])
+	}
+	return p
+}
+
+// note learns from a change how far its repository is delivered. It needs the session's mu.
+func (p *page) note(change *logged) {
+	r := p.repos[change.Repo]
+	if r == nil {
+		r = p.addRepo(change.Repo)
+	}
+	change.repo = r
+	first := p.steps[change.by] == nil
+	if first {
+		p.steps[change.by] = &step{at: change.by.at.CloneVT(), full: change.by.full}
+	}
+	// A disk that left before a reopening may be ahead of the repository, so its positions say nothing.
+	if slices.Contains(r.loggedBy, change.by) || r.config.GetLineage() != 0 && !protocol.HasMember(r.config, change.by.Peer) {
+		return
+	}
+	// A disk's first change of a repository starts from where that stood at the reader's place.
+	r.loggedBy, r.delivered = append(r.loggedBy, change.by), max(r.delivered, change.From)
+	if first {
+		r.delivered = max(r.delivered, change.by.at.Partial)
+	}
+}
+
+func (p *page) addRepo(name string) *repoProgress {
+	s := p.session
+	r := &repoProgress{name: name, config: s.Map.Config(s.Map.Group(name))}
+	if position, found := s.delivered.get(name); found && position.Lineage() == r.config.GetLineage() {
+		r.delivered, r.known = position.Index(), true
+	}
+	for _, m := range slices.Concat(r.config.GetMembers(), protocol.Target(r.config)) {
+		if src := s.sources[protocol.Peer{Node: m.Node, Disk: m.Disk}]; src != nil && !slices.Contains(r.replicas, src) {
+			r.replicas = append(r.replicas, src)
+		}
+	}
+	p.repos[name] = r
+	return r
 }
 
 func (p *page) fill(ctx context.Context) {
-	p.merge()
-	p.askReplicas(ctx)
-	p.readEntries(ctx, p.plan())
-	p.deliver()
-}
-
-// merge puts the oldest changes in one list. It keeps the order of each disk, whatever its clock did.
-func (p *page) merge() {
-	for _, s := range p.sources {
-		var latest int64
-		for _, change := range s.page.GetChanges() {
-			latest = max(latest, change.TimeMs)
-			change.TimeMs = latest
-			p.changes = append(p.changes, logged{change, s.Peer})
-		}
-	}
-	slices.SortStableFunc(p.changes, func(a, b logged) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
-	p.changes = p.changes[:min(len(p.changes), changesPerEvent*p.limit)]
-
-	started := map[uint64]bool{}
+	silent := p.askReplicas(ctx)
+	p.readEntries(ctx, p.plan(silent))
 	for _, change := range p.changes {
-		h := p.repos[change.Repo]
-		if h == nil {
-			h = &history{name: change.Repo, config: p.reader.Map.Config(p.reader.Map.Group(change.Repo))}
-			p.repos[change.Repo] = h
-		}
-		// A disk's first change of a repository starts from where that stood at the cursor.
-		if !slices.Contains(h.loggedBy, change.by.Node) && h.sameLineage(change.by) {
-			h.loggedBy, h.delivered = append(h.loggedBy, change.by.Node), max(h.delivered, change.From)
-		}
-		if !started[change.by.Disk] {
-			started[change.by.Disk], h.delivered = true, max(h.delivered, p.at[change.by.Disk].partial)
-		}
+		p.deliver(change)
 	}
-}
-
-// sameLineage reports whether a disk's positions are comparable with the repository's. One that left before a reopening may be ahead.
-func (h *history) sameLineage(disk protocol.Peer) bool {
-	return h.config.GetLineage() == 0 || protocol.HasMember(h.config, disk)
+	for name, r := range p.repos {
+		p.session.delivered.set(name, protocol.PositionIn(r.config.GetLineage(), r.delivered))
+	}
 }
 
 // askReplicas learns what earlier pages have delivered from the logs of the replicas that show no change in this one.
-func (p *page) askReplicas(ctx context.Context) {
-	asked := map[protocol.Peer][]string{}
-	for name, h := range p.repos {
-		for _, m := range slices.Concat(h.config.GetMembers(), protocol.Target(h.config)) {
-			peer := protocol.Peer{Node: m.Node, Disk: m.Disk}
-			_, present := p.at[m.Disk]
-			if present && !slices.Contains(h.loggedBy, m.Node) && p.reader.Up(m.Node) {
-				asked[peer] = append(asked[peer], name)
+// Without a replica's answer, events that only its log has delivered are repeated.
+func (p *page) askReplicas(ctx context.Context) (silent map[*source]bool) {
+	asked := map[*source][]string{}
+	for name, r := range p.repos {
+		for _, src := range r.replicas {
+			if !r.known && !slices.Contains(r.loggedBy, src) {
+				asked[src] = append(asked[src], name)
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
+	silent = map[*source]bool{}
 	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for peer, names := range asked {
-		asking.Go(func() {
-			at := &feedpb.Place{Disk: peer.Disk, Sequence: p.at[peer.Disk].sequence}
-			// Without its answer, events that only this disk has delivered are repeated.
-			list, _ := p.reader.Nodes.Positions(ctx, peer.Node, &feedpb.PositionsRequest{At: at, Repos: names})
+	var calls sync.WaitGroup
+	for src, names := range asked {
+		calls.Go(func() {
+			request := &feedpb.PositionsRequest{At: src.at, Repos: names}
+			list, err := ask(ctx, p.session.Nodes, src.Node, nodeTimeout, feedpb.FeedClient.Positions, request)
 			mu.Lock()
 			defer mu.Unlock()
+			if err != nil {
+				silent[src] = true
+				src.drop()
+			}
 			for i, position := range list.GetPositions() {
-				h := p.repos[names[i]]
-				h.delivered = max(h.delivered, position)
+				r := p.repos[names[i]]
+				r.delivered = max(r.delivered, position)
 			}
 		})
 	}
-	asking.Wait()
+	calls.Wait()
+	return silent
 }
 
-// plan shares the page between the repositories, oldest change first, and returns those that have entries to read.
-func (p *page) plan() (reading []*history) {
+// plan shares the page between the repositories, oldest change first, and returns those that each node is to read.
+func (p *page) plan(silent map[*source]bool) map[*source][]*repoProgress {
+	reading := map[*source][]*repoProgress{}
 	room := uint64(p.limit)
 	for _, change := range p.changes {
-		h := p.repos[change.Repo]
-		if from := max(h.delivered, h.wanted); change.To > from && room > 0 {
-			if h.wanted == 0 {
-				reading = append(reading, h)
-			}
-			h.wanted = min(change.To, from+room)
-			room -= h.wanted - from
+		r := change.repo
+		from := max(r.delivered, r.wanted)
+		if change.To <= from || room == 0 {
+			continue
 		}
+		if r.wanted == 0 {
+			if src := r.reader(silent, reading); src != nil {
+				reading[src] = append(reading[src], r)
+			} else {
+				r.read = &feedpb.History{Failed: true}
+			}
+		}
+		r.wanted = min(change.To, from+room)
+		room -= r.wanted - from
 	}
 	return reading
 }
 
-func (p *page) readEntries(ctx context.Context, repos []*history) {
-	var reads errgroup.Group
-	reads.SetLimit(parallelReads)
-	for i, h := range repos {
-		if i > 0 && p.bytes.Load() >= maxPageBytes {
-			break
+// reader chooses the replica that is to read the entries: one that has logged some, and if possible one that is asked already.
+func (r *repoProgress) reader(silent map[*source]bool, reading map[*source][]*repoProgress) (best *source) {
+	bestScore := -1
+	for _, src := range r.replicas {
+		score := min(len(reading[src]), 1)
+		if slices.Contains(r.loggedBy, src) {
+			score += 2
 		}
-		reads.Go(func() error {
-			p.read(ctx, h)
-			return nil
+		if !silent[src] && score > bestScore {
+			best, bestScore = src, score
+		}
+	}
+	return best
+}
+
+func (p *page) readEntries(ctx context.Context, reading map[*source][]*repoProgress) {
+	var calls sync.WaitGroup
+	for src, repos := range reading {
+		request := &feedpb.EntriesRequest{}
+		for _, r := range repos {
+			request.Spans = append(request.Spans, &feedpb.Span{Repo: r.name, After: r.delivered, Through: r.wanted})
+			request.MaxBytes += (r.wanted - r.delivered) * maxPageBytes / uint64(p.limit)
+		}
+		calls.Go(func() {
+			list, err := ask(ctx, p.session.Nodes, src.Node, readTimeout+nodeTimeout, feedpb.FeedClient.Entries, request)
+			if err != nil {
+				src.drop() // Another replica reads them for a later page.
+				list = &feedpb.HistoryList{Histories: slices.Repeat([]*feedpb.History{{Failed: true}}, len(repos))}
+			}
+			for i, h := range list.GetHistories() {
+				repos[i].read = h
+			}
 		})
 	}
-	_ = reads.Wait() // A repository that cannot be read holds up only the disks that logged it.
+	calls.Wait()
 }
 
-// read fetches a repository's wanted entries. They are committed, so one replica's word is enough, and no quorum is needed.
-func (p *page) read(ctx context.Context, h *history) {
-	ctx, cancel := context.WithTimeout(ctx, 2*nodeTimeout)
-	defer cancel()
-	members := protocol.NodesOf(h.config)
-	place := router.Place{Repo: h.name, Position: h.wanted, Lineage: h.config.GetLineage()}
-	for _, node := range slices.Concat(h.loggedBy, members) {
-		if slices.Contains(members, node) && !slices.Contains(place.Nodes, node) {
-			place.Nodes = append(place.Nodes, node)
+// deliver adds a change's entries to the page, and moves its disk past it if the reader then has them all.
+func (p *page) deliver(change logged) {
+	r, step := change.repo, p.steps[change.by]
+	if step.stopped {
+		return
+	}
+	if h := r.read; h != nil {
+		if h.LostThrough > r.delivered && p.hasRoom() {
+			p.add(&feedpb.History{Repo: r.name, Lineage: h.Lineage, LostThrough: h.LostThrough})
+			r.delivered = h.LostThrough
+		}
+		for ; len(h.Entries) > 0 && h.Entries[0].Position <= change.To && p.hasRoom(); h.Entries = h.Entries[1:] {
+			p.add(&feedpb.History{Repo: r.name, Lineage: h.Lineage, Entries: h.Entries[:1]})
+			r.delivered = h.Entries[0].Position
 		}
 	}
-	if place.Lineage != 0 {
-		_, current, err := router.Current(ctx, p.reader.Cluster, h.name)
-		if err != nil {
-			return
-		}
-		h.end, place.Position = &current.Position, min(place.Position, current.Position)
+	if r.delivered >= change.To || r.read != nil && r.read.End != nil && r.delivered >= *r.read.End {
+		step.at.Sequence, step.at.Partial, step.taken = change.Sequence, 0, step.taken+1
+		return
 	}
-	for after := h.delivered; after < place.Position; {
-		entries, err := router.Entries(ctx, p.reader.Cluster, place, after, place.Position-after)
-		if errors.Is(err, router.ErrTrimmed) && len(h.entries) == 0 {
-			h.skipTrimmed(ctx, p.reader.Cluster, after)
-		}
-		if err != nil {
-			return
-		}
-		h.entries, after = append(h.entries, entries...), entries[len(entries)-1].Position
-		if p.bytes.Add(int64((&pb.Reading{Entries: entries}).SizeVT())) >= maxPageBytes {
-			return
-		}
+	step.stopped, step.at.Partial = true, r.delivered
+	if r.read.GetFailed() {
+		change.by.restUntil = time.Now().Add(stalledPause)
+	} else {
+		p.cut = true
 	}
 }
 
-// skipTrimmed finds where the kept history begins, given that the entry which follows a position is gone.
-func (h *history) skipTrimmed(ctx context.Context, cluster router.Cluster, gone uint64) {
-	if _, place, err := router.Current(ctx, cluster, h.name); err == nil {
-		h.lostThrough, _ = router.LastTrimmed(ctx, cluster, place, gone) // It is zero on an error, and the next page tries again.
-	}
+func (p *page) add(h *feedpb.History) {
+	p.histories, p.events, p.bytes = append(p.histories, h), p.events+len(eventsOf(h)), p.bytes+h.SizeVT()
 }
 
-// deliver makes the events, and moves each disk's offset up to its first change that is not wholly delivered.
-func (p *page) deliver() {
-	stopped := map[uint64]bool{}
-	for _, change := range p.changes {
-		h, disk := p.repos[change.Repo], change.by.Disk
-		if stopped[disk] {
-			continue
-		}
-		if h.lostThrough > h.delivered && len(p.events) < p.limit {
-			h.delivered = h.lostThrough
-			p.events = append(p.events, gapEvent(h.name, protocol.PositionIn(h.config.GetLineage(), h.lostThrough)))
-		}
-		for len(h.entries) > 0 && h.entries[0].Position <= change.To && len(p.events) < p.limit {
-			p.events = append(p.events, types.FeedEventsOf(h.name, h.entries[0], h.config.GetLineage())...)
-			h.delivered, h.entries = h.entries[0].Position, h.entries[1:]
-		}
-		next := offset{sequence: change.Sequence}
-		if h.delivered < change.To && (h.end == nil || h.delivered < *h.end) {
-			stopped[disk], next = true, offset{p.at[disk].sequence, h.delivered}
-		}
-		p.advanced = p.advanced || next != p.at[disk]
-		p.at[disk] = next
-	}
-}
-
-// gapEvent says that a repository's events up to a position are lost.
-func gapEvent(repo string, through protocol.Position) types.FeedEvent {
-	return types.FeedEvent{Repository: repo, Event: types.Event{Op: types.Gap, Position: uint64(through), Time: time.Now().UTC(), Updates: []types.Update{}}}
-}
-
-// more reports whether another page would get further without waiting.
-func (p *page) more() bool {
-	return p.advanced && slices.ContainsFunc(p.sources, func(s source) bool { return p.at[s.Disk].sequence < s.page.GetLast() })
-}
+func (p *page) hasRoom() bool { return p.events < p.limit && p.bytes < maxPageBytes }

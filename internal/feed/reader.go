@@ -1,9 +1,26 @@
+// Package feed tells the outside what has changed: by the feed of the whole cluster, and by post-receive webhooks.
+//
+// Every disk logs each move of a repository's position. A reader has a place in each disk's log, and the invariant is that
+// whatever a disk had published at its place has been delivered. A disk publishes a repository's entries in order, so each
+// repository's events come in order, whichever disks answer. The other replicas can say where the repository stood at their
+// places, so an event that three disks logged comes once. It comes again only if none that delivered it answers.
+//
+// The places are not in the cursor. One node runs a session for the reader, which follows every disk and numbers its pages.
+// Each disk stores its own place at each page as a mark, and the cursor only names the session and the page.
+// A mark is true whenever it exists, and is lost only together with the changes after it, so a fault can cause repeats but no gap.
+//
+//	reader.go    a gateway's side: it passes a request to the cursor's node
+//	home.go      that node's sessions; session.go and page.go are one of them
+//	service.go   what every node answers to sessions; history.go reads the entries
+//	engine.go    calls post-receive webhooks, for repohooks.go on nodes and relay.go on a gateway
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,7 +28,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/router"
 	"quorate/internal/feed/feedpb"
-	"quorate/internal/wake"
+	"quorate/internal/transport/streams"
 )
 
 const (
@@ -20,157 +37,95 @@ const (
 	// MaxPage is the largest limit of a page.
 	MaxPage = 10_000
 
-	// nodeTimeout is how long a node that is up gets to answer. One that takes longer is left for a later page.
-	nodeTimeout = 2 * time.Second
-	// othersGrace is how long the other nodes get once one has ended a long poll.
-	othersGrace = 50 * time.Millisecond
-	// pollRound bounds one wait at the nodes, so that a long poll takes in nodes that have come up since it began.
-	pollRound = 5 * time.Second
-	// stalledPause is the rest after a round in which no change could be delivered.
-	stalledPause = 250 * time.Millisecond
+	// homes is how many nodes share the sessions. Each of them keeps a connection to every node while it has one.
+	homes = 8
+	// maxAttempts is how many nodes are asked for one page.
+	maxAttempts = 3
 )
 
-// ErrExpired says that the feed cannot go on from a cursor without leaving something out.
-var ErrExpired = errors.New("the cursor has expired")
+var (
+	// ErrExpired says that the feed cannot go on from a cursor without leaving something out.
+	ErrExpired = errors.New("the cursor has expired")
 
-// Reader reads the feed of the whole cluster. It keeps no state: all of that is in the cursor.
-//
-// Every disk logs each move of a repository's position, and a cursor has a place in each disk's log.
-// The invariant is that whatever any disk had published at its place has been delivered. Since a
-// disk publishes a repository's entries in order, each repository's events come in order, whichever
-// disks answer. Since the other replicas can say where the repository stood at their places, an
-// event that three disks logged comes once. It comes again only if none that delivered it answers.
+	errTrimmed = streams.Typed(fmt.Errorf("%w: the changes that follow it are no longer kept", ErrExpired))
+	errForeign = streams.Typed(fmt.Errorf("%w: it is of another cluster", ErrExpired))
+)
+
+// Nodes runs call with a node's Service. If watch is set, call's context ends once the node goes silent, which costs pings.
+type Nodes func(ctx context.Context, node string, watch bool, call func(context.Context, feedpb.FeedClient) error) error
+
+// Remote returns the Nodes that are reached over the network.
+func Remote(client *streams.Client) Nodes {
+	return func(ctx context.Context, node string, watch bool, call func(context.Context, feedpb.FeedClient) error) error {
+		if watch {
+			return streams.Call(ctx, client, node, streams.Wide, feedpb.NewFeedClient, call)
+		}
+		return streams.CallUnwatched(ctx, client, node, streams.Wide, feedpb.NewFeedClient, call)
+	}
+}
+
+// Reader reads the feed at a gateway. It keeps no state, so any gateway can serve any page.
 type Reader struct {
-	Nodes   Nodes
-	Cluster router.Cluster
-	// ClusterID tells this cluster's cursors from any other's.
-	ClusterID uint64
-	Map       *protocol.Map
+	Nodes Nodes
 	// Disks returns every node's present disk.
 	Disks func() []protocol.Peer
 	// Up reports whether a node is answering.
 	Up func(node string) bool
 }
 
-// source is a disk, and what it answered in this round. The page is nil if it did not.
-type source struct {
-	protocol.Peer
-	page *feedpb.ChangePage
-}
-
 // Read returns the events that follow a cursor. An empty cursor is the start of what is kept.
-// If there are none it waits for some, up to a time.
+// If there are none it waits for some, up to a time. If ctx ends meanwhile, as when the gateway stops, it returns an empty page.
 func (r *Reader) Read(ctx context.Context, text string, limit int, wait time.Duration) (types.FeedPage, error) {
-	at, err := r.start(ctx, text)
+	deadline := time.Now().Add(wait)
+	if text == Now && wait > 0 { // The present must not move if the wait has to start again.
+		page, err := r.Read(ctx, Now, limit, 0)
+		if err != nil || len(page.Events) > 0 {
+			return page, err
+		}
+		text = page.Cursor
+	}
+	at, err := parseCursor(text)
 	if err != nil {
 		return types.FeedPage{}, err
 	}
-	// The first round hears every node out, so that a near and busy one cannot starve the others.
-	for deadline, poll := time.Now().Add(wait), time.Duration(0); ; poll = min(time.Until(deadline), pollRound) {
-		sources := r.gather(ctx, at, r.changesPerNode(limit), max(poll, 0))
-		if !ended(ctx) {
-			err = admit(at, sources)
+	var failed []string
+	for err = errors.New("no node is answering"); len(failed) < maxAttempts; {
+		node := r.choose(at.Home, failed)
+		if node == "" {
+			break
 		}
-		if err != nil {
-			return types.FeedPage{}, err
+		var page *feedpb.Page
+		request := &feedpb.ReadRequest{Cursor: text, Limit: uint32(limit), WaitMs: uint32(max(time.Until(deadline), 0).Milliseconds())}
+		err = r.Nodes(ctx, node, true, func(ctx context.Context, stub feedpb.FeedClient) (err error) {
+			page, err = stub.Read(ctx, request)
+			return err
+		})
+		if ctx.Err() != nil && err != nil && text != Now {
+			page, err = &feedpb.Page{Cursor: text}, nil
 		}
-		p := newPage(r, at, sources, limit)
-		p.fill(ctx)
-		if len(p.events) > 0 || ended(ctx) || !time.Now().Before(deadline) {
-			return types.FeedPage{Events: p.events, Cursor: at.String(), More: p.more()}, nil
+		if err == nil || errors.Is(err, ErrExpired) {
+			return types.FeedPage{Events: eventsOf(page.GetHistories()...), Cursor: page.GetCursor(), More: page.GetMore()}, err
 		}
-		if len(p.changes) > 0 && !p.advanced {
-			_ = wake.After(ctx, min(stalledPause, time.Until(deadline))) // The next round sees that ctx has ended.
-		}
+		failed = append(failed, node)
 	}
+	return types.FeedPage{}, fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
 }
 
-// ended reports whether the caller has stopped waiting, as when its gateway stops. It still gets a valid page.
-func ended(ctx context.Context) bool { return ctx.Err() != nil }
-
-// start returns a cursor with a place for each present disk, and for no other.
-func (r *Reader) start(ctx context.Context, text string) (cursor, error) {
-	at := cursor{r.ClusterID: {}}
-	if text == Now {
-		sources := r.gather(ctx, at, 0, 0)
-		for _, s := range sources {
-			at[s.Disk] = offset{sequence: s.page.GetLast()}
-		}
-		return at, admit(at, sources)
+// choose returns the cursor's node if that is up, and otherwise one of the first few that are.
+func (r *Reader) choose(home string, failed []string) string {
+	usable := func(node string) bool { return !slices.Contains(failed, node) && r.Up(node) }
+	if home != "" && usable(home) {
+		return home
 	}
-	given, err := parseCursor(text)
-	if err != nil {
-		return nil, err
-	}
-	known := len(given) == 0
-	for _, peer := range r.Disks() {
-		place, found := given[peer.Disk]
-		at[peer.Disk], known = place, known || found
-	}
-	if known {
-		return at, nil
-	}
-	if _, ours := given[r.ClusterID]; !ours {
-		return nil, fmt.Errorf("%w: it is of another cluster", ErrExpired)
-	}
-	return at, r.admitReplaced(ctx, at)
-}
-
-// admitReplaced checks that a cursor whose disks have all been replaced can go on from the start of the new ones.
-// They have logged each repository as they copied it, so that leaves nothing out unless they have trimmed their logs since.
-func (r *Reader) admitReplaced(ctx context.Context, at cursor) error {
-	sources := r.gather(ctx, at, 0, 0)
-	if slices.ContainsFunc(sources, func(s source) bool { return s.page.GetTrimmed() > 0 }) {
-		return fmt.Errorf("%w: every disk has been replaced since, and the new ones no longer keep their first changes", ErrExpired)
-	}
-	return admit(at, sources)
-}
-
-// changesPerNode is several times a node's share of a page: each event is logged by every replica, and load is uneven.
-func (r *Reader) changesPerNode(limit int) int {
-	return min(limit, 16+24*limit/max(len(r.Disks()), 1))
-}
-
-// gather asks every node that is up for its next changes.
-func (r *Reader) gather(ctx context.Context, at cursor, limit int, wait time.Duration) []source {
-	ctx, cancel := context.WithTimeout(ctx, wait+nodeTimeout)
-	defer cancel()
-	disks := r.Disks()
-	answers := make(chan source, len(disks))
-	for _, peer := range disks {
-		request := &feedpb.ChangesRequest{
-			After: &feedpb.Place{Disk: peer.Disk, Sequence: at[peer.Disk].sequence}, Limit: uint32(limit), WaitMs: uint32(wait.Milliseconds()),
-		}
-		go func() {
-			s := source{Peer: peer}
-			if r.Up(peer.Node) {
-				s.page, _ = r.Nodes.Changes(ctx, peer.Node, request) // The other replicas have logged the same.
-			}
-			answers <- s
-		}()
-	}
-	var sources []source
-	var grace *time.Timer
-	for range disks {
-		s := <-answers
-		sources = append(sources, s)
-		if grace == nil && wait > 0 && len(s.page.GetChanges()) > 0 {
-			grace = time.AfterFunc(othersGrace, cancel)
+	var found []string
+	// Disk ids are random, so their order spreads the homes over machines.
+	for _, peer := range slices.SortedFunc(slices.Values(r.Disks()), func(a, b protocol.Peer) int { return cmp.Compare(a.Disk, b.Disk) }) {
+		if len(found) < homes && usable(peer.Node) {
+			found = append(found, peer.Node)
 		}
 	}
-	return sources
-}
-
-// admit checks that the answers can carry on from a cursor.
-func admit(at cursor, sources []source) error {
-	if !slices.ContainsFunc(sources, func(s source) bool { return s.page != nil }) {
-		return fmt.Errorf("%w: no node is answering", router.ErrNoQuorum)
+	if len(found) == 0 {
+		return ""
 	}
-	for _, s := range sources {
-		// A disk that has never been read starts with what it still keeps.
-		if read := at[s.Disk].sequence; read != 0 && read < s.page.GetTrimmed() {
-			return fmt.Errorf("%w: %s no longer keeps the changes that follow it", ErrExpired, s.Node)
-		}
-	}
-	return nil
+	return found[rand.IntN(len(found))]
 }

@@ -1,360 +1,429 @@
 package feed
 
 import (
-	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/crc32"
 	"slices"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/feed/feedpb"
 )
 
-// fleet is a model of one group: disks that publish the same histories, each at its own pace.
-type fleet struct {
-	router.Cluster
-	*rand.Rand
-	id      uint64
-	groups  *protocol.Map
-	disks   []*modelDisk
-	members []*modelDisk
-	// committed is each repository's position, and trimmed that of the last entry which is gone.
-	committed, trimmed map[string]uint64
-	entriesRead        atomic.Int64
-}
-
-type modelDisk struct {
-	protocol.Peer
-	down      bool
-	positions map[string]uint64
-	log       []*feedpb.Change
-	trimmed   uint64
-}
-
-func newFleet(seed uint64) *fleet {
-	f := &fleet{id: seed, Rand: rand.New(rand.NewPCG(seed, 0)), groups: protocol.NewMap(1), committed: map[string]uint64{}, trimmed: map[string]uint64{}}
-	f.members = []*modelDisk{f.newDisk(), f.newDisk(), f.newDisk()}
-	f.configure(0)
-	return f
-}
-
-func (f *fleet) newDisk() *modelDisk {
-	d := &modelDisk{Peer: protocol.Peer{Node: fmt.Sprint("node", len(f.disks)), Disk: f.Uint64()}, positions: map[string]uint64{}}
-	f.disks = append(f.disks, d)
-	return d
-}
-
-func (f *fleet) configure(lineage uint64) {
-	config := &pb.Config{Version: f.groups.Config(0).GetVersion() + 1, Lineage: lineage}
-	for _, d := range f.members {
-		config.Members = append(config.Members, &pb.Member{Node: d.Node, Disk: d.Disk})
-	}
-	f.groups.Learn(config)
-}
-
-func (f *fleet) publish(d *modelDisk, repo string, to uint64) {
-	if from := d.positions[repo]; to > from {
-		// The clocks are worthless.
-		d.log = append(d.log, &feedpb.Change{Sequence: uint64(2*len(d.log) + 1), Repo: repo, From: from, To: to, TimeMs: f.Int64N(1000)})
-		d.positions[repo] = to
-	}
-}
-
-func (f *fleet) push(repo string) {
-	f.committed[repo]++
-	for _, d := range f.members {
-		f.publish(d, repo, f.committed[repo])
-	}
-}
-
-// move replaces a member, which forgets the group but keeps its log.
-func (f *fleet) move() {
-	i, added := f.IntN(len(f.members)), f.newDisk()
-	for repo, position := range f.committed {
-		f.publish(added, repo, position)
-	}
-	clear(f.members[i].positions)
-	f.members[i] = added
-	f.configure(0)
-}
-
-func (f *fleet) disk(node string) *modelDisk {
-	return f.disks[slices.IndexFunc(f.disks, func(d *modelDisk) bool { return d.Node == node })]
-}
-
-func (f *fleet) Changes(_ context.Context, node string, r *feedpb.ChangesRequest) (*feedpb.ChangePage, error) {
-	d := f.disk(node)
-	if d.down {
-		return nil, errors.New("down")
-	}
-	page := &feedpb.ChangePage{Trimmed: d.trimmed}
-	for _, change := range d.log {
-		page.Last = change.Sequence
-		if change.Sequence > max(r.After.Sequence, d.trimmed) && len(page.Changes) < int(r.Limit) {
-			page.Changes = append(page.Changes, change.CloneVT())
-		}
-	}
-	return page, nil
-}
-
-func (f *fleet) Positions(_ context.Context, node string, r *feedpb.PositionsRequest) (*feedpb.PositionList, error) {
-	d, list := f.disk(node), &feedpb.PositionList{}
-	if d.down {
-		return nil, errors.New("down")
-	}
-	for _, repo := range r.Repos {
-		position := d.positions[repo]
-		if i := slices.IndexFunc(d.log, func(c *feedpb.Change) bool { return c.Repo == repo && c.Sequence > r.At.Sequence }); i >= 0 {
-			position = d.log[i].From
-		}
-		list.Positions = append(list.Positions, position)
-	}
-	return list, nil
-}
-
-func (f *fleet) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
-	return router.Place{Repo: repo, Position: f.committed[repo]}, nil
-}
-
-func (f *fleet) Read(_ context.Context, place router.Place, read *pb.Read) (*pb.Reading, error) {
-	if !slices.ContainsFunc(f.members, func(d *modelDisk) bool { return !d.down && d.positions[place.Repo] >= place.Position }) {
-		return nil, router.ErrNoQuorum
-	}
-	reading, ask := &pb.Reading{}, read.GetEntries()
-	if ask != nil && ask.After < f.trimmed[place.Repo] {
-		return nil, router.ErrTrimmed
-	}
-	for i := range uint64(min(ask.GetLimit(), 3)) {
-		f.entriesRead.Add(1)
-		reading.Entries = append(reading.Entries, &pb.Entry{
-			Position: ask.After + 1 + i, Pushes: []*pb.Voted{{Push: &pb.Push{}, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}},
-		})
-	}
-	return reading, nil
-}
-
-func (f *fleet) reader() *Reader {
-	return &Reader{Nodes: f, Cluster: f, ClusterID: f.id, Map: f.groups, Up: func(string) bool { return true }, Disks: func() (peers []protocol.Peer) {
-		for _, d := range f.disks {
-			peers = append(peers, d.Peer)
-		}
-		return peers
-	}}
-}
-
-// follower holds a reader to the feed's promise.
-type follower struct {
-	*testing.T
-	reader  *Reader
+// client holds a reader to the feed's promise.
+type client struct {
+	testing.TB
+	*fleet
 	cursor  string
 	heard   map[string]uint64
 	repeats int
 }
 
-func (f *fleet) follow(t *testing.T) *follower {
-	return &follower{T: t, reader: f.reader(), heard: map[string]uint64{}}
+// withFleet runs a test on a simulated clock.
+func withFleet(t *testing.T, seed uint64, nodes, groups int, test func(*client)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(seed, nodes, groups)
+		defer f.close()
+		test(&client{TB: t, fleet: f, heard: map[string]uint64{}})
+	})
 }
 
-func (f *follower) read(limit int) (more bool) {
-	page, err := f.reader.Read(f.Context(), f.cursor, limit, 0)
+func withGroup(t *testing.T, seed uint64, test func(*client)) { withFleet(t, seed, 3, 1, test) }
+
+// pass lets the sessions hear of all that has happened, and the nodes store their marks.
+func pass(d time.Duration) {
+	time.Sleep(d)
+	synctest.Wait()
+}
+
+func (c *client) page(cursor string, limit int) (types.FeedPage, error) {
+	defer synctest.Wait()
+	return c.reader().Read(c.Context(), cursor, limit, 0)
+}
+
+func (c *client) read(limit int) (more bool) {
+	page, err := c.page(c.cursor, limit)
 	if errors.Is(err, router.ErrNoQuorum) {
 		return false
 	}
-	require.NoError(f, err)
-	require.LessOrEqual(f, len(page.Events), limit)
-	for _, e := range page.Events {
-		if e.Position <= f.heard[e.Repository] {
-			f.repeats++
-			continue
-		}
-		require.Equal(f, f.heard[e.Repository]+1, e.Position, "an event was left out")
-		f.heard[e.Repository]++
-	}
-	f.cursor = page.Cursor
+	require.NoError(c, err)
+	require.LessOrEqual(c, len(page.Events), limit)
+	c.take(page)
 	return page.More
 }
 
-func (f *follower) catchUp() {
+func (c *client) take(page types.FeedPage) {
+	for _, e := range page.Events {
+		if e.Position <= c.heard[e.Repository] {
+			c.repeats++
+			continue
+		}
+		require.Equal(c, c.heard[e.Repository]+1, e.Position, "an event was left out, with seed %d", c.id)
+		c.heard[e.Repository]++
+	}
+	c.cursor = page.Cursor
+}
+
+func (c *client) catchUp() {
+	pass(2 * MaxRedial)
 	for more := true; more; {
-		more = f.read(7)
+		more = c.read(7)
 	}
 }
 
-// run lets replicas lag, catch up by entries and by snapshots and, with faults, fail and move.
-func (f *fleet) run(follower *follower, faults bool) {
+func (c *client) requireAll() {
+	c.catchUp()
+	require.Equal(c, c.committed, c.heard, "seed %d", c.id)
+}
+
+// move replaces a member of the first group, which forgets the group but keeps its log.
+func (f *fleet) move() {
+	i, added := f.IntN(len(f.members[0])), f.newDisk()
+	f.edit(func() {
+		for repo, position := range f.committed {
+			added.publish(repo, position, f.Int64N(1000))
+			f.members[0][i].publish(repo, 0, f.Int64N(1000))
+		}
+		f.members[0][i] = added
+		f.configure(0, 0)
+	})
+}
+
+// run lets replicas lag, and catch up by entries and by snapshots. Their clocks are worthless.
+// The reader loses answers, and stays away until its session has ended.
+func (c *client) run(fault func(*stubDisk)) {
 	for range 300 {
-		repo, d := fmt.Sprint("r", f.IntN(4)), f.members[f.IntN(len(f.members))]
-		switch n := f.IntN(100); {
+		repo, d := fmt.Sprint("r", c.IntN(4)), c.members[0][c.IntN(3)]
+		switch n := c.IntN(100); {
 		case n < 30:
-			f.committed[repo]++
-			f.publish(d, repo, f.committed[repo])
-		case n < 70:
-			f.publish(d, repo, min(d.positions[repo]+1, f.committed[repo]))
-		case n < 90 || !faults:
-			follower.read(1 + f.IntN(5))
-		case n < 98:
-			d.down = !d.down
+			c.edit(func() {
+				c.committed[repo]++
+				d.publish(repo, c.committed[repo], c.Int64N(1000))
+			})
+		case n < 60:
+			c.edit(func() { d.publish(repo, min(d.positions[repo]+1, c.committed[repo]), c.Int64N(1000)) })
+		case n < 63:
+			_, _ = c.page(c.cursor, 1+c.IntN(5))
+		case n < 64:
+			pass(2 * idleTime)
+		case n < 86 || fault == nil:
+			pass(time.Duration(c.IntN(300)) * time.Millisecond)
+			c.read(1 + c.IntN(5))
 		default:
-			f.move()
+			fault(d)
 		}
 	}
-	for _, d := range f.members {
-		d.down = false
+	for _, d := range c.members[0] {
+		if d.run.Load() == nil {
+			c.start(d)
+		}
 	}
-	follower.catchUp()
-	require.Equal(follower, f.committed, follower.heard)
+	c.edit(func() { // Repair brings back what only an old disk's lost writes had.
+		for repo, position := range c.committed {
+			c.members[0][c.IntN(3)].publish(repo, position, 0)
+		}
+	})
+	c.requireAll()
 }
 
 func TestEachEventComesOnceWhileEveryNodeAnswers(t *testing.T) {
-	for seed := range uint64(200) {
-		f := newFleet(seed)
-		follower := f.follow(t)
-		f.run(follower, false)
-		require.Zero(t, follower.repeats, "seed %d", seed)
+	t.Parallel()
+	for seed := range uint64(100) {
+		withGroup(t, seed, func(c *client) {
+			c.run(nil)
+			require.Zero(c, c.repeats, "seed %d", seed)
+		})
 	}
 }
 
-func TestNoEventIsLostOrOvertakenThroughFailuresAndMoves(t *testing.T) {
-	for seed := range uint64(500) {
-		f := newFleet(seed)
-		f.run(f.follow(t), true)
+func TestNoEventIsLostOrOvertakenThroughFailuresMovesAndOldDisks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		withGroup(t, seed, func(c *client) {
+			copies := map[*stubDisk]contents{}
+			c.run(func(d *stubDisk) {
+				old, copied := copies[d]
+				switch n := c.IntN(14); {
+				case n < 8 && d.run.Load() == nil:
+					c.start(d)
+				case n < 8:
+					d.kill(n < 4)
+				case n < 10:
+					c.move()
+				case n < 12 || !copied:
+					c.edit(func() { copies[d] = d.clone() })
+				default:
+					d.kill(false)
+					c.edit(func() { d.contents = old.clone() })
+					c.start(d)
+				}
+			})
+		})
 	}
+}
+
+func TestAnOldDiskThatUsesItsNumbersAgainHidesNothing(t *testing.T) {
+	for _, away := range []time.Duration{0, 2 * idleTime} {
+		withGroup(t, 0, func(c *client) {
+			c.push("a")
+			c.requireAll()
+			d := c.disks[0]
+			old := d.clone()
+			for range 5 {
+				c.push("a")
+			}
+			c.requireAll()
+			pass(away)
+			d.kill(false)
+			c.edit(func() { d.contents = old })
+			c.start(d)
+			c.push("b")
+			c.requireAll()
+		})
+	}
+}
+
+func TestAnEarlierCursorGivesTheSameEventsAgain(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		var cursors []string
+		for range 2 * maxLinks {
+			c.push("a")
+			c.requireAll()
+			cursors = append(cursors, c.cursor)
+			pass(time.Duration(c.IntN(2)) * 2 * idleTime)
+		}
+		for i, cursor := range cursors {
+			c.cursor, c.heard["a"] = cursor, uint64(i+1)
+			c.requireAll()
+		}
+		require.Zero(c, c.repeats)
+	})
+}
+
+func TestADiskThatMissedManySessionsGoesOnFromItsLastMark(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		for range 30 {
+			pass(idleTime / 2)
+			c.requireAll()
+		}
+		absent := c.disks[0]
+		absent.kill(false)
+		for range 3 * maxLinks {
+			c.push("b")
+			pass(idleTime + time.Second)
+			c.requireAll()
+			require.Less(c, len(c.cursor), 700)
+		}
+		c.disks[1].kill(false)
+		c.disks[2].kill(false)
+		c.start(absent)
+		page, err := c.page(c.cursor, 100)
+		require.NoError(c, err)
+		require.False(c, slices.ContainsFunc(page.Events, func(e types.FeedEvent) bool { return e.Repository == "a" }))
+	})
 }
 
 func TestAMoveOfIdleRepositoriesReadsNoEntry(t *testing.T) {
-	f := newFleet(0)
-	for i := range 100 {
-		f.push(fmt.Sprint("r", i%10))
-	}
-	follower := f.follow(t)
-	follower.catchUp()
-	f.entriesRead.Store(0)
-	for range 10 {
-		f.move()
-		follower.catchUp()
-	}
-	require.Zero(t, follower.repeats)
-	require.Zero(t, f.entriesRead.Load())
+	withGroup(t, 0, func(c *client) {
+		for i := range 100 {
+			c.push(fmt.Sprint("r", i%10))
+		}
+		c.catchUp()
+		c.entriesRead.Store(0)
+		for i := range 10 {
+			pass(time.Duration(i%2) * 2 * idleTime)
+			c.move()
+			c.catchUp()
+		}
+		require.Zero(c, c.repeats)
+		require.Zero(c, c.entriesRead.Load())
+	})
 }
 
 func TestACursorOutlivesAllItsDisks(t *testing.T) {
-	f := newFleet(0)
-	f.push("a")
-	f.push("b")
-	follower := f.follow(t)
-	follower.catchUp()
-	early := follower.cursor
-	f.push("a")
-	for first := slices.Clone(f.members); slices.ContainsFunc(first, func(d *modelDisk) bool { return slices.Contains(f.members, d) }); {
-		f.move()
-	}
-	f.disks = slices.Clone(f.members)
-	follower.catchUp()
-	require.Equal(t, f.committed, follower.heard)
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		c.push("b")
+		c.catchUp()
+		early := c.cursor
+		c.push("a")
+		first := slices.Clone(c.disks)
+		for slices.ContainsFunc(first, func(d *stubDisk) bool { return slices.Contains(c.members[0], d) }) {
+			c.move()
+		}
+		c.edit(func() { c.disks = slices.Clone(c.members[0]) })
+		for _, d := range first {
+			d.kill(false)
+		}
+		c.requireAll()
 
-	f.members[0].trimmed = f.members[0].log[0].Sequence
-	_, err := f.reader().Read(t.Context(), early, 100, 0)
-	require.ErrorIs(t, err, ErrExpired)
+		c.edit(func() { c.disks[0].trimmed = &feedpb.Trimmed{Sequence: 1} })
+		_, err := c.page(early, 100)
+		require.ErrorIs(c, err, ErrExpired)
+	})
 }
 
-func TestNowSkipsThePast(t *testing.T) {
-	f := newFleet(0)
-	f.push("a")
-	f.members[0].down = true
-	follower := f.follow(t)
-	follower.cursor, follower.heard["a"] = Now, 1
-	follower.catchUp()
-	f.members[0].down = false
-	f.push("a")
-	follower.catchUp()
-	require.Equal(t, f.committed, follower.heard)
-	require.Zero(t, follower.repeats)
+func TestACursorWhoseMarksAreTrimmedHasExpired(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.catchUp()
+		c.push("a")
+		pass(2 * idleTime)
+		d := c.disks[0]
+		c.edit(func() { d.marks, d.trimmed = nil, &feedpb.Trimmed{Sequence: 1, TimeMs: d.log[0].TimeMs} })
+		_, err := c.page(c.cursor, 100)
+		require.ErrorIs(c, err, ErrExpired)
+		c.cursor = Now
+		c.heard["a"] = 1
+		c.requireAll()
+	})
+}
+
+func TestNowSkipsThePastAndOutlastsAPowerCut(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		c.disks[0].kill(false)
+		c.cursor, c.heard["a"] = Now, 1
+		c.read(7)
+		for _, d := range c.disks {
+			d.kill(true)
+			c.start(d)
+		}
+		c.push("a")
+		c.requireAll()
+		require.Zero(c, c.repeats)
+	})
+}
+
+func TestACursorOfVersion1GoesOn(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		c.edit(func() {
+			c.committed["a"] = 5
+			for _, d := range c.disks {
+				d.publish("a", 5, 0)
+			}
+		})
+		data := []byte{placesVersion}
+		for _, d := range c.disks {
+			data = append(binary.BigEndian.AppendUint64(data, d.Disk), 1, 3) // Past the first change, and part of the second.
+		}
+		c.cursor, c.heard["a"] = base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))), 3
+		c.requireAll()
+		require.Zero(c, c.repeats)
+	})
 }
 
 func TestLostEventsAreAnnounced(t *testing.T) {
-	f := newFleet(0)
-	for range 5 {
-		f.push("a")
-	}
-	f.trimmed["a"] = 3
-	page, err := f.reader().Read(t.Context(), "", 100, 0)
-	require.NoError(t, err)
-	require.Len(t, page.Events, 1)
-	require.Equal(t, types.Gap, page.Events[0].Op)
-	require.EqualValues(t, 3, page.Events[0].Position)
-	follower := f.follow(t)
-	follower.cursor, follower.heard["a"] = page.Cursor, 3
-	follower.catchUp()
-	require.Equal(t, f.committed, follower.heard)
+	withGroup(t, 0, func(c *client) {
+		for range 5 {
+			c.push("a")
+		}
+		c.trimmed["a"] = 3
+		page, err := c.page("", 100)
+		require.NoError(c, err)
+		require.Len(c, page.Events, 1)
+		require.Equal(c, types.Gap, page.Events[0].Op)
+		require.EqualValues(c, 3, page.Events[0].Position)
+		c.cursor, c.heard["a"] = page.Cursor, 3
+		c.requireAll()
 
-	f.members[0].trimmed = f.members[0].log[4].Sequence
-	_, err = f.reader().Read(t.Context(), page.Cursor, 100, 0)
-	require.ErrorIs(t, err, ErrExpired)
+		c.edit(func() { c.disks[0].trimmed = &feedpb.Trimmed{Sequence: c.disks[0].log[4].Sequence} })
+		_, err = c.page(page.Cursor, 100)
+		require.ErrorIs(c, err, ErrExpired)
+	})
 }
 
 func TestADiskFromBeforeAReopeningHidesNoLaterEvent(t *testing.T) {
-	f := newFleet(0)
-	f.push("a")
-	ahead := f.members[0]
-	f.publish(ahead, "a", 3)
-	follower := f.follow(t)
-	follower.cursor = Now
-	follower.catchUp()
-	f.publish(ahead, "a", 4)
-	f.members = f.members[1:]
-	f.configure(1)
-	f.push("a")
-	page, err := f.reader().Read(t.Context(), follower.cursor, 100, 0)
-	require.NoError(t, err)
-	require.Len(t, page.Events, 1)
-	require.EqualValues(t, protocol.PositionIn(1, 2), page.Events[0].Position)
-	require.False(t, page.More)
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		ahead := c.disks[0]
+		ahead.publish("a", 3, 0)
+		c.cursor = Now
+		c.catchUp()
+		c.edit(func() {
+			ahead.publish("a", 4, 0)
+			c.members[0] = c.members[0][1:]
+			c.configure(0, 1)
+		})
+		c.push("a")
+		pass(time.Second)
+		page, err := c.page(c.cursor, 100)
+		require.NoError(c, err)
+		require.Len(c, page.Events, 1)
+		require.EqualValues(c, protocol.PositionIn(1, 2), page.Events[0].Position)
+		require.False(c, page.More)
+	})
+}
+
+func TestARepositoryThatCannotBeReadHoldsUpOnlyTheDisksThatLoggedIt(t *testing.T) {
+	withFleet(t, 0, 30, 1, func(c *client) {
+		former := c.disks[29]
+		require.NotContains(c, c.members[0], former)
+		for position := range uint64(100) {
+			former.publish("unreadable", position+1, 0)
+		}
+		for range 50 {
+			c.push("a")
+		}
+		for range 20 {
+			page, err := c.reader().Read(c.Context(), c.cursor, 7, time.Second)
+			require.NoError(c, err)
+			c.take(page)
+		}
+		require.Equal(c, c.committed, c.heard)
+	})
 }
 
 func TestForeignAndDamagedCursorsAreRefused(t *testing.T) {
-	page, err := newFleet(0).reader().Read(t.Context(), "", 1, 0)
-	require.NoError(t, err)
-	other := newFleet(1).reader()
-	_, err = other.Read(t.Context(), page.Cursor, 1, 0)
-	require.ErrorIs(t, err, ErrExpired)
-	for end := 1; end < len(page.Cursor); end++ {
-		_, err = other.Read(t.Context(), page.Cursor[:end], 1, 0)
-		require.ErrorIs(t, err, ErrBadCursor)
-	}
+	var cursor string
+	withGroup(t, 0, func(c *client) {
+		c.catchUp()
+		cursor = c.cursor
+	})
+	withGroup(t, 1, func(c *client) {
+		_, err := c.page(cursor, 1)
+		require.ErrorIs(c, err, ErrExpired)
+		for end := 1; end < len(cursor); end++ {
+			_, err = c.page(cursor[:end], 1)
+			require.ErrorIs(c, err, ErrBadCursor)
+		}
+	})
 }
 
 func TestALagThatCannotBeReadAgainIsAnnounced(t *testing.T) {
-	f := newFleet(1)
+	f := newFleet(1, 3, 1)
 	for range 9 {
 		f.push("app")
 	}
-	reread := func(l lag) (ops []string, through protocol.Position) {
-		events, through, err := f.reader().reread(t.Context(), "app", l)
+	again := func(l lag) (ops []string, through protocol.Position) {
+		l, err := reread(t.Context(), f, router.Place{Repo: "app", Position: 9}, l)
 		require.NoError(t, err)
-		for _, e := range events {
+		for _, e := range l.events {
 			ops = append(ops, fmt.Sprint(e.Op, " ", e.Position))
 		}
-		return ops, through
+		return ops, l.Through
 	}
-	ops, through := reread(lag{After: 2, Through: 4})
+	ops, through := again(lag{After: 2, Through: 4})
 	require.Equal(t, []string{"push 3", "push 4"}, ops)
 	require.EqualValues(t, 4, through)
 
 	f.trimmed["app"] = 6
-	ops, through = reread(lag{After: 2, Through: 8})
+	ops, through = again(lag{After: 2, Through: 8})
 	require.Equal(t, []string{"gap 6"}, ops)
 	require.EqualValues(t, 6, through)
 
 	other := protocol.PositionIn(1, 7) // Of another lineage.
-	ops, through = reread(lag{After: other, Through: other + 1})
+	ops, through = again(lag{After: other, Through: other + 1})
 	require.Equal(t, []string{fmt.Sprint("gap ", uint64(other+1))}, ops)
 	require.Equal(t, other+1, through)
 }

@@ -1,66 +1,106 @@
 package store
 
 import (
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/store/db"
+	"quorate/internal/feed/feedpb"
+	"quorate/internal/git"
 )
+
+func (n *node) changesAfter(after uint64) (changes []*feedpb.Change) {
+	require.NoError(n.t, n.Sync())
+	require.NoError(n.t, n.changes.Changes(after, must(n.changes.Settled(n.ctx)), func(change *feedpb.Change) bool {
+		changes = append(changes, change)
+		return true
+	}))
+	return changes
+}
+
+// mark stores the end of the log as a session's place, and returns it.
+func (n *node) mark(link *feedpb.Link) uint64 {
+	require.NoError(n.t, n.Sync())
+	last := must(n.changes.Last(n.ctx))
+	require.NoError(n.t, n.changes.Mark(link, &feedpb.Place{Sequence: last}, false))
+	return last
+}
+
+func (n *node) marked(links ...*feedpb.Link) uint64 { return must(n.changes.Find(links)).GetSequence() }
 
 func TestTheChangeLogSaysWhereARepositoryStood(t *testing.T) {
 	n, client := started(t, Options{})
 	n.grow(demo, client, 3)
-	require.NoError(t, n.Sync())
-	page := must(n.Changes(t.Context(), 0, 100))
-	require.Len(t, page.Changes, int(n.row(demo).State.Position))
-	for i, change := range page.Changes {
+	changes := n.changesAfter(0)
+	require.Len(t, changes, int(n.row(demo).State.Position))
+	for i, change := range changes {
 		require.EqualValues(t, []uint64{uint64(i), uint64(i + 1)}, []uint64{change.From, change.To})
-		require.Equal(t, change.To, must(n.PositionAt(demo, change.Sequence)))
+		require.Equal(t, change.To, must(n.changes.PositionAt(demo, change.Sequence)))
 	}
-	require.Zero(t, must(n.PositionAt(demo, 0)))
+	require.Zero(t, must(n.changes.PositionAt(demo, 0)))
 
 	// A number is not used twice, even if the change that had it is gone.
+	last := changes[len(changes)-1].Sequence
 	require.NoError(t, n.trimChanges(time.Now().Add(time.Hour)))
 	n.restart()
 	n.grow(demo, client, 1)
-	require.NoError(t, n.Sync())
-	later := must(n.Changes(t.Context(), 0, 100))
-	require.Equal(t, page.Last, later.Trimmed)
-	require.Len(t, later.Changes, 1)
-	require.Greater(t, later.Last, page.Last)
+	require.Equal(t, last, must(n.changes.Trimmed()).Sequence)
+	require.Len(t, n.changesAfter(0), 1)
+	require.Len(t, n.changesAfter(last), 1)
 }
 
 func TestAChangeWaitsForThoseWithLowerNumbers(t *testing.T) {
 	n, client := started(t, Options{})
 	require.NoError(t, n.Sync())
-	seen := must(n.Changes(t.Context(), 0, 100)).Last
-	slow := n.changes.begin()
+	seen := must(n.changes.Last(t.Context()))
+	failed := n.db.NewBatch()
+	defer failed.Close()
+	slow := n.changes.Begin(failed, "other", 0, 1)
 	n.grow(demo, client, 1)
-	require.NoError(t, n.Sync())
-	require.Empty(t, must(n.Changes(t.Context(), seen, 100)).Changes)
-	n.changes.end(slow)
-	require.Len(t, must(n.Changes(t.Context(), seen, 100)).Changes, 1)
+	require.Empty(t, n.changesAfter(seen))
+	n.changes.End(slow)
+	require.Len(t, n.changesAfter(seen), 1)
 }
 
-func TestAnOldDiskUsesNoNumberThatAReaderHasSeen(t *testing.T) {
+func TestAnOldDiskHasNoMarkPastItsLaterChanges(t *testing.T) {
 	n, client := started(t, Options{})
-	before := n.changes.last
-	n.grow(demo, client, 3)
-	require.NoError(t, n.Sync())
-	seen := must(n.Changes(t.Context(), before, 100))
-
-	// The disk forgets those changes, as a copy from before them would have.
-	require.NoError(t, n.write(durably, func(b db.Batch) error {
-		for _, change := range seen.Changes {
-			b.Delete(db.ChangeKey(change.Sequence))
-			b.Delete(db.RepoChangeKey(change.Repo, change.Sequence))
-		}
-		return nil
-	}))
-	n.restart()
 	n.grow(demo, client, 1)
-	require.NoError(t, n.Sync())
-	require.Len(t, must(n.Changes(t.Context(), seen.Last, 100)).Changes, 1)
+	n.mark(&feedpb.Link{Id: 1, Page: 1})
+	require.NoError(t, n.Close())
+	old := t.TempDir()
+	require.NoError(t, os.CopyFS(old, os.DirFS(n.options.Dir)))
+	n.restart()
+	n.grow(demo, client, 3)
+	latest := &feedpb.Link{Id: 1, Page: 2}
+	require.Equal(t, n.mark(latest), n.marked(latest))
+
+	back := newNode(t, Options{Dir: old})
+	back.create("other", git.SHA1)
+	require.Len(t, back.changesAfter(back.marked(latest)), 1)
+	const releasedNumbers = 1 << 40 // A cursor of version 1 counts a disk's changes.
+	require.Len(t, back.changesAfter(releasedNumbers), len(back.changesAfter(0)))
+}
+
+func TestAMarkIsFoundByItsSessionAndKeptWhileItIsOfUse(t *testing.T) {
+	n, client := started(t, Options{})
+	link := func(id, page uint64) *feedpb.Link { return &feedpb.Link{BeganMs: 1, Id: id, Page: page} }
+	young := &feedpb.Link{BeganMs: time.Now().Add(time.Hour).UnixMilli(), Id: 4}
+	first := n.mark(link(1, 2))
+	n.mark(link(2, 0))
+	n.mark(link(3, 0))
+	n.mark(young)
+	n.grow(demo, client, 1)
+	second := n.mark(link(1, 5))
+	n.mark(link(3, 1))
+	require.Zero(t, n.marked(link(1, 1), link(9, 9)))
+	require.Equal(t, first, n.marked(link(9, 9), link(1, 4), link(3, 1)))
+	require.Equal(t, second, n.marked(link(1, 1<<64-1)))
+
+	require.NoError(t, n.trimChanges(time.Now().Add(time.Hour)))
+	require.Zero(t, n.marked(link(1, 4), link(2, 9), link(3, 0)))
+	require.Equal(t, second, n.marked(link(1, 5)))
+	require.Equal(t, second, n.marked(link(3, 1)))
+	require.Equal(t, first, n.marked(young), "only this mark can show that the cursor has expired")
 }

@@ -10,6 +10,7 @@
 //	wal, db      the log, and the database that follows it
 //	refs         references, read from the database as they are needed
 //	objects      the way of an object from the log to a pack
+//	changelog    every move of a position, for the feed
 //	staged       large packs that no repository has yet
 //	ancestry     the commits that a push advertisement names
 //	gitdir       stock Git, in throw-away repositories
@@ -40,6 +41,7 @@ import (
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
 	"quorate/internal/memory"
+	"quorate/internal/store/changelog"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
@@ -72,7 +74,7 @@ type Store struct {
 	staged     *staged.Area
 	families   [familyLocks]family
 	keeper     keeper
-	changes    changeLog
+	changes    *changelog.Log
 	objects    *objects.Shared
 	graph      *graph.Cache
 	sharedDirs sharedDirs

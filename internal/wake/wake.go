@@ -8,6 +8,9 @@ import (
 
 // After waits for d, and returns an error if ctx ends first or has ended.
 func After(ctx context.Context, d time.Duration) error {
+	if d <= 0 { // This also avoids a crash of the race detector under synctest (golang/go#78156).
+		return ctx.Err()
+	}
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():

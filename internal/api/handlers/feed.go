@@ -24,12 +24,9 @@ func (s *Server) readFeedByPost(c *call) error {
 
 func (s *Server) feedPage(c *call, cursor string) error {
 	wait, waitErr := c.wait()
-	limit, err := c.limit(feed.MaxPage)
+	limit, err := c.limitOr(feed.MaxPage, feed.MaxPage)
 	if err := cmp.Or(waitErr, err); err != nil {
 		return err
-	}
-	if c.query("limit") == "" {
-		limit = types.MaxPage
 	}
 	page, err := s.Feed.Read(c.Context(), cursor, limit, wait)
 	err = cmp.Or(c.checkRights(), err)

@@ -93,11 +93,8 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		return nil
 	}
 
-	hooks.Feed = &feed.Reader{
-		Nodes: feed.Remote(nodes), Cluster: cluster, ClusterID: ctl.View().Cluster().GetId(), Map: ctl.Map(), Up: up,
-		Disks: func() []protocol.Peer { return ctl.View().Disks() },
-	}
-	go hooks.Run(ctx, cfg.Name, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
+	hooks.Feed = &feed.Reader{Nodes: feed.Remote(nodes), Up: up, Disks: func() []protocol.Peer { return ctl.View().Disks() }}
+	go hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
 
 	g := assemble(options{
 		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,

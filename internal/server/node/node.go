@@ -302,11 +302,13 @@ func (n *node) serveStreams(port net.Listener) (stop func()) {
 	reader := reads.NewService(opener, n.jobs, reads.CacheBytes)
 	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
+	events, stopFeed := n.newFeed()
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Jobs: n.jobs}, &copier.Service{Views: opener, Jobs: n.jobs},
-		&inspect.Service{Views: opener, Jobs: n.jobs, Groups: n.listed, ControlTables: n.control.Tables}, &feed.Service{Log: n.store})
+		&inspect.Service{Views: opener, Jobs: n.jobs, Groups: n.listed, ControlTables: n.control.Tables}, events)
 	go func() { n.stop(server.Serve(port)) }()
 	return func() {
 		server.Close()
+		stopFeed()
 		reader.Close()
 		opener.Close()
 	}

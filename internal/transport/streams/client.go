@@ -216,6 +216,7 @@ func (c *Client) connect(to route) (*connection, error) {
 			MinConnectTimeout: missedPings * PingTimeout,
 		}),
 		grpc.WithIdleTimeout(idleFor),
+		grpc.WithReadBufferSize(0), // TLS has a buffer already, and a second would take 32 KB for each node.
 		grpc.WithStaticStreamWindowSize(int32(to.window)),
 		grpc.WithStaticConnWindowSize(connectionWindow),
 		// The usual codec refuses names that are not UTF-8, which Git allows.
