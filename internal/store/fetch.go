@@ -26,44 +26,58 @@ func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget
 	return v.confirmed(v.round(request, budget, reachTestIn(ctx)))
 }
 
-// round answers a fork's reader, and one who may not see everything, as if what they cannot reach were not stored.
+// round answers as if what the reader may not have were not stored.
 func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached reachTest) (*pb.Fetched, error) {
-	request, unknown, err := v.confine(request, budget, unreached)
-	if err != nil {
-		return nil, err
-	} else if unknown != nil {
-		return &pb.Fetched{Unknown: unknown}, nil
-	}
-	hides := !request.SeeHidden && len(v.state.meta().GetSettings().GetHiddenFromFetch()) > 0
-	if !hides && !protocol.IsFork(v.state.meta()) {
+	meta := v.state.meta()
+	hides := !request.SeeHidden && len(meta.GetSettings().GetHiddenFromFetch()) > 0
+	guarded := hides || protocol.IsFork(meta)
+	if !guarded && !request.Confined {
 		return fetch.Round(v.state.source(), request, v, budget)
 	}
+	if budget == fetch.Small {
+		// This replica may be behind, and must not send the gateway on to a stream. The gateway shows only a stream's refusal.
+		if absent, err := sift(v.state.source(), request.Wants, false); err != nil {
+			return nil, err
+		} else if len(absent) > 0 {
+			return &pb.Fetched{Unknown: absent[0]}, nil
+		}
+	}
 	repo := v.browsable(!hides)
-	// Deltas against a have would show what it holds.
-	haves, err := v.reachedCommits(repo, request.Haves, unreached)
+	withheld, err := v.withheld(repo, request, hides, budget, unreached)
 	if err != nil {
 		return nil, err
 	}
-	// Deepening sends the parents of shallow commits, so those count as much as wants.
-	ids, err := unreached(repo, slices.Collect(maps.Keys(git.SetOf(slices.Concat(request.Wants, request.Shallows)))))
-	if err == nil && !hides { // A replaced value does not say whether its reference was hidden.
-		ids, err = v.beyondReplaced(repo, ids, unreached)
-	}
-	if err != nil {
-		return nil, err
-	}
-	isUnreached := func(id []byte) bool {
-		_, found := slices.BinarySearchFunc(ids, git.IDOf(id), git.ID.Compare)
-		return found
-	}
-	if i := slices.IndexFunc(request.Wants, isUnreached); i >= 0 {
+	if i := slices.IndexFunc(request.Wants, withheld.Has); i >= 0 {
 		return &pb.Fetched{Unknown: request.Wants[i]}, nil
 	}
-	request = request.CloneVT()
-	request.Haves, request.Shallows = haves, slices.DeleteFunc(request.Shallows, isUnreached)
-	// Tags are indexed without their names. Git asks for those that it was told of and did not get.
-	request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(v.state.meta().GetSettings()))
+	// Deltas against a have would show what it holds. And a have that leads to a withheld commit does not say what the reader has.
+	if guarded || len(withheld) > 0 {
+		request = request.CloneVT()
+		request.Shallows = slices.DeleteFunc(request.Shallows, withheld.Has)
+		if request.Haves, err = v.reachedCommits(repo, request.Haves, unreached); err != nil {
+			return nil, err
+		}
+		// Tags are indexed without their names. Git asks for those that it was told of and did not get.
+		request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(meta.GetSettings()))
+	}
 	return fetch.Round(v.state.source(), request, visibleRefs{v, repo.Hidden}, budget)
+}
+
+// withheld returns those of a request's wants and shallow commits that the reader may not have, whether they are stored or not.
+func (v *View) withheld(repo *browse.Repo, request *pb.Fetch, hides bool, budget fetch.Budget, unreached reachTest) (git.IDSet, error) {
+	var foreign, gone []git.ID
+	var err error
+	if hides || protocol.IsFork(v.state.meta()) {
+		// Deepening sends the parents of shallow commits, so those count as much as wants.
+		foreign, err = unreached(repo, slices.Collect(maps.Keys(git.SetOf(slices.Concat(request.Wants, request.Shallows)))))
+	}
+	if err == nil && !hides { // A replaced value does not say whether its reference was hidden.
+		foreign, err = v.beyondReplaced(repo, foreign, unreached)
+	}
+	if err == nil && !hides && request.Confined {
+		gone, err = v.gone(request, budget, unreached)
+	}
+	return git.SetOf(rawIDs(append(foreign, gone...))), err
 }
 
 // reachTest returns, in order, those of ids that no visible reference reaches.

@@ -59,10 +59,22 @@ func TestAConfinedReaderGetsWhatWasReplacedOnlyWithinTheGrace(t *testing.T) {
 			require.True(t, serves(id, false), "%s", id)
 		}
 	}
-	lazy := client.ID(old.String() + ":file")
-	check([]git.ID{tip, base, recent, recentParent, lazy}, []git.ID{old, oldParent, tag})
+	withContents := func(commits ...git.ID) (ids []git.ID) {
+		for _, id := range commits {
+			ids = append(ids, id, client.ID(id.String()+":"), client.ID(id.String()+":file"))
+		}
+		return ids
+	}
+	served, refused := withContents(tip, base, recent, recentParent), append(withContents(old, oldParent), tag)
+	check(served, refused)
 	n.restart()
-	check([]git.ID{tip, base, recent, recentParent, lazy}, []git.ID{old, oldParent, tag})
+	check(served, refused)
+
+	absent := gittest.Hash(git.SHA1, gittest.Blob("never stored"))
+	for _, id := range refused[1:3] { // A folder and a file.
+		require.Equal(t, absent.Bytes(), ask(&pb.Fetch{Wants: rawIDs([]git.ID{absent, id}), Confined: true}).Unknown)
+		require.Empty(t, ask(&pb.Fetch{Wants: rawIDs([]git.ID{tip}), Haves: rawIDs([]git.ID{id})}).Common)
+	}
 
 	unshallowed := ask(&pb.Fetch{
 		Wants: rawIDs([]git.ID{tip}), Shallows: rawIDs([]git.ID{old, tip}), Deepen: &pb.Deepen{Depth: math.MaxInt32}, Confined: true,

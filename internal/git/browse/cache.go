@@ -90,6 +90,9 @@ type index struct {
 	octopusParents atomic.Int64
 	// adding lets one request read a long history while the others wait for it.
 	adding sync.Mutex
+	// contents is nil until a tree or a blob is asked for by id. Listing lets one request have Git list them.
+	contents atomic.Pointer[contents]
+	listing  sync.Mutex
 
 	mu sync.Mutex
 	// hints names, for a commit off the default branch, a reference that once reached it.
@@ -114,7 +117,7 @@ func (x *index) setHint(c graph.Commit, ref string) {
 func (x *index) memoryBytes() int64 {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.MemoryBytes() + int64(len(x.hints)*hintBytes)
+	return x.MemoryBytes() + int64(len(x.hints)*hintBytes) + x.contents.Load().memoryBytes()
 }
 
 func (c *Cache) index(name string) *index {

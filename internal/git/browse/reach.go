@@ -1,7 +1,6 @@
 package browse
 
 import (
-	"bufio"
 	"context"
 	"maps"
 	"math"
@@ -10,14 +9,10 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
-	"quorate/internal/git/stock"
 )
 
-// maxSearchedTrees bounds the search of the default branch's files, after which Git's is quicker.
-const maxSearchedTrees = 2000
-
 // Unreached returns those of ids that no visible reference reaches, whether they are stored or not.
-// The answer is exact. Commits and references' values are judged in process.
+// The answer is exact. It takes a run of Git only for a tree, a blob or a tag that is hard to find, or is not reached.
 func (repo *Repo) Unreached(ctx context.Context, ids []git.ID) ([]git.ID, error) {
 	return repo.newReader(ctx).unreachedIDs(ids)
 }
@@ -30,13 +25,20 @@ func (repo *Repo) SmallUnreached(ids []git.ID) ([]git.ID, error) {
 func (r *reader) unreachedIDs(ids []git.ID) ([]git.ID, error) {
 	defer r.Close()
 	defer r.chargeIndex()
-	// Most of what fetchers ask for is the value of a reference, which needs nothing read.
+	if len(ids) == 0 {
+		return nil, nil
+	}
 	left := objectSet{}
 	for _, id := range ids {
 		left[id] = git.None
 	}
-	if _, err := r.strikeTips(left); err != nil {
-		return nil, err
+	// A fetcher mostly asks either for the values of references, which need nothing read, or only for files and folders.
+	first, err := r.stored(ids[0])
+	if err == nil && first.kind != git.Tree && first.kind != git.Blob {
+		_, err = r.strikeTips(left)
+	}
+	if err != nil {
+		return nil, r.source.Explain(err)
 	}
 	var present []object
 	for id := range left {
@@ -81,17 +83,15 @@ func (r *reader) unreached(objects []object) (objectSet, error) {
 			left[o.id] = o.kind
 		}
 	}
-	if left.has(git.Tree, git.Blob) {
-		if err := r.strikeHeadFiles(left); err != nil {
-			return nil, err
-		}
-	}
-	if len(left) == 0 {
-		return nil, nil
+	if err := r.searchFiles(left, (*searcher).searchNear); err != nil || len(left) == 0 {
+		return nil, err
 	}
 	tips, err := r.strikeTips(left)
 	if err == nil && left.has(git.Commit) {
 		err = r.strikeAncestors(left, tips)
+	}
+	if err == nil {
+		err = r.searchFiles(left, func(s *searcher) error { return s.searchFrom(tips) })
 	}
 	if err == nil && left.has(git.Tree, git.Blob, git.Tag) {
 		err = r.strikeListed(left, tips)
@@ -99,7 +99,7 @@ func (r *reader) unreached(objects []object) (objectSet, error) {
 	return left, err
 }
 
-// isNear reports whether the default branch reaches a commit, or the reference that did so the last time.
+// isNear is reachesNear for an object of any kind.
 func (r *reader) isNear(o object) (bool, error) {
 	if o.kind != git.Commit {
 		return false, nil
@@ -108,6 +108,11 @@ func (r *reader) isNear(o object) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	return r.reachesNear(c)
+}
+
+// reachesNear reports whether the default branch reaches a commit, or the reference that did so the last time.
+func (r *reader) reachesNear(c graph.Commit) (bool, error) {
 	trunk, err := r.trunk()
 	if err != nil || trunk.Has(c) {
 		return err == nil, err
@@ -226,47 +231,14 @@ func (r *reader) strikeAncestors(left objectSet, tips []*pb.Ref) error {
 	return nil
 }
 
-// strikeHeadFiles removes from left the files and folders at the tip of the default branch.
-func (r *reader) strikeHeadFiles(left objectSet) error {
-	tip, found, err := r.commitOfRef("HEAD")
-	if !found {
-		return err
-	}
-	trees, seen := []git.ID{r.history().Tree(tip)}, map[git.ID]bool{}
-	delete(left, trees[0])
-	for i := 0; i < len(trees) && len(left) > 0; i++ {
-		data, err := git.ReadAs(r, trees[i], git.Tree)
-		if err != nil {
-			return err
-		}
-		for c := r.Format().Entries(data); c.Exists(); c.Next() {
-			id := c.ID()
-			if c.Kind() != git.None { // A submodule names a commit without reaching it.
-				delete(left, id)
-			}
-			if c.Kind() == git.Tree && !seen[id] && len(trees) < maxSearchedTrees {
-				trees, seen[id] = append(trees, id), true
-			}
-		}
-	}
-	return nil
-}
-
 // strikeListed removes from left whatever Git lists as reached by tips.
 func (r *reader) strikeListed(left objectSet, tips []*pb.Ref) error {
-	wants := make([][]byte, len(tips))
+	ids := make([]git.ID, len(tips))
 	for i, ref := range tips {
-		wants[i], r.needs = ref.Id, append(r.needs, git.IDOf(ref.Id))
+		ids[i] = git.IDOf(ref.Id)
 	}
-	if len(wants) == 0 {
-		return nil
-	}
-	return r.readGit(stock.Revisions(wants, nil), func(out *bufio.Reader) error {
-		lines := bufio.NewScanner(out)
-		for len(left) > 0 && lines.Scan() {
-			id, _ := r.Format().ParseID(lines.Bytes())
-			delete(left, id)
-		}
-		return lines.Err()
-	}, "rev-list", "--objects", "--no-object-names", "--use-bitmap-index", "--stdin")
+	return r.listObjects(ids, func(id git.ID) bool {
+		delete(left, id)
+		return len(left) > 0
+	})
 }

@@ -73,7 +73,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 		return err
 	}
 	s.budget.Objects = budget.Objects
-	answer.Common = rest.Haves[len(answer.Unshallow):]
+	answer.Common = s.commitsAmong(rest.Haves)[len(answer.Unshallow):]
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
 		return err
 	}

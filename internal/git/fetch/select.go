@@ -142,7 +142,20 @@ func (s *selector) have(id git.ID) (known bool, err error) {
 	case git.Blob:
 		s.held[id] = true
 	}
-	return kind != git.None, err
+	// Git would leave out what a tree holds, and so confirm a guess at one that no reference reaches.
+	return kind != git.None && kind != git.Tree, err
+}
+
+// commitsAmong returns the commits among the stored haves. To acknowledge a blob would confirm a guess at a deleted file.
+func (s *selector) commitsAmong(haves [][]byte) [][]byte {
+	if len(haves) == len(s.common) {
+		return haves
+	}
+	commits := make([][]byte, len(s.common))
+	for i, id := range s.common {
+		commits[i] = id.Append(nil)
+	}
+	return commits
 }
 
 func (s *selector) isParentOfLastCommon(id git.ID) bool {

@@ -26,6 +26,13 @@ func (s *Set) Add(c Commit) bool {
 	return isNew
 }
 
+// Remove takes c out of the set.
+func (s Set) Remove(c Commit) {
+	if s.Has(c) {
+		s[c/64] &^= 1 << (c % 64)
+	}
+}
+
 // ancestors is a commit and all that it reaches.
 type ancestors struct {
 	tip Commit

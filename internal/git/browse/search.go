@@ -1,0 +1,252 @@
+package browse
+
+import (
+	"bufio"
+	"errors"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/stock"
+)
+
+// maxSearchReads bounds the trees that one question reads to find files, after which it is left to Git.
+const maxSearchReads = 200_000
+
+var errSearchedEnough = errors.New("the search for files has used up its share of work")
+
+// searcher strikes from left the trees and blobs that it finds in visible commits. It may miss some, but is never wrong.
+type searcher struct {
+	*reader
+	left objectSet
+	// tip is the default branch's commit, and reached is all the commits that it reaches.
+	tip     graph.Commit
+	reached graph.Set
+	known   *contents
+}
+
+// searchFiles runs a search for the trees and blobs in left. It does nothing if there are none, or if there is no default branch.
+func (r *reader) searchFiles(left objectSet, search func(*searcher) error) error {
+	if !left.has(git.Tree, git.Blob) {
+		return nil
+	}
+	tip, found, err := r.commitOfRef("HEAD")
+	if !found {
+		return err
+	}
+	s := &searcher{reader: r, left: left, tip: tip, reached: r.history().Ancestors(tip), known: r.history().contents.Load()}
+	if s.known == nil || !s.reached.Has(s.known.base) {
+		err = s.readTip()
+	}
+	if err == nil {
+		err = search(s)
+	}
+	if errors.Is(err, errOutgrown) {
+		if err := s.listTrunk(); err != nil {
+			return err
+		}
+		err = search(s)
+	}
+	if errors.Is(err, errOutgrown) || errors.Is(err, errSearchedEnough) || errors.As(err, new(*failure)) {
+		return nil
+	}
+	return err
+}
+
+// searchNear looks at what is known, and at the default branch's new commits. It reads no reference but those of hints.
+func (s *searcher) searchNear() error {
+	for id, holder := range s.holders() {
+		near, err := s.reachesNear(holder)
+		if err != nil {
+			return err
+		}
+		if near {
+			delete(s.left, id)
+		}
+	}
+	return s.readCommits([]graph.Commit{s.tip}, s.known.history)
+}
+
+// searchFrom looks at all the commits that tips reach.
+func (s *searcher) searchFrom(tips []*pb.Ref) error {
+	h, holders, lost := s.history(), s.holders(), objectSet{}
+	for _, holder := range holders {
+		lost[h.ID(holder)] = git.Commit
+	}
+	if err := s.strikeAncestors(lost, tips); err != nil {
+		return err
+	}
+	for id, holder := range holders {
+		if _, isLost := lost[h.ID(holder)]; !isLost {
+			delete(s.left, id)
+		}
+	}
+	if len(s.left) == 0 {
+		return nil
+	}
+	var starts []graph.Commit
+	for _, ref := range tips {
+		c, found, err := s.commitOf(target(ref))
+		if err != nil {
+			return err
+		}
+		if found {
+			starts = append(starts, c)
+		}
+	}
+	if s.known.listed == nil {
+		return s.readCommits(starts, nil)
+	}
+	return s.readCommits(starts, s.known.history)
+}
+
+// holders returns the commits that are known to have what is left.
+func (s *searcher) holders() map[git.ID]graph.Commit {
+	holders := map[git.ID]graph.Commit{}
+	for id := range s.left {
+		if holder, found := s.known.holder(id); found {
+			holders[id] = holder
+		}
+	}
+	return holders
+}
+
+// readTip starts the repository's contents afresh with the files at the tip of the default branch, which most checkouts ask for.
+func (s *searcher) readTip() error {
+	replaced := s.known
+	s.known = newContents(s.tip, s.reached, nil)
+	err := s.readTree(s.history().Tree(s.tip), git.ID{}, s.tip)
+	if err == nil {
+		s.history().contents.CompareAndSwap(replaced, s.known)
+	}
+	return err
+}
+
+// readCommits reads what the commits that starts reach add to their first parents, the newest first, until nothing is left.
+// It passes over those in done, which has the ancestors of all its commits.
+func (s *searcher) readCommits(starts []graph.Commit, done graph.Set) error {
+	h := s.history()
+	queue := h.ByDate()
+	for _, c := range starts {
+		queue.Push(c)
+	}
+	var parents []graph.Commit
+	for queue.Len() > 0 && len(s.left) > 0 {
+		c := queue.Pop()
+		if done.Has(c) {
+			continue
+		}
+		parents = h.AppendParents(parents[:0], c)
+		for _, parent := range parents {
+			queue.Push(parent)
+		}
+		if err := s.readCommit(c, parents); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *searcher) readCommit(c graph.Commit, parents []graph.Commit) error {
+	if err := s.step(); err != nil || s.known.hasRead(c) {
+		return err
+	}
+	onTrunk := s.reached.Has(c)
+	if onTrunk && s.known.isDueForListing() {
+		return errOutgrown
+	}
+	var former git.ID
+	if len(parents) > 0 {
+		former = s.history().Tree(parents[0])
+	}
+	if err := s.readTree(s.history().Tree(c), former, c); err != nil {
+		return err
+	}
+	s.known.markRead(c, onTrunk)
+	return nil
+}
+
+// readTree notes that c has a tree, and whatever is in that and not in the same place in former.
+// The tree is noted last, so one that has a holder has been read to its end.
+func (s *searcher) readTree(tree, former git.ID, c graph.Commit) error {
+	if tree == former || s.isHeld(tree, c) {
+		return nil
+	}
+	if s.reads > maxSearchReads {
+		return errSearchedEnough
+	}
+	now, before, err := s.keepTrees(tree, former)
+	defer s.drop(len(now) + len(before))
+	if err != nil {
+		return err
+	}
+	for was, is := range s.Format().Changes(before, now) {
+		switch {
+		case is.Kind() == git.Tree:
+			err = s.readTree(is.ID(), was.ID(), c)
+		case is.Kind() == git.Blob && !s.isHeld(is.ID(), c): // A submodule names a commit without reaching it.
+			err = s.known.add(is.ID(), c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.known.add(tree, c)
+}
+
+// isHeld strikes an object that c has. It reports whether the object's holder is c already, or is on the default branch, which lasts.
+func (s *searcher) isHeld(id git.ID, c graph.Commit) bool {
+	delete(s.left, id)
+	holder, found := s.known.holder(id)
+	return found && (holder == c || s.reached.Has(holder))
+}
+
+// listTrunk starts the repository's contents afresh with all that the default branch reaches. Git reads that from its bitmaps.
+func (s *searcher) listTrunk() error {
+	if s.small {
+		return git.ErrLarge
+	}
+	x := s.history()
+	x.listing.Lock()
+	defer x.listing.Unlock()
+	if latest := x.contents.Load(); latest != s.known && latest != nil && latest.listed != nil && s.reached.Has(latest.base) {
+		s.known = latest // Another question has listed it meanwhile.
+		return nil
+	}
+	listed := []key{}
+	err := s.listObjects([]git.ID{x.ID(s.tip)}, func(id git.ID) bool {
+		listed = append(listed, keyOf(id))
+		return len(listed) < maxListed
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(listed)
+	s.known = newContents(s.tip, s.reached, listed)
+	x.contents.Store(s.known)
+	return nil
+}
+
+// listObjects calls each, until it returns false, for the objects that Git lists as reached by tips.
+func (r *reader) listObjects(tips []git.ID, each func(git.ID) (more bool)) error {
+	if len(tips) == 0 {
+		return nil
+	}
+	// The folder is that of this run alone, as a shared one may lack what a later run needs.
+	lister := r.repo.newReader(r.ctx)
+	defer lister.Close()
+	lister.small, lister.needs = r.small, tips
+	wants := make([][]byte, len(tips))
+	for i, id := range tips {
+		wants[i] = id.Append(nil)
+	}
+	return lister.readGit(stock.Revisions(wants, nil), func(out *bufio.Reader) error {
+		lines := bufio.NewScanner(out)
+		for more := true; more && lines.Scan(); {
+			id, _ := r.Format().ParseID(lines.Bytes())
+			more = each(id)
+		}
+		return lines.Err()
+	}, "rev-list", "--objects", "--no-object-names", "--use-bitmap-index", "--stdin")
+}
