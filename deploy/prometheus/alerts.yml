@@ -70,16 +70,14 @@ groups:
           summary: The slowest 1% of pushes take over 250 ms. Look at the disks and at the hottest references.
 
       - alert: QuorateOverloaded
-        expr: |
-          rate(quorate_gateway_busy_total[5m]) > 0 or rate(quorate_coordinator_overloads_total[5m]) > 0
-            or sum without (class) (rate(quorate_admission_refused_total[5m])) > 0
+        expr: rate(quorate_gateway_busy_total[5m]) > 0 or rate(quorate_coordinator_overloads_total[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: The process keeps refusing work for want of room. Add gateways or nodes, or raise the limits.
 
       - alert: QuorateRepositoryHeldBack
-        expr: sum(rate(quorate_admission_wait_seconds_sum{class=~"push|read"}[5m])) > 10
+        expr: sum(rate(quorate_gateway_waited_seconds_total[5m])) > 10
         for: 15m
         labels: {severity: ticket}
         annotations:

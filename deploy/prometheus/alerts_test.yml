@@ -236,8 +236,8 @@ tests:
   - name: fifty requests wait at any time
     interval: 1m
     input_series:
-      - {series: 'quorate_admission_wait_seconds_sum{class="upkeep"}', values: 0+9000x40}
-      - {series: 'quorate_admission_wait_seconds_sum{class="read"}', values: 0x20 3000+3000x20}
+      - {series: 'quorate_jobs_wait_seconds_sum{class="maintenance"}', values: 0+9000x40}
+      - {series: 'quorate_gateway_waited_seconds_total', values: 0x20 3000+3000x20}
     alert_rule_test:
       - {eval_time: 20m, alertname: QuorateRepositoryHeldBack, exp_alerts: []}
       - eval_time: 40m

@@ -20,3 +20,9 @@ var (
 func NewBudget(kind string, limit int64) *admission.Budget {
 	return admission.NewBudget(limit, heldBytes.WithLabelValues(kind), busyRefusals)
 }
+
+// NewGate returns a gate whose refusals count with the budgets'.
+func NewGate(o admission.GateOptions) *admission.Gate {
+	o.Refusals = busyRefusals
+	return admission.NewGate(o)
+}

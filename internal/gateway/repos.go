@@ -56,13 +56,15 @@ func (r *Repos) Format(s *Session) (git.Format, error) {
 
 // likelyState returns the state under the lease, or else any one replica's. It returns nil if there may be no quorum for what follows.
 func (r *Repos) likelyState(s *Session) (state *pb.State, _ error) {
-	if _, view := r.leased(s); view != nil {
-		return view.State, nil
-	}
-	if s.Stale != nil || !r.Cluster.Reachable(s.Repo) {
-		return nil, nil
-	}
+	// Even under the lease it passes the gate, as this is where a command can be refused before it has cost anything.
 	err := r.Cluster.Admit(s.Ctx, s.Repo, func() error {
+		if _, view := r.leased(s); view != nil {
+			state = view.State
+			return nil
+		}
+		if s.Stale != nil || !r.Cluster.Reachable(s.Repo) {
+			return nil
+		}
 		reading, err := r.Cluster.Cluster.Read(s.Ctx, router.Place{Repo: s.Repo}, &pb.Read{})
 		state = reading.GetState()
 		return err

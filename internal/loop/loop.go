@@ -5,12 +5,14 @@
 // One runner waits for all the sockets and timers, and runs the tasks that they make ready. More runners start only
 // when tasks queue, or when a task blocks. journal/one-loop.md has the measurements.
 //
-//	loop.go    the queue of tasks, and the runners
-//	task.go    tasks, and the Signal that they wait for
-//	poller.go  waiting for sockets and timers
-//	timer.go   timers
+//	loop.go      the runners
+//	queue.go     which task runs next
+//	load.go      how long tasks wait, and how many runners there may be
+//	task.go      tasks, and the Signal that they wait for
+//	poller.go    waiting for sockets and timers
+//	timer.go     timers
 //	watchdog.go  tasks that block without saying so
-//	conn.go    connections
+//	conn.go      connections
 //
 // A task is ordinary blocking code, and may run beside others, so it needs the usual locks. It waits for a Signal or a
 // Conn at no cost. Before it waits for anything else, such as a disk or a channel, or works for long, it calls Detach.
@@ -22,10 +24,13 @@
 package loop
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"quorate/internal/minheap"
 )
 
 const (
@@ -35,8 +40,6 @@ const (
 	pollGap = 200 * time.Microsecond
 	// yieldGap is how long a runner keeps its processor from other goroutines, once the runners have all the processors.
 	yieldGap = time.Millisecond
-	// delaySamples is about how many tasks' waits make up Delay.
-	delaySamples = 32
 )
 
 // scheduler is the one loop of a process. Like Go's own scheduler it is global, so that any code can call Detach.
@@ -47,7 +50,7 @@ type scheduler struct {
 	queue queue
 	// idle holds the tasks whose coroutines can be used again.
 	idle   []*task
-	timers timerHeap
+	timers minheap.Heap[*Timer]
 	// running has the runners whose tasks have not detached.
 	running []*runner
 	// starting is set from when a runner is started until it first runs.
@@ -56,11 +59,8 @@ type scheduler struct {
 	polling  bool
 	wakeAt   time.Duration
 	polledAt time.Duration
-	// delay is a moving mean of the tasks' waits in the queue, as of takenAt.
-	delay, takenAt time.Duration
-	// processors follows GOMAXPROCS.
-	processors int
-	watchdog   watchdog
+	load     load
+	watchdog watchdog
 }
 
 // runner is a goroutine that runs tasks.
@@ -73,7 +73,11 @@ var (
 	started = time.Now()
 	shared  scheduler
 	start   = sync.OnceFunc(func() {
-		shared.poller, shared.processors = newPoller(), runtime.GOMAXPROCS(0)
+		shared.mu.Lock()
+		defer shared.mu.Unlock()
+		shared.poller, shared.queue.accounts = newPoller(), map[string]*account{}
+		shared.countProcessors(now())
+		shared.load.eager, shared.load.most = 1, shared.load.processors
 		shared.watchdog.start(&shared)
 		shared.startRunner()
 	})
@@ -82,14 +86,24 @@ var (
 // now reads a monotonic clock that is never zero.
 func now() time.Duration { return time.Since(started) + 1 }
 
-// Go runs fn as a task, after those that are ready already. Any goroutine may call it.
-func Go(fn func()) {
+// Go runs fn as a task that has no account. Any goroutine may call it.
+func Go(fn func()) { GoFor("", fn) }
+
+// GoFor runs fn as a task, in an account's share of the time.
+func GoFor(account string, fn func()) {
 	start()
 	s := &shared
 	s.mu.Lock()
-	s.enqueue(s.newTask(fn), now())
+	s.enqueue(s.newTask(account, fn), now())
 	s.ensureRunner()
 	s.mu.Unlock()
+}
+
+// Charge gives the calling task an account, or none, from its next wait on. Outside a task it does nothing.
+func Charge(account string) {
+	if t := current(); t != nil {
+		t.nextAccount = account
+	}
 }
 
 // Detach lets the calling task block, or work for long: the other tasks go on without its runner.
@@ -101,21 +115,11 @@ func Detach() {
 		s.mu.Lock()
 		if s.release(t.runner) {
 			detached.Inc()
+			s.countDetached(t)
 			s.ensureRunner()
 		}
 		s.mu.Unlock()
 	}
-}
-
-// Delay returns how long tasks have lately waited for a thread. It falls to zero when none come.
-func Delay() time.Duration {
-	s := &shared
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.queue.len() == 0 && now()-s.takenAt > window {
-		return 0
-	}
-	return s.delay
 }
 
 // The methods below need mu.
@@ -132,6 +136,14 @@ func (s *scheduler) release(r *runner) bool {
 		s.running = slices.Delete(s.running, i, i+1)
 	}
 	return i >= 0
+}
+
+// countDetached notes that a running task has left the loop.
+func (s *scheduler) countDetached(t *task) {
+	if t.account != "" {
+		t.detachedFrom = s.queue.account(t.account)
+		t.detachedFrom.detached++
+	}
 }
 
 // ensureRunner sees to it that the queue and the sockets are served.
@@ -176,7 +188,7 @@ func (s *scheduler) run() {
 		case s.queue.len() == 0:
 			s.mu.Unlock()
 			return
-		case len(s.running)+1 >= s.processors && at-yieldedAt > yieldGap:
+		case len(s.running)+1 >= s.load.processors && at-yieldedAt > yieldGap:
 			s.running, r.task = append(s.running, r), nil
 			s.watchdog.postpone(at)
 			s.mu.Unlock()
@@ -192,12 +204,17 @@ func (s *scheduler) run() {
 
 // runNext runs the first task of the queue until it ends or waits. It releases mu meanwhile.
 func (s *scheduler) runNext(r *runner, at time.Duration) {
-	t := s.queue.pop()
-	t.state, t.runner, r.task = running, r, t
+	t := s.queue.pop(at)
+	if t == nil {
+		return
+	}
+	t.state, t.runner, t.begun, r.task = running, r, true, t
 	t.moves.Add(1)
-	s.delay, s.takenAt = s.delay+(at-t.readyAt-s.delay)/delaySamples, at
 	s.running = append(s.running, r)
-	if s.queue.len() > 0 && at-t.readyAt > spillAfter && len(s.running) < s.processors {
+	waited, l := at-t.readyAt, &s.load
+	l.delay, l.takenAt = l.delay+(waited-l.delay)/delaySamples, at
+	queues := s.queue.len() > 0 && waited > spillAfter
+	if queues && len(s.running) < l.most || len(s.running) < l.eager && (s.queue.len() > 0 || !s.polling) {
 		s.addRunner()
 	}
 	s.watchdog.postpone(at)
@@ -205,6 +222,18 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 	t.resume()
 	s.mu.Lock()
 	s.release(r)
+	s.endTurn(t, at)
+}
+
+// endTurn charges for the turn of a task that began at a time, and has now ended or waits.
+func (s *scheduler) endTurn(t *task, at time.Duration) {
+	if name := cmp.Or(t.account, t.nextAccount); t.detachedFrom != nil {
+		s.queue.charge(name, now()-at)
+		s.queue.reattach(t.detachedFrom)
+	} else if name != "" && s.load.delay > spillAfter {
+		s.queue.charge(name, now()-at)
+	}
+	t.account, t.detachedFrom = t.nextAccount, nil
 	switch {
 	case t.fn == nil:
 		s.retire(t)
@@ -219,43 +248,21 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 func (s *scheduler) poll(at time.Duration) {
 	var wakeAt time.Duration
 	if s.queue.len() == 0 {
-		wakeAt = s.poller.limitSleep(at, s.timers.next())
+		wakeAt = s.poller.limitSleep(at, s.nextTimer())
 		if len(s.running) == 0 {
 			wakeAt = s.watchdog.beforeSleep(at, wakeAt, s.poller.isBusy())
 		}
 	}
 	s.polling, s.wakeAt = true, wakeAt
+	processors := s.load.processors
 	s.mu.Unlock()
-	events := s.poller.wait(at, wakeAt)
+	events := s.poller.wait(at, wakeAt, processors)
 	s.mu.Lock()
 	s.wakeAt = 0
 	s.mu.Unlock()
 	s.poller.dispatch(events)
 	s.mu.Lock()
-	s.polling, s.polledAt, s.processors = false, now(), s.poller.processors
+	s.polling, s.polledAt = false, now()
+	s.measure(s.polledAt)
 	s.fireTimers(s.polledAt)
-}
-
-// queue is a ring of tasks, first in, first out.
-type queue struct {
-	ring        []*task
-	first, size int
-}
-
-func (q *queue) len() int { return q.size }
-
-func (q *queue) push(t *task) {
-	if q.size == len(q.ring) {
-		grown := make([]*task, max(2*q.size, 64))
-		copy(grown[copy(grown, q.ring[q.first:]):], q.ring[:q.first])
-		q.ring, q.first = grown, 0
-	}
-	q.ring[(q.first+q.size)%len(q.ring)] = t
-	q.size++
-}
-
-func (q *queue) pop() *task {
-	t := q.ring[q.first]
-	q.ring[q.first], q.first, q.size = nil, (q.first+1)%len(q.ring), q.size-1
-	return t
 }

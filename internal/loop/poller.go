@@ -3,7 +3,6 @@ package loop
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -41,7 +40,6 @@ type poller struct {
 
 	windowBegan time.Duration
 	wakes       int
-	processors  int
 
 	mu sync.Mutex
 	// watchers is by file descriptor.
@@ -63,7 +61,7 @@ func newTimerFD() int {
 func newPoller() *poller {
 	p := &poller{
 		epoll: must(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), bell: must(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)),
-		alarm: newTimerFD(), alarmAt: never, processors: runtime.GOMAXPROCS(0),
+		alarm: newTimerFD(), alarmAt: never,
 	}
 	must(0, unix.SetNonblock(p.epoll, true)) // Go polls only such a file.
 	// The set is edge-triggered, so neither is ever read.
@@ -121,11 +119,10 @@ func (p *poller) limitSleep(at, timer time.Duration) time.Duration {
 }
 
 // wait returns the events that there are, or that come by wakeAt.
-func (p *poller) wait(at, wakeAt time.Duration) []unix.EpollEvent {
+func (p *poller) wait(at, wakeAt time.Duration, processors int) []unix.EpollEvent {
 	switch {
 	case wakeAt <= at:
 		p.poll(0)
-		return p.events[:p.found]
 	case p.isBusy():
 		p.poll(int((wakeAt - at + time.Millisecond - 1) / time.Millisecond))
 	default:
@@ -135,7 +132,7 @@ func (p *poller) wait(at, wakeAt time.Duration) []unix.EpollEvent {
 		}
 		_ = p.raw.Read(p.tryPoll) // The file is open, and has no deadline.
 	}
-	p.countWake(at)
+	p.countWake(at, processors)
 	return p.events[:p.found]
 }
 
@@ -148,7 +145,7 @@ func (p *poller) poll(timeoutMs int) {
 }
 
 // countWake chooses the way to sleep.
-func (p *poller) countWake(at time.Duration) {
+func (p *poller) countWake(at time.Duration, processors int) {
 	if p.found > 0 {
 		p.wakes++
 	}
@@ -157,12 +154,12 @@ func (p *poller) countWake(at time.Duration) {
 		return
 	}
 	wakes := p.wakes * int(window) / int(elapsed)
-	p.windowBegan, p.wakes, p.processors = at, 0, runtime.GOMAXPROCS(0)
+	p.windowBegan, p.wakes = at, 0
 	// A busy poller keeps its processor as it sleeps, so there must be another.
 	switch {
-	case p.isBusy() && (wakes < quietWakes || p.processors == 1):
+	case p.isBusy() && (wakes < quietWakes || processors == 1):
 		p.nest()
-	case !p.isBusy() && wakes >= busyWakes && p.processors > 1:
+	case !p.isBusy() && wakes >= busyWakes && processors > 1:
 		_ = p.nested.Close() // Nothing is written to it.
 		p.nested = nil
 	}

@@ -25,13 +25,20 @@ const (
 	waiting
 )
 
-// task is a coroutine that runs one function after another. The scheduler's lock guards state and readyAt.
+// task is a coroutine that runs one function after another. The scheduler's lock guards the fields down to runner.
 type task struct {
 	// fn is nil between functions.
 	fn      func()
 	state   taskState
 	readyAt time.Duration
-	runner  *runner
+	// begun is set once fn has had a turn.
+	begun bool
+	// account is "" if it has none. DetachedFrom is that account while the task is detached.
+	account      string
+	detachedFrom *account
+	runner       *runner
+	// nextAccount is the task's own during a turn.
+	nextAccount string
 	// moves counts its turns on a runner, and its calls of Detach.
 	moves atomic.Uint64
 	// goroutine is the coroutine's id.
@@ -43,28 +50,25 @@ type task struct {
 }
 
 // tasks finds a task by the id of its coroutine.
-var tasks struct {
-	sync.RWMutex
-	byGoroutine map[int64]*task
-}
+var tasks sync.Map
 
 // current returns the task that is calling, or nil. A goroutine that a task starts is not that task.
 func current() *task {
-	tasks.RLock()
-	defer tasks.RUnlock()
-	return tasks.byGoroutine[goid.Get()]
+	found, _ := tasks.Load(goid.Get())
+	t, _ := found.(*task)
+	return t
 }
 
 // InTask reports whether the caller is a task.
 func InTask() bool { return current() != nil }
 
-func (s *scheduler) newTask(fn func()) *task {
-	last := len(s.idle) - 1
-	if last < 0 {
-		return &task{fn: fn}
+func (s *scheduler) newTask(account string, fn func()) (t *task) {
+	if last := len(s.idle) - 1; last >= 0 {
+		t, s.idle[last], s.idle = s.idle[last], nil, s.idle[:last]
+	} else {
+		t = &task{}
 	}
-	t := s.idle[last]
-	s.idle[last], s.idle, t.fn = nil, s.idle[:last], fn
+	t.fn, t.begun, t.account, t.nextAccount = fn, false, account, account
 	return t
 }
 
@@ -86,20 +90,13 @@ func (t *task) resume() {
 func (t *task) serve(yield func(struct{}) bool) {
 	t.yield = yield
 	t.goroutine.Store(goid.Get())
-	tasks.Lock()
-	if tasks.byGoroutine == nil {
-		tasks.byGoroutine = map[int64]*task{}
-	}
-	tasks.byGoroutine[goid.Get()] = t
-	tasks.Unlock()
+	tasks.Store(goid.Get(), t)
+	defer tasks.Delete(goid.Get())
 	defer rethrow()
 	for more := true; more; more = yield(struct{}{}) {
 		t.fn()
 		t.fn = nil
 	}
-	tasks.Lock()
-	delete(tasks.byGoroutine, goid.Get())
-	tasks.Unlock()
 }
 
 // rethrow adds a task's stack to its panic. The panic passes to the runner, whose stack says nothing.

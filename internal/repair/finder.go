@@ -234,7 +234,7 @@ func (f *Finder) ask(c *comparison) {
 func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 	var ahead []*pb.Summary
 	var err error
-	f.Env.Go(func() { ahead, err = f.aheadOfMine(listed.Repos) }, func() {
+	f.Env.Go("", func() { ahead, err = f.aheadOfMine(listed.Repos) }, func() {
 		for _, theirs := range ahead {
 			c.ahead[theirs.Repo] = theirs.Position
 			f.Replica.Learn(theirs, c.peer)
@@ -281,7 +281,7 @@ func (f *Finder) list(theirs *pb.Compare, answer func(protocol.Body)) {
 	f.listing++
 	listed := &pb.Listed{}
 	var err error
-	f.Env.Go(func() {
+	f.Env.Go("", func() {
 		for i, group := range theirs.Groups {
 			if digest := f.Disk.GroupDigest(group); digest == 0 || digest == theirs.Digests[i] {
 				continue

@@ -40,7 +40,7 @@ func readHello(r io.Reader) (hello, error) {
 }
 
 const (
-	headerBytes = 10*8 + 4 + 1
+	headerBytes = 11*8 + 4 + 1
 	lengthBytes = 4
 	// chunkBytes is how much of a batch is gathered for one write.
 	chunkBytes = 256 << 10
@@ -58,8 +58,10 @@ type header struct {
 	// stamp is the sender's clock when the batch became due. Unless it is zero, echo is
 	// a stamp of the receiver's, which the sender had held for that long by then.
 	stamp, echo, held time.Duration
-	report            health.Report
-	messages          uint32
+	// backlog is that of the sender's loop.
+	backlog  time.Duration
+	report   health.Report
+	messages uint32
 	// ping asks for a batch in return.
 	ping bool
 }
@@ -74,8 +76,8 @@ func (h *header) counts() [5]*uint64 {
 	return [...]*uint64{&h.disk, &h.starts, &h.writes, &h.serving, &h.heard}
 }
 
-func (h *header) times() [5]*time.Duration {
-	return [...]*time.Duration{&h.stamp, &h.echo, &h.held, &h.report.SyncDelay, &h.report.PeerRoundTrip}
+func (h *header) times() [6]*time.Duration {
+	return [...]*time.Duration{&h.stamp, &h.echo, &h.held, &h.backlog, &h.report.SyncDelay, &h.report.PeerRoundTrip}
 }
 
 func (h *header) append(b []byte) []byte {

@@ -31,6 +31,7 @@ func TestBriefestBreakInServingIsReported(t *testing.T) {
 	n := newNetwork(t)
 	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
 	a.awaitUp("b")
+	a.awaitChanges("b", true) // A break before that has been told would be no news.
 	b.SetServing(false)
 	b.SetServing(true)
 	a.awaitChanges("b", true, false, true)

@@ -54,6 +54,8 @@ type peer struct {
 	// heard rises whenever this process takes in something of the peer's. The
 	// peer sees it rise, and so knows that both directions work.
 	heard atomic.Uint64
+	// clearsAt is when the backlog that the peer last reported will have run, if nothing is added.
+	clearsAt atomic.Int64
 
 	// delivering is held while one of the peer's messages is delivered.
 	delivering sync.Mutex

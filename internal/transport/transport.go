@@ -126,6 +126,14 @@ func (t *Transport) Ping(node string) {
 	}
 }
 
+// Backlog returns how long work waits for a thread on node. A report fades, so that an old one holds nothing back.
+func (t *Transport) Backlog(node string) time.Duration {
+	if p := t.peer(node); p != t.self {
+		return max(time.Duration(p.clearsAt.Load())-t.now(), 0)
+	}
+	return loop.Backlog()
+}
+
 // RoundTrip returns how long a slow round trip to the median node takes.
 func (t *Transport) RoundTrip() time.Duration { return t.monitor.RoundTrip() }
 

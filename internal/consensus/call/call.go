@@ -2,12 +2,12 @@
 package call
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/minheap"
 )
 
 const (
@@ -15,13 +15,16 @@ const (
 	minWake = 2 * time.Millisecond
 	// pingAfter, and a round trip, is how long a call to one node waits before that is pinged, and again between pings.
 	pingAfter = 40 * time.Millisecond
+	// A call passes through up to queuesPassed queues. They excuse it for at most maxExcuse each time that it is waited for.
+	queuesPassed = 2
+	maxExcuse    = 2 * time.Second
 )
 
 // Call is an open request.
 type Call struct {
 	// Node, if set, is the one node that can answer: the call is late as soon as it goes down.
 	Node string
-	// Among, if set, lists the nodes that were asked. The comings and goings of others do not concern the call.
+	// Among, if set, lists the nodes that may be asked. The comings and goings of others do not concern the call.
 	Among []string
 	// Answer receives each answer until the call is closed.
 	Answer func(from protocol.Peer, m *pb.Message)
@@ -30,8 +33,10 @@ type Call struct {
 
 	id            uint64
 	openedAt, due time.Time
-	// place is one more than its index in the table's heap, or zero if it is not due to be late.
-	place int
+	// place is in the table's heap while the call is due to be late.
+	place minheap.Place
+	// excused is how far a backlog has put that off.
+	excused time.Duration
 }
 
 // ID is what the call's messages must carry.
@@ -42,7 +47,9 @@ type Table struct {
 	env    protocol.Env
 	lastID uint64
 	open   map[uint64]*Call
-	byDue  dueHeap
+	// byDue has its keys from began.
+	byDue minheap.Heap[*Call]
+	began time.Time
 	// timer is set for wakeAt, unless that is zero.
 	timer  protocol.Timer
 	wakeAt time.Time
@@ -54,7 +61,7 @@ type Table struct {
 
 // NewTable starts its ids at random, so that an answer to an earlier process matches nothing.
 func NewTable(env protocol.Env) *Table {
-	t := &Table{env: env, lastID: env.Random() >> 1, open: map[uint64]*Call{}}
+	t := &Table{env: env, lastID: env.Random() >> 1, open: map[uint64]*Call{}, began: env.Now()}
 	t.timer, t.pinger = env.NewTimer(t.wake), env.NewTimer(t.ping)
 	return t
 }
@@ -77,18 +84,14 @@ func (t *Table) Wait(c *Call, wait time.Duration) {
 	if !t.IsOpen(c) {
 		return
 	}
-	c.due = t.env.Now().Add(wait)
-	if c.place == 0 {
-		heap.Push(&t.byDue, c)
-	} else {
-		heap.Fix(&t.byDue, c.place-1)
-	}
+	c.due, c.excused = t.env.Now().Add(wait), 0
+	t.byDue.Set(&c.place, c, c.due.Sub(t.began))
 	t.wakeLater()
 }
 
 // Hurry makes c fall due after wait, unless it does sooner.
 func (t *Table) Hurry(c *Call, wait time.Duration) {
-	if c.place == 0 || t.env.Now().Add(wait).Before(c.due) {
+	if !c.place.InHeap() || t.env.Now().Add(wait).Before(c.due) {
 		t.Wait(c, wait)
 	}
 }
@@ -102,17 +105,11 @@ func (t *Table) Close(c *Call) {
 		return
 	}
 	delete(t.open, c.id)
-	t.unschedule(c)
+	t.byDue.Remove(&c.place)
 	t.wakeLater()
 	if c.Node != "" {
 		t.watched--
 		t.pingLater()
-	}
-}
-
-func (t *Table) unschedule(c *Call) {
-	if c.place != 0 {
-		heap.Remove(&t.byDue, c.place-1)
 	}
 }
 
@@ -144,10 +141,10 @@ func (t *Table) Deliver(from protocol.Peer, m *pb.Message) {
 // Changed makes late the calls that a node's coming or going bears on: those
 // that wait for it alone if it went down, and those sent to it among others either way.
 func (t *Table) Changed(node string, up bool) {
-	for _, c := range slices.Clone(t.byDue) {
+	for _, c := range slices.Collect(t.byDue.All) {
 		several := c.Node == "" && (c.Among == nil || slices.Contains(c.Among, node))
-		if c.place != 0 && (several || c.Node == node && !up) {
-			t.unschedule(c)
+		if c.place.InHeap() && (several || c.Node == node && !up) {
+			t.byDue.Remove(&c.place)
 			c.Late()
 		}
 	}
@@ -155,24 +152,48 @@ func (t *Table) Changed(node string, up bool) {
 
 // wakeLater has the timer follow the call that is due first.
 func (t *Table) wakeLater() {
-	switch {
-	case len(t.byDue) > 0 && !t.byDue[0].due.Equal(t.wakeAt):
-		t.wakeAt = t.byDue[0].due
+	switch first := t.first(); {
+	case first != nil && !first.due.Equal(t.wakeAt):
+		t.wakeAt = first.due
 		t.timer.Reset(max(t.wakeAt.Sub(t.env.Now()), minWake))
-	case len(t.byDue) == 0 && !t.wakeAt.IsZero():
+	case first == nil && !t.wakeAt.IsZero():
 		t.wakeAt = time.Time{}
 		t.timer.Stop()
 	}
 }
 
+func (t *Table) first() (c *Call) {
+	if t.byDue.Len() > 0 {
+		c, _ = t.byDue.Min()
+	}
+	return c
+}
+
 func (t *Table) wake() {
 	now := t.env.Now()
 	// Each call at most once, even one that makes itself due again at once.
-	for left := len(t.byDue); left > 0 && len(t.byDue) > 0 && !t.byDue[0].due.After(now); left-- {
-		heap.Pop(&t.byDue).(*Call).Late()
+	for left := t.byDue.Len(); left > 0 && t.first() != nil && !t.first().due.After(now); left-- {
+		c := t.first()
+		if excuse := t.excuse(c); excuse > c.excused {
+			c.due, c.excused = c.due.Add(excuse-c.excused), excuse
+			t.byDue.Set(&c.place, c, c.due.Sub(t.began))
+		} else {
+			t.byDue.Remove(&c.place)
+			c.Late()
+		}
 	}
 	t.wakeAt = time.Time{}
 	t.wakeLater()
+}
+
+// excuse returns how long a call may have spent in its nodes' queues. That time does not make it late,
+// as asking again, or asking another, would only lengthen the queues.
+func (t *Table) excuse(c *Call) time.Duration {
+	backlog := protocol.BacklogOf(c.Among, t.env.Backlog)
+	if len(c.Among) == 0 && c.Node != "" {
+		backlog = t.env.Backlog(c.Node)
+	}
+	return min(queuesPassed*backlog, maxExcuse)
 }
 
 // pingLater has the nodes that calls wait for pinged. One that took in a request and then fell silent would otherwise go unnoticed.
@@ -190,34 +211,11 @@ func (t *Table) pingGap() time.Duration { return pingAfter + t.env.RoundTrip() }
 
 func (t *Table) ping() {
 	now, gap := t.env.Now(), t.pingGap()
-	for _, c := range t.byDue {
+	for c := range t.byDue.All {
 		if c.Node != "" && now.Sub(c.openedAt) >= gap/2 {
 			t.env.Ping(c.Node)
 		}
 	}
 	t.pinging = false
 	t.pingLater()
-}
-
-// dueHeap implements heap.Interface, whose methods cannot be typed.
-type dueHeap []*Call
-
-func (h dueHeap) Len() int           { return len(h) }
-func (h dueHeap) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
-
-func (h dueHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].place, h[j].place = i+1, j+1
-}
-
-func (h *dueHeap) Push(c any) {
-	*h = append(*h, c.(*Call))
-	c.(*Call).place = len(*h)
-}
-
-func (h *dueHeap) Pop() any {
-	last := len(*h) - 1
-	c := (*h)[last]
-	c.place, (*h)[last], *h = 0, nil, (*h)[:last]
-	return c
 }

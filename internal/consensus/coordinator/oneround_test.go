@@ -27,6 +27,7 @@ func (e *scriptedEnv) NewTimer(fn func()) protocol.Timer { return aftertimer.New
 func (e *scriptedEnv) Send(_ string, m *pb.Message)      { e.sent = append(e.sent, m) }
 func (e *scriptedEnv) UpFor(string) time.Duration        { return time.Hour }
 func (e *scriptedEnv) RoundTrip() time.Duration          { return time.Millisecond }
+func (*scriptedEnv) Backlog(string) time.Duration        { return 0 }
 func (e *scriptedEnv) last() *pb.Message                 { return e.sent[len(e.sent)-1] }
 
 func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {

@@ -20,6 +20,7 @@ type Network interface {
 	UpFor(node string) time.Duration
 	Health(node string) protocol.Health
 	Ping(node string)
+	Backlog(node string) time.Duration
 	RoundTrip() time.Duration
 }
 
@@ -70,9 +71,9 @@ func (l *Loop) After(d time.Duration, fn func()) { l.NewTimer(fn).Reset(d) }
 func (l *Loop) NewTimer(fn func()) protocol.Timer { return loop.NewTimer(func() { l.Do(fn) }) }
 
 // Go implements protocol.Env. Callers bound how much work they start.
-func (l *Loop) Go(work, done func()) {
+func (l *Loop) Go(repo string, work, done func()) {
 	l.working.Add(1)
-	loop.Go(func() {
+	loop.GoFor(repo, func() {
 		work()
 		l.Do(done)
 		l.working.Done()

@@ -18,8 +18,8 @@ type Env interface {
 	// NewTimer is After for a call that may be put off or taken back.
 	NewTimer(fn func()) Timer
 	// Go runs work, which may block and must not touch the caller's state,
-	// and then calls done as an event.
-	Go(work, done func())
+	// and then calls done as an event. The work waits for a repository's share of the time, unless that is "".
+	Go(repo string, work, done func())
 	// Send queues m for a process, which may be this one. It may be lost.
 	Send(to string, m *pb.Message)
 	// UpFor returns how long node has been serving and answering this process
@@ -29,6 +29,8 @@ type Env interface {
 	Health(node string) Health
 	// Ping has node show that it is there, so that its silence is soon seen in Health and UpFor.
 	Ping(node string)
+	// Backlog returns how long work waits for a thread on node, as far as this process has heard.
+	Backlog(node string) time.Duration
 	// RoundTrip returns how long a slow round trip to an ordinary node takes.
 	RoundTrip() time.Duration
 }

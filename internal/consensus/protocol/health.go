@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -67,4 +68,17 @@ func Avoids(c *pb.Config, env Env, node string) bool {
 	answers := func(m *pb.Member) bool { return m.Node != node && env.Health(m.Node) > Overdue }
 	isWell := func(m *pb.Member) bool { return env.Health(m.Node) >= Recovering }
 	return HasMajority(c, answers) && slices.ContainsFunc(c.Members, isWell)
+}
+
+// BacklogOf returns the backlog that no majority of nodes is under. One node's holds nothing up.
+func BacklogOf(nodes []string, of func(node string) time.Duration) time.Duration {
+	if len(nodes) == 0 {
+		return 0
+	}
+	backlogs := make([]time.Duration, 0, 8)
+	for _, node := range nodes {
+		backlogs = append(backlogs, of(node))
+	}
+	slices.Sort(backlogs)
+	return backlogs[len(backlogs)/2]
 }

@@ -176,7 +176,7 @@ func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []ui
 		}
 		var ahead []*pb.Held
 		var err error
-		r.Env.Go(func() { ahead, err = r.aheadOfDisk(answer.Entries) }, func() {
+		r.Env.Go("", func() { ahead, err = r.aheadOfDisk(answer.Entries) }, func() {
 			if err != nil {
 				r.Log.Error("could not list a group", "error", err)
 				done(false)
@@ -262,7 +262,7 @@ func (r *Recovery) listHoldings(question *pb.AskHoldings, answer func(protocol.B
 		unfinished[r.Map.Group(repo)] = true
 	}
 	var err error
-	r.Env.Go(func() {
+	r.Env.Go("", func() {
 		for i, asked := range question.Configs {
 			if err == nil && (unfinished[asked.Group] || r.Disk.GroupDigest(asked.Group) != question.Digests[i]) {
 				holdings.Entries, err = r.appendFurthest(holdings.Entries, asked.Group)
@@ -317,7 +317,7 @@ func (r *Recovery) catchUpWith(node string, groups []uint32, answer func(protoco
 // write runs fn away from the events.
 func (r *Recovery) write(fn func() error, done func(error)) {
 	var err error
-	r.Env.Go(func() { err = fn() }, func() { done(err) })
+	r.Env.Go("", func() { err = fn() }, func() { done(err) })
 }
 
 func yesUnless(err error) protocol.Body {

@@ -23,6 +23,7 @@ func (*steppedEnv) Random() uint64             { return 1 }
 func (*steppedEnv) UpFor(string) time.Duration { return time.Hour }
 
 func (*steppedEnv) RoundTrip() time.Duration       { return time.Millisecond }
+func (*steppedEnv) Backlog(string) time.Duration   { return 0 }
 func (e *steppedEnv) Send(_ string, m *pb.Message) { e.sent = append(e.sent, m) }
 
 // NewTimer serves only the table of calls, and no call times out.

@@ -30,7 +30,7 @@ func (*alone) After(time.Duration, func())         {}
 func (a *alone) NewTimer(fn func()) protocol.Timer { return aftertimer.New(a.After, fn) }
 func (*alone) UpFor(string) time.Duration          { return 0 }
 func (*alone) Row(string) (*pb.Row, error)         { return &pb.Row{}, nil }
-func (a *alone) Go(work, done func())              { a.work = append(a.work, work, done) }
+func (a *alone) Go(_ string, work, done func())    { a.work = append(a.work, work, done) }
 func (a *alone) Send(_ string, m *pb.Message)      { a.sent = m }
 
 func TestASurvivorDoesNotSeekTheCommitsOfALostLineage(t *testing.T) {

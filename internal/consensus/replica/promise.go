@@ -62,7 +62,7 @@ func (g *group) proceed() {
 	case protocol.CompareEpochs(g.promised, g.durable) != 0:
 		g.promising = true
 		epoch := g.promised
-		g.replica.write(func() error { return g.replica.Store.Promise(g.id, epoch) }, func(err error) {
+		g.replica.write("", func() error { return g.replica.Store.Promise(g.id, epoch) }, func(err error) {
 			if err != nil {
 				g.replica.failed("promise", "", err)
 				g.replica.resume(&g.waiting, g.replica.abstain)
@@ -111,7 +111,7 @@ func (g *group) list(req request) {
 		g.replica.abstain(req)
 		return
 	}
-	work(g.replica, func() ([]*pb.Summary, error) { return g.replica.Store.List(g.id) }, func(repos []*pb.Summary, err error) {
+	work(g.replica, "", func() ([]*pb.Summary, error) { return g.replica.Store.List(g.id) }, func(repos []*pb.Summary, err error) {
 		if err != nil {
 			g.replica.failed("list", "", err)
 			g.replica.abstain(req)
@@ -140,7 +140,7 @@ func (p *repo) settle(req request) {
 func (p *repo) secure(req request, s *pb.Secure) {
 	p.learn(s.Position, s.Id, req.from.Node)
 	p.awaitFor(req, s.Position, func() {
-		p.replica.write(p.replica.Store.Sync, func(err error) {
+		p.replica.write("", p.replica.Store.Sync, func(err error) {
 			if err != nil {
 				p.replica.abstain(req)
 			} else {
@@ -175,7 +175,7 @@ func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
 
 func (g *group) drop() {
 	g.dropping = true
-	g.replica.write(func() error { return g.replica.Store.Drop(g.id) }, func(err error) {
+	g.replica.write("", func() error { return g.replica.Store.Drop(g.id) }, func(err error) {
 		if err != nil {
 			g.replica.failed("drop", "", err)
 		}

@@ -64,7 +64,7 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 	all := shares(o.Entry)
 	left, failure := len(all), error(nil)
 	for _, share := range all {
-		p.replica.write(p.replayShare(o, share, packs, checked), func(err error) {
+		p.replica.write(p.name, p.replayShare(o, share, packs, checked), func(err error) {
 			left, failure = left-1, cmp.Or(failure, err)
 			if left == 0 {
 				end(failure)

@@ -241,15 +241,18 @@ func (r *Replica) refuse(req request, why pb.Why) {
 
 func (r *Replica) abstain(req request) { r.refuse(req, pb.Why_ABSTAIN) }
 
-// work runs fn away from the events, and passes its results to done as one.
-func work[T any](r *Replica, fn func() (T, error), done func(T, error)) {
-	var value T
-	var err error
-	r.Env.Go(func() { value, err = fn() }, func() { done(value, err) })
+// work runs fn away from the events, and passes its results to done as one. Share is the repository
+// in whose share of the time it runs, or "" for what must not wait behind that repository's other work.
+func work[T any](r *Replica, share string, fn func() (T, error), done func(T, error)) {
+	var result struct {
+		value T
+		err   error
+	}
+	r.Env.Go(share, func() { result.value, result.err = fn() }, func() { done(result.value, result.err) })
 }
 
 // write is work that has only an error to give.
-func (r *Replica) write(fn func() error, done func(error)) {
+func (r *Replica) write(share string, fn func() error, done func(error)) {
 	var err error
-	r.Env.Go(func() { err = fn() }, func() { done(err) })
+	r.Env.Go(share, func() { err = fn() }, func() { done(err) })
 }

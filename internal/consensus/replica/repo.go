@@ -104,7 +104,7 @@ func (p *repo) followLineage() {
 }
 
 func (p *repo) load() {
-	work(p.replica, func() (*pb.Row, error) { return p.replica.Store.Row(p.name) }, func(row *pb.Row, err error) {
+	work(p.replica, "", func() (*pb.Row, error) { return p.replica.Store.Row(p.name) }, func(row *pb.Row, err error) {
 		if err == nil && !protocol.IsSealed(row.State) {
 			// The replica cannot say truthfully what it once acknowledged.
 			err = errors.New("the stored state of " + p.name + " does not match its id")
@@ -191,7 +191,7 @@ func (r *Replica) Await(name string, position uint64, done func(reached bool)) {
 
 // look runs fn on a view of the repository, away from the events.
 func look[T any](p *repo, fn func(View) (T, error), done func(T, error)) {
-	work(p.replica, func() (value T, err error) {
+	work(p.replica, p.name, func() (value T, err error) {
 		view, err := p.replica.Store.View(p.name)
 		if err != nil {
 			return value, err

@@ -213,7 +213,9 @@ func (o *offer) takeAsker() (req request) {
 }
 
 // exclusively runs the repository's one write, replay or copy.
-func (p *repo) exclusively(fn func() error, done func(error)) { p.replica.write(fn, p.occupy(done)) }
+func (p *repo) exclusively(fn func() error, done func(error)) {
+	p.replica.write("", fn, p.occupy(done))
+}
 
 // occupy makes the repository busy until the function that it returns is called.
 func (p *repo) occupy(done func(error)) func(error) {

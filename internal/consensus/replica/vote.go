@@ -74,7 +74,7 @@ func (p *repo) start(n *run) {
 	if n.ObjectSource != "" && n.ObjectSource != p.replica.Self {
 		t.objectSources = []string{n.ObjectSource}
 	}
-	work(p.replica, func() ([]verdict, error) {
+	work(p.replica, p.name, func() ([]verdict, error) {
 		return t.run(func(v View) ([][]byte, error) { return n.Packs, untouchedSince(v, n.Position, n.Pushes) })
 	}, func(verdicts []verdict, err error) {
 		defer p.advance()

@@ -83,6 +83,15 @@ func (c *Client) observe(roundTrip time.Duration) {
 	c.roundTrip += (min(max(roundTrip, 0), 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
 }
 
+// timedOut returns why a group has not answered in time, which is otherwise unless that time went in its nodes' queues.
+func (c *Client) timedOut(group uint32, otherwise error) error {
+	config := c.cluster.Config(group)
+	if protocol.Reachable(config, c.env) && protocol.BacklogOf(protocol.NodesOf(config), c.env.Backlog) > readTimeout/10 {
+		return errBacklog
+	}
+	return otherwise
+}
+
 func (c *Client) message(to pb.Role, repo string, body protocol.Body) *pb.Message {
 	return &pb.Message{To: to, From: pb.Role_CLIENT, Group: c.cluster.Group(repo), Repo: repo, Body: body}
 }

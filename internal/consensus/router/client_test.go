@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/dev/aftertimer"
@@ -22,8 +23,9 @@ type stage struct {
 	// returned is a node that came up a second ago.
 	returned string
 	// unwell has the health of the nodes that are slow or overdue.
-	unwell map[string]protocol.Health
-	sent   []sent
+	unwell   map[string]protocol.Health
+	backlogs map[string]time.Duration
+	sent     []sent
 }
 
 type timer struct {
@@ -51,7 +53,7 @@ func (s *stage) After(d time.Duration, fn func()) {
 	s.timers = append(s.timers, timer{s.now.Add(d), fn})
 }
 func (s *stage) NewTimer(fn func()) protocol.Timer { return aftertimer.New(s.After, fn) }
-func (*stage) Go(work, done func())                { work(); done() }
+func (*stage) Go(_ string, work, done func())      { work(); done() }
 func (s *stage) Send(to string, m *pb.Message)     { s.sent = append(s.sent, sent{to, m}) }
 
 func (s *stage) UpFor(node string) time.Duration {
@@ -76,8 +78,9 @@ func (s *stage) Health(node string) protocol.Health {
 	return protocol.Steady
 }
 
-func (*stage) Ping(string)              {}
-func (*stage) RoundTrip() time.Duration { return 0 }
+func (*stage) Ping(string)                         {}
+func (*stage) RoundTrip() time.Duration            { return 0 }
+func (s *stage) Backlog(node string) time.Duration { return s.backlogs[node] }
 
 func (s *stage) pass(d time.Duration) {
 	for end := s.now.Add(d); s.now.Before(end); {
@@ -173,6 +176,39 @@ func TestTheSparedReplicaIsAskedWhenAnotherIsLate(t *testing.T) {
 	s.pass(hedgeAfter)
 	s.stand(slices.IndexFunc(s.sent, func(m sent) bool { return m.to == "c" }), 7)
 	require.Equal(t, []uint64{7}, *served)
+}
+
+func TestOnlyAMajoritysBacklogPutsOffAskingAnotherReplica(t *testing.T) {
+	const backlog = 200 * time.Millisecond
+	s := newStage(1)
+	s.backlogs = map[string]time.Duration{"a": backlog}
+	s.read(t, "r")
+	s.pass(hedgeAfter)
+	require.Greater(t, len(s.sent), 2)
+
+	s = newStage(1)
+	s.backlogs = map[string]time.Duration{"a": backlog, "b": backlog}
+	s.read(t, "r")
+	s.pass(2 * backlog)
+	require.Len(t, s.sent, 2)
+	s.pass(hedgeAfter)
+	require.Greater(t, len(s.sent), 2)
+}
+
+func TestTimeLostInQueuesIsNotCalledNoQuorum(t *testing.T) {
+	for down, want := range map[bool]error{false: admission.ErrBusy, true: ErrNoQuorum} {
+		s := newStage(1)
+		s.down, s.backlogs = down, map[string]time.Duration{"a": time.Second, "b": time.Second}
+		var errs []error
+		s.Locate("r", nil, func(_ Place, err error) { errs = append(errs, err) })
+		s.Read(Place{Repo: "r"}, &pb.Read{}, func(_ *pb.Reading, err error) { errs = append(errs, err) })
+		s.Push("other", &pb.Push{}, nil, func(a Answer) { errs = append(errs, a.Err) })
+		s.pass(2 * readTimeout)
+		require.Len(t, errs, 3)
+		for _, err := range errs {
+			require.ErrorIs(t, err, want)
+		}
+	}
 }
 
 func TestAWideOutageKeepsOnlySoManyReadsWaiting(t *testing.T) {

@@ -245,7 +245,7 @@ func (p *probe) late() {
 	}
 	for ; len(p.waiting) > 0 && (hopeless || now.After(p.waiting[0].deadline)); p.waiting = p.waiting[1:] {
 		g.lost = !reachable
-		p.waiting[0].done(Place{}, errNoMajority)
+		p.waiting[0].done(Place{}, p.client.timedOut(g.id, errNoMajority))
 	}
 	switch {
 	case len(p.waiting) == 0:

@@ -75,7 +75,7 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 	}
 	c.Locate(repo, nil, func(place Place, err error) {
 		if err != nil {
-			p.refuse(errNoMajority)
+			p.refuse(err)
 			return
 		}
 		known, _ := c.located.get(c.env.Now(), repo)
@@ -123,7 +123,7 @@ func (p *pendingPush) attempt() {
 		case p.last != nil && p.reopened():
 			p.last.unknown(errReopened)
 		case left <= 0:
-			p.refuse(errNoMajority)
+			p.refuse(p.client.timedOut(p.group.id, errNoMajority))
 		case r == nil:
 			p.later(p.attempt)
 		default:
@@ -169,7 +169,7 @@ func (s *submission) heard(m *pb.Message) {
 		if refusal.Detail != "" {
 			reason += " (" + refusal.Detail + ")"
 		}
-		s.push.refuse(noQuorum(reason + "; try again later"))
+		s.push.refuse(s.client.timedOut(s.push.group.id, noQuorum(reason+"; try again later")))
 	default:
 		s.void()
 	}

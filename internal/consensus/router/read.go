@@ -28,6 +28,8 @@ type reading struct {
 	// unable lists the nodes that can never serve the read, and why is the last one's reason.
 	unable []string
 	why    error
+	// silence is the error if no answer comes in time.
+	silence error
 }
 
 // Read has a replica at the place's position or later serve read.
@@ -37,17 +39,17 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 		return
 	}
 	r := &reading{
-		client: c, done: done, deadline: c.now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes,
+		client: c, done: done, deadline: c.now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes, silence: errNoMajority,
 		request: c.message(pb.Role_REPLICA, place.Repo, &pb.Message_Read{Read: &pb.Read{Min: place.Position, What: read.What}}),
 	}
-	r.call.Answer, r.call.Late = r.heard, r.next
+	r.call.Answer, r.call.Late, r.call.Among = r.heard, r.next, place.Nodes
 	r.request.Id = c.calls.Open(&r.call, r.hedge)
 	r.next()
 }
 
 func (r *reading) next() {
 	if r.client.now().After(r.deadline) {
-		r.end(nil, errNoMajority)
+		r.end(nil, r.client.timedOut(r.request.Group, r.silence))
 		return
 	}
 	if len(r.left) == 0 {
@@ -66,6 +68,8 @@ func (r *reading) next() {
 
 func (r *reading) heard(from protocol.Peer, m *pb.Message) {
 	switch m.GetRefusal().GetWhy() {
+	case pb.Why_BUSY:
+		r.silence = errBacklog
 	case pb.Why_TRIMMED:
 		r.unable, r.why = append(r.unable, from.Node), ErrTrimmed
 	case pb.Why_UNSUPPORTED:

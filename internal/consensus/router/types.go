@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -133,6 +134,7 @@ var (
 	ErrNoQuorum   = errors.New("no quorum")
 	errNoMajority = noQuorum("a majority of this repository's replicas is not answering; try again later")
 	errReopened   = noQuorum("the repository was reopened from a survivor while the push was in flight")
+	errBacklog    = fmt.Errorf("%w: this repository's nodes have more work than they can do now; try again shortly", admission.ErrBusy)
 	// ErrUnsupported says that every replica that is up runs a version that is too old for the read.
 	ErrUnsupported = errors.New("unsupported: the repository's nodes must be upgraded first")
 	// ErrTrimmed says that no replica has the entries asked for any more.

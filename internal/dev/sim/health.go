@@ -170,6 +170,9 @@ func (l *loop) Ping(node string) {
 
 func (l *loop) RoundTrip() time.Duration { return l.measuring.monitor.RoundTrip() }
 
+// Backlog is zero, as simulated work never waits for a thread.
+func (*loop) Backlog(string) time.Duration { return 0 }
+
 // lag delays one link, or all of a machine's.
 func (b blow) lag() {
 	others := b.machines

@@ -151,6 +151,6 @@ func (l *loop) NewTimer(fn func()) protocol.Timer {
 func (l *loop) Now() time.Time                   { return origin.Add(l.now + l.skew) }
 func (l *loop) Random() uint64                   { return l.rng.Uint64() }
 func (l *loop) After(d time.Duration, fn func()) { l.after(d, func() { l.Do(fn) }) }
-func (l *loop) Go(work, done func())             { l.spawn(work, func() { l.Do(done) }) }
+func (l *loop) Go(_ string, work, done func())   { l.spawn(work, func() { l.Do(done) }) }
 func (l *loop) Send(to string, m *pb.Message)    { l.send(to, m) }
 func (l *loop) UpFor(node string) time.Duration  { return l.upFor(node) }

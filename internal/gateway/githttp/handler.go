@@ -20,6 +20,7 @@ import (
 	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
+	"quorate/internal/loop"
 )
 
 const (
@@ -77,6 +78,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	record.Subject, record.Repo = token.Subject, repo
+	loop.Charge(repo)
 	connlimit.Identify(ctx, token.Holder())
 	if route == nil && lfs {
 		h.serveLFS(ctx, w, r, &token.Grant, repo)

@@ -152,6 +152,7 @@ func (c *conn) exchange() (reusable bool) {
 	w.begin(c, r)
 	c.handle(w, r)
 	reusable, unread := w.finish()
+	loop.Charge("") // The next request may be another account's.
 	if unread {
 		c.linger()
 	}

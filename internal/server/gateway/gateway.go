@@ -25,6 +25,7 @@ import (
 	"quorate/internal/gateway/push"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
+	"quorate/internal/loop"
 	"quorate/internal/memory"
 	"quorate/internal/reads/spool"
 )
@@ -47,9 +48,11 @@ type options struct {
 	Stager  push.Stager
 	Map     *protocol.Map
 	// Up reports whether a node is answering.
-	Up     func(node string) bool
-	Access *auth.Access
-	Rules  func() uint32
+	Up func(node string) bool
+	// Backlog returns how long work waits for a thread on a node.
+	Backlog func(node string) time.Duration
+	Access  *auth.Access
+	Rules   func() uint32
 	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
 	PreReceive func() *pb.Webhook
 	// Log gets a line for each request, so it should not block.
@@ -60,6 +63,10 @@ type options struct {
 
 func (o *options) reachable(group uint32) bool {
 	return protocol.HasMajority(o.Map.Config(group), func(m *pb.Member) bool { return o.Up(m.Node) })
+}
+
+func (o *options) backlog(repo string) time.Duration {
+	return max(loop.Backlog(), protocol.BacklogOf(protocol.NodesOf(o.Map.Config(o.Map.Group(repo))), o.Backlog))
 }
 
 // parts is a gateway that listens nowhere yet.
@@ -82,8 +89,8 @@ func assemble(o options) *parts {
 	requestBytes := cmp.Or(int64(limits.RequestMemoryBytes), memory.Requests.Bytes())
 	// Waiters may take half of the connections and of the memory. The rest is for those who need not wait.
 	maxWaiting := min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes)) / 2
-	policies := admission.GatewayPolicies(maxWaiting, limits.QueueTime.Duration)
-	cluster := gateway.Cluster{Cluster: o.Cluster, Queue: admission.NewQueue(&admission.Load{}, policies), Reachable: func(repo string) bool {
+	gate := gateway.NewGate(admission.GateOptions{Backlog: o.backlog, MaxWait: limits.QueueTime.Duration, MaxWaiting: maxWaiting})
+	cluster := gateway.Cluster{Cluster: o.Cluster, Gate: gate, Reachable: func(repo string) bool {
 		return o.reachable(o.Map.Group(repo))
 	}}
 	refBytes := cmp.Or(int64(limits.RefCacheBytes), memory.References.Bytes())

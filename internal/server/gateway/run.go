@@ -98,10 +98,9 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 
 	g := assemble(options{
 		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,
-		Up: up, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
+		Up: up, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 	})
 	ctl.TellBusiest(g.busiest)
-	g.cluster.Queue.Load().ExportMetric()
 	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err

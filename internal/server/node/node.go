@@ -18,7 +18,6 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/time/rate"
 
-	"quorate/internal/admission"
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/config"
@@ -63,8 +62,6 @@ type process struct {
 	log     *slog.Logger
 	tls     *tls.Config
 	control *clustermap.Client
-	// queue shares the machine between the short work of repositories.
-	queue *admission.Queue
 	// tracer is nil if tracing is off.
 	tracer trace.Tracer
 	// mapChanged gathers the groups that have a new configuration.
@@ -107,7 +104,6 @@ type node struct {
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, cfg *config.Node) (err error) {
 	p := &process{cfg: cfg, log: slog.Default(), mapChanged: newBatch[uint32]()}
-	p.queue = admission.NewQueue(&admission.Load{}, admission.NodePolicies())
 	tracer, flushTraces, err := telemetry.Tracer(&cfg.Process, string(auth.Node))
 	if err != nil {
 		return err
@@ -271,7 +267,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 	set := roles.Start(roles.Options{
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
-		Disk: queuedDisk{n.store, n.queue}, Peers: copier.Peers(peers, n.store), NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
+		Disk: n.store, Peers: copier.Peers(peers, n.store), NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
 		Recovery: recovery.Options{
 			Start: start, Waived: n.waived, Report: func() { wake.Signal(n.reportDue) },

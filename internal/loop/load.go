@@ -1,0 +1,104 @@
+package loop
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// The queue is looked at each backlogGap, and the process's use of the processors each useGap.
+	backlogGap, useGap = 5 * time.Millisecond, 20 * time.Millisecond
+	// delaySamples is about how many tasks' waits make up Delay.
+	delaySamples = 32
+	// Each eagerUse cores that the process has lately used keep one more runner at hand.
+	eagerUse = 0.7
+	// There are at most roomFactor runners for each core that it has used, and roomPlus more.
+	roomFactor, roomPlus = 1.25, 2
+)
+
+func init() {
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quorate_loop_delay_seconds", Help: "How long short work has lately waited for a thread, on average.",
+	}, func() float64 { return Delay().Seconds() })
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quorate_loop_backlog_seconds", Help: "How long the busiest repositories' short work has lately waited for a thread.",
+	}, func() float64 { return Backlog().Seconds() })
+}
+
+// load is what the loop measures of itself. The scheduler's lock guards it, but for the atomic fields.
+type load struct {
+	// delay is a moving mean of the tasks' waits in the queue, as of takenAt.
+	delay, takenAt time.Duration
+	// backlog is as of backlogAt.
+	backlog, backlogAt atomic.Int64
+
+	// used is the process's processor time at usedAt.
+	used, usedAt time.Duration
+	// Up to eager runners start without waiting for a queue to form, and at most most.
+	eager, most int
+	// processors follows GOMAXPROCS.
+	processors   int
+	processorsAt time.Duration
+}
+
+// Delay returns how long tasks have lately waited for a thread, on average. It falls to zero when none come.
+func Delay() time.Duration {
+	s := &shared
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.queue.len() == 0 && now()-s.load.takenAt > window {
+		return 0
+	}
+	return s.load.delay
+}
+
+// Backlog returns how long the tasks of the busiest accounts have lately waited for a thread.
+func Backlog() time.Duration { return shared.load.backlogAsOf(now()) }
+
+// backlogAsOf lets the last peak fade over a window, so that those who hold back work do not all let go at once.
+func (l *load) backlogAsOf(at time.Duration) time.Duration {
+	peak := time.Duration(l.backlog.Load())
+	return peak / 1024 * (1024 * max(window-max(at-time.Duration(l.backlogAt.Load()), 0), 0) / window)
+}
+
+func (s *scheduler) measure(at time.Duration) {
+	l := &s.load
+	if at-time.Duration(l.backlogAt.Load()) < backlogGap {
+		return
+	}
+	l.backlog.Store(int64(max(at-s.queue.oldest(at), l.backlogAsOf(at))))
+	l.backlogAt.Store(int64(at))
+	s.queue.forget(at)
+	if at-l.processorsAt >= window {
+		s.countProcessors(at)
+	}
+	if at-l.usedAt >= useGap && s.poller.isBusy() {
+		l.countRunners(at)
+	} else if !s.poller.isBusy() {
+		l.eager, l.most = 1, l.processors
+	}
+}
+
+func (s *scheduler) countProcessors(at time.Duration) {
+	l := &s.load
+	l.processors, l.processorsAt = runtime.GOMAXPROCS(0), at
+	s.queue.maxDetached = 2 * l.processors
+}
+
+// countRunners lets the runners follow the processors that the process really gets. Where it shares them with
+// others, more runners would only queue in the kernel, which knows nothing of accounts, and hold locks meanwhile.
+func (l *load) countRunners(at time.Duration) {
+	var spec unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&spec)), 0) // The arguments are valid.
+	used := time.Duration(spec.Nano())
+	cores := float64(used-l.used) / float64(at-l.usedAt)
+	l.used, l.usedAt = used, at
+	l.most = min(int(cores*roomFactor+roomPlus), l.processors)
+	l.eager = min(int(cores/eagerUse)+1, l.most)
+}

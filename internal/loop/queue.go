@@ -1,0 +1,187 @@
+package loop
+
+import (
+	"time"
+
+	"quorate/internal/minheap"
+)
+
+// The queue shares the threads between accounts, which are repositories, by the time that their tasks take.
+//
+//   - Tasks without an account carry messages, write the log, and finish what has begun. They wait at most urgentWait.
+//     So a process with a long queue still answers its peers at once, and is not taken for dead.
+//   - Then come the light accounts' tasks, first in, first out.
+//   - Then those of the heavy account that has used the least.
+//
+// An account is charged only for time in which others waited, so a process with time to spare keeps no accounts.
+
+const (
+	// urgentWait lets a few other tasks run between two rounds of messages, which then make larger batches.
+	urgentWait = 300 * time.Microsecond
+	// An account is heavy once it has used heavyUse. Its use is halved each halfLife.
+	heavyUse = 2 * stallAfter
+	halfLife = time.Second
+)
+
+type queue struct {
+	urgent, light ring
+	// heavy has the accounts whose own rings have tasks, by their use.
+	heavy    minheap.Heap[*account]
+	accounts map[string]*account
+	halvedAt time.Duration
+	// size leaves out the tasks that are held.
+	size int
+	// maxDetached bounds an account's tasks that have left the loop, as each of those takes a thread and memory.
+	maxDetached int
+}
+
+type account struct {
+	used  time.Duration
+	tasks ring
+	place minheap.Place
+	// held has the tasks that may not start until fewer are detached.
+	held     ring
+	detached int
+}
+
+func (q *queue) len() int { return q.size }
+
+func (q *queue) push(t *task) {
+	q.size++
+	if t.account == "" {
+		q.urgent.push(t)
+	} else if !q.pushIfHeavy(t) {
+		q.light.push(t)
+	}
+}
+
+func (q *queue) pushIfHeavy(t *task) bool {
+	a := q.accounts[t.account]
+	if a == nil || a.used < heavyUse {
+		return false
+	}
+	a.tasks.push(t)
+	if !a.place.InHeap() {
+		q.heavy.Set(&a.place, a, a.used)
+	}
+	return true
+}
+
+// pop returns the task that is to run next, or nil if all that were queued are now held.
+func (q *queue) pop(at time.Duration) *task {
+	for q.size > 0 {
+		t := q.next(at)
+		q.size--
+		a := q.accounts[t.account]
+		// One that has begun is never held, as those that are detached may be waiting for it.
+		if a == nil || a.detached < q.maxDetached || t.begun {
+			return t
+		}
+		a.held.push(t)
+	}
+	return nil
+}
+
+func (q *queue) next(at time.Duration) *task {
+	for q.light.size > 0 && q.pushIfHeavy(q.light.peek()) { // Its account has grown heavy since it came.
+		q.light.pop()
+	}
+	from := &q.light
+	var a *account
+	if q.heavy.Len() > 0 {
+		// One that has waited until it is light again goes first.
+		if least, used := q.heavy.Min(); from.size == 0 || used < heavyUse {
+			a, from = least, &least.tasks
+		}
+	}
+	if q.urgent.size > 0 && (from.size == 0 || q.urgent.peek().readyAt <= max(from.peek().readyAt, at-urgentWait)) {
+		return q.urgent.pop()
+	}
+	if a != nil && from.size == 1 {
+		q.heavy.Remove(&a.place)
+	}
+	return from.pop()
+}
+
+func (q *queue) account(name string) *account {
+	a := q.accounts[name]
+	if a == nil {
+		a = &account{}
+		q.accounts[name] = a
+	}
+	return a
+}
+
+func (q *queue) charge(name string, took time.Duration) {
+	a := q.account(name)
+	a.used += took
+	if a.place.InHeap() {
+		q.heavy.Set(&a.place, a, a.used)
+	}
+}
+
+// reattach follows the end of a turn in which one of an account's tasks was detached.
+func (q *queue) reattach(a *account) {
+	a.detached--
+	// All go back, as the first may end without detaching.
+	for a.held.size > 0 && a.detached <= q.maxDetached/2 {
+		q.push(a.held.pop())
+	}
+}
+
+// forget halves each account's use when that is due, and drops the accounts that have nothing left to tell.
+func (q *queue) forget(at time.Duration) {
+	halvings := (at - q.halvedAt) / halfLife
+	if halvings == 0 {
+		return
+	}
+	q.halvedAt = at
+	for name, a := range q.accounts {
+		a.used >>= halvings
+		if a.place.InHeap() {
+			q.heavy.Set(&a.place, a, a.used)
+		} else if a.used < heavyUse/8 && a.detached == 0 {
+			delete(q.accounts, name)
+		}
+	}
+}
+
+// oldest returns since when a task has been queued, or at if none is. It visits each heavy account.
+func (q *queue) oldest(at time.Duration) time.Duration {
+	at = min(at, q.urgent.since(), q.light.since())
+	for a := range q.heavy.All {
+		at = min(at, a.tasks.since())
+	}
+	return at
+}
+
+// ring holds tasks, first in, first out.
+type ring struct {
+	tasks       []*task
+	first, size int
+}
+
+func (r *ring) push(t *task) {
+	if r.size == len(r.tasks) {
+		grown := make([]*task, max(2*r.size, 16))
+		copy(grown[copy(grown, r.tasks[r.first:]):], r.tasks[:r.first])
+		r.tasks, r.first = grown, 0
+	}
+	r.tasks[(r.first+r.size)%len(r.tasks)] = t
+	r.size++
+}
+
+func (r *ring) peek() *task { return r.tasks[r.first] }
+
+func (r *ring) pop() *task {
+	t := r.peek()
+	r.tasks[r.first], r.first, r.size = nil, (r.first+1)%len(r.tasks), r.size-1
+	return t
+}
+
+func (r *ring) since() time.Duration {
+	if r.size == 0 {
+		return never
+	}
+	return r.peek().readyAt
+}

@@ -1,0 +1,94 @@
+package loop
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testQueue is a queue with a clock of its own.
+type testQueue struct {
+	queue
+	at time.Duration
+}
+
+func newTestQueue() *testQueue {
+	return &testQueue{queue: queue{accounts: map[string]*account{}, maxDetached: 4}}
+}
+
+func (q *testQueue) add(account string, count int) {
+	for range count {
+		q.push(&task{account: account, readyAt: q.at})
+	}
+}
+
+// run runs tasks that cost what is given for their accounts, and counts them by account.
+func (q *testQueue) run(count int, costs map[string]time.Duration) map[string]int {
+	ran := map[string]int{}
+	for range count {
+		t := q.pop(q.at)
+		ran[t.account]++
+		q.at += costs[t.account]
+		q.charge(t.account, costs[t.account])
+	}
+	return ran
+}
+
+func TestAccountsShareTheTimeAndNotTheTurns(t *testing.T) {
+	q, costs := newTestQueue(), map[string]time.Duration{"dear": time.Millisecond, "cheap": time.Millisecond / 10}
+	q.add("dear", 5000)
+	q.add("cheap", 5000)
+	ran := q.run(1100, costs)
+	require.InDelta(t, 100, ran["dear"], 1)
+	require.InDelta(t, 1000, ran["cheap"], 1)
+}
+
+func TestAQuietAccountPassesAStormThatCameAtOnce(t *testing.T) {
+	q, costs := newTestQueue(), map[string]time.Duration{"storm": heavyUse / 4}
+	q.add("storm", 5000)
+	q.add("quiet", 1)
+	require.Equal(t, map[string]int{"storm": 4, "quiet": 1}, q.run(5, costs))
+	q.add("quiet", 1)
+	require.Equal(t, map[string]int{"quiet": 1}, q.run(1, costs))
+	require.Zero(t, q.oldest(q.at), "the storm's wait is the backlog")
+}
+
+func TestATaskWithNoAccountPassesAnyBacklog(t *testing.T) {
+	q := newTestQueue()
+	for i := range 1000 {
+		q.add(string(rune('a'+i)), 1)
+	}
+	q.at++
+	q.add("", 1)
+	require.NotEmpty(t, q.pop(q.at).account)
+	require.Empty(t, q.pop(q.at+urgentWait).account)
+}
+
+func TestAHeavyAccountIsNotStarvedByLightOnes(t *testing.T) {
+	q := newTestQueue()
+	q.charge("heavy", 3*heavyUse)
+	q.add("heavy", 1)
+	q.add("light", 2)
+	require.Equal(t, "light", q.pop(q.at).account)
+	q.forget(2 * halfLife)
+	require.Equal(t, "heavy", q.pop(q.at).account)
+	q.forget(time.Minute)
+	require.Empty(t, q.accounts)
+}
+
+func TestAnAccountWithManyDetachedTasksStartsNoMore(t *testing.T) {
+	q := newTestQueue()
+	a := q.account("long")
+	a.detached = q.maxDetached
+	q.add("long", 3)
+	q.push(&task{account: "long", begun: true})
+	q.add("other", 1)
+	require.True(t, q.pop(q.at).begun)
+	require.Equal(t, "other", q.pop(q.at).account)
+	require.Nil(t, q.pop(q.at))
+	for a.detached > 0 {
+		q.reattach(a)
+	}
+	require.Equal(t, map[string]int{"long": 3}, q.run(3, nil))
+}
