@@ -40,8 +40,8 @@ type Options[K comparable, V any] struct {
 	Dropped func(K, V)
 }
 
-// Cache evicts the value least recently used. It is safe for concurrent use.
-// A value larger than a shard's part of the budget is kept only while it is pinned.
+// Cache evicts the value least recently used, not counting uses of a value while it is in the newest quarter. It is
+// safe for concurrent use. A value larger than a shard's part of the budget is kept only while it is pinned.
 type Cache[K comparable, V any] struct {
 	options Options[K, V]
 	seed    maphash.Seed
@@ -54,14 +54,16 @@ type shard[K comparable, V any] struct {
 	bytes, limitBytes int64
 	// period counts the calls of Age.
 	period uint32
-	_      [96]byte // Keeps neighbouring locks out of each other's cache lines.
+	// moves counts the times that an entry was made the newest.
+	moves uint32
+	_     [96]byte // Keeps neighbouring locks out of each other's cache lines.
 }
 
 type entry[V any] struct {
 	value V
 	bytes int64
-	// period is the shard's when the entry was last used.
-	period uint32
+	// period and moves are the shard's when the entry was last made the newest.
+	period, moves uint32
 }
 
 // New returns an empty cache.
@@ -84,15 +86,28 @@ func (c *Cache[K, V]) lock(key K) *shard[K, V] {
 }
 
 // Get returns a key's value, and counts that as a use.
-func (c *Cache[K, V]) Get(key K) (value V, found bool) {
+func (c *Cache[K, V]) Get(key K) (value V, found bool) { return c.Pin(key, func(V) {}) }
+
+// Pin is Get that calls pin with the value, if there is one, before it can be evicted.
+func (c *Cache[K, V]) Pin(key K, pin func(V)) (value V, found bool) {
 	s := c.lock(key)
 	defer s.mu.Unlock()
-	e, found := s.entries.Get(key)
-	if found && e.period != s.period {
-		e.period = s.period
-		s.entries.Add(key, e)
+	e, found := s.entries.Peek(key)
+	if !found {
+		return value, false
 	}
-	return e.value, found
+	// A move touches the entry's neighbours, which are seldom in the processor's cache. One in the newest quarter can do without.
+	if e.period != s.period || int(s.moves-e.moves) >= s.entries.Len()/4 {
+		s.makeNewest(key, e)
+	}
+	pin(e.value)
+	return e.value, true
+}
+
+func (s *shard[K, V]) makeNewest(key K, e entry[V]) {
+	s.moves++
+	e.period, e.moves = s.period, s.moves
+	s.entries.Add(key, e)
 }
 
 // Peek returns a key's value without counting a use.
@@ -189,11 +204,11 @@ func (c *Cache[K, V]) eachShard(visit func(*shard[K, V])) {
 
 // put stores a value in place of one that was charged oldBytes, and makes room for it.
 func (c *Cache[K, V]) put(s *shard[K, V], key K, value V, oldBytes int64) {
-	e := entry[V]{value: value, bytes: OverheadBytes, period: s.period}
+	e := entry[V]{value: value, bytes: OverheadBytes}
 	if c.options.Size != nil {
 		e.bytes += c.options.Size(key, value)
 	}
-	s.entries.Add(key, e)
+	s.makeNewest(key, e)
 	s.bytes += e.bytes - oldBytes
 	if e.bytes > s.limitBytes {
 		c.evict(s, key, e) // It must not push out all the others, and then itself.
@@ -209,8 +224,7 @@ func (c *Cache[K, V]) put(s *shard[K, V], key K, value V, oldBytes int64) {
 // evict drops an entry and reports true, unless it is pinned, which counts as a use.
 func (c *Cache[K, V]) evict(s *shard[K, V], key K, e entry[V]) bool {
 	if c.options.Pinned != nil && c.options.Pinned(e.value) {
-		e.period = s.period
-		s.entries.Add(key, e)
+		s.makeNewest(key, e)
 		return false
 	}
 	c.drop(s, key, e)

@@ -120,3 +120,15 @@ func BenchmarkGet(b *testing.B) {
 		}
 	})
 }
+
+func TestAValueInUseIsNeverEvictedByOthers(t *testing.T) {
+	const room = 100
+	c := New(Options[int, int]{Bytes: room * OverheadBytes})
+	for i := range 10 * room {
+		c.Add(i, i)
+		if i%(room/2) == 0 {
+			_, found := c.Get(0)
+			assert.True(t, found, i)
+		}
+	}
+}
