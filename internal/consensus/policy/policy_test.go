@@ -23,9 +23,9 @@ func (r repository) Ref(name string) ([]byte, error) {
 	return []byte(r[name]), nil
 }
 
-func (r repository) Refs(prefix string, each func(*pb.Ref) bool) error {
+func (r repository) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
 	for _, name := range slices.Sorted(maps.Keys(r)) {
-		if strings.HasPrefix(name, prefix) && !each(&pb.Ref{Name: name, Id: []byte(r[name])}) {
+		if name >= from && strings.HasPrefix(name, prefix) && !each(&pb.Ref{Name: name, Id: []byte(r[name])}) {
 			break
 		}
 	}

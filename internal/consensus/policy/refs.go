@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"strings"
 
-	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -12,8 +11,8 @@ import (
 type Refs interface {
 	// Ref returns a reference's value, or nil.
 	Ref(name string) ([]byte, error)
-	// Refs calls each in order of name until it returns false.
-	Refs(prefix string, each func(*pb.Ref) bool) error
+	// RefsFrom calls each, in order of name and until it returns false, for those that have the prefix and do not sort before from.
+	RefsFrom(prefix, from string, each func(*pb.Ref) bool) error
 }
 
 // Objects is a push's objects, on top of the repository's.
@@ -43,56 +42,6 @@ func Compare(lookup func(ref string) ([]byte, error), push *pb.Push) (*pb.Outcom
 		return nil, nil
 	}
 	return &pb.Outcome{Verdict: pb.Verdict_STALE, Ref: seen[0].Name, Seen: seen}, nil
-}
-
-// CheckClashes refuses to leave both a and a/b. One may replace the other in a single push.
-func CheckClashes(refs Refs, push *pb.Push) (*pb.Outcome, error) {
-	var after map[string]bool // Whether each reference of the push exists after it.
-	if len(push.Updates) > 1 {
-		after = make(map[string]bool, len(push.Updates))
-		for _, u := range push.Updates {
-			after[u.Ref] = len(u.New) > 0
-		}
-	}
-	for _, u := range push.Updates {
-		if len(u.Old) > 0 || len(u.New) == 0 {
-			continue
-		}
-		other, err := obstacle(refs, u.Ref, after, Version1(push))
-		if err != nil {
-			return nil, err
-		}
-		if other != "" {
-			return reject(pb.Verdict_NAME_CLASH, u.Ref, "'%s' exists; cannot create '%s'", other, u.Ref), nil
-		}
-	}
-	return nil, nil
-}
-
-func obstacle(refs Refs, ref string, after map[string]bool, version1 bool) (other string, err error) {
-	for folder := range protocol.Folders(ref) {
-		if version1 && strings.Count(folder, "/") < 2 {
-			continue // It let refs/stash/x stand beside refs/stash.
-		}
-		exists, inPush := after[folder]
-		if !inPush {
-			value, err := refs.Ref(folder)
-			if err != nil {
-				return "", err
-			}
-			exists = value != nil
-		}
-		if exists {
-			return folder, nil
-		}
-	}
-	err = refs.Refs(ref+"/", func(r *pb.Ref) bool {
-		if exists, inPush := after[r.Name]; exists || !inPush {
-			other = r.Name
-		}
-		return other == ""
-	})
-	return other, err
 }
 
 // CheckTargets checks what the new values are, and how they stand to the old.

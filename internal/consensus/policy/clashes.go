@@ -1,0 +1,98 @@
+package policy
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// CheckClashes refuses to leave both a and a/b. One may replace the other in a single push.
+func CheckClashes(refs Refs, push *pb.Push) (*pb.Outcome, error) {
+	if !slices.ContainsFunc(push.Updates, creates) {
+		return nil, nil
+	}
+	c := clashes{refs: refs, exists: make(map[string]bool, len(push.Updates)), inside: map[string]string{}, version1: Version1(push)}
+	var folders []string
+	for _, u := range push.Updates {
+		c.exists[u.Ref] = len(u.New) > 0
+		if creates(u) {
+			folders = append(folders, u.Ref+"/")
+		}
+	}
+	if err := c.findContents(folders); err != nil {
+		return nil, err
+	}
+	for _, u := range push.Updates {
+		if !creates(u) {
+			continue
+		}
+		if other, err := c.obstacle(u.Ref); err != nil {
+			return nil, err
+		} else if other != "" {
+			return reject(pb.Verdict_NAME_CLASH, u.Ref, "'%s' exists; cannot create '%s'", other, u.Ref), nil
+		}
+	}
+	return nil, nil
+}
+
+func creates(u *pb.Update) bool { return len(u.Old) == 0 && len(u.New) > 0 }
+
+// clashes checks the references that one push creates. There may be hundreds of thousands, so it reads nothing twice.
+type clashes struct {
+	refs     Refs
+	version1 bool
+	// exists says whether a reference exists after the push. It has those of the push, and those that have been looked up.
+	exists map[string]bool
+	// inside has, for a new reference that is a folder so far, the first reference in it that stays.
+	inside map[string]string
+}
+
+// findContents fills in inside for some folders, whose names end in a slash. It passes through the references once, and seeks over gaps.
+func (c *clashes) findContents(folders []string) error {
+	const maxGap = 8
+	slices.Sort(folders)
+	for len(folders) > 0 {
+		gap, prefix := 0, ""
+		if len(folders) == 1 {
+			prefix = folders[0]
+		}
+		err := c.refs.RefsFrom(prefix, folders[0], func(ref *pb.Ref) bool {
+			if exists, known := c.exists[ref.Name]; known && !exists {
+				return true // The push deletes it.
+			}
+			// For each of these folders, this is the first reference that stays and does not sort before it.
+			for gap++; len(folders) > 0 && folders[0] <= ref.Name; folders, gap = folders[1:], 0 {
+				if strings.HasPrefix(ref.Name, folders[0]) {
+					c.inside[strings.TrimSuffix(folders[0], "/")] = ref.Name
+				}
+			}
+			return len(folders) > 0 && gap < maxGap
+		})
+		if err != nil || gap < maxGap {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *clashes) obstacle(ref string) (other string, _ error) {
+	for folder := range protocol.Folders(ref) {
+		if c.version1 && strings.Count(folder, "/") < 2 {
+			continue // It let refs/stash/x stand beside refs/stash.
+		}
+		exists, known := c.exists[folder]
+		if !known {
+			value, err := c.refs.Ref(folder)
+			if err != nil {
+				return "", err
+			}
+			exists, c.exists[folder] = value != nil, value != nil
+		}
+		if exists {
+			return folder, nil
+		}
+	}
+	return c.inside[ref], nil
+}
