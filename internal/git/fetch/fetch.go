@@ -68,6 +68,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	s := newSelector(withoutParents(pack.Reached{Source: source}, rest.Shallows), budget, rest)
 	defer s.free()
 	s.budget.Objects = math.MaxInt // Negotiation goes on however much is wanted.
+	s.mayEnd = !request.Done && !request.WaitForDone && request.Deepen == nil && len(request.Shallows) == 0
 	rest.Haves, answer.Unknown, err = s.start(rest)
 	if err != nil || answer.Unknown != nil {
 		return err

@@ -114,13 +114,23 @@ func TestALineOfCachedHavesCostsOneSearch(t *testing.T) {
 	for i := range 17 {
 		line = append([]git.ID{store.Add(gittest.Commit(tree, i, "more", line[0]))}, line...)
 	}
-	request := &pb.Fetch{Wants: raw(line[0]), Haves: raw(line[1:]...), Thin: true}
+	request := &pb.Fetch{Wants: raw(line[0]), Haves: raw(line[1:]...), Thin: true, Done: true}
 	answer(t, store, request) // Fills the cache.
 	store.Lookups.Store(0)
 	fetched := answer(t, store, request)
 	require.Equal(t, raw(line[1:17]...), fetched.Common)
 	require.Equal(t, 1, count(t, git.SHA1, fetched.Pack))
 	require.Less(t, int(store.Lookups.Load()), 8)
+
+	// The answer to a first round has the same pack, and needs no other have than the parent.
+	request.Done = false
+	first := answer(t, store, request)
+	require.Equal(t, raw(line[1]), first.Common)
+	require.Equal(t, fetched.Pack, first.Pack)
+	request.WaitForDone = true
+	require.Equal(t, raw(line[1:17]...), answer(t, store, request).Common)
+	request.WaitForDone, request.Haves = false, raw(line[2:]...)
+	require.Equal(t, raw(line[2:17]...), answer(t, store, request).Common)
 }
 
 func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {

@@ -37,6 +37,8 @@ type selector struct {
 	noBlobs bool
 	// noTrees leaves out all that commits refer to, except their parents.
 	noTrees bool
+	// mayEnd says that the haves are a round of a negotiation which the answer may end, so not all need be acknowledged.
+	mayEnd bool
 	// steps counts the commits walked, and treeBytes the trees read.
 	steps, treeBytes int
 }
@@ -84,8 +86,9 @@ func (s *selector) start(request *pb.Fetch) (common [][]byte, unknown []byte, _ 
 			return nil, want, err
 		}
 	}
-	common = make([][]byte, 0, len(request.Haves))
-	for _, have := range request.Haves {
+	haves := s.needed(request.Haves)
+	common = make([][]byte, 0, len(haves))
+	for _, have := range haves {
 		s.work.Add(0)
 		known, err := s.have(git.IDOf(have))
 		if err != nil {
@@ -96,6 +99,24 @@ func (s *selector) start(request *pb.Fetch) (common [][]byte, unknown []byte, _ 
 		}
 	}
 	return common, nil, nil
+}
+
+// needed returns the haves to look at. A reader who follows a branch is mostly one commit behind, and then only its parent matters.
+func (s *selector) needed(haves [][]byte) [][]byte {
+	if !s.mayEnd || len(s.commits) != 1 {
+		return haves
+	}
+	found, parents := -1, 0
+	for parent := range s.walk.Node(s.commits[0]).Parents() {
+		if parents++; parents > 1 {
+			return haves
+		}
+		found = slices.IndexFunc(haves, func(have []byte) bool { return git.IDOf(have) == parent })
+	}
+	if found < 0 {
+		return haves
+	}
+	return haves[found : found+1]
 }
 
 func (s *selector) choose(id git.ID) error {
