@@ -87,8 +87,9 @@ type assembler struct {
 	out    *Writer
 	depths map[git.ID]int
 	// bases has the stored bases that formerOf has looked up.
-	bases map[git.ID]git.ID
-	work  Work
+	bases  map[git.ID]git.ID
+	work   Work
+	window window
 }
 
 func (a *assembler) write(id git.ID) error {
@@ -96,9 +97,9 @@ func (a *assembler) write(id git.ID) error {
 		return nil
 	}
 	a.depths[id] = writing
-	packed, err := a.source.Packed(id)
+	packed, err := a.source.packed(id, &a.window)
 	if err != nil {
-		return err
+		return a.source.Explain(err)
 	}
 	if packed.Kind == git.None {
 		return git.Absent(id)

@@ -63,27 +63,6 @@ type Singles interface {
 	Outdated() bool
 }
 
-// Extent is a place in a file, with the CRC-32C of the bytes there.
-type Extent struct {
-	File        io.ReaderAt
-	Offset      uint64
-	Length, Sum uint32
-}
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Sum returns the checksum that an Extent has.
-func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
-
-// Read returns the bytes, if they are intact.
-func (e Extent) Read() ([]byte, error) {
-	data, err := ReadFull(e.File, int64(e.Offset), int(e.Length))
-	if err == nil && Sum(data) != e.Sum {
-		return nil, fmt.Errorf("%w: the %d bytes at %d do not match their checksum", git.ErrDamaged, e.Length, e.Offset)
-	}
-	return data, err
-}
-
 // link is one entry on a chain of deltas. In a file, Deflated is only the first
 // bytes from start on, and Kind is known only for a whole object.
 type link struct {
@@ -503,14 +482,18 @@ func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err erro
 // Packed returns an object as it is kept. Its stream is on the heap, so with
 // MaxBytes set, one that is longer than MaxHeapBytes gives git.ErrLarge.
 func (s *Source) Packed(id git.ID) (git.Packed, error) {
-	packed, err := s.packed(id)
+	packed, err := s.packed(id, nil)
 	return packed, s.Explain(err)
 }
 
-func (s *Source) packed(id git.ID) (git.Packed, error) {
+// packed is Packed, which reads a single object through a window unless that is nil.
+func (s *Source) packed(id git.ID, through *window) (git.Packed, error) {
 	l, err := s.find(id)
 	if err != nil || !l.found() {
 		return git.Packed{}, err
+	}
+	if through != nil && l.Deflated == nil {
+		l.Deflated = through.read(l.extent)
 	}
 	if err := s.open(&l); err != nil || l.file == nil {
 		return l.Packed, err

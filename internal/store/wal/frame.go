@@ -112,11 +112,12 @@ func (s *span) frames() iter.Seq[frame] {
 	}
 }
 
-// readAt fills p if the span holds all of it.
-func (s *span) readAt(p []byte, address uint64) bool {
-	holds := address >= s.start && address+uint64(len(p)) <= s.end()
-	if holds {
-		copy(p, s.data[address-s.start:])
+// readEnd fills as much of the end of p as the span holds, and returns the rest of p.
+func (s *span) readEnd(p []byte, address uint64) (rest []byte) {
+	if end := address + uint64(len(p)); end <= s.start || end > s.end() {
+		return p
 	}
-	return holds
+	from := max(address, s.start)
+	copy(p[from-address:], s.data[from-s.start:])
+	return p[:from-address]
 }

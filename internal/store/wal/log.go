@@ -215,10 +215,10 @@ func (l *Log) Unapplied() (owners []string) {
 // ReadAt fills p from bytes that Put took. The caller checks them.
 func (l *Log) ReadAt(p []byte, address uint64) error {
 	l.mu.Lock()
-	queued := l.queue.readAt(p, address) || l.flight.readAt(p, address)
+	p = l.flight.readEnd(l.queue.readEnd(p, address), address)
 	s := l.segmentAt(address)
 	l.mu.Unlock()
-	if queued {
+	if len(p) == 0 {
 		return nil
 	}
 	if s == nil {
