@@ -33,7 +33,7 @@ func (v *View) Ancestors(branch string) ([][]byte, error) {
 }
 
 func (c *change) setAncestors(list *db.StoredAncestors) {
-	key := c.r.keys.Part(db.DerivedPart, 0)
+	key := c.r.keys.Part(db.DerivedPart)
 	if list == nil && c.ancestors != nil {
 		c.batch.Delete(key)
 	} else if list != nil && !ancestry.Extends(list, c.ancestors) {

@@ -135,7 +135,7 @@ func BenchmarkRead(b *testing.B) {
 	n.create(demo, git.SHA1)
 	require.NoError(b, n.update(demo, durably, func(c *change) error {
 		for i := range 30_000 {
-			require.NoError(b, c.tableChange.SetRef(&pb.Ref{Name: fmt.Sprint("refs/heads/", i), Id: make([]byte, git.SHA1.Size())}))
+			require.NoError(b, c.tableChange.SetRef(nil, &pb.Ref{Name: fmt.Sprint("refs/heads/", i), Id: make([]byte, git.SHA1.Size())}))
 		}
 		return nil
 	}))

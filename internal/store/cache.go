@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +29,7 @@ type repo struct {
 	store  *Store
 	name   string
 	keys   db.Contents
+	rowKey []byte
 	folder *objects.Folder
 	// state is nil until it is loaded.
 	state   atomic.Pointer[repoState]
@@ -65,14 +69,14 @@ func (s *Store) newRepoCache() *cache.Cache[string, *repo] {
 
 // pin returns a repository with its state loaded. The caller unpins it.
 func (s *Store) pin(name string) (*repo, error) {
-	r := s.repos.Update(name, func(r *repo, found bool) *repo {
-		if !found {
-			r = &repo{store: s, name: name, keys: db.ContentsOf(s.group(name), name), folder: s.objects.NewFolder(s.folderOf(name))}
+	r, found := s.repos.Pin(name, func(r *repo) { r.pins.Add(1) })
+	if !found {
+		r = s.pinNew(name)
+	}
+	if st := r.state.Load(); st != nil {
+		if st.updates > newestUpdates {
+			r.shed()
 		}
-		r.pins.Add(1)
-		return r
-	})
-	if r.state.Load() != nil {
 		return r, nil
 	}
 	loop.Lock(&r.loading)
@@ -86,6 +90,34 @@ func (s *Store) pin(name string) (*repo, error) {
 		r.state.Store(st)
 	}
 	return r, nil
+}
+
+// pinNew pins a repository that was not in memory a moment ago.
+func (s *Store) pinNew(name string) *repo {
+	fresh := &repo{
+		store: s, name: strings.Clone(name), keys: db.ContentsOf(s.group(name), name), rowKey: slices.Clone(s.rowKey(name)),
+		folder: s.objects.NewFolder(s.folderOf(name)),
+	}
+	return s.repos.Update(fresh.name, func(r *repo, _ bool) *repo {
+		r = cmp.Or(r, fresh)
+		r.pins.Add(1)
+		return r
+	})
+}
+
+// shed lets go of a large last entry and of the references that it set, once the database has them. The next write would come too late:
+// if that is large too, it is checked while all of this is still in memory.
+func (r *repo) shed() {
+	if !r.writing.TryLock() {
+		return
+	}
+	defer r.writing.Unlock()
+	if r.written.Load() <= r.store.log.Applied().Address {
+		st := *r.state.Load()
+		st.tables.Applied()
+		st.forget(func(loggedEntry) bool { return true })
+		r.state.Store(&st)
+	}
 }
 
 // expectPublication keeps the repository in memory for a push that is being checked.

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"sync"
 	"time"
 
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
 	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
@@ -35,7 +37,13 @@ type change struct {
 	entry   *db.StoredEntry
 	purge   *db.StoredPurge
 	planned [tasks]bool
+
+	// added is the objects that it publishes, and seen those of the entry's earlier pushes. The next change reuses their memory.
+	added []objects.Single
+	seen  map[git.ID]bool
 }
+
+var changes = sync.Pool{New: func() any { return &change{seen: map[git.ID]bool{}} }}
 
 // update makes one change to a repository.
 func (s *Store) update(name string, how durability, build func(*change) error) error {
@@ -50,7 +58,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	defer r.writing.Unlock()
 
 	c := s.begin(r, b)
-	defer c.tableChange.Cancel()
+	defer c.end()
 	var end uint64
 	err = build(c)
 	if err == nil {
@@ -65,12 +73,24 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	return err
 }
 
-// begin starts a change. The caller holds r.writing.
+// begin starts a change, which the caller ends. The caller holds r.writing.
 func (s *Store) begin(r *repo, b db.Batch) *change {
-	was := r.state.Load()
-	c := &change{repoState: *was, s: s, r: r, was: was, batch: b}
+	c := changes.Get().(*change)
+	c.s, c.r, c.was, c.batch = s, r, r.state.Load(), b
+	c.repoState = *c.was
 	c.tableChange, c.objectChange = c.tables.Change(b), c.objects.Change(b, r.keys)
 	return c
+}
+
+// end ends the use of the change, whether or not it was shown.
+func (c *change) end() {
+	const maxReusedObjects = 1 << 10
+	c.tableChange.Cancel()
+	if len(c.added) <= maxReusedObjects {
+		clear(c.seen)
+		*c = change{added: c.added[:0], seen: c.seen}
+		changes.Put(c)
+	}
 }
 
 // show makes the change visible, once the log has it up to end.
@@ -79,10 +99,13 @@ func (c *change) show(end uint64) {
 	if c.entry != nil {
 		c.remember(c.entry, end, s.log.Applied().Address)
 	}
-	c.tableChange.Keep(end <= s.log.Applied().Address)
+	c.tableChange.Keep()
+	if end <= s.log.Applied().Address {
+		c.tables.Applied()
+	}
 	r.written.Store(end)
 	retired := c.objectChange.Keep(func() {
-		next := c.repoState // A copy, which lets go of the change and the states before it.
+		next := c.repoState // A copy, as the change is used again.
 		r.state.Store(&next)
 	})
 	s.retire(retired, end)
@@ -105,7 +128,7 @@ func (c *change) setRow(row *pb.Row, packs []uint64, checks []*checked) {
 		c.batch.Set(db.NamedKey(db.NameKeys, c.r.name), nil)
 	}
 	c.row, c.listed, c.recordedPacks, c.recordedChecks = row, true, packs, checks
-	c.batch.Put(c.s.rowKey(c.r.name), &db.StoredRow{Row: row, Packs: packs})
+	c.batch.Put(c.r.rowKey, &db.StoredRow{Row: row, Packs: packs})
 }
 
 // ensureListed gives the repository a row, so that Drop and the scrub find it.

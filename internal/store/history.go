@@ -24,8 +24,8 @@ func (v *View) kept(after uint64, each func(*db.StoredEntry) bool) error {
 		return nil
 	}
 	more := true
-	if keys := v.r.keys; after+1 < inMemory {
-		err := v.s.db.Between(keys.Numbered(db.EntryPart, after+1), keys.Numbered(db.EntryPart, inMemory), func(_, value []byte) error {
+	if after+1 < inMemory {
+		err := v.s.db.Sequence(v.r.keys.Part(db.EntryPart), after+1, inMemory, func(value []byte) error {
 			var stored db.StoredEntry
 			if err := v.s.db.Decode(value, &stored); err != nil {
 				return err

@@ -130,7 +130,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 func (c *change) addHistory(position uint64, id []byte, entries []*pb.Entry) error {
 	if state := c.row.State; !bytes.Equal(id, state.Id) {
 		var before db.StoredEntry
-		lower, upper, stale := c.r.keys.Part(db.EntryPart, 0), c.r.keys.Part(db.KeyedPart+1, 0), state.Position > 0
+		lower, upper, stale := c.r.keys.Part(db.EntryPart), c.r.keys.Part(db.KeyedPart+1), state.Position > 0
 		_, err := c.s.db.Get(c.r.keys.Numbered(db.EntryPart, position), &before)
 		if err == nil && !stale { // Spare the copy of an idle repository a range deletion.
 			err = c.s.db.Between(lower, upper, func(_, _ []byte) error { stale = true; return db.ErrStop })

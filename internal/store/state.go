@@ -137,7 +137,7 @@ func (s *Store) loadState(r *repo) (*repoState, error) {
 	if err != nil {
 		return nil, err
 	}
-	derived := r.keys.Part(db.DerivedPart, 0)
+	derived := r.keys.Part(db.DerivedPart)
 	err = s.db.Between(derived, db.PrefixEnd(derived), func(key, value []byte) error {
 		if len(key) > len(derived) {
 			return st.tables.LoadTag(key, value)
@@ -148,7 +148,7 @@ func (s *Store) loadState(r *repo) (*repoState, error) {
 	if err != nil {
 		return nil, err
 	}
-	return st, s.db.Between(r.keys.Part(db.PacksPart, 0), r.keys.Part(db.EntryPart, 0), func(key, value []byte) error {
+	return st, s.db.Between(r.keys.Part(db.PacksPart), r.keys.Part(db.EntryPart), func(key, value []byte) error {
 		switch key[len(r.keys)] {
 		case db.PacksPart:
 			var packs db.StoredPacks

@@ -105,7 +105,7 @@ type checked struct {
 	*intake.Checked
 	// What it was made against.
 	storageID, era uint64
-	packs          []objects.Pack
+	stored         objects.Set
 	push           *pb.Push
 	// stacked says that it was made on top of an earlier one.
 	stacked bool
@@ -135,7 +135,8 @@ func (v *View) Check(push *pb.Push, data []byte, earlier replica.Checked) (repli
 		}
 	}
 	v.r.expectPublication()
-	result, repo := &checked{storageID: v.state.storageID(), era: v.state.era, packs: v.state.objects.Packs, push: push}, v.intakeFor(push)
+	result := &checked{storageID: v.state.storageID(), era: v.state.era, stored: v.state.objects, push: push}
+	repo := v.intakeFor(push)
 	var err error
 	var before *intake.Checked
 	if earlier != nil {

@@ -11,13 +11,15 @@ import (
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
-	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/loop"
 	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
+
+// manyRefs take about a millisecond to set.
+const manyRefs = 256
 
 // Record implements replica.Store.
 func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Checked) error {
@@ -52,14 +54,9 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 			return err
 		}
 		c.adopt(state.Meta)
-		var defaultBranch *pb.Ref
-		for ref := range protocol.RefsSetBy(entry) {
-			if ref.Name == state.Meta.GetHead() {
-				defaultBranch = ref
-			}
-			if err := c.tableChange.SetRef(ref); err != nil {
-				return err
-			}
+		defaultBranch, err := c.setRefs(entry, state.Meta.GetHead())
+		if err != nil {
+			return err
 		}
 		if err := c.setRewinds(protocol.RewindsSetBy(entry)); err != nil {
 			return err
@@ -78,6 +75,23 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 		c.r.inFlightUntil.Store(0)
 		return nil
 	})
+}
+
+// setRefs sets the references that an entry changes, and returns what it last does to the default branch, or nil.
+func (c *change) setRefs(entry *pb.Entry, defaultName string) (defaultBranch *pb.Ref, _ error) {
+	count := 0
+	for old, ref := range protocol.RefsChangedBy(entry) {
+		if count++; count == manyRefs {
+			loop.Detach()
+		}
+		if ref.Name == defaultName {
+			defaultBranch = ref
+		}
+		if err := c.tableChange.SetRef(old, ref); err != nil {
+			return nil, err
+		}
+	}
+	return defaultBranch, nil
 }
 
 // takeIn makes sure that an entry's checks still hold and that its inline
@@ -165,10 +179,8 @@ func (c *change) trusts(address uint64, one *checked) bool {
 // publishObjects adds the objects of c.entry's accepted pushes. An object that
 // is stored already is left alone, as two forms of it could make a cycle of deltas.
 func (c *change) publishObjects(checks []*checked) error {
-	added := make([]objects.Single, 0, 6*len(checks))
-	var apart []byte // The bytes of those that are not in a pack as it came: landed ones.
+	var apart []byte // The bytes of those that are not in a pack as it came: landed or rewritten ones.
 	var apartAt []int
-	seen := map[git.ID]bool{}
 	for i, one := range checks {
 		if one == nil || c.entry.Entry.Pushes[i].Outcome.Verdict != pb.Verdict_ACCEPTED {
 			continue
@@ -176,25 +188,25 @@ func (c *change) publishObjects(checks []*checked) error {
 		if err := c.publishStaged(one); err != nil {
 			return err
 		}
-		// The check has looked in its own packs, which is the costly part.
-		newer := c.published().Since(one.packs).Source(c.format())
+		// The check has looked among the objects of its own time, and mostly there are no others.
+		newer := c.published().Since(&one.stored)
 		for id, packed := range one.Objects() {
-			stored, err := newer.Has(id)
-			if err != nil {
+			if stored, err := newer.Has(id); err != nil {
 				return err
-			}
-			if stored || seen[id] {
+			} else if stored || c.seen[id] {
 				c.r.pruning.relyOn(id)
 				continue
 			}
-			seen[id] = true
+			if i+1 < len(checks) {
+				c.seen[id] = true
+			}
 			offset, inside := offsetIn(one.pack, packed.Deflated)
 			address := c.entry.Packs[i] + offset
 			if !inside {
 				address = uint64(len(apart))
-				apart, apartAt = append(apart, packed.Deflated...), append(apartAt, len(added))
+				apart, apartAt = append(apart, packed.Deflated...), append(apartAt, len(c.added))
 			}
-			added = append(added, objects.NewSingle(id, packed, address))
+			c.added = append(c.added, objects.NewSingle(id, packed, address))
 		}
 	}
 	if len(apart) > 0 {
@@ -203,10 +215,10 @@ func (c *change) publishObjects(checks []*checked) error {
 			return err
 		}
 		for _, i := range apartAt {
-			added[i].Address += address
+			c.added[i].Address += address
 		}
 	}
-	c.objectChange.AddRecents(added)
+	c.objectChange.AddRecents(c.added)
 	return nil
 }
 
@@ -261,7 +273,7 @@ func (s *Store) Drop(group uint32) error {
 		r.writing.Lock()
 		defer r.writing.Unlock()
 		c := s.begin(r, b)
-		defer c.tableChange.Cancel()
+		defer c.end()
 		if s.options.Superseded(group) && c.storageID() != 0 {
 			if err := s.quarantine(r, c.was); err != nil {
 				return err

@@ -108,6 +108,9 @@ func (c *Checked) forget() { c.objects, c.index, c.edge, c.resent = nil, nil, ni
 
 // rely puts an object that the push needs on its edge, unless it or an earlier push brings it.
 func (c *Checked) rely(id git.ID) {
+	if len(c.edge) > 0 && c.edge[len(c.edge)-1] == id { // Many references may name one commit.
+		return
+	}
 	_, own := c.placeOf(id)
 	_, earlier := c.chain.find(id, c.place)
 	holds := func(file *pack.File) bool {

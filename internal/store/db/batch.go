@@ -27,7 +27,9 @@ func (b Batch) DeleteRange(lower, upper []byte) { _ = b.pebble.DeleteRange(lower
 func (b Batch) DeletePrefix(prefix []byte) { b.DeleteRange(prefix, PrefixEnd(prefix)) }
 
 // Add adds to a sum, which ParseSum reads.
-func (b Batch) Add(key []byte, n int64) { _ = b.pebble.Merge(key, binary.AppendVarint(nil, n), nil) }
+func (b Batch) Add(key []byte, n int64) {
+	_ = b.pebble.Merge(key, binary.AppendVarint(make([]byte, 0, binary.MaxVarintLen64), n), nil)
+}
 
 // Bytes returns the changes as the log takes them.
 func (b Batch) Bytes() []byte { return b.pebble.Repr() }

@@ -267,6 +267,24 @@ func (d *DB) Between(lower, upper []byte, each func(key, value []byte) error) er
 	return d.check(err)
 }
 
+// Sequence calls each for the keys that are a prefix and then a number, from one number to before another. It takes no snapshot.
+func (d *DB) Sequence(prefix []byte, from, to uint64, each func(value []byte) error) error {
+	// An iterator seeks in every level of the database. A lookup ends at the first that has the key, which for a recent one is memory.
+	const maxLookups = 4
+	key := func(n uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clip(prefix), n) }
+	if to-from > maxLookups {
+		return d.Between(key(from), key(to), func(_, value []byte) error { return each(value) })
+	}
+	for n := from; n < to; n++ {
+		if _, err := d.Value(key(n), each); errors.Is(err, ErrStop) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Point returns how much of the log the database has.
 func (d *DB) Point() (p wal.Point, err error) {
 	err = d.Scan([]byte{PointKey}, func(_, value []byte) error {

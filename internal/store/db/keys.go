@@ -38,31 +38,36 @@ const (
 	RewindsPart = 9
 )
 
+// keyRoom is the memory with which a key begins. It is a constant, so a key that is only passed to a batch or a read stays on the stack.
+const keyRoom = 128
+
+func newKey(kind byte) []byte { return append(make([]byte, 0, keyRoom), kind) }
+
 // GroupKey returns the start of the keys of one kind for one group.
 func GroupKey(kind byte, group uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), kind), group)
+	return binary.BigEndian.AppendUint32(newKey(kind), group)
 }
 
 // GroupOfKey reads the group that follows the first byte of a key.
 func GroupOfKey(rest []byte) uint32 { return binary.BigEndian.Uint32(rest) }
 
 // NamedKey returns the key of one kind for one repository.
-func NamedKey(kind byte, name string) []byte { return append([]byte{kind}, name...) }
+func NamedKey(kind byte, name string) []byte { return append(newKey(kind), name...) }
 
 // TaskKey returns the key which says that a repository waits for a task.
 func TaskKey(task byte, name string) []byte { return append([]byte{TaskKeys, task}, name...) }
 
 // LiveKey returns the key of the count of a zone's bytes in use.
-func LiveKey(zone uint64) []byte { return binary.BigEndian.AppendUint64([]byte{LiveKeys}, zone) }
+func LiveKey(zone uint64) []byte { return binary.BigEndian.AppendUint64(newKey(LiveKeys), zone) }
 
 // ChangeKey returns the key of a change in the change log.
 func ChangeKey(sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{ChangeKeys}, sequence)
+	return binary.BigEndian.AppendUint64(newKey(ChangeKeys), sequence)
 }
 
 // RepoChangeKey returns the key by which a change is found among those of its repository.
 func RepoChangeKey(name string, sequence uint64) []byte {
-	key := binary.AppendUvarint(append(make([]byte, 0, len(name)+12), RepoChangeKeys), uint64(len(name)))
+	key := binary.AppendUvarint(newKey(RepoChangeKeys), uint64(len(name)))
 	return binary.BigEndian.AppendUint64(append(key, name...), sequence)
 }
 
@@ -80,26 +85,27 @@ type Contents []byte
 
 // ContentsOf returns the start of a repository's keys.
 func ContentsOf(group uint32, name string) Contents {
-	return append(binary.AppendUvarint(GroupKey(ContentKeys, group), uint64(len(name))), name...)
+	return slices.Clone(append(binary.AppendUvarint(GroupKey(ContentKeys, group), uint64(len(name))), name...))
 }
 
-// Part returns the start of the keys of one part, with room for more bytes.
-func (c Contents) Part(part byte, room int) []byte {
-	return append(append(make([]byte, 0, len(c)+1+room), c...), part)
-}
+// Part returns the start of the keys of one part.
+func (c Contents) Part(part byte) []byte { return append(append(make([]byte, 0, keyRoom), c...), part) }
+
+// Inner returns the contents that a part has of its own.
+func (c Contents) Inner(part byte) Contents { return append(slices.Clip(c), part) }
 
 // Ref returns the key of a reference.
-func (c Contents) Ref(name string) []byte { return append(c.Part(RefPart, len(name)), name...) }
+func (c Contents) Ref(name string) []byte { return append(c.Part(RefPart), name...) }
 
 // Numbered returns a key in a part whose keys are numbers.
 func (c Contents) Numbered(part byte, n uint64) []byte {
-	return binary.BigEndian.AppendUint64(c.Part(part, 8), n)
+	return binary.BigEndian.AppendUint64(c.Part(part), n)
 }
 
 // Keyed returns the key which says that the entry at a position used an idempotency key.
 func (c Contents) Keyed(key string, position uint64) []byte {
 	sum := sha256.Sum256([]byte(key))
-	return binary.BigEndian.AppendUint64(append(c.Part(KeyedPart, len(sum)+8), sum[:]...), position)
+	return binary.BigEndian.AppendUint64(append(c.Part(KeyedPart), sum[:]...), position)
 }
 
 // NumberOfKey returns the number that ends a key.

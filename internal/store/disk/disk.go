@@ -15,10 +15,12 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,8 +101,11 @@ func (d *Disk) Create(path string, fill func(io.Writer) error) error {
 	return errors.Join(fill(file), file.Close())
 }
 
-// Extend durably writes a file from an offset on, and returns where that ends. It makes the
-// file if there is none. After a failure the file ends at the offset, so the attempt takes up no space.
+// writers has the buffers of Extend. Linux takes a large write with less work for each page.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
+// Extend durably writes a file from an offset on, and returns where that ends. It makes the file if there is none, and fails with io.EOF
+// if it ends before the offset. After any other failure the file ends at the offset, so the attempt takes up no space.
 func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (end int64, err error) {
 	loop.Detach()
 	file, err := d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -108,13 +113,20 @@ func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (en
 		return 0, err
 	}
 	defer file.Close()
+	if info, err := file.Stat(); err != nil {
+		return 0, err
+	} else if info.Size() < offset { // Writing would leave a hole.
+		return 0, fmt.Errorf("%s is too short: %w", path, io.EOF)
+	}
 	defer func() {
 		if err != nil {
 			_ = os.Truncate(path, offset) // The next attempt overwrites whatever stays.
 		}
 	}()
 	at := io.NewOffsetWriter(file, offset)
-	out := bufio.NewWriterSize(at, 64<<10)
+	out := writers.Get().(*bufio.Writer)
+	defer writers.Put(out)
+	out.Reset(at)
 	if err := errors.Join(fill(out), out.Flush()); err != nil {
 		return 0, err
 	}

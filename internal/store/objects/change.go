@@ -32,7 +32,11 @@ func (s *Set) Change(batch db.Batch, keys db.Contents) Change {
 func (c *Change) Keep(show func()) (retired []Retired) {
 	s := c.set
 	if len(c.added) > 0 {
-		s.recents.add(s.recents.next, append(s.recents.objects, c.added...))
+		all := s.recents.objects
+		if need := len(all) + len(c.added); need > cap(all) { // Append would grow a long list by only a quarter.
+			all = append(make([]Single, 0, need+len(all)*3/4), all...)
+		}
+		s.recents.add(s.recents.next, append(all, c.added...))
 	}
 	show()
 	s.folder.version.Store(s.version) // After show, or a hold on this version could be for an older set.
@@ -90,7 +94,7 @@ func (c *Change) list(packs []Pack) {
 	for _, p := range packs {
 		stored.Packs = append(stored.Packs, p.StoredPack)
 	}
-	c.batch.Put(c.keys.Part(db.PacksPart, 0), &stored)
+	c.batch.Put(c.keys.Part(db.PacksPart), &stored)
 }
 
 // Fold lists what from.Fold returned, in place of the recent objects that from had.
@@ -103,13 +107,14 @@ func (c *Change) Fold(from *Set, thin Pack) {
 	c.dropRecents(from.recents.next)
 }
 
-// AddRecents adds a list of objects, which are in the log already. A change adds at most one.
+// AddRecents adds a list of objects, which are in the log already. A change adds at most one, and reads it until it ends.
 func (c *Change) AddRecents(objects []Single) {
 	if len(objects) == 0 {
 		return
 	}
 	c.added = objects
-	c.batch.Set(c.keys.Numbered(db.RecentPart, c.set.recents.next), appendRecents(make([]byte, 0, 64*len(objects)), objects))
+	const usualListBytes = 1 << 10
+	c.batch.Set(c.keys.Numbered(db.RecentPart, c.set.recents.next), appendRecents(make([]byte, 0, usualListBytes), objects))
 	c.countLive(objects, +1)
 }
 
@@ -185,24 +190,24 @@ func (c *Change) dropRecents(before uint64) {
 
 // MoveRecents has put write the recent objects between two addresses to the log again, and lists them there.
 func (c *Change) MoveRecents(from, to uint64, put func(data []byte) (address uint64, err error)) error {
+	stays := func(o Single) bool { return o.Address < from || o.Address >= to }
 	objects := slices.Clone(c.set.recents.objects)
 	var data []byte
-	var moved []*Single
-	for i := range objects {
-		if o := &objects[i]; o.Address >= from && o.Address < to {
-			stream, err := o.read(c.set.folder.shared.Log)
-			if err != nil {
-				return err
-			}
-			o.Address, moved, data = uint64(len(data)), append(moved, o), append(data, stream...)
-		}
+	err := eachStream(c.set.folder.shared.Log, slices.DeleteFunc(slices.Clone(objects), stays), func(_ *Single, stream []byte) error {
+		data = append(data, stream...)
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	address, err := put(data)
 	if err != nil {
 		return err
 	}
-	for _, o := range moved {
-		o.Address += address
+	for i, o := range objects {
+		if !stays(o) {
+			objects[i].Address, address = address, address+uint64(o.length)
+		}
 	}
 	c.DropRecents()
 	c.AddRecents(objects)

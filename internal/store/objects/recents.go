@@ -15,8 +15,11 @@ import (
 	"quorate/internal/git/pack"
 )
 
-// recentBytes is roughly what a recent object costs in memory.
-const recentBytes = 170
+// recentBytes is roughly what the room for a recent object costs in memory, with its share of the index.
+const recentBytes = 128
+
+// Copying pageBytes from the page cache costs far less than the system call.
+const pageBytes = 4 << 10
 
 // Single says where an object is in the log or in a thin pack. It has no pointer for the collector to follow.
 type Single struct {
@@ -29,6 +32,8 @@ type Single struct {
 	length, sum uint32
 	// list is the number of the list that has it, if it is recent.
 	list uint64
+	// before and after are as in pack.Extent, and are not stored.
+	before, after uint16
 }
 
 // NewSingle describes an object whose stream is at an address in the log.
@@ -39,8 +44,10 @@ func NewSingle(id git.ID, packed git.Packed, address uint64) Single {
 	}
 }
 
+func (o *Single) end() uint64 { return o.Address + uint64(o.length) }
+
 func (o *Single) extent(file io.ReaderAt) pack.Extent {
-	return pack.Extent{File: file, Offset: o.Address, Length: o.length, Sum: o.sum}
+	return pack.Extent{File: file, Offset: o.Address, Length: o.length, Sum: o.sum, Before: o.before, After: o.after}
 }
 
 func (o *Single) read(log io.ReaderAt) ([]byte, error) {
@@ -51,13 +58,19 @@ func (o *Single) read(log io.ReaderAt) ([]byte, error) {
 	return stream, nil
 }
 
+// maxReadBytes holds most pushes whole.
+const maxReadBytes = 256 << 10
+
+var readBuffers = sync.Pool{New: func() any { return new([maxReadBytes]byte) }}
+
 // eachStream calls each with the objects' streams in turn, which are valid only during the call.
 // The objects of one push lie together in the log, so it reads them at once.
 func eachStream(log io.ReaderAt, objects []Single, each func(o *Single, stream []byte) error) error {
-	var buffer []byte
+	room := readBuffers.Get().(*[maxReadBytes]byte)
+	defer readBuffers.Put(room)
 	for len(objects) > 0 {
 		count, from, to := neighbours(objects)
-		buffer = slices.Grow(buffer[:0], int(to-from))[:to-from]
+		buffer := slices.Grow(room[:0], int(to-from))[:to-from]
 		_, failed := log.ReadAt(buffer, int64(from))
 		for i := range count {
 			o := &objects[i]
@@ -80,11 +93,10 @@ func eachStream(log io.ReaderAt, objects []Single, each func(o *Single, stream [
 
 // neighbours returns how many of the first objects are worth one read, and the addresses that it covers.
 func neighbours(objects []Single) (count int, from, to uint64) {
-	const maxReadBytes = 64 << 10
-	from, to = objects[0].Address, objects[0].Address+uint64(objects[0].length)
+	from, to = objects[0].Address, objects[0].end()
 	for count = 1; count < len(objects) && objects[count].list == objects[0].list; count++ {
 		o := &objects[count]
-		low, high := min(from, o.Address), max(to, o.Address+uint64(o.length))
+		low, high := min(from, o.Address), max(to, o.end())
 		if high-low > maxReadBytes {
 			break
 		}
@@ -181,10 +193,32 @@ func (r *recents) add(list uint64, all []Single) {
 		r.first = list
 	}
 	r.next = list + 1
-	for i := len(r.objects); i < len(all); i++ {
-		all[i].list = list
+	added := all[len(r.objects):]
+	for i := range added {
+		added[i].list = list
 	}
+	noteNeighbours(added)
 	r.extend(all)
+}
+
+// noteNeighbours has the objects at the start of a list read together. That is all of most pushes, and the commit and trees of most others.
+func noteNeighbours(list []Single) {
+	from := uint64(math.MaxUint64)
+	for i := range list {
+		from = min(from, list[i].Address)
+	}
+	to := from
+	for i := range list {
+		if end := list[i].end(); end-from <= 2*pageBytes {
+			to = max(to, end)
+		}
+	}
+	for i := range list {
+		list[i].before, list[i].after = 0, 0
+		if o := &list[i]; o.end() <= to {
+			o.before, o.after = uint16(o.Address-from), uint16(to-o.end())
+		}
+	}
 }
 
 func (r *recents) extend(all []Single) {

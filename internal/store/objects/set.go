@@ -156,9 +156,12 @@ func (s Set) Only(packs ...Pack) Set {
 	return s
 }
 
-// Since returns the set without those of packs that have not grown. It has all that was stored after they were listed.
-func (s Set) Since(packs []Pack) Set {
-	same := 0
+// Since returns a part of the set that has all that was stored after an older one.
+func (s Set) Since(older *Set) Set {
+	if s.recents.index == older.recents.index && len(s.recents.objects) == len(older.recents.objects) {
+		s.recents = recents{}
+	}
+	packs, same := older.Packs, 0
 	for same < min(len(packs), len(s.Packs)) && packs[same].StoredPack == s.Packs[same].StoredPack {
 		same++
 	}
@@ -188,7 +191,7 @@ func (s Set) Size() Size {
 
 // MemoryBytes estimates the memory held, which grows as packs are read.
 func (s *Set) MemoryBytes() int {
-	bytes := recentBytes * len(s.recents.objects)
+	bytes := recentBytes * cap(s.recents.objects)
 	for _, p := range s.Packs {
 		bytes += p.memoryBytes()
 	}
@@ -214,6 +217,14 @@ func (s Set) Source(format git.Format) *pack.Source {
 	return source
 }
 
+// Has reports whether the set has an object.
+func (s *Set) Has(id git.ID) (bool, error) {
+	if len(s.Packs) == 0 { // This spares the allocation of a source.
+		return s.recents.find(id) != nil, nil
+	}
+	return s.Source(git.Format(s.Packs[0].Format)).Has(id)
+}
+
 // Find implements pack.Singles.
 func (s *Set) Find(id git.ID) (git.Packed, pack.Extent, error) {
 	if o := s.recents.find(id); o != nil {
@@ -222,7 +233,7 @@ func (s *Set) Find(id git.ID) (git.Packed, pack.Extent, error) {
 	for _, p := range slices.Backward(s.Packs) {
 		for _, x := range slices.Backward(p.indexes) {
 			if o, found, err := x.find(id); found || err != nil {
-				return o.header(), o.extent(x.file), err
+				return o.header(), x.extent(&o), err
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -147,6 +148,14 @@ func (x *thinIndex) find(id git.ID) (o Single, found bool, err error) {
 	return Single{}, false, err
 }
 
+// extent returns the place of one of the index's objects. The rest of its pages was pushed at about the same time.
+func (x *thinIndex) extent(o *Single) pack.Extent {
+	if o.length < pageBytes && o.end() <= x.Offset {
+		o.before, o.after = uint16(o.Address%pageBytes), uint16(min(-o.end()%pageBytes, x.Offset-o.end()))
+	}
+	return o.extent(x.file)
+}
+
 func (x *thinIndex) readBucket(s summary, bucket int) ([]byte, error) {
 	size := recordBytes(x.format)
 	from, to := size*s.end(bucket-1), size*s.end(bucket)
@@ -274,11 +283,6 @@ func (s *Set) Fold(storageID uint64, format git.Format, sealed func(Pack) bool) 
 // appendTo overwrites whatever a fold that was never listed has left past the pack's end.
 func (s *Set) appendTo(p Pack) (Pack, error) {
 	d, path, format := s.folder.shared.Disk, s.folder.Base(p)+thinExt, git.Format(p.Format)
-	if p.Thin() { // Or a missing file would be made again, with a hole.
-		if _, err := pack.ReadFull(d.File(path), int64(p.Bytes)-1, 1); err != nil {
-			return Pack{}, err
-		}
-	}
 	recent := s.recents.objects
 	stay := p.indexesThatStay(s.RecentSize())
 	records, err := recordsOf(p.indexes[stay:])
@@ -305,7 +309,9 @@ func (s *Set) appendTo(p Pack) (Pack, error) {
 		x.summary.Store(&summary)
 		return err
 	})
-	if err != nil {
+	if errors.Is(err, io.EOF) {
+		return Pack{}, pack.AsDamage(err)
+	} else if err != nil {
 		return Pack{}, err
 	}
 	grown := p.CloneVT()

@@ -19,8 +19,6 @@ type Change struct {
 	was Set
 	// undo is on the chain of was, once a large set is changed.
 	undo *undo
-	// touched has the names whose old values are in undo.
-	touched map[string]bool
 }
 
 // Change begins a change of s, which no reader may have yet.
@@ -44,38 +42,48 @@ func (c *Change) Cancel() {
 // link puts the change on the chain of the large set that it began with.
 func (c *Change) link() *undo {
 	if c.undo == nil {
-		c.undo, c.touched = &undo{}, map[string]bool{}
+		c.undo = &undo{}
 		c.was.since.next.Store(c.undo)
 	}
 	return c.undo
 }
 
 // Set sets a reference, or deletes one that has no id.
-func (c *Change) Set(ref *pb.Ref) error {
-	s := c.set
-	if s.since != nil && !c.touched[ref.Name] {
-		old, err := c.get(ref.Name)
-		if err != nil {
-			return err
-		}
-		old = cmp.Or(old, &pb.Ref{Name: ref.Name})
-		change := c.link()
-		change.old.Store(&oldRef{old, change.old.Load()})
-		c.touched[ref.Name] = true
+func (c *Change) Set(ref *pb.Ref) (err error) {
+	var old *pb.Ref
+	if c.set.since != nil {
+		old, err = c.get(ref.Name)
 	}
-	switch s.tree {
-	case nil:
-		s.tree = newTree()
-	case c.was.tree:
-		s.tree = s.tree.Clone()
+	if err == nil {
+		c.update(old, ref)
+	}
+	return err
+}
+
+// update is Set for a caller that has the old value, or nil if there was none. A small set does not need it.
+func (c *Change) update(old, ref *pb.Ref) {
+	s := c.set
+	if s.since != nil {
+		c.link().note(ref.Name, old)
+	}
+	if s.tree == c.was.tree {
+		s.tree = s.tree.clone()
 	}
 	if len(ref.Id) == 0 && s.since == nil {
-		s.tree.Delete(ref)
+		s.tree.delete(ref.Name)
 	} else {
-		s.tree.ReplaceOrInsert(ref)
+		s.tree.put(ref)
 	}
 	c.write(ref)
-	return nil
+}
+
+// note keeps the value that a reference had, or nil, unless the change has touched it before.
+func (u *undo) note(name string, old *pb.Ref) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.old.get(name) == nil {
+		u.old.put(cmp.Or(old, &pb.Ref{Name: name}))
+	}
 }
 
 // get is Get for the set as it is so far.
@@ -98,9 +106,9 @@ func (c *Change) write(ref *pb.Ref) {
 // Clear deletes every reference.
 func (c *Change) Clear() {
 	if c.set.since != nil {
-		c.batch.DeletePrefix(c.set.keys.Part(db.RefPart, 0))
+		c.batch.DeletePrefix(c.set.keys.Part(db.RefPart))
 	} else {
-		c.set.ascend("", func(ref *pb.Ref) bool {
+		c.set.tree.ascend("", func(ref *pb.Ref) bool {
 			c.write(&pb.Ref{Name: ref.Name})
 			return true
 		})
@@ -113,36 +121,36 @@ func (c *Change) restart() {
 	if c.was.since != nil {
 		c.link().replaced.Store(true)
 	}
-	c.set.tree, c.set.since = nil, nil
+	c.set.tree, c.set.since = tree{}, nil
 }
 
 // Replace replaces all the references, and writes only those that differ.
 func (c *Change) Replace(all []*pb.Ref) error {
-	tree := newTree()
+	var next tree
 	for _, ref := range all {
 		if len(ref.Id) > 0 {
-			tree.ReplaceOrInsert(ref)
+			next.put(ref)
 		} else {
-			tree.Delete(ref)
+			next.delete(ref.Name)
 		}
 	}
-	differing := tree.Clone()
+	differing := next.clone()
 	err := c.set.Each("", "", func(old *pb.Ref) bool {
-		if ref, stays := tree.Get(old); !stays {
+		if ref := next.get(old.Name); ref == nil {
 			c.write(&pb.Ref{Name: old.Name})
 		} else if bytes.Equal(ref.Id, old.Id) && bytes.Equal(ref.Peeled, old.Peeled) {
-			differing.Delete(old)
+			differing.delete(old.Name)
 		}
 		return true
 	})
 	if err != nil {
 		return err
 	}
-	differing.Ascend(func(ref *pb.Ref) bool {
+	differing.ascend("", func(ref *pb.Ref) bool {
 		c.write(ref)
 		return true
 	})
 	c.restart()
-	c.set.tree = tree // Applied lets go of a large one.
+	c.set.tree = next // Applied lets go of a large one.
 	return nil
 }

@@ -110,7 +110,7 @@ func TestEverySetKeepsItsValuesWhereverTheDatabaseIs(t *testing.T) {
 			require.NoError(t, database.Apply(unapplied[:count], wal.Point{}))
 			if unapplied = unapplied[count:]; len(unapplied) == 0 && history[len(history)-1] == next {
 				next.set.Applied()
-				require.LessOrEqual(t, next.set.inMemory(), maxSmall)
+				require.LessOrEqual(t, next.set.tree.len(), maxSmall)
 				loaded := &model{set: New(database, keys), want: next.want}
 				require.NoError(t, database.Between(keys, db.PrefixEnd(keys), loaded.set.Load))
 				loaded.check(t, random, names)

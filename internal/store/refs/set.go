@@ -13,13 +13,13 @@
 package refs
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
-
-	"github.com/google/btree"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
@@ -42,8 +42,8 @@ var ErrReplaced = errors.New("the repository was replaced during the read: try a
 type Set struct {
 	db   *db.DB
 	keys db.Contents
-	// tree holds all of a small set. In a large one, a reference without an id is deleted. It may be nil.
-	tree *btree.BTreeG[*pb.Ref]
+	// tree holds all of a small set. In a large one, a reference without an id is deleted.
+	tree tree
 	// since is nil for a small set. For a large one it is the change that led to it.
 	since *undo
 }
@@ -51,22 +51,11 @@ type Set struct {
 // undo is one change on a chain that runs forward in time, so only old readers keep it alive.
 type undo struct {
 	// old has the values before the change. Replaced stands for too many to list.
-	old      atomic.Pointer[oldRef]
+	old      tree
 	replaced atomic.Bool
 	next     atomic.Pointer[undo]
-}
-
-// oldRef is a list, with the last addition first.
-type oldRef struct {
-	ref     *pb.Ref
-	earlier *oldRef
-}
-
-// noFreeList keeps the trees from sharing nodes, or each holding a list of its own.
-var noFreeList = btree.NewFreeListG[*pb.Ref](0)
-
-func newTree() *btree.BTreeG[*pb.Ref] {
-	return btree.NewWithFreeListG(8, func(a, b *pb.Ref) bool { return a.Name < b.Name }, noFreeList)
+	// mu guards old, which grows while readers can see it.
+	mu sync.RWMutex
 }
 
 // New returns a set that is empty until Load has been given the stored references.
@@ -79,19 +68,17 @@ func Stored(database *db.DB, keys db.Contents) Set {
 
 // Load takes in a stored reference. It returns db.ErrStop once the set proves to be large.
 func (s *Set) Load(key, value []byte) error {
-	if s.tree == nil {
-		s.tree = newTree()
-	} else if s.tree.Len() == maxSmall {
-		s.tree, s.since = nil, &undo{}
+	if s.tree.len() == maxSmall {
+		s.tree, s.since = tree{}, &undo{}
 		return db.ErrStop
 	}
-	s.tree.ReplaceOrInsert(parse(string(key[len(s.keys)+1:]), value))
+	s.tree.put(parse(string(key[len(s.keys)+1:]), value))
 	return nil
 }
 
 // LoadAll is Load for all that the database has.
 func (s *Set) LoadAll() error {
-	prefix := s.keys.Part(db.RefPart, 0)
+	prefix := s.keys.Part(db.RefPart)
 	return s.db.Between(prefix, db.PrefixEnd(prefix), s.Load)
 }
 
@@ -106,30 +93,21 @@ func parse(name string, value []byte) *pb.Ref {
 
 // Applied says that the database has every change up to this set, which then needs less memory.
 func (s *Set) Applied() {
-	if s.since == nil && s.inMemory() > maxSmall {
+	if s.since == nil && s.tree.len() > maxSmall {
 		s.since = &undo{}
 	}
 	if s.since != nil {
-		s.tree = nil
+		s.tree = tree{}
 	}
-}
-
-func (s *Set) inMemory() int {
-	if s.tree == nil {
-		return 0
-	}
-	return s.tree.Len()
 }
 
 // MemoryBytes estimates the memory held.
-func (s *Set) MemoryBytes() int { return refBytes * s.inMemory() }
+func (s *Set) MemoryBytes() int { return refBytes * s.tree.len() }
 
 // Get returns a reference, or nil.
 func (s *Set) Get(name string) (*pb.Ref, error) {
-	if s.tree != nil {
-		if ref, found := s.tree.Get(&pb.Ref{Name: name}); found {
-			return existing(ref), nil
-		}
+	if ref := s.tree.get(name); ref != nil {
+		return existing(ref), nil
 	}
 	if s.since == nil {
 		return nil, nil
@@ -142,7 +120,7 @@ func (s *Set) Get(name string) (*pb.Ref, error) {
 	if err != nil {
 		return nil, err
 	}
-	undone, err := s.undone(func(other string) bool { return other == name })
+	undone, err := s.undone(name, func(other string) bool { return other == name })
 	if old, changed := undone[name]; changed {
 		ref = existing(old)
 	}
@@ -156,21 +134,25 @@ func existing(ref *pb.Ref) *pb.Ref {
 	return ref
 }
 
-// undone returns this set's values of the wanted references that later changes have touched.
-func (s *Set) undone(wanted func(name string) bool) (map[string]*pb.Ref, error) {
+// undone returns this set's values of the references that later changes have touched, from one name on and while within holds.
+func (s *Set) undone(from string, within func(name string) bool) (map[string]*pb.Ref, error) {
 	var values map[string]*pb.Ref
 	for change := s.since.next.Load(); change != nil; change = change.next.Load() {
 		if change.replaced.Load() {
 			return nil, ErrReplaced
 		}
-		for old := change.old.Load(); old != nil; old = old.earlier {
-			if name := old.ref.Name; wanted(name) && values[name] == nil {
-				if values == nil {
-					values = map[string]*pb.Ref{}
-				}
-				values[name] = old.ref
+		change.mu.RLock()
+		change.old.ascend(from, func(old *pb.Ref) bool {
+			if !within(old.Name) {
+				return false
 			}
-		}
+			if values == nil {
+				values = map[string]*pb.Ref{}
+			}
+			values[old.Name] = cmp.Or(values[old.Name], old)
+			return true
+		})
+		change.mu.RUnlock()
 	}
 	return values, nil
 }
@@ -183,7 +165,7 @@ func (s *Set) Each(prefix, from string, each func(*pb.Ref) bool) error {
 		return nil
 	}
 	if s.since == nil {
-		s.ascend(from, func(ref *pb.Ref) bool { return strings.HasPrefix(ref.Name, prefix) && each(ref) })
+		s.tree.ascend(from, func(ref *pb.Ref) bool { return strings.HasPrefix(ref.Name, prefix) && each(ref) })
 		return nil
 	}
 	for size := firstPage; ; size = min(4*size, lastPage) {
@@ -203,12 +185,6 @@ func (s *Set) Each(prefix, from string, each func(*pb.Ref) bool) error {
 	}
 }
 
-func (s *Set) ascend(from string, each func(*pb.Ref) bool) {
-	if s.tree != nil {
-		s.tree.AscendGreaterOrEqual(&pb.Ref{Name: from}, each)
-	}
-}
-
 // page reads about size references of a large set, and returns the name at which the rest begin, if there is any.
 func (s *Set) page(prefix, from string, size int) (page []*pb.Ref, next string, err error) {
 	err = s.db.Between(s.keys.Ref(from), db.PrefixEnd(s.keys.Ref(prefix)), func(key, value []byte) error {
@@ -224,13 +200,13 @@ func (s *Set) page(prefix, from string, size int) (page []*pb.Ref, next string, 
 		return nil, "", err
 	}
 	inPage := func(name string) bool {
-		return name >= from && strings.HasPrefix(name, prefix) && (next == "" || name < next)
+		return strings.HasPrefix(name, prefix) && (next == "" || name < next)
 	}
-	corrections, err := s.undone(inPage)
+	corrections, err := s.undone(from, inPage)
 	if err != nil {
 		return nil, "", err
 	}
-	s.ascend(from, func(ref *pb.Ref) bool {
+	s.tree.ascend(from, func(ref *pb.Ref) bool {
 		if !inPage(ref.Name) {
 			return false
 		}

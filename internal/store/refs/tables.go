@@ -22,7 +22,7 @@ type Tables struct {
 
 // NewTables returns tables that are empty until they are loaded.
 func NewTables(database *db.DB, keys db.Contents) Tables {
-	return Tables{Refs: New(database, keys), Rewinds: New(database, keys.Part(db.RewindsPart, 0)), tags: New(database, keys.Part(db.DerivedPart, 0))}
+	return Tables{Refs: New(database, keys), Rewinds: New(database, keys.Inner(db.RewindsPart)), tags: New(database, keys.Inner(db.DerivedPart))}
 }
 
 // LoadTag is Set.Load for the index of tags.
@@ -33,9 +33,16 @@ func (t *Tables) MemoryBytes() int {
 	return t.Refs.MemoryBytes() + t.Rewinds.MemoryBytes() + t.tags.MemoryBytes()
 }
 
+// Applied is Set.Applied for all the tables.
+func (t *Tables) Applied() {
+	t.Refs.Applied()
+	t.Rewinds.Applied()
+	t.tags.Applied()
+}
+
 // Tags calls each for the annotated tags under refs/tags/ that finally point to an object.
 func (t *Tables) Tags(peeled git.ID, each func(tag git.ID)) error {
-	if t.tags.since == nil && t.tags.inMemory() == 0 {
+	if t.tags.since == nil && t.tags.tree.len() == 0 {
 		return nil
 	}
 	return t.tags.Each(string(peeled.Bytes()), "", func(tag *pb.Ref) bool {
@@ -82,13 +89,10 @@ func (t *Tables) Change(batch db.Batch) TablesChange {
 
 func (c *TablesChange) all() [3]*Change { return [...]*Change{&c.refs, &c.rewinds, &c.tags} }
 
-// Keep says that the log has taken the batch, and whether the database has it already.
-func (c *TablesChange) Keep(applied bool) {
+// Keep says that the log has taken the batch.
+func (c *TablesChange) Keep() {
 	for _, one := range c.all() {
 		one.Keep()
-		if applied {
-			one.set.Applied()
-		}
 	}
 }
 
@@ -106,21 +110,26 @@ func (c *TablesChange) Clear() {
 	}
 }
 
-// SetRef sets a reference, or deletes one that has no id.
-func (c *TablesChange) SetRef(ref *pb.Ref) error {
-	if strings.HasPrefix(ref.Name, tagPrefix) {
-		old, err := c.refs.get(ref.Name)
-		if tag := tagOf(old); tag != nil {
-			err = c.tags.Set(&pb.Ref{Name: tag.Name})
-		}
-		if tag := tagOf(ref); tag != nil && err == nil {
-			err = c.tags.Set(tag)
-		}
-		if err != nil {
-			return err
-		}
+// SetRef sets a reference, or deletes one that has no id. OldID is the value that it replaces, if any.
+func (c *TablesChange) SetRef(oldID []byte, ref *pb.Ref) (err error) {
+	var old *pb.Ref
+	switch {
+	case len(oldID) == 0:
+	case !strings.HasPrefix(ref.Name, "refs/heads/"): // It may name a tag, whose peeled id only the set knows.
+		old, err = c.refs.get(ref.Name)
+	case c.refs.set.since != nil:
+		old = &pb.Ref{Name: ref.Name, Id: oldID}
 	}
-	return c.refs.Set(ref)
+	if tag := tagOf(old); tag != nil && err == nil {
+		err = c.tags.Set(&pb.Ref{Name: tag.Name})
+	}
+	if tag := tagOf(ref); tag != nil && err == nil {
+		err = c.tags.Set(tag)
+	}
+	if err == nil {
+		c.refs.update(old, ref)
+	}
+	return err
 }
 
 // SetRewinds sets a branch's encoded rewinds, or deletes them if they are empty.
@@ -135,7 +144,7 @@ func (c *TablesChange) Replace(all []*pb.Ref) error {
 		return err
 	}
 	var tags []*pb.Ref
-	c.refs.set.ascend(tagPrefix, func(ref *pb.Ref) bool {
+	c.refs.set.tree.ascend(tagPrefix, func(ref *pb.Ref) bool {
 		if tag := tagOf(ref); tag != nil {
 			tags = append(tags, tag)
 		}
