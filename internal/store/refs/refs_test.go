@@ -56,7 +56,9 @@ func (m *model) check(t *testing.T, random *rand.Rand, names int) {
 	prefix, from := name[:random.IntN(len(name))], randomRef(random, names).Name[:random.IntN(9)]
 	var listed []string
 	err = m.set.Each(prefix, from, func(ref *pb.Ref) bool {
-		require.True(t, m.want[ref.Name].EqualVT(ref), ref.Name)
+		if !m.want[ref.Name].EqualVT(ref) { // A call of require for each reference would take most of the test's time.
+			t.Fatalf("%s is %v, and should be %v", ref.Name, ref, m.want[ref.Name])
+		}
 		listed = append(listed, ref.Name)
 		return true
 	})
@@ -65,7 +67,8 @@ func (m *model) check(t *testing.T, random *rand.Rand, names int) {
 		return
 	}
 	require.NoError(t, err)
-	want := slices.DeleteFunc(slices.Sorted(maps.Keys(m.want)), func(name string) bool { return name < from || !strings.HasPrefix(name, prefix) })
+	want := slices.DeleteFunc(slices.Collect(maps.Keys(m.want)), func(name string) bool { return name < from || !strings.HasPrefix(name, prefix) })
+	slices.Sort(want)
 	require.True(t, slices.Equal(want, listed), "from %q with %q", from, prefix)
 }
 
@@ -77,7 +80,10 @@ func TestEverySetKeepsItsValuesWhereverTheDatabaseIs(t *testing.T) {
 		random, keys := rand.New(rand.NewPCG(1, uint64(names))), db.ContentsOf(1, "repo")
 		history, large := []*model{{set: New(database, keys), want: map[string]*pb.Ref{}}}, 0
 		var unapplied [][]byte
-		for range 1500 {
+		for step := range 1500 {
+			if step%100 == 99 { // Each listing would otherwise step over every value that a reference ever had.
+				require.NoError(t, database.Flush(t.Context()))
+			}
 			last := history[len(history)-1]
 			next, batch := &model{set: last.set, want: maps.Clone(last.want)}, database.NewBatch()
 			change, replaces := next.set.Change(batch), random.IntN(60) == 0
