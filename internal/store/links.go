@@ -181,7 +181,7 @@ func (s *Store) donorFor(repo string, meta *pb.Meta, suits func(*View) (bool, er
 	return &donor{v, mark, pruning}, nil
 }
 
-// findDonor tries the fork's parent, the head of its family, and then other forks that link to nobody.
+// findDonor tries the fork's parent, the head of its family, and then other forks.
 func (s *Store) findDonor(repo string, meta *pb.Meta, suits func(*View) (bool, error)) (found string, err error) {
 	family := protocol.FamilyOf(repo)
 	try := func(name string) bool {
@@ -191,7 +191,7 @@ func (s *Store) findDonor(repo string, meta *pb.Meta, suits func(*View) (bool, e
 			return false
 		}
 		defer v.Close()
-		ok := v.canGive(repo, meta) && (name == meta.ForkOf || name == family || !v.state.hasLinks())
+		ok := v.canGive(repo, meta)
 		if ok {
 			ok, err = suits(v)
 		}

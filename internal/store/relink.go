@@ -21,9 +21,11 @@ const (
 )
 
 // usefulTo returns a test for donors that have some of the view's history, and no destroyed objects.
+// A sibling must link to nobody, so that the forks of a parent that is gone end up sharing one pack.
 func usefulTo(v *View) func(*View) (bool, error) {
 	return func(donor *View) (bool, error) {
-		if v.s.purgeOf(donor.r.name).GetPrune() {
+		sibling := donor.r.name != v.state.meta().ForkOf && donor.r.name != protocol.FamilyOf(v.r.name)
+		if sibling && donor.state.hasLinks() || v.s.purgeOf(donor.r.name).GetPrune() {
 			return false, nil
 		}
 		tips, err := v.state.tips()

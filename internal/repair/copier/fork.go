@@ -20,8 +20,8 @@ import (
 const (
 	// parentWait bounds the wait for a parent, which a reopening may have cut short for good.
 	parentWait = 10 * time.Minute
-	// installWait is how long a fork that has been copied whole may take to be published.
-	installWait = time.Second
+	// installWait bounds the wait for a fork that has been copied whole to be published, which may never happen.
+	installWait = time.Minute
 )
 
 // errRelativeFirst fails a copy, which the replica tries again after a pause.
@@ -32,8 +32,15 @@ type families struct {
 	mu sync.Mutex
 	// awaited holds since when each parent that is behind has been waited for.
 	awaited map[string]time.Time
-	// copying holds the families with a fork that is being copied whole.
-	copying map[string]bool
+	// copying holds, by family, the fork that is being copied whole or has just been.
+	copying map[string]*wholeCopy
+}
+
+type wholeCopy struct {
+	repo      string
+	storageID uint64
+	// ended is zero while the copy runs.
+	ended time.Time
 }
 
 // awaits reports whether to go on waiting for a parent.
@@ -49,22 +56,28 @@ func (f *families) awaits(parent string, behind bool) bool {
 	return behind && time.Since(f.awaited[parent]) < parentWait
 }
 
-// claim makes a fork the one of its family that is copied whole, until release is called.
-func (f *families) claim(repo string) (release func(), ok bool) {
+// claim makes a fork the one of its family that is copied whole, until end is called and, if it was copied, until it is published.
+func (f *families) claim(own *wholeCopy, published func(*wholeCopy) bool) (end func(copied bool), ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	family := protocol.FamilyOf(repo)
-	if f.copying[family] {
+	maps.DeleteFunc(f.copying, func(_ string, c *wholeCopy) bool { return !c.ended.IsZero() && time.Since(c.ended) > installWait })
+	family := protocol.FamilyOf(own.repo)
+	if other := f.copying[family]; other != nil && (other.ended.IsZero() || other.repo != own.repo && !published(other)) {
 		return nil, false
 	}
-	f.copying[family] = true
-	return func() {
-		time.AfterFunc(installWait, func() {
-			f.mu.Lock()
-			defer f.mu.Unlock()
+	f.copying[family] = own
+	return func(copied bool) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if own.ended = time.Now(); !copied {
 			delete(f.copying, family)
-		})
+		}
 	}, true
+}
+
+func (p *peers) published(c *wholeCopy) bool {
+	row, err := p.store.Row(c.repo)
+	return err != nil || !row.Diverged && row.State.GetMeta().GetStorageId() == c.storageID
 }
 
 // afterLinking gives a fork what a relative here has, and has rest copy the rest. Rest is told of commits that the fork has.
@@ -80,14 +93,19 @@ func (p *peers) afterLinking(repo string, meta *pb.Meta, rest func(known [][]byt
 	if err != nil {
 		return err
 	}
-	if !linked {
-		release, ok := p.families.claim(repo)
-		if !ok {
-			return errRelativeFirst
-		}
-		defer release()
+	if linked {
+		return rest(known)
 	}
-	return rest(known)
+	end, ok := p.families.claim(&wholeCopy{repo: repo, storageID: meta.StorageId}, p.published)
+	if !ok {
+		return errRelativeFirst
+	}
+	// The sibling that had the claim may have been published since the first try.
+	if _, known, err = p.store.Link(repo, meta); err == nil {
+		err = rest(known)
+	}
+	end(err == nil)
+	return err
 }
 
 func (p *peers) Inherit(nodes []string, repo string, meta *pb.Meta, ids [][]byte) error {

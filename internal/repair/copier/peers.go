@@ -33,7 +33,7 @@ type peers struct {
 
 // Peers returns the means to copy into a node's store. Closing c ends its copies.
 func Peers(c *streams.Client, into *store.Store) replica.Peers {
-	return &peers{c, c.Context(), into, sliceBytes, windowBytes, &families{awaited: map[string]time.Time{}, copying: map[string]bool{}}}
+	return &peers{c, c.Context(), into, sliceBytes, windowBytes, &families{awaited: map[string]time.Time{}, copying: map[string]*wholeCopy{}}}
 }
 
 // CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
