@@ -9,11 +9,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
@@ -88,6 +90,8 @@ type Client struct {
 	synced atomic.Pointer[Loaded]
 	// reporter is the node for which Report was called.
 	reporter atomic.Pointer[string]
+	// rest is set by each report that succeeds, and cleared by the next attempt.
+	rest atomic.Pointer[rest]
 }
 
 // rowQueue hands rows to a goroutine that takes them in batches.
@@ -120,24 +124,41 @@ func (q *rowQueue) take(ctx context.Context) (rows []*Row) {
 
 // Open reads the saved file and starts to follow control. It does not wait for control.
 func Open(options Options) (*Client, error) {
+	c, err := newClient(options)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := c.readFile()
+	if err != nil {
+		return nil, err
+	}
+	c.install(saved, saved.all())
+	c.start()
+	return c, nil
+}
+
+func newClient(options Options) (*Client, error) {
 	link, err := newLink(options.Endpoints, options.TLS)
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{options: options, log: cmp.Or(options.Log, slog.Default()), link: link, syncing: make(chan struct{}, 1)}
 	c.file.path, c.incoming.wake, c.unsaved.wake = options.File, make(chan struct{}, 1), make(chan struct{}, 1)
-	saved, err := c.readFile()
-	if err != nil {
-		return nil, err
-	}
-	c.install(saved, saved.all())
+	return c, nil
+}
 
+func (c *Client) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.tasks.Go(func() { c.follow(ctx) })
 	c.tasks.Go(func() { c.publishIncoming(ctx) })
-	if options.Process.Name != "" {
+	if c.options.Process.Name != "" {
 		c.tasks.Go(func() { c.answerRollCalls(ctx) })
+	} else {
+		// Only nodes are many enough to matter, and a change of member would end a planner's term or a roll call.
+		c.tasks.Go(func() {
+			c.link.keepToFirstChoice(ctx, func() time.Duration { return rand.N(1 + c.View().longestRest()) })
+		})
 	}
 	if c.savesBehind() {
 		c.tasks.Go(func() {
@@ -148,7 +169,6 @@ func Open(options Options) (*Client, error) {
 			}
 		})
 	}
-	return c, nil
 }
 
 func (c *Client) readFile() (*View, error) {

@@ -161,7 +161,8 @@ func (l *Link) offer(ctx context.Context, base *View, rows []*Row, known *Recove
 func (c *Client) Watch(ctx context.Context, at *Loaded) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.View().Cluster() != nil {
-		tasks.Go(func() error { return c.link.Watch(ctx, sharedKeys, at.revision, c.receive) })
+		// A member that is cut off from the others then ends the watch, which a resting node does not check.
+		tasks.Go(func() error { return c.link.Watch(etcd.WithRequireLeader(ctx), sharedKeys, at.revision, c.receive) })
 	} else {
 		// The first placement is cheaper to load than to watch.
 		for _, key := range []string{RowKeys + ClusterRow, TermKey} {
@@ -176,7 +177,7 @@ func (c *Client) Watch(ctx context.Context, at *Loaded) error {
 // A watch is silent both on a member that is cut off and on one that went back in time.
 func (c *Client) checkWatch(ctx context.Context, at *Loaded) error {
 	for tablesAt := at.revision; wake.After(ctx, wake.OnBeat(checkEvery)) == nil; {
-		if c.checkedByReport.within(reportCheckLasts) {
+		if c.checkedByReport.within(reportCheckLasts) || c.resting() != nil {
 			continue
 		}
 		asked := time.Now()

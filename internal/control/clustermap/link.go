@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,8 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+
+	"quorate/internal/wake"
 )
 
 const (
@@ -23,6 +27,8 @@ const (
 	// maxSlowRounds bounds how often that doubles while every member is too slow. Each
 	// try costs control a handshake, so a fleet in a hurry would keep it from catching up.
 	maxSlowRounds = 3
+	// returnGap is the least time for which a link stays away from a member that has failed it.
+	returnGap = 10 * time.Second
 	// windowBytes holds the whole map. To size its window by itself, gRPC would follow each answer with a ping.
 	windowBytes = 4 << 20
 )
@@ -30,12 +36,19 @@ const (
 // ErrUnavailable says that no member of control answered with a quorum behind it.
 var ErrUnavailable = errors.New("control is not answering")
 
+// keepAlive has the kernel notice a member whose machine is gone, while a node rests. It wakes neither process.
+var keepAlive = net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 5}}
+
 // Link is a connection to etcd. It stays with one member until that fails.
 // etcd's own client spreads requests over all members and waits for those that
 // are down, so one paused member would delay a third of all requests.
 type Link struct {
 	endpoints []string
-	tls       *tls.Config
+	// choices has the endpoints in an order of the link's own, so that a failed member's clients go to all the others.
+	choices []string
+	tls     *tls.Config
+	// left is signalled when the link gives a member up.
+	left chan struct{}
 	// timeouts counts the tries that ran out of time since one was quick.
 	timeouts atomic.Int64
 
@@ -49,12 +62,17 @@ func newLink(endpoints []string, config *tls.Config) (*Link, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("no address of control is configured")
 	}
-	return &Link{endpoints: endpoints, tls: config, at: rand.IntN(len(endpoints))}, nil
+	choices := slices.Clone(endpoints)
+	rand.Shuffle(len(choices), func(i, j int) { choices[i], choices[j] = choices[j], choices[i] })
+	return &Link{endpoints: endpoints, choices: choices, tls: config, left: make(chan struct{}, 1)}, nil
 }
 
 func (l *Link) dial(endpoint string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithNoProxy(), grpc.WithDisableServiceConfig(),
 		grpc.WithTransportCredentials(credentials.NewTLS(l.tls)),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return keepAlive.DialContext(ctx, "tcp", address)
+		}),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)))
 }
@@ -66,7 +84,7 @@ func (l *Link) current() (conn *grpc.ClientConn, err error) {
 		return nil, context.Canceled
 	}
 	if l.conn == nil {
-		l.conn, err = l.dial(l.endpoints[l.at])
+		l.conn, err = l.dial(l.choices[l.at])
 	}
 	return l.conn, err
 }
@@ -78,7 +96,51 @@ func (l *Link) drop(conn *grpc.ClientConn) {
 	if l.conn == conn {
 		_ = conn.Close()
 		l.conn, l.at = nil, (l.at+1)%len(l.endpoints)
+		wake.Signal(l.left)
 	}
+}
+
+// keepToFirstChoice brings the link back to its first member after each failure, until ctx ends. Otherwise the
+// member that was first to return from an outage would keep every client. Each try waits for returnGap and a further delay.
+func (l *Link) keepToFirstChoice(ctx context.Context, delay func() time.Duration) {
+	for {
+		select {
+		case <-l.left:
+		case <-ctx.Done():
+			return
+		}
+		for wake.After(ctx, returnGap+delay()) == nil {
+			if l.returnToFirstChoice(ctx) {
+				break
+			}
+		}
+	}
+}
+
+// returnToFirstChoice changes nothing, and reports false, unless that member answers with a quorum behind it.
+func (l *Link) returnToFirstChoice(ctx context.Context) bool {
+	l.mu.Lock()
+	there := l.at == 0
+	l.mu.Unlock()
+	if there {
+		return true
+	}
+	spare, err := l.dial(l.choices[0])
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
+	defer cancel()
+	_, err = kv(spare).Get(ctx, TermKey)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err == nil && !l.closed {
+		l.conn, l.at, spare = spare, 0, l.conn
+	}
+	if spare != nil {
+		_ = spare.Close() // A request that this ends is tried again on the new connection.
+	}
+	return err == nil
 }
 
 func (l *Link) close() {

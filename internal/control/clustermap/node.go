@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -72,7 +73,7 @@ type stored struct {
 	row            *Row
 	report         *Report
 	reportRevision int64
-	term           string
+	synced         *Loaded
 }
 
 func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
@@ -89,7 +90,7 @@ func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
 	if own := c.reporter.Load(); own != nil && at.continuesIn(found[2], revision) {
 		c.checkedByReport.at.Store(&asked)
 	}
-	s := stored{report: new(Report), term: at.Term}
+	s := stored{report: new(Report), synced: at}
 	s.row, err = parseRow(found[0])
 	if err != nil {
 		return s, err
@@ -151,6 +152,7 @@ func (c *Client) ReportWithAbsences(ctx context.Context, info *Info, usage *Usag
 		return err
 	}
 	c.reporter.Store(&info.Name)
+	c.rest.Store(nil)
 	for {
 		s, err := c.readNode(ctx, info.Name)
 		if err != nil {
@@ -173,17 +175,29 @@ func (c *Client) ReportWithAbsences(ctx context.Context, info *Info, usage *Usag
 			return err
 		}
 		report.Absences = absences
-		key, reportKey := NodeRows+info.Name, ReportKeys+info.Name
-		ops := []etcd.Op{etcd.OpPut(reportKey, encode(report))}
-		if !node.EqualVT(s.row.GetNode()) {
-			row := Revise(key, s.row)
-			row.Node = node
-			ops = append(ops, Put(row), TouchHead())
-		}
-		if reply, err := c.link.Txn(ctx, append(Unchanged(reportKey, s.reportRevision), Holds(key, s.row)), ops...); err != nil || reply.Succeeded {
+		if written, err := c.writeReport(ctx, s, node, report); err != nil || written {
 			return err
 		}
 	}
+}
+
+// writeReport writes nothing if the node's row or its report has changed since s was read.
+func (c *Client) writeReport(ctx context.Context, s stored, node *Node, report *Report) (written bool, _ error) {
+	report.RestSeconds = c.View().restAfter(s.report, report)
+	key, reportKey := NodeRows+node.Info.Name, ReportKeys+node.Info.Name
+	row, ops := s.row, []etcd.Op{etcd.OpPut(reportKey, encode(report))}
+	if !node.EqualVT(row.GetNode()) {
+		row = Revise(key, s.row)
+		row.Node = node
+		ops = append(ops, Put(row), TouchHead())
+	}
+	sent := time.Now()
+	reply, err := c.link.Txn(ctx, append(Unchanged(reportKey, s.reportRevision), Holds(key, s.row)), ops...)
+	if err != nil || !reply.Succeeded {
+		return false, err
+	}
+	c.rest.Store(&rest{report, sent.Add(report.Rest()), s.synced, row})
+	return true, nil
 }
 
 func (c *Client) admit(info *Info) error {
@@ -228,17 +242,17 @@ func (s stored) next(view *View, info *Info, watermark *pb.Watermark, usage *Usa
 		return nil, nil, ErrDiskDead
 	}
 	highest := &pb.Watermark{Disk: watermark.Disk, Starts: watermark.Starts, Writes: max(watermark.Writes, recorded.GetWrites())}
-	return node, &Report{Watermark: highest, Usage: usage, Term: s.term}, nil
+	return node, &Report{Watermark: highest, Usage: usage, Term: s.synced.Term}, nil
 }
 
 // confirmTerm repeats a node's last report, for which a new planner is waiting.
 func (c *Client) confirmTerm(ctx context.Context) {
 	if name := c.reporter.Load(); name != nil {
 		s, err := c.readNode(ctx, *name)
-		if err != nil || s.reportRevision == 0 || s.report.Term == s.term {
+		if err != nil || s.reportRevision == 0 || s.report.Term == s.synced.Term {
 			return
 		}
-		s.report.Term = s.term
+		s.report.Term = s.synced.Term
 		key := ReportKeys + *name
 		// If this fails, the next report does the same.
 		_, _ = c.link.Txn(ctx, Unchanged(key, s.reportRevision), etcd.OpPut(key, encode(s.report)))
@@ -250,7 +264,7 @@ func (c *Client) confirmTerm(ctx context.Context) {
 // left alone, and is no error. After an error, call it again. Batch them: a call
 // costs a write to etcd.
 func (c *Client) Moved(ctx context.Context, moving []*pb.Config) error {
-	heard, err := c.reportedSinceSync(ctx)
+	heard, err := c.reportedSinceSync(ctx, moving)
 	if err != nil {
 		return err
 	}
@@ -265,7 +279,7 @@ func (c *Client) Moved(ctx context.Context, moving []*pb.Config) error {
 	})
 	for _, config := range slices.CompactFunc(moving, func(a, b *pb.Config) bool { return a.Group == b.Group }) {
 		// Had control abandoned the move and then forgotten so, one of these would have told it.
-		if !protocol.IsMajority(config.Members, func(m *pb.Member) bool { return heard[m.Node] != nil }) {
+		if !protocol.IsMajority(config.Members, func(m *pb.Member) bool { return heard[m.Node] }) {
 			err = fmt.Errorf("%w: it has not heard lately from most members of group %d", ErrUnavailable, config.Group)
 		} else if protocol.IsMoving(config) {
 			members, next := protocol.NextStage(config)
@@ -284,15 +298,31 @@ func (c *Client) Moved(ctx context.Context, moving []*pb.Config) error {
 	return fmt.Errorf("%w: a recovery has begun or ended", ErrUnavailable)
 }
 
-// reportedSinceSync returns the reports made since this client last connected or reloaded.
-func (c *Client) reportedSinceSync(ctx context.Context) (map[string]*Report, error) {
+// reportedSinceSync returns which of these groups' members have reported since this client last connected or reloaded.
+func (c *Client) reportedSinceSync(ctx context.Context, configs []*pb.Config) (map[string]bool, error) {
 	at, err := c.sync(ctx)
 	if err != nil {
 		return nil, err
 	}
-	found, _, err := c.link.Get(ctx, etcd.OpGet(ReportKeys, etcd.WithPrefix(), etcd.WithKeysOnly(), etcd.WithMinModRev(at.revision+1)))
-	if err != nil {
-		return nil, err
+	heard := map[string]bool{}
+	for _, config := range configs {
+		for _, m := range config.Members {
+			heard[m.Node] = false
+		}
 	}
-	return ParseReports(found[0])
+	for nodes := range slices.Chunk(slices.Collect(maps.Keys(heard)), batchRows) {
+		reads := make([]etcd.Op, len(nodes))
+		for i, node := range nodes {
+			reads[i] = etcd.OpGet(ReportKeys+node, etcd.WithKeysOnly())
+		}
+		found, _, err := c.link.Get(ctx, reads...)
+		if err != nil {
+			return nil, err
+		}
+		for i, node := range nodes {
+			_, revision := First(found[i])
+			heard[node] = revision > at.revision
+		}
+	}
+	return heard, nil
 }

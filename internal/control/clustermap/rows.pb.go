@@ -958,8 +958,10 @@ type Report struct {
 	Watermark *pb.Watermark          `protobuf:"bytes,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	Usage     *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The planner's term in which the node last compared its rows with control's.
-	Term          string        `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
-	Absences      []*pb.Absence `protobuf:"bytes,4,rep,name=absences,proto3" json:"absences,omitempty"`
+	Term     string        `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	Absences []*pb.Absence `protobuf:"bytes,4,rep,name=absences,proto3" json:"absences,omitempty"`
+	// While nothing changes, the next report may come this much later than usual.
+	RestSeconds   uint32 `protobuf:"varint,5,opt,name=rest_seconds,json=restSeconds,proto3" json:"rest_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1022,13 @@ func (x *Report) GetAbsences() []*pb.Absence {
 		return x.Absences
 	}
 	return nil
+}
+
+func (x *Report) GetRestSeconds() uint32 {
+	if x != nil {
+		return x.RestSeconds
+	}
+	return 0
 }
 
 var File_internal_control_clustermap_rows_proto protoreflect.FileDescriptor
@@ -1101,12 +1110,13 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"groupSizes\x12)\n" +
 	"\x04heat\x18\x14 \x03(\v2\x15.quorate.control.HeatR\x04heat\x12\x18\n" +
 	"\aoverdue\x18\x1e \x01(\rR\aoverdue\x12#\n" +
-	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\"\xbc\x01\n" +
+	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\"\xdf\x01\n" +
 	"\x06Report\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\tR\x04term\x125\n" +
-	"\babsences\x18\x04 \x03(\v2\x19.quorate.protocol.AbsenceR\babsences*.\n" +
+	"\babsences\x18\x04 \x03(\v2\x19.quorate.protocol.AbsenceR\babsences\x12!\n" +
+	"\frest_seconds\x18\x05 \x01(\rR\vrestSeconds*.\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

@@ -321,6 +321,7 @@ func (m *Report) CloneVT() *Report {
 	r := new(Report)
 	r.Usage = m.Usage.CloneVT()
 	r.Term = m.Term
+	r.RestSeconds = m.RestSeconds
 	if rhs := m.Watermark; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Watermark }); ok {
 			r.Watermark = vtpb.CloneVT()
@@ -817,6 +818,9 @@ func (this *Report) EqualVT(that *Report) bool {
 				return false
 			}
 		}
+	}
+	if this.RestSeconds != that.RestSeconds {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1692,6 +1696,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestSeconds))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Absences) > 0 {
 		for iNdEx := len(m.Absences) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Absences[iNdEx]).(interface {
@@ -2130,6 +2139,9 @@ func (m *Report) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RestSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4426,6 +4438,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestSeconds", wireType)
+			}
+			m.RestSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,6 +43,8 @@ type View struct {
 	rows   map[string]*Row
 	// reopenings is the sum of the groups' lineages.
 	reopenings uint64
+	// nodes counts the nodes' rows, and moves the groups that are moving.
+	nodes, moves int
 }
 
 // Cluster returns the cluster's settings, or nil before the first placement.
@@ -118,7 +120,8 @@ func (v *View) Like(row *Row) *Row {
 
 // With returns v with those of rows that it lacks and that are no older than its own, and those rows.
 func (v *View) With(rows []*Row) (*View, []*Row) {
-	next := &View{groups: slices.Clone(v.groups), rows: make(map[string]*Row, len(v.rows)), reopenings: v.reopenings}
+	next := new(*v)
+	next.groups, next.rows = slices.Clone(v.groups), make(map[string]*Row, len(v.rows))
 	maps.Copy(next.rows, v.rows)
 	var taken []*Row
 	for _, row := range rows {
@@ -127,16 +130,34 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 		}
 		taken = append(taken, row)
 		if row.Config == nil {
-			next.rows[row.Key] = row
-			continue
+			next.setRow(row)
+		} else {
+			next.setConfig(row.Config)
 		}
-		for int(row.Config.Group) >= len(next.groups) {
-			next.groups = append(next.groups, nil)
-		}
-		next.reopenings += row.Config.Lineage - next.groups[row.Config.Group].GetLineage()
-		next.groups[row.Config.Group] = row.Config
 	}
 	return next, taken
+}
+
+func (v *View) setRow(row *Row) {
+	if row.Node != nil && v.rows[row.Key] == nil {
+		v.nodes++
+	}
+	v.rows[row.Key] = row
+}
+
+func (v *View) setConfig(c *pb.Config) {
+	for int(c.Group) >= len(v.groups) {
+		v.groups = append(v.groups, nil)
+	}
+	old := v.groups[c.Group]
+	v.reopenings += c.Lineage - old.GetLineage()
+	if old != nil && protocol.IsMoving(old) {
+		v.moves--
+	}
+	if protocol.IsMoving(c) {
+		v.moves++
+	}
+	v.groups[c.Group] = c
 }
 
 func viewOf(rows []*Row) *View {

@@ -100,7 +100,8 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 	e.PeerTLSInfo.AllowedHostnames = []string{auth.Control.ServerName()}
 	e.TlsMinVersion, e.EnableGRPCGateway = "TLS1.3", false
 
-	e.TickMs, e.ElectionMs = 50, 500
+	// Most of an idle member's time goes to waking up. Its log makes writes durable, so the database may commit them rarely.
+	e.TickMs, e.ElectionMs, e.BackendBatchInterval = 100, 500, time.Second
 	e.AutoCompactionMode, e.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
 	// The check would refuse to replace a member while that member is down, which it always is.
 	e.StrictReconfigCheck = false

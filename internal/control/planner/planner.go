@@ -69,6 +69,7 @@ type planner struct {
 }
 
 type heard struct {
+	// at is when the node reported, or when the rest that it announced ends.
 	at    time.Time
 	usage *clustermap.Usage
 }
@@ -100,7 +101,7 @@ func campaign(ctx context.Context, c *clustermap.Client, cfg *config.Control) {
 		}
 		var last heartbeat
 		if json.Unmarshal(value, &last) == nil && last.Planner != cfg.Name && time.Since(seenAt) < takeoverAfter {
-			wait = beatEvery / 2
+			wait = beatEvery
 			continue
 		}
 		p := &planner{Client: c, config: cfg, term: rand.Text(), began: time.Now(), heard: map[string]heard{}}
@@ -160,7 +161,7 @@ func (p *planner) hear(batch clustermap.Entries) error {
 			if time.Since(p.heard[name].at) > quietFor {
 				p.news.Fire()
 			}
-			p.heard[name] = heard{time.Now(), report.Usage}
+			p.heard[name] = heard{time.Now().Add(report.Rest()), report.Usage}
 		}
 	}
 	return err
@@ -174,7 +175,7 @@ func (p *planner) condition(node string) condition {
 	if !ok {
 		return condition{silence: time.Since(p.began)}
 	}
-	return condition{up: time.Since(h.at) < quietFor, silence: time.Since(h.at), usage: h.usage}
+	return condition{up: time.Since(h.at) < quietFor, silence: max(0, time.Since(h.at)), usage: h.usage}
 }
 
 // situation is all that a plan depends on, so that an idle cluster is not planned again.

@@ -72,7 +72,7 @@ func (n *node) reportMoved(ctx context.Context, configs []*pb.Config) {
 	defer cancel()
 	configs = slices.DeleteFunc(configs, func(c *pb.Config) bool { return n.control.Map().Config(c.Group).Version > c.Version })
 	// This node may be the new member. Control is then the witness of its copies (rule 16).
-	err := n.report(ctx)
+	err := n.report(ctx, true)
 	if err == nil {
 		err = n.control.Moved(ctx, configs)
 	}

@@ -20,9 +20,9 @@ const (
 
 // keepReporting reports now and then, and whenever the recovery asks.
 func (n *node) keepReporting(ctx context.Context) {
-	for {
+	for asked := true; ; {
 		gap := reportGap
-		switch err := n.report(ctx); {
+		switch err := n.report(ctx, asked); {
 		case final(err):
 			n.stop(err)
 		case err != nil:
@@ -35,7 +35,9 @@ func (n *node) keepReporting(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-n.reportDue:
+			asked = true
 		case <-time.After(wake.OnBeat(gap)):
+			asked = false
 		}
 		if wake.After(ctx, leastReportGap-time.Since(reported)) != nil {
 			return
@@ -47,22 +49,20 @@ func (n *node) withRecovery(use func(*recovery.Recovery)) {
 	n.replicaLoop.Do(func() { use(n.roles.Load().Recovery) })
 }
 
-func (n *node) report(ctx context.Context) error {
+// report may leave out one that nobody has asked for, if control knows all that it would say.
+func (n *node) report(ctx context.Context, asked bool) error {
 	n.reporting.Lock()
 	defer n.reporting.Unlock()
 	if err := n.confirm(ctx); err != nil {
 		return err
 	}
+	usage := n.usage()
+	if !asked && n.control.MaySkipReport(n.store.Watermark(), usage) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	usage := n.store.Usage()
-	groups, sizes := n.store.GroupSizes()
-	overdue := n.store.Overdue()
-	err := n.control.ReportWithAbsences(ctx, n.info(), &clustermap.Usage{
-		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
-		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
-		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
-	}, func() (absences []*pb.Absence, _ *pb.Watermark) {
+	err := n.control.ReportWithAbsences(ctx, n.info(), usage, func() (absences []*pb.Absence, _ *pb.Watermark) {
 		n.withRecovery(func(r *recovery.Recovery) { absences = r.Reporting() })
 		return absences, n.store.Watermark()
 	})
@@ -70,6 +70,17 @@ func (n *node) report(ctx context.Context) error {
 		n.withRecovery((*recovery.Recovery).Reported)
 	}
 	return err
+}
+
+func (n *node) usage() *clustermap.Usage {
+	usage := n.store.Usage()
+	groups, sizes := n.store.GroupSizes()
+	overdue := n.store.Overdue()
+	return &clustermap.Usage{
+		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
+		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
+		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
+	}
 }
 
 // askAfterAwaited looks for the last reports of the peers that the node waits for, and reports whether there are any such peers.
@@ -101,7 +112,7 @@ func (n *node) reportStop(ctx context.Context) error {
 	_, _ = eventloop.Await(syncing, n.replicaLoop, func(done func(struct{}, error)) { // Without the sync, the report names no new absence.
 		n.roles.Load().Recovery.Stop(func() { done(struct{}{}, nil) })
 	})
-	return n.report(ctx)
+	return n.report(ctx, true)
 }
 
 // waived reports whether an operator has given a peer up, or has vouched for this start of the node's own disk.

@@ -1,0 +1,120 @@
+package clustermap
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// restingNode is node1 of a fleet so large that its rests outlast a test.
+type restingNode struct {
+	*Client
+	t         *testing.T
+	watermark *pb.Watermark
+	usage     *Usage
+	absences  []*pb.Absence
+}
+
+func newRestingNode(t *testing.T) *restingNode {
+	n := &restingNode{Client: startEtcd(t)(), t: t, usage: &Usage{FreeBytes: 5000, TotalBytes: 10_000}}
+	n.watermark = &pb.Watermark{Disk: n.View().Node("node1").Disk, Starts: 1}
+	var rows []*Row
+	for _, row := range placed(maxRestSeconds*nodesPerRestSecond, 0).Under(NodeRows) {
+		if n.View().Like(row) == nil {
+			rows = append(rows, row)
+		}
+	}
+	n.write(rows...)
+	return n
+}
+
+func (n *restingNode) write(rows ...*Row) {
+	require.NoError(n.t, n.Amend(n.t.Context(), func(*View) ([]*Row, error) { return rows, nil }))
+}
+
+// report returns the rest that control was told of.
+func (n *restingNode) report() time.Duration {
+	var reports map[string]*Report
+	eventually(n.t, "reported", func() bool {
+		err := n.ReportWithAbsences(n.t.Context(), &Info{Name: "node1", Address: "node1:1"}, n.usage.CloneVT(),
+			func() ([]*pb.Absence, *pb.Watermark) { return n.absences, n.watermark.CloneVT() })
+		if err == nil {
+			reports, err = n.ReportsOf(n.t.Context(), []string{"node1"})
+		}
+		return err == nil
+	})
+	return reports["node1"].Rest()
+}
+
+func (n *restingNode) skips() bool { return n.MaySkipReport(n.watermark, n.usage) }
+
+func (n *restingNode) comeToRest() {
+	eventually(n.t, "at rest", func() bool { return n.report() >= maxRestSeconds/2*time.Second && n.skips() })
+}
+
+func TestANodeRestsOnlyWhileControlKnowsAllThatItWouldSay(t *testing.T) {
+	t.Parallel()
+	n := newRestingNode(t)
+	for news, happen := range map[string]func(){
+		"a write":     func() { n.watermark.Writes++ },
+		"a start":     func() { n.watermark.Starts++ },
+		"a full disk": func() { n.usage.ReadOnly = true },
+		"less space":  func() { n.usage.FreeBytes -= 100 },
+		"heat":        func() { n.usage.Heat = []*Heat{{Share: 0.5}} },
+	} {
+		n.comeToRest()
+		happen()
+		require.False(t, n.skips(), news)
+		require.Zero(t, n.report(), news)
+		require.False(t, n.skips(), news)
+	}
+	n.comeToRest()
+	n.usage.FreeBytes -= 10
+	require.True(t, n.skips(), "others share the disk")
+	n.absences = []*pb.Absence{{Node: "node2"}}
+	require.Zero(t, n.report(), "a node that stops declares absences, and its silence must count at once")
+}
+
+func TestARestEndsWithAnyDoubtOfControlsRecord(t *testing.T) {
+	t.Parallel()
+	n := newRestingNode(t)
+	n.comeToRest()
+	conn, err := n.link.current()
+	require.NoError(t, err)
+	before := n.synced.Load()
+	n.link.drop(conn)
+	eventually(t, "connected again", func() bool { return n.synced.Load() != nil && n.synced.Load() != before })
+	require.False(t, n.skips(), "control may have lost the report meanwhile")
+
+	n.comeToRest()
+	require.Error(t, n.Report(t.Context(), &Info{Name: "node1", Address: "node1:1"}, &pb.Watermark{}, n.usage))
+	require.False(t, n.skips(), "the last attempt failed")
+
+	n.comeToRest()
+	rows, err := n.View().EditNodes([]string{"node1"}, func(node *Node) { node.State = State_REMOVED })
+	require.NoError(t, err)
+	n.write(rows...)
+	require.False(t, n.skips(), "a report tells the node that it was removed")
+}
+
+func TestNoNodeRestsWhileAGroupMoves(t *testing.T) {
+	t.Parallel()
+	n := newRestingNode(t)
+	n.comeToRest()
+	settled := n.View().Configs()[0]
+	moving := n.View().Successor(settled, settled.Members, settled.Members[1:])
+	n.write(GroupRow(moving))
+	require.False(t, n.skips())
+	require.Zero(t, n.report())
+	n.write(GroupRow(n.View().Successor(moving, moving.Next, nil)))
+	n.comeToRest()
+}
+
+func TestASmallClusterNeverRests(t *testing.T) {
+	report := &Report{Watermark: &pb.Watermark{Disk: 1}}
+	require.Zero(t, placed(nodesPerRestSecond-1, 1).restAfter(report, report))
+	require.Positive(t, placed(nodesPerRestSecond, 1).restAfter(report, report))
+}
