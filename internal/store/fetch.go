@@ -171,21 +171,20 @@ func (v *View) TagsOf(peeled git.ID, each func(tag git.ID)) error {
 // AllTags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
 func (v *View) AllTags(each func(tag, peeled git.ID)) error { return v.state.tables.AllTags(each) }
 
-// OnStorage returns a view of the objects on a storage id: the published one, or that of a fork whose creation is only
-// recorded. A replica that lacks those may be needed to commit the entry, and the parent may have lost them since.
+// OnStorage returns a view of the objects on a storage id: the published one, or that of a fork which is being created.
+// A replica that lacks those may be needed for the vote or the record, and its copy of the parent may have lost them.
 func (v *View) OnStorage(storageID uint64) (_ *View, found bool) {
 	if storageID == 0 || storageID == v.state.storageID() {
 		return v, storageID != 0
 	}
-	for _, voted := range v.state.row.Recorded.GetEntry().GetPushes() {
-		if meta := voted.Outcome.GetMeta(); meta.GetStorageId() == storageID && protocol.IsFork(meta) {
-			st, state := *v.state, v.state.row.State.CloneVT()
-			state.Meta = meta
-			st.row, st.objects = &pb.Row{State: state}, v.state.objectsOn(storageID)
-			return v.of(&st), true
-		}
+	linked := v.state.objectsOn(storageID)
+	if len(linked.Packs) == 0 || storageID <= v.state.meta().GetGeneration() { // An earlier one has been purged.
+		return nil, false
 	}
-	return nil, false
+	st, state := *v.state, v.state.row.State.CloneVT()
+	state.Meta = &pb.Meta{Generation: storageID, StorageId: storageID, Format: linked.Packs[0].Format}
+	st.row, st.objects = &pb.Row{State: state}, linked
+	return v.of(&st), true
 }
 
 // Holds returns, once each, those of ids that are on a storage id.

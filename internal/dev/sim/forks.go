@@ -95,9 +95,7 @@ func (p peers) Inherit(nodes []string, name string, meta *pb.Meta, ids [][]byte)
 	}
 	err = errNoRelative
 	for i := 0; i < len(nodes) && err != nil; i++ {
-		source := p.named[nodes[i]].disk.copyOf(name)
-		creates := func(v *pb.Voted) bool { return v.Outcome.GetMeta().GetStorageId() == meta.StorageId }
-		if source.storageID() == meta.StorageId || slices.ContainsFunc(source.row.Recorded.GetEntry().GetPushes(), creates) {
+		if p.named[nodes[i]].disk.copyOf(name).storageIDs[meta.StorageId] != (objectSet{}) {
 			err = p.CopyObjects(nodes[i], name, meta.StorageId, ids)
 		}
 	}

@@ -69,3 +69,25 @@ func (s *scene) pushBehindAFork() {
 	require.Equal(s.t, pb.Verdict_STALE, late.Outcome.GetVerdict())
 	require.NotEmpty(s.t, late.Outcome.Seen[0].Id, "x was never missing")
 }
+
+// Only A runs the fork's creation before the parent is purged, and C is down.
+func (s *scene) forkDuringAPurge() {
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	s.c.process.kill()
+	s.wait(time.Second)
+	parent := s.r
+	fork := newRepo(s.world, 1, 1)
+	fork.becomeForkOf(parent)
+	s.repos = append(s.repos, fork)
+	creation := fork.creation()
+	creation.Updates = []*pb.Update{update(refX, nil, parent.head().refs[refX])}
+	s.twoRounds, s.r = true, fork
+	s.jam(traffic{to: s.b, kind: runs})
+	created := s.push(s.g1, creation)
+	s.jams, s.r = nil, parent
+	s.accepted(s.push(s.g1, &pb.Push{Op: pb.Op_OP_PURGE}))
+	s.wait(time.Second)
+	s.accepted(created)
+	s.c.start()
+}

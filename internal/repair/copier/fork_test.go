@@ -12,7 +12,7 @@ import (
 	"quorate/internal/git"
 )
 
-func TestAForkThatIsOnlyRecordedGivesTheObjectsThatItsParentLacksHere(t *testing.T) {
+func TestAForkThatIsBeingCreatedGivesTheObjectsThatItsParentLacksHere(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{100, 2 << 20} {
 		c := newCluster(t, git.SHA1)
@@ -21,7 +21,10 @@ func TestAForkThatIsOnlyRecordedGivesTheObjectsThatItsParentLacksHere(t *testing
 		fork, meta := nodetest.Repo+"~f", c.Meta(3)
 		meta.ForkOf = nodetest.Repo
 		require.NoError(t, c.peers[c.A].Inherit(nil, fork, meta, tip))
-		require.Error(t, c.peers[c.B].Inherit([]string{"a"}, fork, meta, tip), "nothing is recorded yet")
+		require.NoError(t, c.peers[c.B].Inherit([]string{"a"}, fork, meta, tip))
+		unvoted, err := c.B.Store.Lacks(fork, meta.StorageId, meta.Format, tip)
+		require.NoError(t, err)
+		require.Empty(t, unvoted)
 
 		push := &pb.Push{
 			Id: []byte("id"), Op: pb.Op_OP_CREATE, Meta: meta, Rules: &pb.Rules{Version: protocol.RulesVersion},
