@@ -138,6 +138,22 @@ func (c *Client) Recorded(ctx context.Context, node string) (witness.Record, err
 	return c.View().recordOf(s.row.GetNode(), s.report), err
 }
 
+// FenceReports is Recorded for a node that is about to serve. A report of its last run may still be on its
+// way, with an absence that this run would not keep to (rule 20). So it writes the stored report again, which makes that one fail.
+func (c *Client) FenceReports(ctx context.Context, node string) (witness.Record, error) {
+	for key := ReportKeys + node; ; {
+		s, err := c.readNode(ctx, node)
+		record := c.View().recordOf(s.row.GetNode(), s.report)
+		if err != nil || s.reportRevision == 0 {
+			return record, err
+		}
+		reply, err := c.link.Txn(ctx, Unchanged(key, s.reportRevision), etcd.OpPut(key, encode(s.report)))
+		if err != nil || reply.Succeeded {
+			return record, err
+		}
+	}
+}
+
 // Report tells control that a node is alive and how far its disk has come. A
 // node calls it at its start, every few seconds, and as it stops. The first
 // report adds the node. Another disk id takes the place of the present one.

@@ -103,7 +103,7 @@ func (n *node) examine(ctx context.Context) (err error) {
 			return clustermap.ErrRemoved
 		}
 		evidence.Peers, evidence.ControlUp = peers, controlErr == nil
-		verdict := witness.Decide(evidence)
+		verdict := n.decide(ctx, &evidence)
 		n.start = recovery.Start{NewDisk: verdict == witness.Renew, ControlUp: evidence.ControlUp, Reported: evidence.Record.Absences}
 		n.trustedAtStart = n.control.View().Node(n.cfg.Name).GetTrusted()
 		switch verdict {
@@ -121,6 +121,21 @@ func (n *node) examine(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// decide applies rule 16. Before a disk is kept on control's word, it makes sure that the last run can no longer change that word.
+func (n *node) decide(ctx context.Context, e *witness.Evidence) witness.Verdict {
+	if verdict := witness.Decide(*e); verdict != witness.Keep || !e.ControlUp {
+		return verdict
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	if record, err := n.control.FenceReports(ctx, n.cfg.Name); err == nil {
+		e.Record = record
+	} else {
+		e.ControlUp, e.Record.Absences = false, nil
+	}
+	return witness.Decide(*e)
 }
 
 // witnesses returns the peers that may have heard the disk's last watermark, and may yet answer.
