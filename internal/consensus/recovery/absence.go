@@ -92,7 +92,7 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 		case r.Env.UpFor(node) > 0:
 			delete(r.downSince, node)
 			continue
-		case a.GetOthersCaughtUp():
+		case a.GetOthersCaughtUp() && !slices.ContainsFunc(a.Unasked, r.isUp):
 			continue
 		case a.GetSince() != nil:
 			r.haveOthersCatchUp(a)
@@ -106,6 +106,8 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 	r.declare(due, func() {})
 	return unfinished
 }
+
+func (r *Recovery) isUp(node string) bool { return r.Env.UpFor(node) > 0 }
 
 // hasAllSharedWith reports whether this node needs nothing more from a peer. An old map may lack some of the groups that they share.
 func (r *Recovery) hasAllSharedWith(node string) bool {
@@ -152,14 +154,16 @@ func (r *Recovery) Stop(done func()) {
 }
 
 // haveOthersCatchUp has every other member of the groups shared with an absent peer catch up with this node.
+// Those that are down are named instead, so that one which stays down holds up only its own groups.
 func (r *Recovery) haveOthersCatchUp(a *pb.Absence) {
 	if r.catchingUp[a.Node] {
 		return
 	}
 	r.catchingUp[a.Node] = true
+	var unasked []string
 	done := func(all bool) {
 		if all && r.absent[a.Node] == a {
-			r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: a.Since, OthersCaughtUp: true}
+			r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: a.Since, OthersCaughtUp: true, Unasked: unasked}
 			r.Report()
 		}
 		r.Env.After(catchUpGap, func() { delete(r.catchingUp, a.Node) })
@@ -172,11 +176,14 @@ func (r *Recovery) haveOthersCatchUp(a *pb.Absence) {
 		}
 	}
 	delete(groups, a.Node)
-	nodes := slices.Sorted(maps.Keys(groups))
-	if slices.ContainsFunc(nodes, func(node string) bool { return r.Env.UpFor(node) == 0 }) || r.mapLags() {
+	unasked = slices.DeleteFunc(slices.Sorted(maps.Keys(groups)), r.isUp)
+	for _, node := range unasked {
+		delete(groups, node)
+	}
+	if r.mapLags() {
 		done(false)
 	} else {
-		r.askInTurn(nodes, groups, done)
+		r.askInTurn(slices.Sorted(maps.Keys(groups)), groups, done)
 	}
 }
 
@@ -211,7 +218,7 @@ func (r *Recovery) Reporting() (report []*pb.Absence) {
 	for _, node := range slices.Sorted(maps.Keys(r.absent)) {
 		if a := r.absent[node]; a.Since != nil {
 			report, r.sent = append(report, a), append(r.sent, node)
-			if a.OthersCaughtUp {
+			if a.OthersCaughtUp && len(a.Unasked) == 0 {
 				r.sentInFull = append(r.sentInFull, node)
 			}
 			r.withdrawal, r.notedBy = nil, nil
@@ -243,7 +250,7 @@ func (r *Recovery) Reported() {
 
 // ReportFailed has the peers note a withdrawal in control's place, if one that is on record has returned.
 func (r *Recovery) ReportFailed() {
-	if r.stopping || !r.recordUnknown && !slices.ContainsFunc(r.onRecord, func(node string) bool { return r.Env.UpFor(node) > 0 }) {
+	if r.stopping || !r.recordUnknown && !slices.ContainsFunc(r.onRecord, r.isUp) {
 		return
 	}
 	if r.withdrawal == nil {

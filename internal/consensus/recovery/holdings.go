@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/call"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -168,7 +169,7 @@ func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []ui
 		question.Digests = append(question.Digests, r.Disk.GroupDigest(group))
 		question.Configs = append(question.Configs, r.Map.Config(group))
 	}
-	r.calls.Ask(node, message(&pb.Message_AskHoldings{AskHoldings: question}), askTimeout, func(m *pb.Message) {
+	r.askRepeatedly(node, message(&pb.Message_AskHoldings{AskHoldings: question}), func(m *pb.Message) {
 		answer := m.GetHoldings()
 		if answer == nil {
 			done(false)
@@ -186,6 +187,29 @@ func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []ui
 			r.askHoldings(node, groups[len(page):], each, done)
 		})
 	})
+}
+
+// askRepeatedly calls done with the answer to any copy of a question, or with nil. Messages are often lost
+// while the connections of a node that has just started come up, and its groups must not wait out a timeout for one.
+func (r *Recovery) askRepeatedly(node string, m *pb.Message, done func(*pb.Message)) {
+	gap, deadline := reviewGap+4*r.Env.RoundTrip(), r.Env.Now().Add(askTimeout)
+	c := &call.Call{Node: node}
+	c.Answer = func(_ protocol.Peer, answer *pb.Message) {
+		r.calls.Close(c)
+		done(answer)
+	}
+	c.Late = func() {
+		left := deadline.Sub(r.Env.Now())
+		if left <= 0 || !r.isUp(node) {
+			c.Answer(protocol.Peer{}, nil)
+			return
+		}
+		gap *= 2
+		r.Env.Send(node, m)
+		r.calls.Wait(c, min(gap, left))
+	}
+	m.Id = r.calls.Open(c, gap)
+	r.Env.Send(node, m)
 }
 
 // aheadOfDisk returns the entries that this node has not published. It blocks.

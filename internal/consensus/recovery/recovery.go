@@ -275,7 +275,8 @@ func (r *Recovery) isExcused(config *pb.Config, node string) bool {
 	if r.stands(p.absent) || r.Waived(node) && r.Env.UpFor(node) == 0 {
 		return true
 	}
-	return r.stands(p.absentFrom) && votesIn(config, protocol.Peer{Node: node, Disk: p.absentFrom.Since.Disk})
+	return r.stands(p.absentFrom) && votesIn(config, protocol.Peer{Node: node, Disk: p.absentFrom.Since.Disk}) &&
+		!slices.ContainsFunc(p.absentFrom.Unasked, func(unasked string) bool { return hasNode(protocol.Voters(config), unasked) })
 }
 
 // lastTold returns the step by which every needed member had heard of the restart, if all have.

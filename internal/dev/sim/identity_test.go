@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
+
 	"quorate/internal/consensus/protocol"
 )
 
@@ -65,9 +67,10 @@ func (s *scene) forgetfulWitness() {
 func (s *scene) lateProof() {
 	s.create(s.a)
 	s.wait(time.Second)
-	s.jam(traffic{from: s.b})
-	before := s.b.disk.synced
+	s.jam(traffic{from: s.b}, traffic{to: s.b, kind: kind[*pb.Message_Publish]()}) // So it records the entry, which is a durable write.
+	before, afterTheRun := s.b.disk.synced, s.jam(traffic{to: s.b, kind: records})
 	s.pushX(s.g1, nil)
+	afterTheRun()
 	s.wait(time.Second)
 	s.control.down = 0
 	s.b.process.reportToControl()

@@ -126,6 +126,9 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 20 excuses a peer that nobody has caught up with", "consensus/recovery/holdings.go", "case !r.caughtUp(node, theirs):", "case false:"},
 	{"rule 20 declares absent a peer that it waits for", "consensus/recovery/absence.go", " && !slices.ContainsFunc(r.sharedWith()[node], r.Waits)", ""},
 	{"rule 20 declares absent a peer that has more", "consensus/recovery/absence.go", "r.lacking[node] == nil && ", ""},
+	{"rule 20 takes an unasked member to have caught up", "consensus/recovery/absence.go", "Unasked: unasked}", "Unasked: nil}"},
+	{"rule 20 never asks an unasked member", "consensus/recovery/absence.go", " && !slices.ContainsFunc(a.Unasked, r.isUp)", ""},
+	{"rule 20 asks each question once", "consensus/recovery/holdings.go", "gap *= 2\n\t\tr.Env.Send(node, m)", "gap *= 2"},
 	{"rule 20 waits for a peer that is long dead", "consensus/recovery/recovery.go", "r.stands(p.absent) || ", ""},
 
 	// These bring back what the simulator found.

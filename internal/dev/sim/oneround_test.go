@@ -18,12 +18,11 @@ func (s *scene) damagedProposer() {
 	s.jam(traffic{to: s.a, kind: kind[*pb.Message_Refusal]()})
 	answer := s.pushX(s.g1, nil)
 	s.a.process.kill()
-	s.c.process.kill()
 	s.jams = nil
+	s.jam(traffic{to: s.c, kind: settles}) // So whatever A has recorded is adopted.
 	s.startWithControl(s.a)
 	s.wait(3 * time.Second)
 	require.Equal(s.t, pb.Verdict_STALE, answer.Outcome.GetVerdict(), answer.Err)
-	s.c.start()
 }
 
 func (s *scene) quietPush() {

@@ -25,6 +25,9 @@ func TestScenariosOfRecovery(t *testing.T) {
 		{"nor does the return of a node that died long before its peer", (*scene).longDeadSelf},
 		{"nor does a start after a clean stop", (*scene).cleanStop},
 		{"a node is excused only once the others have caught up with it", (*scene).othersLag},
+		{"a member that was down when they did has not caught up", (*scene).unaskedMember},
+		{"it catches up when it returns", (*scene).unaskedMemberReturns},
+		{"a lost question does not keep a restarted node waiting", (*scene).lostQuestion},
 		{"a peer that returns while control is down counts again", (*scene).returnWithoutControl},
 		{"but only once the absence is withdrawn", (*scene).returnWithoutWithdrawal},
 		{"an absence that was withdrawn through a peer excuses nobody", (*scene).withdrawnAbsence},
@@ -227,6 +230,51 @@ func (s *scene) othersLag() {
 	s.startWithControl(s.b)
 	s.refusesRival()
 	s.a.start()
+}
+
+// declareBAbsentWithoutC leaves A as the only holder of a push. It has reported B absent, and could not ask C to catch up.
+func (s *scene) declareBAbsentWithoutC() {
+	s.create(s.a)
+	s.c.process.kill()
+	s.withControl(5 * time.Second)
+	powerCut, before := s.forgetAfter(), s.b.disk.synced
+	s.accepted(s.pushX(s.g1, nil))
+	powerCut(s.b)
+	s.b.disk.putBack(s.b.disk.synced - before)
+	s.withControl(4 * time.Second)
+}
+
+func (s *scene) unaskedMember() {
+	s.declareBAbsentWithoutC()
+	s.a.process.kill()
+	s.startWithControl(s.b)
+	s.startWithControl(s.c)
+	s.refusesRival()
+	s.a.start()
+}
+
+func (s *scene) unaskedMemberReturns() {
+	s.declareBAbsentWithoutC()
+	s.startWithControl(s.c)
+	s.withControl(5 * time.Second)
+	s.a.process.kill()
+	s.startWithControl(s.b)
+	s.withControl(3 * time.Second)
+	answer := s.pushX(s.g1, s.r.head().refs[refX])
+	s.wait(2 * time.Second)
+	s.accepted(answer)
+	s.a.start()
+}
+
+func (s *scene) lostQuestion() {
+	s.create(s.a)
+	s.b.process.kill()
+	s.jam(traffic{kind: kind[*pb.Message_AskHoldings]()})
+	s.startWithControl(s.b)
+	s.until(func() bool { return len(s.jams[0].held) > 0 })
+	s.jams = nil
+	s.wait(time.Second)
+	require.False(s.t, s.b.process.set.Recovery.Waits(0))
 }
 
 // absentThenBack has A and B report C absent. C returns while control is down.

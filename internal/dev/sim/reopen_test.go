@@ -108,7 +108,7 @@ func (s *scene) lateWordOfADiscardedEntry() {
 	s.wait(time.Second)
 	s.twoRounds = true
 	word := s.jam(traffic{to: s.c, kind: kind[*pb.Message_Publish]()})
-	s.jam(traffic{from: s.c, kind: kind[*pb.Message_Advance]()})
+	s.jam(traffic{from: s.c, kind: kind[*pb.Message_Advance]()}, traffic{to: s.c, kind: kind[*pb.Message_Pull]()})
 	s.accepted(s.pushX(s.g1, nil))
 	require.NotNil(s.t, s.recordedOnC())
 	s.reopenOnC(s.loseAAndB())

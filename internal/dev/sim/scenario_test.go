@@ -14,7 +14,10 @@ import (
 	"quorate/internal/consensus/router"
 )
 
-var traceScenarios = flag.Bool("trace-scenarios", false, "print each scenario's trace")
+var (
+	traceScenarios = flag.Bool("trace-scenarios", false, "print each scenario's trace")
+	scenarioSeeds  = flag.Uint64("scenario-seeds", 3, "with how many seeds for its delays each scenario is played")
+)
 
 // Scenarios script what seeds meet too rarely to rely on. A seed's run changes with every change of the code, and these do not.
 func TestScenarios(t *testing.T) {
@@ -58,6 +61,7 @@ func TestScenarios(t *testing.T) {
 		{"it discards nothing of the new lineage", (*scene).recordedAfterTheReopening},
 		{"a replica catches up with a parent before it votes on a fork", (*scene).forkOfAStaleParent},
 		{"a push that has won is not confined again", (*scene).forkWithAShortHistory},
+		{"a fork is created though only one replica has linked its parent before a purge", (*scene).forkDuringAPurge},
 		{"a push behind the creation of a fork is no loser", (*scene).pushBehindAFork},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
@@ -87,10 +91,13 @@ func playAll(t *testing.T, scenarios []scenario) {
 	for _, scenario := range scenarios {
 		for _, rounds := range []string{"two rounds", "one round"} {
 			t.Run(scenario.name+", "+rounds, func(t *testing.T) {
-				s := newScene(t)
-				s.twoRounds = rounds == "two rounds"
-				scenario.play(s)
-				s.finish()
+				for seed := range *scenarioSeeds {
+					t.Log("with the delays of", seed+1)
+					s := newSceneOf(t, seed+1)
+					s.twoRounds = rounds == "two rounds"
+					scenario.play(s)
+					s.finish()
+				}
 			})
 		}
 	}
@@ -356,12 +363,14 @@ func (s *scene) lostOrphan() {
 	s.wait(moment)
 	s.a.disk.alter(s.r, func(held *stored) { held.recordedPacks = nil })
 	s.jams = nil
+	s.jam(traffic{from: s.g1}) // Or the gateway could submit the push again.
 	for _, node := range []*machine{s.a, s.b, s.c} {
 		node.process.kill()
 		node.start()
 	}
-	s.c.process.sluggish = slowWork // So the first majority to answer always has the entry.
+	s.c.process.sluggish = slowWork // So the first majority to answer has the entry, once A counts.
 	s.wait(10 * time.Second)
+	s.jams = nil
 	s.takesPush()
 	s.c.process.sluggish = 0
 }
@@ -425,8 +434,10 @@ type scene struct {
 	a, b, c, d, g1, g2 *machine
 }
 
-func newScene(t *testing.T) *scene {
-	w := newWorld(1, nil)
+func newScene(t *testing.T) *scene { return newSceneOf(t, 1) }
+
+func newSceneOf(t *testing.T, seed uint64) *scene {
+	w := newWorld(seed, nil)
 	if *traceScenarios {
 		w.trace = os.Stdout
 	}

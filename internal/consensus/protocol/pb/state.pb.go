@@ -638,10 +638,12 @@ type Absence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Since *Watermark             `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
-	// Every other member of the groups that the two share holds those writes too.
+	// Every other member of the groups that the two share holds those writes too, apart from the unasked.
 	OthersCaughtUp bool `protobuf:"varint,3,opt,name=others_caught_up,json=othersCaughtUp,proto3" json:"others_caught_up,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The members that were down. The peer is not excused in their groups.
+	Unasked       []string `protobuf:"bytes,4,rep,name=unasked,proto3" json:"unasked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Absence) Reset() {
@@ -693,6 +695,13 @@ func (x *Absence) GetOthersCaughtUp() bool {
 		return x.OthersCaughtUp
 	}
 	return false
+}
+
+func (x *Absence) GetUnasked() []string {
+	if x != nil {
+		return x.Unasked
+	}
+	return nil
 }
 
 // Protection restricts the references that match a pattern.
@@ -2383,11 +2392,12 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tWatermark\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06starts\x18\x02 \x01(\x04R\x06starts\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\x04R\x06writes\"z\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\x94\x01\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x121\n" +
 	"\x05since\x18\x02 \x01(\v2\x1b.quorate.protocol.WatermarkR\x05since\x12(\n" +
-	"\x10others_caught_up\x18\x03 \x01(\bR\x0eothersCaughtUp\"x\n" +
+	"\x10others_caught_up\x18\x03 \x01(\bR\x0eothersCaughtUp\x12\x18\n" +
+	"\aunasked\x18\x04 \x03(\tR\aunasked\"x\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\apattern\x18\x01 \x01(\tR\apattern\x12\x19\n" +

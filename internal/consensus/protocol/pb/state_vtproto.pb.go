@@ -152,6 +152,11 @@ func (m *Absence) CloneVT() *Absence {
 	r.Node = m.Node
 	r.Since = m.Since.CloneVT()
 	r.OthersCaughtUp = m.OthersCaughtUp
+	if rhs := m.Unasked; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unasked = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -934,6 +939,15 @@ func (this *Absence) EqualVT(that *Absence) bool {
 	}
 	if this.OthersCaughtUp != that.OthersCaughtUp {
 		return false
+	}
+	if len(this.Unasked) != len(that.Unasked) {
+		return false
+	}
+	for i, vx := range this.Unasked {
+		vy := that.Unasked[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2086,6 +2100,15 @@ func (m *Absence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unasked) > 0 {
+		for iNdEx := len(m.Unasked) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unasked[iNdEx])
+			copy(dAtA[i:], m.Unasked[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unasked[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.OthersCaughtUp {
 		i--
@@ -3847,6 +3870,12 @@ func (m *Absence) SizeVT() (n int) {
 	if m.OthersCaughtUp {
 		n += 2
 	}
+	if len(m.Unasked) > 0 {
+		for _, s := range m.Unasked {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5302,6 +5331,38 @@ func (m *Absence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OthersCaughtUp = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unasked", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unasked = append(m.Unasked, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
