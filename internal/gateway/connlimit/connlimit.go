@@ -2,6 +2,7 @@
 //
 // Below the limit nothing is refused. At the limit, a new connection takes the place of
 // one that is stalled, or of one whose holder has a large share. If there is none, it waits.
+// A request of HTTP/2 counts as a connection.
 package connlimit
 
 import (
@@ -40,12 +41,12 @@ type listener struct {
 	warnings rate.Sometimes
 
 	mu   sync.Mutex
-	open map[*conn]struct{}
+	open map[*place]struct{}
 }
 
 // Listen returns inner with a limit. One goroutine calls its Accept.
 func Listen(inner net.Listener, limit int) net.Listener {
-	return &listener{Listener: inner, limit: limit, open: map[*conn]struct{}{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
+	return &listener{Listener: inner, limit: limit, open: map[*place]struct{}{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -54,11 +55,14 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: socket, listener: l}
+	c.conn = c
 	for !l.closed.Load() {
-		if l.admit(c) {
+		if l.admit(&c.place) {
 			return c, nil
 		}
-		l.makeRoom()
+		if !l.makeRoom(graceTime) {
+			time.Sleep(retryTime)
+		}
 	}
 	socket.Close()
 	return nil, net.ErrClosed
@@ -69,73 +73,107 @@ func (l *listener) Close() error {
 	return l.Listener.Close()
 }
 
-// makeRoom closes a connection, or waits a moment if none may be closed.
-func (l *listener) makeRoom() {
+// makeRoom closes a connection or a stream, and reports false if none may be closed. One that is younger than grace is spared.
+func (l *listener) makeRoom(grace time.Duration) bool {
 	loop.Detach()
 	l.mu.Lock()
 	// The search is long, and closing a connection on the loop takes the lock.
 	open := slices.Collect(maps.Keys(l.open))
 	l.mu.Unlock()
 	if len(open) < l.limit {
-		return
+		return true
 	}
-	victim := l.victim(open, time.Since(start))
+	victim := l.victim(open, time.Since(start), grace)
 	if victim == nil {
-		time.Sleep(retryTime)
-		return
+		return false
 	}
 	l.warnings.Do(func() {
 		slog.Warn("limits.max_connections is reached, so the quietest connections of the largest holder are closed",
-			"holder", victim.holderName(), "remote", victim.RemoteAddr().String())
+			"holder", victim.holderName(), "remote", victim.conn.RemoteAddr().String())
 	})
-	victim.Close()
-	if fn := victim.onHangUp.Load(); fn != nil {
+	if victim.stream != nil && l.release(victim) > 0 {
+		victim.stream.reset()
+		return true
+	}
+	victim.conn.Close()
+	if fn := victim.conn.onHangUp.Load(); fn != nil {
 		(*fn)()
 	}
-}
-
-// admit counts c if there is room.
-func (l *listener) admit(c *conn) (admitted bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Since(start)
-	if len(l.open) >= l.limit {
-		return false
-	}
-	c.opened = now
-	c.moved.Store(int64(now))
-	l.open[c] = struct{}{}
 	return true
 }
 
-// victim returns, of the connections that may be closed, the quietest of the largest holder.
-func (l *listener) victim(open []*conn, now time.Duration) (chosen *conn) {
+// admit counts p if there is room.
+func (l *listener) admit(p *place) (admitted bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c, now := p.conn, time.Since(start)
+	if _, inherits := l.open[&c.place]; !inherits && len(l.open) >= l.limit {
+		return false
+	}
+	if p.stream != nil {
+		delete(l.open, &c.place)
+		c.streams++
+	}
+	p.opened = now
+	c.moved.Store(int64(now))
+	l.open[p] = struct{}{}
+	return true
+}
+
+// release stops counting a stream, and returns how many its connection has left. After the last, the connection counts again.
+func (l *listener) release(p *place) (left int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := p.conn
+	if _, counted := l.open[p]; counted {
+		delete(l.open, p)
+		if c.streams--; c.streams == 0 && !c.closed {
+			c.holder.Store(p.holder.Load())
+			l.open[&c.place] = struct{}{}
+		}
+	}
+	return c.streams
+}
+
+// victim returns, of the places that may be closed, the quietest of the largest holder. Of one connection's streams it is the oldest.
+func (l *listener) victim(open []*place, now, grace time.Duration) (chosen *place) {
 	counts, most := map[string]int{}, 0
-	for _, c := range open {
-		holder := c.holderName()
+	for _, p := range open {
+		holder := p.holderName()
 		counts[holder]++
 		most = max(most, counts[holder])
 	}
-	var chosenCount int
-	var chosenQuiet time.Duration
-	for _, c := range open {
-		count, quiet := counts[c.holderName()], now-time.Duration(c.moved.Load())
-		hoards := count == most && count > max(1, l.limit/largeShare) && now-c.opened >= graceTime
-		if (hoards || quiet >= stallTime) && (count > chosenCount || count == chosenCount && quiet > chosenQuiet) {
-			chosen, chosenCount, chosenQuiet = c, count, quiet
+	var best [3]int64
+	for _, p := range open {
+		count, quiet, age := counts[p.holderName()], now-time.Duration(p.conn.moved.Load()), now-p.opened
+		hoards := count == most && count > max(1, l.limit/largeShare) && age >= grace
+		if rank := [3]int64{int64(count), int64(quiet), int64(age)}; (hoards || quiet >= stallTime) && slices.Compare(rank[:], best[:]) > 0 {
+			chosen, best = p, rank
 		}
 	}
 	return chosen
 }
 
+// place is what counts against the limit: a connection that has no streams, or a stream.
+type place struct {
+	conn *conn
+	// stream is nil for a connection's own place.
+	stream *stream
+	// opened is the time of the admission, since start.
+	opened time.Duration
+	holder atomic.Pointer[string]
+}
+
 type conn struct {
 	net.Conn
+	place
 	listener *listener
-	// opened and moved are times since start: of the admission, and of the last byte in either direction.
-	opened   time.Duration
+	// moved is the time of the last byte in either direction, since start.
 	moved    atomic.Int64
-	holder   atomic.Pointer[string]
 	onHangUp atomic.Pointer[func()]
+	// The listener's lock guards these.
+	streams int
+	closed  bool
 }
 
 // OnHangUp is that of the *loop.Conn inside. Fn is also called if the connection is closed to make room.
@@ -148,8 +186,8 @@ func (c *conn) OnHangUp(fn func()) {
 func (c *conn) CloseWrite() error { return c.Conn.(*loop.Conn).CloseWrite() }
 
 // holderName is the same for all who have not authenticated, as addresses are cheap and a proxy hides them.
-func (c *conn) holderName() string {
-	if holder := c.holder.Load(); holder != nil {
+func (p *place) holderName() string {
+	if holder := p.holder.Load(); holder != nil {
 		return *holder
 	}
 	return "(unauthenticated)"
@@ -168,7 +206,8 @@ func (c *conn) note(n int, err error) (int, error) {
 
 func (c *conn) Close() error {
 	c.listener.mu.Lock()
-	delete(c.listener.open, c)
+	c.closed = true
+	delete(c.listener.open, &c.place)
 	c.listener.mu.Unlock()
 	return c.Conn.Close()
 }
@@ -180,12 +219,15 @@ func Context(ctx context.Context, socket net.Conn) context.Context {
 	if secure, ok := socket.(*tls.Conn); ok {
 		socket = secure.NetConn()
 	}
-	return context.WithValue(ctx, contextKey{}, socket)
+	if c, ok := socket.(*conn); ok {
+		return context.WithValue(ctx, contextKey{}, &c.place)
+	}
+	return ctx
 }
 
-// Identify counts the connection of ctx as that of a holder, who has authenticated on it.
+// Identify counts the connection or the stream of ctx as that of a holder, who has authenticated on it.
 func Identify(ctx context.Context, holder string) {
-	if c, ok := ctx.Value(contextKey{}).(*conn); ok && c.holderName() != holder {
-		c.holder.Store(new(holder))
+	if p, ok := ctx.Value(contextKey{}).(*place); ok && p.holderName() != holder {
+		p.holder.Store(new(holder))
 	}
 }

@@ -172,7 +172,7 @@ func (rs *routes) serve(listener *net.TCPListener, https *tls.Config, limits *co
 		return nil, err
 	}
 	settings := &http.Server{
-		Handler: rs, TLSConfig: https, MaxHeaderBytes: 64 << 10,
+		Handler: connlimit.Streams(rs), TLSConfig: https, MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: limits.GreetingTime.Duration, ReadTimeout: limits.IdleTime.Duration, IdleTimeout: limits.KeepAliveTime.Duration,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
