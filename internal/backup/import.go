@@ -157,6 +157,9 @@ func (i *importer) mirror(ctx context.Context, from local, goal contents) error 
 	if err := i.spareOthers(ctx, from, updates, goal.head); err != nil {
 		return err
 	}
+	if err := i.hide(ctx, from, goal.refs); err != nil {
+		return err
+	}
 	// HEAD moves first, because its branch cannot be deleted.
 	if goal.head != "" && goal.head != i.head {
 		if _, err := i.Client.Configure(ctx, i.name, types.Settings{DefaultBranch: new(types.EscapeRef(goal.head))}); err != nil {

@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"quorate/internal/api/types"
+)
+
+// A repository on disk has references that its server never showed, such as a forge's own. Its hideRefs settings name them.
+
+// hideRule is one value of such a setting, as git-config(1) describes transfer.hideRefs.
+type hideRule struct {
+	name    string
+	exposes bool
+}
+
+// hideRules is the rules for one service. The last that matches decides.
+type hideRules []hideRule
+
+func (rules hideRules) hides(ref string) bool {
+	for _, rule := range slices.Backward(rules) {
+		if ref == rule.name || strings.HasPrefix(ref, rule.name+"/") {
+			return !rule.exposes
+		}
+	}
+	return false
+}
+
+// hidesFolder reports whether every name in a folder is hidden.
+func (rules hideRules) hidesFolder(folder string) bool {
+	return rules.hides(folder) && !slices.ContainsFunc(rules, func(rule hideRule) bool {
+		return strings.HasPrefix(rule.name, folder+"/") && !rules.hides(rule.name)
+	})
+}
+
+// prefixes returns the prefixes that hide what the rules do. A prefix cannot have an exception,
+// so beside one, only the folders that have references now are hidden.
+func (rules hideRules) prefixes(all refs) (prefixes []string) {
+	names := all.names()
+	for _, rule := range rules {
+		if all[rule.name] == "" && (rule.name == "refs" || strings.HasPrefix(rule.name, "refs/")) {
+			names = append(names, rule.name+"/")
+		}
+	}
+	for _, name := range names {
+		if prefix := rules.prefixOf(name); prefix != "" {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	slices.Sort(prefixes)
+	return slices.Compact(prefixes)
+}
+
+// prefixOf returns the widest hidden folder that a name is in, or else a reference's own name if that is hidden, or nothing.
+func (rules hideRules) prefixOf(name string) string {
+	for i, c := range name {
+		if c == '/' && rules.hidesFolder(name[:i]) {
+			return name[:i+1]
+		}
+	}
+	if !strings.HasSuffix(name, "/") && rules.hides(name) {
+		return name
+	}
+	return ""
+}
+
+// hideRules returns the rules in the repository's own configuration.
+func (l local) hideRules(ctx context.Context) (fetch, push hideRules, _ error) {
+	// Processes are most of a small repository's cost, and few have such a setting.
+	text, err := os.ReadFile(filepath.Join(l.Dir, "config"))
+	if text = bytes.ToLower(text); err == nil && !bytes.Contains(text, []byte("hiderefs")) && !bytes.Contains(text, []byte("include")) {
+		return nil, nil, nil
+	}
+	listing, err := l.Output(ctx, nil, "config", "--null", "--get-regexp", `^(transfer|uploadpack|receive)\.hiderefs$`)
+	if err != nil && !answeredNo(err) {
+		return nil, nil, err
+	}
+	for setting := range strings.SplitSeq(string(listing), "\x00") {
+		key, value, found := strings.Cut(setting, "\n")
+		name, exposes := strings.CutPrefix(value, "!")
+		rule := hideRule{strings.TrimRight(strings.TrimPrefix(name, "^"), "/"), exposes}
+		if found && key != "receive.hiderefs" {
+			fetch = append(fetch, rule)
+		}
+		if found && key != "uploadpack.hiderefs" {
+			push = append(push, rule)
+		}
+	}
+	return fetch, push, nil
+}
+
+// hide has the cluster hide what the source does, before any such reference arrives. It uncovers nothing.
+func (i *importer) hide(ctx context.Context, from local, all refs) error {
+	fetch, push, err := from.hideRules(ctx)
+	if err != nil || len(fetch)+len(push) == 0 {
+		return err
+	}
+	fromFetch, fromPush := fetch.prefixes(all), push.prefixes(all)
+	for _, ref := range all.names() {
+		covers := func(prefix string) bool { return strings.HasPrefix(ref, prefix) }
+		if !fetch.hides(ref) && slices.ContainsFunc(fromFetch, covers) || !push.hides(ref) && slices.ContainsFunc(fromPush, covers) {
+			fmt.Fprintf(i.Progress, "%s: %s is now hidden too, as its name starts with a hidden one\n", i.name, types.EscapeRef(ref))
+		}
+	}
+	there, err := i.Client.Describe(ctx, i.name, types.DescribeRepoParams{})
+	if err != nil {
+		return err
+	}
+	had := there.Settings
+	hiddenFromFetch := union(*had.HiddenFromFetch, escapeRefs(fromFetch))
+	hidden := union(*had.Hidden, missing(escapeRefs(fromPush), hiddenFromFetch))
+	if len(hidden) == len(*had.Hidden) && len(hiddenFromFetch) == len(*had.HiddenFromFetch) {
+		return nil
+	}
+	i.changed = true
+	_, err = i.Client.Configure(ctx, i.name, types.Settings{Hidden: &hidden, HiddenFromFetch: &hiddenFromFetch})
+	return err
+}
+
+func escapeRefs(names []string) (escaped []string) {
+	for _, name := range names {
+		escaped = append(escaped, types.EscapeRef(name))
+	}
+	return escaped
+}
