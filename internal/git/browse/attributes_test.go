@@ -46,6 +46,7 @@ func TestMergesHeedAttributesAsACheckoutDoes(t *testing.T) {
 		"binary in the folder above":  {base: []string{"a/.gitattributes", "b/* binary"}, conflicts: 2},
 		"a macro":                     {base: []string{root, "[attr]lock -merge", inner, "* lock"}, conflicts: 2},
 		"a driver":                    {base: []string{inner, "* merge=binary"}, conflicts: 2},
+		"a driver that is not set up": {base: []string{inner, "* merge=ours"}},
 		"a folder overrides the root": {base: []string{root, "* -merge", inner, "* merge"}},
 		"another folder":              {base: []string{"a/c/.gitattributes", "* -merge"}},
 		"added by the branch":         {main: []string{inner, "* -merge"}, conflicts: 2},
