@@ -36,12 +36,12 @@ type repo struct {
 	loading sync.Mutex
 
 	// The locks, in the order in which they are taken. Whoever removes packs or
-	// recent objects holds one of the first three, unless it starts a new era.
-	repacking        sync.Mutex
-	merging          jobs.Mutex
-	folding, writing sync.Mutex
+	// recent objects holds one of the first four, unless it starts a new era.
+	repacking           sync.Mutex
+	merging, completion jobs.Mutex
+	folding, writing    sync.Mutex
 	// claimed is the packs that a repack is rewriting, and completing the thin ones that
-	// a merge is. No fold appends to either. They change only under both merging and folding.
+	// are being completed. No fold appends to either. They change only under folding, and claimed also under merging.
 	claimed, completing []objects.Pack
 	// pruning is set while a prune is under way. Writing guards it.
 	pruning *pruning

@@ -227,20 +227,26 @@ func TestCleaningLoadsARepositoryOnceHoweverManyZonesItWroteTo(t *testing.T) {
 	n.requireSound(demo)
 }
 
-func TestAFullThinPackWaitsForThisReplicasTurn(t *testing.T) {
+func TestAFullThinPackWaitsForNoMergeAndNoOtherReplica(t *testing.T) {
 	defer func(usual objects.Size) { objects.FullThinPack = usual }(objects.FullThinPack)
 	objects.FullThinPack.Objects = 1
-	index := 3 // No replica's.
 	// It changes a variable, so it may not run beside other tests.
-	n, client := newNode(t, Options{Turn: func(string) (int, int) { return index, max(index, 1) }}), gittest.New(t, git.SHA1)
+	n, client := newNode(t, Options{Turn: func(string) (int, int) { return 3, 3 }}), gittest.New(t, git.SHA1)
 	n.create(demo, git.SHA1)
 	n.grow(demo, client, 3)
 	n.foldNow(demo)
 	hasThinPack := func() bool { return slices.ContainsFunc(n.view(demo).state.objects.Packs, objects.Pack.Thin) }
-
-	require.ErrorAs(t, n.merge(demo), new(notYet))
 	require.True(t, hasThinPack())
-	index = 0
-	require.NoError(t, n.merge(demo))
+	require.True(t, n.keeper.queues[completeTask].Has(demo))
+
+	r := n.view(demo).r
+	r.merging.Lock(n.ctx)
+	defer r.merging.Unlock()
+	require.NoError(t, n.completeFull(demo))
 	require.False(t, hasThinPack())
+}
+
+func TestARepackWaitsForThisReplicasTurn(t *testing.T) {
+	n, _ := started(t, Options{Turn: func(string) (int, int) { return 3, 3 }})
+	require.ErrorAs(t, n.repackIfDue(demo, func(*repoState) bool { return true }), new(maintenance.NotYet))
 }

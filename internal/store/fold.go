@@ -52,10 +52,15 @@ func (s *Store) fold(r *repo, st *repoState, floor space.Floor) ([]objects.Pack,
 		return nil, st.source().Explain(err)
 	}
 	others := st.objects.Where(func(p objects.Pack) bool { return p.Name != thin.Name }).Packs
-	return append(slices.Clip(others), thin), s.update(r.name, lazily, func(c *change) error {
+	packs := append(slices.Clip(others), thin)
+	err = s.update(r.name, lazily, func(c *change) error {
 		c.objectChange.Fold(&st.objects, thin)
 		return c.follows(st)
 	})
+	if slices.ContainsFunc(packs, fullThinPack) {
+		s.keeper.queues[completeTask].Add(r.name)
+	}
+	return packs, err
 }
 
 // follows returns errOvertaken unless the change builds on the same objects as st, or more.

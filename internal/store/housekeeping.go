@@ -31,31 +31,20 @@ const (
 	pruneTask
 	// relinkTask is a fork's repack that is due if it would share more with a relative.
 	relinkTask
+	// completeTask has no key. The next fold, clone or scrub makes up for one that a restart forgets.
+	completeTask
 	tasks
 )
 
 func (t task) String() string {
-	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage", "relink"}[t]
+	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage", "relink", "complete"}[t]
 }
 
-const (
-	// retryAfter is how long a task waits after it has failed, or was overtaken.
-	retryAfter = 15 * time.Second
-	// failedRest is how many times as long as a failed attempt took its task waits, if that is longer.
-	failedRest = 4
-	// failurePause is how long a worker waits after a failure.
-	failurePause = 50 * time.Millisecond
-	// heavyWorkers is how many repositories offer the scheduler a job for one task at a time. It decides how many of them run.
-	heavyWorkers = 16
-)
+// heavyWorkers is how many repositories offer a job for one task at a time. Package jobs decides how many of them run.
+const heavyWorkers = 16
 
 // errOvertaken says that a repository changed under a task, which left it as it was.
 var errOvertaken = errors.New("the repository changed meanwhile")
-
-// notYet is the error of a task that may not run for so long.
-type notYet time.Duration
-
-func (d notYet) Error() string { return "it must wait for " + time.Duration(d).String() }
 
 // keeper is the state of maintenance.
 type keeper struct {
@@ -76,7 +65,6 @@ type keeper struct {
 	purges  map[string]*db.StoredPurge
 	// interrupts can end each running repack.
 	interrupts map[string]context.CancelCauseFunc
-	failures   map[job]int
 }
 
 // retiredPack is deleted once the log is durable up to end, and no view needs it.
@@ -87,12 +75,12 @@ type retiredPack struct {
 
 func (k *keeper) init() {
 	for t := range tasks {
-		k.queues[t] = maintenance.NewQueue(choresWaiting.WithLabelValues(t.String()))
+		k.queues[t] = maintenance.NewQueue(t.String())
 	}
-	k.prunes = maintenance.NewQueue(choresWaiting.WithLabelValues("prune"))
+	k.prunes = maintenance.NewQueue("prune")
 	// Forks go one at a time, as each may link to what the one before has packed.
 	k.prunes.Family, k.queues[relinkTask].Family = protocol.FamilyOf, protocol.FamilyOf
-	k.interrupts, k.failures = map[string]context.CancelCauseFunc{}, map[job]int{}
+	k.interrupts = map[string]context.CancelCauseFunc{}
 	k.stuck, k.floors = map[uint64]time.Time{}, map[string]uint64{}
 	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*db.StoredPurge{}
 }
@@ -117,7 +105,7 @@ func (c *change) planPacking() {
 	if c.objectChange.RecentSize().Exceeds(foldSize) {
 		c.plan(foldTask)
 	}
-	if c.objectChange.ChangesPacks() && c.wantsMerge() {
+	if c.objectChange.ChangesPacks() && len(c.mergeable(nil)) > 0 {
 		c.plan(mergeTask)
 	}
 }
@@ -138,60 +126,41 @@ func (s *Store) startHousekeeping() {
 	const foldWorkers, lightWorkers = 4, 2
 	s.serve(foldTask, foldWorkers, s.foldIfDue)
 	s.serve(ancestryTask, lightWorkers, s.traceAncestors)
+	s.chores.Serve(s.keeper.queues[completeTask], heavyWorkers, s.completeFull)
 	s.serve(mergeTask, heavyWorkers, s.merge)
 	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*repoState).wantsBitmap) })
 	s.serve(pruneTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, func(*repoState) bool { return true }) })
 	s.serve(relinkTask, lightWorkers, s.relinkIfDue)
-	for range heavyWorkers {
-		s.workers.Go(func() { s.keeper.prunes.Serve(s.ctx, s.pruneForPurge) })
-	}
+	s.chores.Serve(s.keeper.prunes, heavyWorkers, s.pruneForPurge)
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
-	s.every(time.Second, "measure", s.measureSpace)
-	s.every(trimChangesEvery, "changes", func() error { return s.trimChanges(time.Now().Add(-s.options.History)) })
-	s.every(idleLifetime, "forget", s.forgetIdle)
-	s.every(5*time.Second, "expire", func() error {
+	s.chores.Every(time.Second, "measure", s.measureSpace)
+	s.chores.Every(trimChangesEvery, "changes", func() error { return s.trimChanges(time.Now().Add(-s.options.History)) })
+	s.chores.Every(idleLifetime, "forget", s.forgetIdle)
+	s.chores.Every(5*time.Second, "expire", func() error {
 		s.deleteRetired(objects.Retired.Held)
 		return s.expireStaged(s.space.Cutoff(staged.Lifetime))
 	})
 }
 
+// serve has workers do a task, and delete its key once it is done.
 func (s *Store) serve(t task, workers int, work func(name string) error) {
-	attempt := func(name string) time.Duration {
-		began := time.Now()
-		err := s.runJob(job{t.String(), name}, func() error { return work(name) })
-		if wait, waits := errors.AsType[notYet](err); waits {
-			return time.Duration(wait)
+	s.chores.Serve(s.keeper.queues[t], workers, func(name string) error {
+		err := work(name)
+		if err != nil && !errors.Is(err, git.ErrDamaged) {
+			return err
 		}
-		if err == nil || errors.Is(err, git.ErrDamaged) { // Repair replaces the objects.
-			err = s.update(name, lazily, func(c *change) error {
-				if !s.keeper.queues[t].Has(name) {
-					c.batch.Delete(db.TaskKey(byte(t), name))
-				}
-				return nil
-			})
-		}
-		switch {
-		case err == nil:
-			return 0
-		case overtaken(err):
-			return retryAfter
-		default:
-			return max(retryAfter, failedRest*time.Since(began))
-		}
-	}
-	for range workers {
-		s.workers.Go(func() { s.keeper.queues[t].Serve(s.ctx, attempt) })
-	}
-}
-
-func (s *Store) every(period time.Duration, chore string, work func() error) {
-	s.workers.Go(func() {
-		for s.sleep(wake.OnBeat(period)) == nil {
-			_ = s.run(chore, "", work) // It comes round again.
-		}
+		return errors.Join(err, s.update(name, lazily, func(c *change) error {
+			if !s.keeper.queues[t].Has(name) {
+				c.batch.Delete(db.TaskKey(byte(t), name))
+			}
+			return nil
+		}))
 	})
 }
+
+// Overdue describes, in order, the maintenance that keeps failing or has been due for long.
+func (s *Store) Overdue() []string { return s.chores.Overdue(s.overduePurges()) }
 
 // overtaken reports whether work failed only because the repository changed under it.
 func overtaken(err error) bool {
@@ -208,30 +177,9 @@ func UnlessOvertaken(read func() error) error {
 	return err
 }
 
-// run does a chore, and reports how it failed.
+// run does a chore now, and reports how it failed.
 func (s *Store) run(chore, repo string, work func() error) error {
-	began := time.Now()
-	err := work()
-	choreSeconds.WithLabelValues(chore).Add(time.Since(began).Seconds())
-	if err == nil || s.ctx.Err() != nil || overtaken(err) || errors.As(err, new(notYet)) {
-		return err
-	}
-	choreFailures.WithLabelValues(chore).Inc()
-	s.options.Log.Warn("housekeeping failed", "chore", chore, "repo", repo, "error", err)
-	if repo != "" && errors.Is(err, git.ErrDamaged) {
-		s.options.Unsound(repo)
-	}
-	_ = s.sleep(failurePause) // The next may fail alike.
-	return err
-}
-
-// runJob is run for work that is tried until it succeeds. Damage does not count as its failure, as repair deals with that.
-func (s *Store) runJob(j job, work func() error) error {
-	err := s.run(j.kind, j.repo, work)
-	if !overtaken(err) && !errors.As(err, new(notYet)) {
-		s.keeper.noteResult(j, err != nil && !errors.Is(err, git.ErrDamaged))
-	}
-	return err
+	return s.chores.Run(chore, repo, work)
 }
 
 // sleep returns an error if the store closes.

@@ -27,10 +27,6 @@ var maxOwnMerge = objects.Size{Objects: 1 << 16, Bytes: 32 << 20}
 
 func fullThinPack(p objects.Pack) bool { return p.Thin() && p.Size().Exceeds(objects.FullThinPack) }
 
-func (st *repoState) wantsMerge() bool {
-	return slices.ContainsFunc(st.objects.Packs, fullThinPack) || len(st.mergeable(nil)) > 0
-}
-
 // mergeable returns the smallest packs of Git's, so many that each of the others
 // is at least twice as large as they are together, or none. It leaves out the claimed.
 func (st *repoState) mergeable(claimed []objects.Pack) []objects.Pack {
@@ -52,19 +48,13 @@ func (st *repoState) mergeable(claimed []objects.Pack) []objects.Pack {
 	return packs[:count]
 }
 
-// merge completes a repository's full thin packs, and copies its small packs into one. It keeps every object.
+// merge copies a repository's small packs into one. It keeps every object.
 func (s *Store) merge(name string) error {
 	spec := s.rewriteJob(jobs.Maintenance, name, mergeTask.String(), func(p objects.Pack) bool { return !p.Bitmap && !p.Linked() })
 	return s.inJob(spec, func(ctx context.Context) error { return s.mergeIn(ctx, name) })
 }
 
 func (s *Store) mergeIn(ctx context.Context, name string) error {
-	wait := s.checkReplicaTurn(name) // A thin pack fills up on all replicas at the same moment.
-	if wait == nil {
-		if err := s.complete(ctx, name, fullThinPack); err != nil {
-			return err
-		}
-	}
 	r, err := s.pin(name)
 	if err != nil {
 		return err
@@ -75,14 +65,15 @@ func (s *Store) mergeIn(ctx context.Context, name string) error {
 	v := r.view()
 	defer v.Close()
 	if inputs := v.state.mergeable(r.claimed); len(inputs) > 0 {
-		if err := v.rewrite(ctx, inputs); err != nil {
-			return err
-		}
-	}
-	if slices.ContainsFunc(v.state.objects.Packs, fullThinPack) {
-		return wait
+		return v.rewrite(ctx, inputs)
 	}
 	return nil
+}
+
+// completeFull completes a repository's full thin packs. It waits for no merge and no repack, so they do not pile up.
+func (s *Store) completeFull(name string) error {
+	spec := s.rewriteJob(jobs.Cleaning, name, completeTask.String(), fullThinPack)
+	return s.inJob(spec, func(ctx context.Context) error { return s.complete(ctx, name, fullThinPack) })
 }
 
 // complete replaces each thin pack for which due holds by one that stock Git can read.
@@ -96,8 +87,8 @@ func (s *Store) complete(ctx context.Context, name string, due func(objects.Pack
 	if !slices.ContainsFunc(r.state.Load().objects.Packs, wanted) {
 		return nil
 	}
-	r.merging.Lock(ctx)
-	defer r.merging.Unlock()
+	r.completion.Lock(ctx)
+	defer r.completion.Unlock()
 	r.folding.Lock()
 	v := r.view()
 	defer v.Close()
@@ -117,7 +108,7 @@ func (s *Store) complete(ctx context.Context, name string, due func(objects.Pack
 	return nil
 }
 
-// rewrite replaces some of the view's packs by one of Git's. The caller holds r.merging.
+// rewrite replaces some of the view's packs by one of Git's. The caller holds r.completion if they are thin, and otherwise r.merging.
 func (v *View) rewrite(ctx context.Context, inputs []objects.Pack) error {
 	v = v.downTo(space.Growth)
 	set := v.state.objects.Only(inputs...)

@@ -22,13 +22,4 @@ var (
 	stateLoads = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_store_loads_total", Help: "Repositories read from the disk because they were not in memory.",
 	})
-	choresWaiting = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "quorate_store_chores_waiting", Help: "Repositories that wait for housekeeping.",
-	}, []string{"chore"})
-	choreSeconds = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "quorate_store_chore_seconds_total", Help: "Time spent on housekeeping.",
-	}, []string{"chore"})
-	choreFailures = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "quorate_store_chore_failures_total", Help: "Housekeeping that failed.",
-	}, []string{"chore"})
 )

@@ -16,9 +16,11 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
 	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/wal"
 	"quorate/internal/wake"
@@ -31,6 +33,8 @@ const (
 	purgeChore = "purge"
 	// pruneAgainAfter is how long a purge's repack waits after it was overtaken.
 	pruneAgainAfter = time.Second
+	// purgeOverdueAfter is how long a purge may take before an operator is told.
+	purgeOverdueAfter = 10 * time.Minute
 )
 
 func (s *Store) loadPurges() error {
@@ -82,7 +86,7 @@ func (s *Store) untilPurge(ctx context.Context, name string, purge *db.StoredPur
 
 // countPurges needs the keeper's lock.
 func (s *Store) countPurges() {
-	choresWaiting.WithLabelValues(purgeChore).Set(float64(len(s.keeper.purges)))
+	maintenance.SetWaiting(purgeChore, len(s.keeper.purges))
 }
 
 func (s *Store) purgeOf(name string) *db.StoredPurge {
@@ -96,21 +100,34 @@ func destroyedAStorageID(state *pb.State) bool {
 	return state.GetBorn() > 1 || state.GetBorn() == 1 && state.Meta.StorageId == 0
 }
 
-// pruneForPurge takes a purge's first step, and returns zero or when to try again.
-func (s *Store) pruneForPurge(name string) time.Duration {
+// pruneForPurge takes a purge's first step.
+func (s *Store) pruneForPurge(name string) error {
 	purge := s.purgeOf(name)
 	if !purge.GetPrune() {
-		return 0
+		return nil
 	}
-	switch err := s.runJob(job{purgeChore, name}, func() error { return s.repack(name, purge) }); {
+	switch err := s.repack(name, purge); {
 	case err == nil:
 		wake.Signal(s.keeper.purgeDue)
-		return 0
+		return nil
 	case overtaken(err):
-		return pruneAgainAfter
+		return maintenance.NotYet(pruneAgainAfter)
+	case errors.Is(err, git.ErrDamaged): // Unlike other chores, a purge is still due after the repair.
+		return errors.Join(err, maintenance.NotYet(maintenance.RetryAfter))
 	default:
-		return retryAfter
+		return err
 	}
+}
+
+func (s *Store) overduePurges() (overdue []maintenance.Due) {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	for repo, purge := range s.keeper.purges {
+		if time.Since(time.UnixMilli(purge.TimeMs)) > purgeOverdueAfter {
+			overdue = append(overdue, maintenance.Due{Chore: purgeChore, Repo: repo})
+		}
+	}
+	return overdue
 }
 
 // purge takes the second step of every purge that is ready for it. One that fails or must wait stays due, and holds up no other family's.
@@ -131,7 +148,7 @@ func (s *Store) purge() error {
 	for family, due := range families {
 		links := s.purgeLinks(family, due)
 		for name, purge := range due {
-			err := s.runJob(job{purgeChore, name}, func() error {
+			err := s.chores.Attempt(purgeChore, name, func() error {
 				return cmp.Or(links, errors.Join(s.sweepForPurge(name), s.staged.Purge(name, purge.TimeMs, s.guardStaged)))
 			})
 			if err == nil {
@@ -254,10 +271,12 @@ func (s *Store) sweepUnlessBusy(name string) error {
 		return errOvertaken
 	}
 	defer r.repacking.Unlock()
-	if !r.merging.TryLock() {
-		return errOvertaken
+	for _, lock := range []*jobs.Mutex{&r.merging, &r.completion} {
+		if !lock.TryLock() {
+			return errOvertaken
+		}
+		defer lock.Unlock()
 	}
-	defer r.merging.Unlock()
 	r.folding.Lock()
 	defer r.folding.Unlock()
 	r.writing.Lock()

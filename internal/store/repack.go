@@ -15,6 +15,7 @@ import (
 	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/gitdir"
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
@@ -77,10 +78,10 @@ func (p *pruning) spoil() {
 	}
 }
 
-// checkReplicaTurn returns notYet while another replica may start heavy work on a repository. A quorum then stays quick.
+// checkReplicaTurn returns NotYet while another replica may start heavy work on a repository. A quorum then stays quick.
 func (s *Store) checkReplicaTurn(name string) error {
 	if index, replicas := s.options.Turn(name); replicas > 1 && int(time.Now().UnixNano()/int64(turnLength))%replicas != index {
-		return notYet(turnLength / checksPerTurn)
+		return maintenance.NotYet(turnLength / checksPerTurn)
 	}
 	return nil
 }
@@ -99,7 +100,7 @@ func (s *Store) repackIfDue(name string, due func(*repoState) bool) error {
 		return nil
 	}
 	if wait := v.state.borrowingFor(); wait > 0 {
-		return notYet(wait)
+		return maintenance.NotYet(wait)
 	}
 	return s.repack(name, nil)
 }
@@ -136,6 +137,10 @@ func (s *Store) repackIn(ctx context.Context, name string, purge *db.StoredPurge
 	defer r.unpin()
 	r.repacking.Lock()
 	defer r.repacking.Unlock()
+	if purge == nil {
+		// Otherwise the repack and each clone meanwhile would complete them for itself. If this fails, they do.
+		_ = s.run("complete", name, func() error { return s.complete(ctx, name, largeThinPack) })
+	}
 	defer s.endPrune(r)
 	v, folded, err := s.beginPrune(r, purge != nil)
 	if err != nil {
@@ -221,6 +226,8 @@ func (st *repoState) isForking() bool {
 func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 	r.merging.Lock(s.ctx)
 	defer r.merging.Unlock()
+	r.completion.Lock(s.ctx)
+	defer r.completion.Unlock()
 	r.folding.Lock()
 	defer r.folding.Unlock()
 	r.writing.Lock()
@@ -259,7 +266,7 @@ func (s *Store) endPrune(r *repo) {
 	r.claimed = nil
 	r.folding.Unlock()
 	r.merging.Unlock()
-	if r.state.Load().wantsMerge() { // A merge may have passed over the claimed packs.
+	if len(r.state.Load().mergeable(nil)) > 0 { // A merge may have passed over the claimed packs.
 		_ = s.request(mergeTask, r.name) // Or the next pack asks again.
 	}
 }

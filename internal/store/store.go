@@ -44,6 +44,7 @@ import (
 	"quorate/internal/store/changelog"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 	"quorate/internal/store/staged"
@@ -74,6 +75,7 @@ type Store struct {
 	staged     *staged.Area
 	families   [familyLocks]family
 	keeper     keeper
+	chores     *maintenance.Scheduler
 	changes    *changelog.Log
 	objects    *objects.Shared
 	graph      *graph.Cache
@@ -120,6 +122,7 @@ func Open(options Options) (*Store, error) {
 	s.close = sync.OnceValue(s.shutDown)
 	s.repos = s.newRepoCache()
 	s.keeper.init()
+	s.chores = maintenance.New(s.ctx, maintenance.Options{Log: s.options.Log, Overtaken: overtaken, Damaged: s.options.Unsound})
 	if err := s.open(); err != nil {
 		_ = s.Close() // The first error says more.
 		if errors.Is(err, wal.ErrDamaged) {
@@ -345,6 +348,7 @@ func (s *Store) Close() error { return s.close() }
 func (s *Store) shutDown() (err error) {
 	s.stop()
 	s.workers.Wait()
+	s.chores.Wait()
 	if s.log != nil {
 		err = s.log.Close()
 		s.deleteRetired(func(objects.Retired) bool { return false })

@@ -1,17 +1,18 @@
 package maintenance
 
 import (
+	"io"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 )
 
 func TestAQueueRunsEachRepositoryOnceAtATimeAndForgetsNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(prometheus.NewGauge(prometheus.GaugeOpts{Name: "length"}))
+		q := NewQueue("test")
 		began, results := make(chan string, 8), make(chan time.Duration)
 		q.Add("a")
 		q.Add("a")
@@ -57,7 +58,7 @@ func TestTheLogIsKeptFromBeforeAnOutageUntilAWhileAfterIt(t *testing.T) {
 
 func TestFamiliesTakeTurnsAndARunThatNeverEndsHoldsUpOnlyItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(prometheus.NewGauge(prometheus.GaugeOpts{Name: "length"}))
+		q := NewQueue("test")
 		q.Family = func(repo string) string { return repo[:1] }
 		for _, repo := range []string{"a1", "a2", "a3", "a", "stuck", "s2", "b"} {
 			q.Add(repo)
@@ -79,5 +80,24 @@ func TestFamiliesTakeTurnsAndARunThatNeverEndsHoldsUpOnlyItsOwn(t *testing.T) {
 		}
 		synctest.Wait()
 		require.ElementsMatch(t, []string{"stuck", "s2"}, q.DueBefore(time.Now()))
+	})
+}
+
+func TestAChoreIsTriedUntilItSucceedsAndIsOverdueWhileItKeepsFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(t.Context(), Options{Log: slog.New(slog.DiscardHandler), Overtaken: func(error) bool { return false }})
+		q, results := NewQueue("merge"), make(chan error)
+		q.Add("a")
+		s.Serve(q, 1, func(string) error { return <-results })
+		overdueAfter := func(result error) []string {
+			results <- result
+			time.Sleep(time.Second)
+			return s.Overdue(nil)
+		}
+		require.Empty(t, overdueAfter(io.ErrShortWrite))
+		require.Empty(t, overdueAfter(NotYet(time.Minute)))
+		require.Equal(t, []string{"merge of a"}, overdueAfter(io.ErrShortWrite))
+		require.Empty(t, overdueAfter(nil))
+		require.Zero(t, q.Len())
 	})
 }

@@ -1,5 +1,3 @@
-// Package maintenance decides when a store's background work runs. It knows
-// nothing of what the work is.
 package maintenance
 
 import (
@@ -32,6 +30,7 @@ type Queue struct {
 	// The repository with the family's own name goes first, and the others in the order in which they came.
 	Family func(repo string) string
 
+	chore  string
 	length prometheus.Gauge
 	wake   chan struct{}
 
@@ -45,11 +44,11 @@ type Queue struct {
 	since map[string]time.Time
 }
 
-// NewQueue returns an empty queue, which keeps a gauge at the number of repositories that it has.
-func NewQueue(length prometheus.Gauge) *Queue {
-	length.Set(0)
+// NewQueue returns an empty queue for a chore.
+func NewQueue(chore string) *Queue {
+	SetWaiting(chore, 0)
 	return &Queue{
-		length: length, wake: make(chan struct{}, 1),
+		chore: chore, length: choresWaiting.WithLabelValues(chore), wake: make(chan struct{}, 1),
 		lines: map[string][]string{}, states: map[string]state{}, since: map[string]time.Time{},
 	}
 }
