@@ -68,8 +68,20 @@ With the same requests to a repository that has `hidden_from_fetch`, and to a fo
 
 A staged pack is always checked with the mask, as staging changes the file.
 
-What remains follows from storing an object once. Storing a pushed object again would hide it only until the next repack, which a writer can bring about,
-and two concurrent pushes could make a cycle of deltas.
+Git lengthens an abbreviated id until no stored object shares it, so `%(describe:abbrev=4)` in an archive told of the ids of hidden objects. A fixed `core.abbrev`
+does not override that placeholder. Git now makes such an archive in a folder that has only the objects which it needs.
+
+What remains follows from storing an object once. A writer pushes a guess at a file in an odd encoding, and sees whether a fetch returns that encoding, or whether the quota has shrunk.
+No option below closes both at a price that forks can pay, so this is still open.
+
+| Option | Why not |
+|---|---|
+| Store a pushed object again | It lasts until the next repack, which a writer can bring about. Git also chooses for itself which copy to send |
+| Encode afresh in small fetches only | The writer clones instead |
+| Encode every pack of a fork afresh | A clone of Git's history takes 132 s of processor time instead of 1.6 s |
+| Encode afresh only the commits that the fork has added | A fork with a long history of its own pays as much, and any bound on that is passed by padding. It does nothing for the quota |
+| Charge a quota by the bytes that were pushed | A fork that follows its parent would be charged for the parent's history, and the sum would have to be stored and repaired |
+| Keep what is hidden in packs that forks do not link to | This would close both for hidden references. But a parent must be repacked before its first fork and whenever it hides more, and its packs need a new mark |
 
 ## Bringing a commit to the parent
 

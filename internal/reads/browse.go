@@ -34,7 +34,7 @@ func AnswerBrowse(ctx context.Context, view *store.View, encoded []byte, w io.Wr
 	if err != nil || answer.Body == nil {
 		return err
 	}
-	return answer.Body(w)
+	return answer.Body(ctx, w)
 }
 
 // Browse asks a question whose answer does not fit a message. Take is told the size of the

@@ -38,11 +38,12 @@ func (v *View) BrowseLarge(ctx context.Context, question *pb.Browse) (*browse.An
 			return nil, err
 		}
 	}
-	if question.GetMerge() == nil {
+	// Git writes the objects that it merges, and may write those of an archive.
+	if question.GetMerge() == nil && (question.GetArchive() == nil || !repo.StoresUnreadable) {
 		return repo.Answer(ctx, question)
 	}
 	var answer *browse.Answer
-	err := v.s.space.Watch(ctx, space.Upkeep, func(ctx context.Context) (err error) { // Git writes the objects that it merges.
+	err := v.s.space.Watch(ctx, space.Upkeep, func(ctx context.Context) (err error) {
 		answer, err = repo.Answer(ctx, question)
 		return err
 	})
@@ -57,7 +58,7 @@ func (v *View) Unreached(ctx context.Context, ids []git.ID, seeHidden bool) ([]g
 func (v *View) browsable(seeHidden bool) *browse.Repo {
 	graphFile := v.commitGraphFile()
 	repo := &browse.Repo{
-		Source: v.source(), Refs: v, Head: v.state.headBranch,
+		Source: v.source(), Refs: v, Head: v.state.headBranch, StoresUnreadable: protocol.StoresUnreadable(v.state.meta()),
 		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.state.storageID(), " ", graphFile),
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
 		SharedGitDir: v.sharedGitDir,

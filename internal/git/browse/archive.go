@@ -36,7 +36,7 @@ func (r *reader) archive(rev object, p path, question *pb.Browse) error {
 	if ArchiveFormats[q.Format] == "" {
 		return invalid("format must be tar.gz, tar or zip")
 	}
-	if err := r.prepareArchive(rev, p); err != nil || r.isCached(question) {
+	if err := r.prepareArchive(rev, p, question); err != nil || r.isCached(question) {
 		return err
 	}
 	g, err := r.git()
@@ -52,12 +52,12 @@ func (r *reader) archive(rev object, p path, question *pb.Browse) error {
 	if len(p) > 0 {
 		args = append(args, string(p.bytes()))
 	}
-	r.Body = func(w io.Writer) error {
+	r.Body = func(ctx context.Context, w io.Writer) error {
 		if !compressed {
-			return writeArchive(r.ctx, g, args, w)
+			return writeArchive(ctx, g, args, w)
 		}
 		zipped := gzip.NewWriter(w)
-		if err := writeArchive(r.ctx, g, args, zipped); err != nil {
+		if err := writeArchive(ctx, g, args, zipped); err != nil {
 			return err
 		}
 		return zipped.Close()
@@ -66,7 +66,7 @@ func (r *reader) archive(rev object, p path, question *pb.Browse) error {
 }
 
 // prepareArchive finds what would make Git fail, while the caller can still be told.
-func (r *reader) prepareArchive(rev object, p path) error {
+func (r *reader) prepareArchive(rev object, p path, question *pb.Browse) error {
 	if rev.kind == git.Blob {
 		return invalid("%s is a blob, not a commit or a tree", rev.id)
 	}
@@ -94,7 +94,7 @@ func (r *reader) prepareArchive(rev object, p path) error {
 	}
 	substitutes, err := r.mentionsSubstitution(m.attributes)
 	if substitutes && rev.kind == git.Commit {
-		return r.showRefs(rev.id)
+		return r.showRefs(rev.id, question)
 	}
 	return err
 }

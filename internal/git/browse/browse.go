@@ -53,6 +53,8 @@ type Repo struct {
 	Head func() (string, error)
 	// Hidden, unless nil, reports whether the caller may not see a reference.
 	Hidden func(ref string) bool
+	// StoresUnreadable says that Source may have objects of which the caller must learn nothing, such as those of a fork's relatives.
+	StoresUnreadable bool
 	// Pushed are more objects that the caller may see, with all that they reach.
 	Pushed []git.ID
 	// Push, unless nil, is the push that the caller inspects.
@@ -73,7 +75,7 @@ type Repo struct {
 type Answer struct {
 	*pb.Browsed
 	// Body, unless nil, writes the bytes of a file or an archive.
-	Body    func(io.Writer) error
+	Body    func(context.Context, io.Writer) error
 	cleanup []func()
 }
 

@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"context"
 	"errors"
 	"io"
 	"runtime/debug"
@@ -69,7 +70,7 @@ func (r *reader) raw(rev object, p path) error {
 		return git.Absent(id)
 	}
 	r.Objects = append(r.Objects, &pb.Browsed_Object{Id: id.Append(nil), Kind: uint32(git.Blob), Size: uint64(len(file.Data))})
-	r.Body = func(w io.Writer) (err error) {
+	r.Body = func(_ context.Context, w io.Writer) (err error) {
 		defer pack.Guard(debug.SetPanicOnFault(true), &err)
 		for piece := range pack.Pieces(file.Data) {
 			if _, err := w.Write(piece); err != nil {

@@ -174,7 +174,7 @@ func (f *fixture) try(q *pb.Browse) (*pb.Browsed, []byte) {
 	defer large.Close()
 	var body bytes.Buffer
 	if large.Body != nil {
-		require.NoError(f.t, large.Body(&body))
+		require.NoError(f.t, large.Body(f.t.Context(), &body))
 	}
 	if small != nil && q.GetRaw() != nil && len(small.Objects) > 0 {
 		require.Equal(f.t, body.String(), string(small.Objects[0].Data))

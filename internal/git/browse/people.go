@@ -7,6 +7,8 @@ import (
 	"quorate/internal/git/mailmap"
 )
 
+const mailmapName = ".mailmap"
+
 // MaxMailmapBytes is the size of the largest .mailmap that is heeded.
 const MaxMailmapBytes = 1 << 20
 
@@ -25,7 +27,7 @@ func (r *reader) loadMailmap() error {
 	if err != nil {
 		return err
 	}
-	file, err := r.at(head, path{[]byte(".mailmap")})
+	file, err := r.at(head, path{[]byte(mailmapName)})
 	if err != nil || file.kind != git.Blob {
 		return err
 	}

@@ -50,19 +50,26 @@ func (r *reader) openDir(open func() (string, io.Closer, error)) error {
 	if !r.writes {
 		return nil
 	}
-	own, err := os.MkdirTemp(r.source.Scratch.Dir, "merge-")
+	if objects, err = filepath.Abs(filepath.Join(objects, "objects")); err != nil {
+		return err
+	}
+	if r.dir, err = r.newGitDir(); err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(r.dir, "objects", "info", "alternates"), []byte(objects+"\n"))
+}
+
+// newGitDir makes an empty bare repository that lasts until the answer is closed, and returns its absolute path.
+func (r *reader) newGitDir() (string, error) {
+	dir, err := os.MkdirTemp(r.source.Scratch.Dir, "git-")
 	if err != nil {
-		return err
+		return "", err
 	}
-	r.dir, r.cleanup = own, append(r.cleanup, func() { _ = os.RemoveAll(own) })
-	objects, err = filepath.Abs(filepath.Join(objects, "objects"))
-	if err != nil {
-		return err
+	r.cleanup = append(r.cleanup, func() { _ = os.RemoveAll(dir) })
+	if err := stock.Init(dir, r.Format(), "refs/heads/main"); err != nil {
+		return "", err
 	}
-	if err := stock.Init(own, r.Format(), "refs/heads/main"); err != nil {
-		return err
-	}
-	return writeFile(filepath.Join(own, "objects", "info", "alternates"), []byte(objects+"\n"))
+	return filepath.Abs(dir)
 }
 
 // readGit runs Git, and gives read what it prints. If read leaves some of that unread, Git is stopped.
