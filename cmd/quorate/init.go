@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"quorate/internal/auth"
 	"quorate/internal/provision"
@@ -33,7 +35,7 @@ type initCommand struct {
 }
 
 func (c *initCommand) Help() string {
-	return "For example: quorate init --dir mycluster db1@east db2@west db3@north\n\nRun it again with more machines to add them. Files that exist are left alone."
+	return "For example: quorate init --dir mycluster db1@east db2@west db3@north\n\nRun it again with more machines to add them. Your edits to the files are kept."
 }
 
 func (c *initCommand) Run() error {
@@ -42,6 +44,7 @@ func (c *initCommand) Run() error {
 		return err
 	}
 	defer folder.Close()
+	grown := !folder.Fresh()
 	added, err := folder.Init(provision.Request{
 		Fixed: provision.Fixed(c.fixedFlags), Nodes: c.Nodes, Controls: c.Controls, Gateways: c.Gateways,
 		NodesPerMachine: c.NodesPerMachine, Root: c.Root, BehindProxy: c.BehindProxy,
@@ -49,6 +52,11 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		for _, warning := range folder.Plan.Warnings() {
+			fmt.Fprintln(os.Stderr, "\nWarning:", warning)
+		}
+	}()
 	return output(c.JSON, map[string][]provision.Process{"added": added}, func(w io.Writer) {
 		if len(added) == 0 {
 			fmt.Fprintln(w, "Nothing to add.")
@@ -60,6 +68,9 @@ func (c *initCommand) Run() error {
 		}
 		fmt.Fprintln(w, "\nOpen http and ssh to clients, cluster to every machine of the cluster, and peers to the other controls.")
 		fmt.Fprintf(w, "First copy what is in %s to /etc/quorate on each HOST.\n", filepath.Join(c.Dir, "config", "HOST"))
+		if grown && slices.ContainsFunc(added, func(p provision.Process) bool { return p.Role == auth.Control }) {
+			fmt.Fprintln(w, "Every earlier file now lists the new controls. Copy those out too, and once the new ones run, restart one machine at a time.")
+		}
 		fmt.Fprintln(w, "With the package's units, start each as quorate-ROLE@NAME: see docs/operations.md.")
 		fmt.Fprintf(w, "Keep %s private: it has the authority's key and an admin token.\n", c.Dir)
 		fmt.Fprintf(w, "Then: quorate status --dir %s --wait 1m\n", shellWord(c.Dir))

@@ -15,6 +15,8 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 )
 
+var byteOrderMark = []byte("\ufeff")
+
 // File is a *Control, a *Node or a *Gateway.
 type File interface {
 	Common() *Process
@@ -31,7 +33,7 @@ func Load(path string, cfg File) error {
 	if err != nil {
 		return err
 	}
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	text = bytes.TrimPrefix(text, byteOrderMark)
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return err

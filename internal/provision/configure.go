@@ -2,8 +2,11 @@ package provision
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"strconv"
 
@@ -50,6 +53,35 @@ func (f *Folder) configure(p Process) error {
 		return err
 	}
 	return writeFile(f.ConfigFile(p), fmt.Appendf(nil, "# Run with: quorate %s --config FILE\n\n%s", p.Role, text))
+}
+
+// introduceControls adds the added controls to the files of the earlier processes.
+func (f *Folder) introduceControls() error {
+	var controls []config.Member
+	for _, p := range f.Added() {
+		if p.Role == auth.Control {
+			controls = append(controls, config.Member{Name: p.Name, Address: p.Address(p.Port), PeerAddress: p.Address(p.SecondPort)})
+		}
+	}
+	if len(controls) == 0 {
+		return nil
+	}
+	for _, p := range f.Plan.Processes[:f.saved] {
+		text, err := os.ReadFile(f.ConfigFile(p))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // The process is retired.
+		} else if err != nil {
+			return err
+		}
+		text, err = config.AddControls(text, controls)
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.ConfigFile(p), err)
+		}
+		if err := writeFile(f.ConfigFile(p), text); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // control returns the settings that all controls share.

@@ -69,7 +69,7 @@ func (f *Folder) Fresh() bool { return f.saved == 0 }
 // Added returns the processes that were planned since the last Save.
 func (f *Folder) Added() []Process { return f.Plan.Processes[f.saved:] }
 
-// Save writes the files of the added processes. Those of the others, which may have been edited, stay.
+// Save writes the files of the added processes. Those of the others, which may have been edited, only learn of new controls.
 func (f *Folder) Save() error {
 	if err := f.Plan.Check(); err != nil || len(f.Added()) == 0 {
 		return err
@@ -86,6 +86,9 @@ func (f *Folder) Save() error {
 		if err := f.configure(p); err != nil {
 			return err
 		}
+	}
+	if err := f.introduceControls(); err != nil {
+		return err
 	}
 	f.saved = len(f.Plan.Processes)
 	return writeJSON(f.path("plan.json"), &f.Plan)

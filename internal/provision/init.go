@@ -69,7 +69,6 @@ func (f *Folder) Init(r Request) ([]Process, error) {
 			errs = append(errs, f.Plan.Grow(role, m, count))
 		}
 	}
-	controlsBefore := len(f.Plan.Of(auth.Control))
 	grow(auth.Node, nodes, r.NodesPerMachine)
 	grow(auth.Control, controls, 1)
 	grow(auth.Gateway, gateways, 1)
@@ -78,8 +77,6 @@ func (f *Folder) Init(r Request) ([]Process, error) {
 		return nil, cmp.Or(errs...)
 	case !filepath.IsAbs(f.Plan.Root):
 		return nil, errors.New("--root must be an absolute path")
-	case !f.Fresh() && len(f.Plan.Of(auth.Control)) != controlsBefore:
-		return nil, errors.New("the controls are fixed when the cluster is made")
 	}
 	added := f.Added()
 	if err := f.Save(); err != nil {

@@ -109,7 +109,6 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		require.NoDirExists(t, filepath.Join(dir, "keys"))
 	}
 	for want, r := range map[string]provision.Request{
-		"controls are fixed": {Controls: []string{"d"}},
 		"--groups 16384":     {Fixed: provision.Fixed{Groups: 8}},
 		"already planned in": {Nodes: []string{"a@east"}},
 	} {

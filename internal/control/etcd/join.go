@@ -7,14 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -26,24 +28,27 @@ import (
 	"quorate/internal/wake"
 )
 
-// askTimeout is how long another member has to answer.
-const askTimeout = 2 * time.Second
+const (
+	// askTimeout is how long another member has to answer.
+	askTimeout = 2 * time.Second
+	retryGap   = 200 * time.Millisecond
+)
 
-// join returns how etcd should start. A member with no data must not vote under
-// an identity whose promises it has forgotten. So it waits until either the
-// others have given it a new one, or all of them have said that they are empty too.
-func join(ctx context.Context, cfg *config.Control, dir string) (state string, err error) {
+// join returns the members of the running cluster that this one is to join, in etcd's form NAME=URL, or none
+// if it has its data or makes a new cluster. A member with no data must not vote under an identity whose promises it has forgotten.
+// So it waits until either the others have given it a new one, or all of them have said that they are empty too.
+func join(ctx context.Context, cfg *config.Control, dir string) (members []string, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil || wal.Exist(datadir.ToWALDir(dir)) || len(cfg.Peers) == 1 {
-		return embed.ClusterStateFlagNew, err
+		return nil, err
 	}
 	both, err := auth.TLS(&cfg.Process)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	both.ServerName = auth.Control.ServerName()
 	listener, err := tls.Listen("tcp", cfg.PeerListen, both)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	// Until etcd takes the port, answer its peers' question about members with none.
 	mux := http.NewServeMux()
@@ -55,16 +60,16 @@ func join(ctx context.Context, cfg *config.Control, dir string) (state string, e
 
 	j := joiner{cfg, both, &http.Client{Transport: &http.Transport{TLSClientConfig: both, DisableKeepAlives: true}, Timeout: askTimeout}}
 	for wait, warnAt := 20*time.Millisecond, time.Now().Add(3*time.Second); ; wait = min(wait*5/4, time.Second) {
-		state, err = j.try(ctx)
+		members, err = j.try(ctx)
 		if err == nil {
-			return state, nil
+			return members, nil
 		}
 		if time.Now().After(warnAt) {
 			slog.Warn("this control has no data, and is waiting to join the others", "reason", err)
 			warnAt = time.Now().Add(time.Minute)
 		}
 		if wake.After(ctx, wait) != nil {
-			return "", ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -77,7 +82,7 @@ type joiner struct {
 
 func started(m *membership.Member) bool { return len(m.ClientURLs) > 0 }
 
-func (j joiner) try(ctx context.Context) (state string, err error) {
+func (j joiner) try(ctx context.Context) ([]string, error) {
 	var silent error
 	for name, address := range j.config.Peers {
 		if name == j.config.Name {
@@ -87,10 +92,10 @@ func (j joiner) try(ctx context.Context) (state string, err error) {
 		if err != nil {
 			silent = fmt.Errorf("%s does not answer: %w", name, err)
 		} else if slices.ContainsFunc(members, started) {
-			return embed.ClusterStateFlagExisting, j.replace(ctx)
+			return j.enter(ctx)
 		}
 	}
-	return embed.ClusterStateFlagNew, silent
+	return nil, silent
 }
 
 func (j joiner) ask(ctx context.Context, address string) (members []*membership.Member, err error) {
@@ -106,43 +111,81 @@ func (j joiner) ask(ctx context.Context, address string) (members []*membership.
 	return members, json.NewDecoder(response.Body).Decode(&members)
 }
 
-// replace has the others forget this member's last identity, and expect a new one.
-func (j joiner) replace(ctx context.Context) error {
+// enter has the others expect this member under a new identity, and returns all members.
+func (j joiner) enter(ctx context.Context) (members []string, _ error) {
 	others := slices.DeleteFunc(slices.Clone(j.config.Controls), func(address string) bool { return address == j.config.Advertise })
 	if len(others) == 0 {
-		return errors.New("controls lists no other member")
+		return nil, errors.New("controls lists no other member")
 	}
 	// If this one is down, a later try finds another.
 	conn, err := grpc.NewClient("passthrough:///"+others[rand.IntN(len(others))], grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(credentials.NewTLS(j.tls)))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	cluster := etcdserverpb.NewClusterClient(conn)
+	all, err := j.addLearner(ctx, etcdserverpb.NewClusterClient(conn))
+	for _, m := range all {
+		name := fmt.Sprint("member-", m.ID) // One that has not started has no name, and etcd needs only this one's.
+		if j.isSelf(m) {
+			name = j.config.Name
+		}
+		members = append(members, name+"="+m.PeerURLs[0])
+	}
+	return members, err
+}
+
+func (j joiner) peerURLs() []string { return []string{"https://" + j.config.Peers[j.config.Name]} }
+
+func (j joiner) isSelf(m *etcdserverpb.Member) bool {
+	return m.Name == j.config.Name || slices.Equal(m.PeerURLs, j.peerURLs())
+}
+
+// addLearner replaces this member's last identity, if it had one, and returns all members. A learner does not count
+// toward the majority, so one that is added and then fails to start, or cannot be reached, costs the others nothing.
+func (j joiner) addLearner(ctx context.Context, cluster etcdserverpb.ClusterClient) ([]*etcdserverpb.Member, error) {
 	list, err := cluster.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
 	if err != nil {
-		return errors.Join(errors.New("the others have no majority; if they never will, stop them and empty their data too, and the nodes will rebuild it"), err)
+		const advice = "the others have no majority; if they never will, stop them and empty their data too, and the nodes will rebuild it"
+		return nil, errors.Join(errors.New(advice), err)
 	}
-	self := []string{"https://" + j.config.Peers[j.config.Name]}
-	isSelf := func(m *etcdserverpb.Member) bool { return m.Name == j.config.Name || slices.Equal(m.PeerURLs, self) }
-	if n := len(slices.DeleteFunc(slices.Clone(list.Members), isSelf)); n != len(j.config.Peers)-1 {
-		return fmt.Errorf("control has %d other members and peers lists %d; a replacement keeps the name of the member it replaces", n, len(j.config.Peers)-1)
+	addresses := slices.Collect(maps.Values(j.config.Peers))
+	for _, m := range list.Members {
+		if !m.IsLearner && j.config.Peers[m.Name] == "" && !slices.Contains(addresses, strings.TrimPrefix(m.PeerURLs[0], "https://")) {
+			return nil, fmt.Errorf("peers lacks the member %q at %s; a replacement keeps the name of the member it replaces", m.Name, m.PeerURLs[0])
+		}
 	}
 	for _, m := range list.Members {
-		if !isSelf(m) {
+		if !j.isSelf(m) {
 			continue
 		}
-		if len(m.ClientURLs) == 0 && slices.Equal(m.PeerURLs, self) {
-			return nil // It is expected, and has never run.
+		if len(m.ClientURLs) == 0 && slices.Equal(m.PeerURLs, j.peerURLs()) {
+			return list.Members, nil // It is expected, and has never run.
 		}
 		slog.Info("this control lost its data, and is joining the others afresh")
 		if _, err := cluster.MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: m.ID}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, err = cluster.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: self})
-	return err
+	added, err := cluster.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: j.peerURLs(), IsLearner: true})
+	return added.GetMembers(), err
+}
+
+// awaitVote returns once the member is in touch with the others and votes, or ctx has ended. A learner asks for its vote until it has caught up.
+func awaitVote(ctx context.Context, server *etcdserver.EtcdServer) {
+	select {
+	case <-server.ReadyNotify():
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil && server.IsLearner() {
+		attempt, cancel := context.WithTimeout(ctx, askTimeout)
+		_, err := server.PromoteMember(attempt, uint64(server.MemberID()))
+		cancel()
+		if err != nil {
+			slog.Info("this control does not vote yet", "reason", err)
+		}
+		_ = wake.After(ctx, retryGap)
+	}
 }

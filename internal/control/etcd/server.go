@@ -25,6 +25,9 @@ import (
 // ErrStartAgain says that the process must be run afresh: etcd cannot be stopped within it.
 var ErrStartAgain = errors.New("this control's data was older than the others knew, and is set aside")
 
+// maxLearners is high, so that a control that was added and never ran keeps no other out.
+const maxLearners = 64
+
 // Run calls work beside a member of etcd, which it stops when work returns. If
 // the operator has an etcd of their own, it only calls work.
 func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *config.Control) error) error {
@@ -53,15 +56,26 @@ func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *c
 		<-server.Server.StopNotify()
 		disown(ErrStartAgain)
 	}()
+	// The work answers status's roll call, which must not count a member that has no vote yet.
+	awaitVote(live, server.Server)
 	err = work(live, cfg)
 	if !errors.Is(context.Cause(live), ErrStartAgain) {
-		server.Close()
+		stop(server)
 		return err
 	}
 	if err := os.WriteFile(disowned, nil, 0o600); err != nil {
 		return err
 	}
 	return ErrStartAgain
+}
+
+func stop(server *embed.Etcd) {
+	select {
+	case <-server.Server.ReadyNotify():
+	default:
+		server.Server.HardStop() // Close would wait for ever for the majority that this member has not found.
+	}
+	server.Close()
 }
 
 // onPanic catches the panic with which Raft says that the leader knows of
@@ -81,11 +95,11 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 	e.Name, e.Dir = cfg.Name, dir
 	e.ListenClientUrls, e.AdvertiseClientUrls = https(cfg.Listen), https(cfg.Advertise)
 	e.ListenPeerUrls, e.AdvertisePeerUrls = https(cfg.PeerListen), https(cfg.Peers[cfg.Name])
-	var members []string
+	var founders []string
 	for name, address := range cfg.Peers {
-		members = append(members, name+"=https://"+address)
+		founders = append(founders, name+"=https://"+address)
 	}
-	e.InitialCluster, e.InitialClusterToken = strings.Join(members, ","), "quorate"
+	e.InitialClusterToken, e.MaxLearners = "quorate", maxLearners
 
 	// etcd would send its peers' traffic to a proxy that the environment names. No other process does.
 	if err := os.Setenv("NO_PROXY", "*"); err != nil {
@@ -108,17 +122,23 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(etcdLog{slog.With("in", "etcd")}, zap.WithPanicHook(onPanic{lostEntries})))
 
 	for {
-		var err error
-		e.ClusterState, err = join(ctx, cfg, e.Dir)
+		members, err := join(ctx, cfg, e.Dir)
 		if err != nil {
 			return nil, err
 		}
+		e.ClusterState, e.InitialCluster = embed.ClusterStateFlagNew, strings.Join(founders, ",")
+		if members != nil {
+			e.ClusterState, e.InitialCluster = embed.ClusterStateFlagExisting, strings.Join(members, ",")
+		}
 		server, err := embed.StartEtcd(e)
 		// Another member may have started between the question and the start.
-		if err == nil || e.ClusterState != embed.ClusterStateFlagExisting || wake.After(ctx, 200*time.Millisecond) != nil {
+		if err == nil || members == nil {
 			return server, err
 		}
 		slog.Warn("cannot join the other controls yet", "error", err)
+		if err := wake.After(ctx, retryGap); err != nil {
+			return nil, err
+		}
 	}
 }
 
