@@ -37,6 +37,7 @@ type repoCommand struct {
 	Unprotect repoUnprotect `cmd:"" help:"Remove the rule with a pattern."`
 	Refs      repoRefs      `cmd:"" help:"List a repository's references."`
 	Update    repoUpdate    `cmd:"" help:"Compare and swap a reference, as to undo a forced push."`
+	Restore   repoRestore   `cmd:"" help:"Put every reference back as it was at a time or a position."`
 	Events    repoEvents    `cmd:"" help:"Show who changed what."`
 }
 

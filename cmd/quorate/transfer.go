@@ -105,10 +105,11 @@ func (c *importCommand) Run(s *session) error {
 
 type backupCommand struct {
 	transferFlags
-	Dest   string `arg:"" type:"path" help:"The backup's folder."`
-	Prefix once   `help:"Save only names that start with this."`
-	Full   bool   `xor:"mode" help:"Replace each repository's bundles with one new one."`
-	Quick  bool   `xor:"mode" help:"Check only the sizes of earlier bundles, and not their checksums."`
+	Dest   string           `arg:"" type:"path" help:"The backup's folder."`
+	Prefix once             `help:"Save only names that start with this."`
+	Full   bool             `xor:"mode" help:"Replace each repository's bundles with one new one."`
+	Quick  bool             `xor:"mode" help:"Check only the sizes of earlier bundles, and not their checksums."`
+	Keep   *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The folder remembers it."`
 }
 
 func (c *backupCommand) Run(s *session) error {
@@ -118,7 +119,11 @@ func (c *backupCommand) Run(s *session) error {
 	} else if c.Quick {
 		mode = backup.Quick
 	}
-	return c.run(s, t, "Saved", func() (backup.Report, error) { return t.Backup(s.ctx, c.Dest, string(c.Prefix), mode) })
+	var keep *time.Duration
+	if c.Keep != nil {
+		keep = &c.Keep.Duration
+	}
+	return c.run(s, t, "Saved", func() (backup.Report, error) { return t.Backup(s.ctx, c.Dest, string(c.Prefix), mode, keep) })
 }
 
 type restoreCommand struct {
@@ -128,6 +133,10 @@ type restoreCommand struct {
 	Prefix  filled   `help:"Restore only names that start with this."`
 	Deleted bool     `help:"Restore deleted repositories instead."`
 	DryRun  bool     `help:"Check the bundles and say what would change, but change nothing."`
+}
+
+func (*restoreCommand) Help() string {
+	return "This restores the latest state. To go back to an earlier one, use: quorate repo restore"
 }
 
 func (c *restoreCommand) Run(s *session) error {

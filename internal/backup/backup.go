@@ -33,7 +33,8 @@ const (
 )
 
 // Backup brings dir up to date with the repositories whose names start with prefix.
-func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode) (Report, error) {
+// Unless retention is nil, dir keeps earlier states for that long from now on.
+func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode, retention *time.Duration) (Report, error) {
 	live, err := t.list(ctx, prefix, false)
 	if err != nil {
 		return Report{}, err
@@ -50,13 +51,17 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode) (R
 		return Report{}, err
 	}
 	defer f.close()
+	keep, err := f.retention(retention)
+	if err != nil {
+		return Report{}, err
+	}
 	saved, err := f.repos(prefix)
 	if err != nil {
 		return Report{}, err
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(saved, maps.Keys(live)))))
 	accessErr := retry(ctx, func() error { return t.saveAccess(ctx, f) }) // Its failure must not cost the repositories their backup.
-	report, err := t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
+	saveOrKeep := func(ctx context.Context, name string) (bool, error) {
 		if _, listed := live[name]; listed {
 			now, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true})
 			if err == nil {
@@ -67,6 +72,13 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode) (R
 		}
 		// Only a tombstone says that a repository was deleted: an empty cluster must not empty its backup.
 		return f.keep(name, deleted[name].Deleted, mode)
+	}
+	report, err := t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
+		changed, err := saveOrKeep(ctx, name)
+		if err != nil { // The earlier states may be all that is sound.
+			return changed, err
+		}
+		return changed, f.expire(name, keep)
 	})
 	if accessErr != nil {
 		report.Failed = append(report.Failed, Failure{wholeCluster, accessErr.Error()})
@@ -129,22 +141,40 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 	if err := t.addBundle(ctx, f, &m); err != nil {
 		return false, err
 	}
-	if last.Generation != 0 && !m.follows(last) {
-		kept := fmt.Sprintf("manifest-%s.json", last.series())
-		if last.series() == m.series() {
-			kept = fmt.Sprintf("manifest-%s-%.8s.json", last.series(), last.Version)
-		}
-		if err := f.putManifest(last, kept); err != nil {
-			return false, err
-		}
-		if last.Generation == m.Generation {
-			t.note(now.Name, "the cluster may have lost pushes since the last run; the bundles that have them stay, with %s", kept)
-		}
+	if err := t.setAside(f, last, m); err != nil {
+		return false, err
 	}
 	if err := f.putManifest(m, manifestName); err != nil {
 		return false, err
 	}
 	return true, f.tidy(m)
+}
+
+// setAside keeps last under another name, unless next has all its bundles.
+// It stays for good if it may have the only copy of some pushes, and otherwise until it expires.
+func (t *Transfer) setAside(f folder, last, next manifest) error {
+	switch {
+	case last.Generation == 0:
+		return nil
+	case next.follows(last) && next.extends(last):
+		return nil
+	case next.follows(last):
+		last.Replaced = time.Now().UTC()
+		return f.putManifest(last, fmt.Sprintf("manifest-%s%s%d.json", last.series(), replacedMark, last.Replaced.UnixMilli()))
+	}
+	kept := fmt.Sprintf("manifest-%s.json", last.series())
+	if last.series() == next.series() {
+		kept = fmt.Sprintf("manifest-%s-%.8s.json", last.series(), last.Version)
+	}
+	if last.Generation == next.Generation {
+		t.note(last.Name, "the cluster may have lost pushes since the last run; the bundles that have them stay, with %s", kept)
+	}
+	return f.putManifest(last, kept)
+}
+
+func (m manifest) extends(last manifest) bool {
+	same := func(a, b bundle) bool { return a.File == b.File && a.Saved.Equal(b.Saved) }
+	return len(m.Bundles) >= len(last.Bundles) && slices.EqualFunc(m.Bundles[:len(last.Bundles)], last.Bundles, same)
 }
 
 // addBundle makes m's bundles lead to the present references.
@@ -153,10 +183,11 @@ func (t *Transfer) addBundle(ctx context.Context, f folder, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	all, err := r.refsUnder(ctx, m.Description)
+	all, position, err := r.refsUnder(ctx, m.Description)
 	if err != nil {
 		return err
 	}
+	listed := time.Now().UTC()
 	before, err := f.refs(*m)
 	switch {
 	case err == nil && maps.Equal(all, before):
@@ -174,13 +205,15 @@ func (t *Transfer) addBundle(ctx context.Context, f folder, m *manifest) error {
 	})
 	// A bundle may require only commits, which only branches are sure to name.
 	haves := before.ids(branches)
-	b, err := f.putBundle(*m, r.format, all, haves, func(w io.Writer) error { return r.fetch(ctx, wants, haves, w) })
+	b, err := f.putBundle(*m, r.format, all, haves, func(w io.Writer) error { return r.fetch(ctx, wants, haves, "thin-pack", w) })
+	b.Saved, b.Position = listed, position
 	m.Bundles = append(m.Bundles, b)
 	return err
 }
 
-// refsUnder returns references that held together with an earlier description's generation and settings.
-func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, error) {
+// refsUnder returns references that held together with an earlier description's generation and settings,
+// and a position that they are not past.
+func (r remote) refsUnder(ctx context.Context, was types.Description) (_ refs, position uint64, _ error) {
 	all, err := r.refs(ctx)
 	var now types.Description
 	if err == nil {
@@ -189,7 +222,7 @@ func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, err
 	if absent(err) || err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
 		err = fmt.Errorf("it was deleted, or its settings changed, meanwhile: %w", errTransient)
 	}
-	return all, err
+	return all, now.Position, err
 }
 
 func (m manifest) overgrown() bool {

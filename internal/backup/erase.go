@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -182,7 +181,7 @@ func inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ erro
 
 // searchFile says what to do about a file that is a manifest with a copy of the objects, or returns nothing.
 func (f folder) searchFile(ctx context.Context, repo, name string, e Erasure) string {
-	if isManifest, _ := path.Match("manifest*.json", name); !isManifest {
+	if !isManifest(name) {
 		return ""
 	}
 	switch held, err := f.holds(ctx, repo, name, e.Objects); {
@@ -190,7 +189,7 @@ func (f folder) searchFile(ctx context.Context, repo, name string, e Erasure) st
 		return fmt.Sprintf("its bundles cannot be searched: %v", err)
 	case !held:
 		return ""
-	case name != manifestName:
+	case name != manifestName && !strings.Contains(name, replacedMark):
 		return "its bundles have the objects: delete them and the manifest"
 	case repo != e.Repo:
 		return "its bundles have the objects: erase them in " + repo + " and run quorate backup, or delete the folder if the repository is gone"

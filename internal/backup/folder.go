@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
@@ -38,6 +39,8 @@ type manifest struct {
 	types.Description
 	// Bundles each build on those before. The last lists every reference; with none, there is no reference.
 	Bundles []bundle `json:"bundles"`
+	// Replaced is set in the manifest of a chain that a new one has replaced, and that is kept for its earlier states.
+	Replaced time.Time `json:"replaced,omitzero"`
 }
 
 // series names one unbroken history of a repository: its generation and, once its group has been reopened, its lineage.
@@ -57,6 +60,9 @@ type bundle struct {
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+	// Its references include no write after Saved or Position. Earlier releases recorded neither.
+	Saved    time.Time `json:"saved,omitzero"`
+	Position uint64    `json:"position,omitempty"`
 }
 
 // folder is a backup. No name and no link leads out of it.
@@ -160,7 +166,7 @@ func (f folder) putManifest(m manifest, name string) error {
 	return putJSON(f, m.Name+repoSuffix, name, m)
 }
 
-func putJSON[T manifest | accessFile](f folder, dir, name string, value T) error {
+func putJSON[T manifest | accessFile | retentionFile](f folder, dir, name string, value T) error {
 	return f.put(dir, func(w io.Writer) (string, error) {
 		encoder := json.NewEncoder(w)
 		encoder.SetIndent("", "  ")
@@ -266,7 +272,7 @@ func (f folder) readBundle(repo string, b bundle, use func(refs, *io.SectionRead
 // refs returns the references of a manifest.
 func (f folder) refs(m manifest) (all refs, err error) {
 	if len(m.Bundles) > 0 {
-		err = f.readBundle(m.Name, m.Bundles[len(m.Bundles)-1], func(listed refs, _ *io.SectionReader) error {
+		err = f.readBundle(m.Name, m.lastBundle(), func(listed refs, _ *io.SectionReader) error {
 			all = listed
 			return nil
 		})
@@ -288,23 +294,48 @@ func (f folder) check(m manifest, mode Mode) error {
 	return nil
 }
 
-// tidy removes what crashes left, and the bundles of m's series that none of its manifests names.
-func (f folder) tidy(m manifest) error {
-	entries, err := fs.ReadDir(f.FS(), m.Name+repoSuffix)
-	needed := m.Bundles
+func isManifest(name string) bool {
+	return strings.HasPrefix(name, "manifest") && strings.HasSuffix(name, ".json")
+}
+
+// manifests returns those of a repository whose files' names start with prefix, by those names.
+func (f folder) manifests(repo, prefix string) (map[string]manifest, error) {
+	entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	all := map[string]manifest{}
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), "manifest-"+m.series()+"-") {
-			kept, err := f.readManifest(m.Name, entry.Name())
-			if err != nil {
-				return err
-			}
-			needed = slices.Concat(needed, kept.Bundles)
+		if name := entry.Name(); err == nil && isManifest(name) && strings.HasPrefix(name, prefix) {
+			all[name], err = f.readManifest(repo, name)
 		}
 	}
+	return all, err
+}
+
+// namedBy returns the files of the bundles in manifests.
+func namedBy(manifests map[string]manifest) map[string]bool {
+	files := map[string]bool{}
+	for _, m := range manifests {
+		for _, b := range m.Bundles {
+			files[b.File] = true
+		}
+	}
+	return files
+}
+
+// tidy removes what crashes left, and the bundles of m's series that none of its manifests names.
+func (f folder) tidy(m manifest) error {
+	kept, err := f.manifests(m.Name, "manifest-"+m.series()+"-")
+	if err != nil {
+		return err
+	}
+	kept[manifestName] = m
+	needed := namedBy(kept)
+	entries, err := fs.ReadDir(f.FS(), m.Name+repoSuffix)
 	for _, entry := range entries {
 		name := entry.Name()
-		spare := strings.HasPrefix(name, m.series()+"-") && !slices.ContainsFunc(needed, func(b bundle) bool { return b.File == name })
-		if spare || strings.HasPrefix(name, partialPrefix) {
+		if strings.HasPrefix(name, m.series()+"-") && !needed[name] || strings.HasPrefix(name, partialPrefix) {
 			err = errors.Join(err, f.Remove(fileOf(m.Name, name)))
 		}
 	}

@@ -120,9 +120,10 @@ func (i *importer) run(ctx context.Context, source string) error {
 	if err != nil || listed.head == i.head && maps.Equal(listed.refs, i.present) {
 		return err
 	}
-	// This fails where the source relies on an older file, or where only older commits show that nobody's work is undone.
-	err = o.withNews(ctx, i.remote, i.present, listed, func(from local, goal contents) error { return i.mirror(ctx, from, goal) })
-	if err != nil && !transient(err) && ctx.Err() == nil {
+	listed.format = i.format
+	// This fails if the source is shallow or of another format, or was forced since it was listed. A clone says which, or succeeds.
+	err = o.withNews(ctx, i.remote, i.present, listed, func(from local) error { return i.mirror(ctx, from, listed) })
+	if err != nil && !transient(err) && !errors.Is(err, errUndoes) && ctx.Err() == nil {
 		fmt.Fprintf(i.Progress, "%s: cloning the whole source, as fetching only what is new ended with: %v\n", i.name, err)
 		return errNeedsClone
 	}
@@ -171,7 +172,7 @@ func (i *importer) mirror(ctx context.Context, from local, goal contents) error 
 		return nil
 	}
 	i.changed = true
-	if err := send(ctx, from, i.remote, i.present, updates); err != nil {
+	if err := send(ctx, from, i.remote, i.present.ids(""), updates, maxUpdates); err != nil {
 		return err
 	}
 	if err := i.compare(ctx, goal.refs); err != nil {

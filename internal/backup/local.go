@@ -18,7 +18,7 @@ import (
 // local is a repository on this machine.
 type local struct {
 	stock.Git
-	// partial says that it may lack files which the cluster has.
+	// partial says that it may lack folders and files which the cluster has.
 	partial bool
 }
 

@@ -1,68 +1,54 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 )
 
-// recentCommits is how far behind each moved reference a new branch may start, and still cost only what is new.
-const recentCommits = "100"
-
-// withNews calls use with a repository that has what is new at the source, and the source's references.
-// So that the source sends only that, the repository starts with the cluster's last few commits
-// of the references that moved, without their files.
-func (o origin) withNews(ctx context.Context, copied remote, present refs, listed contents, use func(local, contents) error) error {
-	known, moved, refspecs := refs{}, []string{}, []byte{}
-	for _, u := range append(present.changes(listed.refs), update{ref: listed.head, old: present[listed.head]}) {
-		if u.old != "" {
-			known["refs/quorate/known/"+u.old] = u.old
-		}
+// withNews calls use with a repository that has what is new at the source. So that the source sends only that,
+// wherever its history was rewritten, the repository starts with all the cluster's commits, without their folders and files.
+func (o origin) withNews(ctx context.Context, copied remote, present refs, listed contents, use func(local) error) error {
+	updates, known, refspecs := present.changes(listed.refs), refs{}, []byte{}
+	for _, id := range present {
+		known["refs/quorate/known/"+id] = id
+	}
+	for _, u := range updates {
 		if u.new != "" {
-			moved, refspecs = append(moved, u.ref), fmt.Appendf(refspecs, "+%s:%[1]s\n", u.ref)
+			refspecs = fmt.Appendf(refspecs, "+%s:%[1]s\n", u.ref)
 		}
 	}
 	return withScratch(copied.format, listed.head, func(scratch local) error {
-		scratch.partial = true
-		goal := contents{format: copied.format, head: listed.head, refs: maps.Clone(listed.refs)}
-		if len(moved) == 0 {
-			return use(scratch, goal)
+		if len(refspecs) == 0 {
+			return use(scratch)
 		}
-		err := scratch.seed(ctx, copied, known.ids(""), "deepen "+recentCommits, "filter blob:none")
-		err = cmp.Or(err, scratch.setRefs(known))
-		if err != nil {
+		scratch.partial = true
+		wants, haves := newValues(updates), present.ids("")
+		if err := cmp.Or(scratch.seed(ctx, copied, haves, "tree:0"), scratch.setRefs(known)); err != nil {
 			return err
 		}
 		if err := o.fetchThin(ctx, scratch, copied, refspecs); err != nil {
 			return err
 		}
-		listing, err := scratch.Output(ctx, nil, "show-ref")
-		if err != nil {
+		if err := scratch.seedFolders(ctx, copied, wants, haves); err != nil {
 			return err
 		}
-		fetched := parseRefs(listing)
-		for _, ref := range moved {
-			// Git skips a shallow source's references, and succeeds.
-			if fetched[ref] == "" {
-				return fmt.Errorf("the source did not send %s", ref)
-			}
-			goal.refs[ref] = fetched[ref]
-		}
-		return use(scratch, goal)
+		return use(scratch)
 	})
 }
 
 // seed gives a scratch repository objects of the cluster's.
-func (l local) seed(ctx context.Context, from remote, wants []string, arguments ...string) error {
+func (l local) seed(ctx context.Context, from remote, wants []string, filter string) error {
 	if len(wants) == 0 {
 		return nil
 	}
@@ -71,52 +57,76 @@ func (l local) seed(ctx context.Context, from remote, wants []string, arguments 
 		return err
 	}
 	defer spooled.file.Close()
-	shallow, err := from.fetchWith(ctx, wants, nil, arguments, spooled)
-	if err == nil && len(shallow) > 0 {
-		err = os.WriteFile(filepath.Join(l.Dir, "shallow"), revisions(shallow, nil), 0o600)
-	}
-	if err != nil {
+	if err := from.fetch(ctx, wants, nil, "filter "+filter, spooled); err != nil {
 		return err
 	}
 	return l.takeIn(ctx, io.NewSectionReader(spooled.file, 0, spooled.size))
 }
 
-// fetchThin fetches into a repository that lacks the files on which the source bases its deltas.
-// Git cannot be told to ask for no such deltas. So if it fails, the bases that its pack names are taken from the cluster, and it runs again.
-// Git's own way, a promisor remote, recurses without end in version 2.39 if the source is shallow.
+// complete gets those of some files and folders that are not here, with the folders inside them.
+// It takes two rounds, as Git's filter may leave out a wanted file that is in a wanted folder.
+func (l local) complete(ctx context.Context, from remote, ids []string) error {
+	for range 2 {
+		held, err := l.holds(ctx, ids)
+		if err != nil {
+			return err
+		}
+		ids = missing(ids, held)
+		if err := l.seed(ctx, from, ids, "blob:none"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seedFolders gets the folders that Git needs to pack what wants reach and haves do not:
+// first those of the commits on which the new ones build, and then any other that the source left out.
+func (l local) seedFolders(ctx context.Context, from remote, wants, haves []string) error {
+	completeMarked := func(mark string, flags ...string) error {
+		listing, err := l.Output(ctx, revisions(wants, haves), slices.Concat([]string{"rev-list"}, flags, []string{"--stdin"})...)
+		if err != nil {
+			return err
+		}
+		var ids []string
+		for line := range strings.FieldsSeq(string(listing)) {
+			if id, marked := strings.CutPrefix(line, mark); marked {
+				ids = append(ids, id)
+			}
+		}
+		return l.complete(ctx, from, slices.Compact(slices.Sorted(slices.Values(ids))))
+	}
+	if err := completeMarked("-", "--boundary", "--format=%m%T", "--no-commit-header"); err != nil {
+		return err
+	}
+	return completeMarked("?", "--objects", "--no-object-names", "--filter=blob:none", "--missing=print")
+}
+
+// fetchThin fetches into a repository that lacks objects on which the source's pack relies, as the bases of deltas or as
+// unchanged files. Git then fails, once it has the whole pack. So that pack is kept, and completed with bases from the cluster,
+// which will check that nothing else is missing. Git's own way, a promisor remote, recurses without end in version 2.39 if the source is shallow.
 func (o origin) fetchThin(ctx context.Context, into local, copied remote, refspecs []byte) error {
-	args := []string{"--git-dir", into.Dir, "-c", "fetch.unpackLimit=1", "fetch", "--quiet", "--no-tags", "--stdin", "--", o.url}
-	traced, received := o, filepath.Join(into.Dir, "received.pack")
-	traced.env = append(slices.Clip(o.env), "GIT_TRACE_PACKFILE="+received)
-	_, failure := traced.git(ctx, refspecs, args...)
+	received := filepath.Join(into.Dir, "received.pack")
+	o.env = append(slices.Clip(o.env), "GIT_TRACE_PACKFILE="+received)
+	_, failure := o.git(ctx, refspecs, "--git-dir", into.Dir, "-c", "fetch.unpackLimit=1", "fetch", "--quiet", "--no-tags", "--stdin", "--", o.url)
 	if failure == nil {
 		return nil
 	}
-	bases, err := deltaBases(received, copied.format)
-	if err != nil || len(bases) == 0 {
+	data, err := os.ReadFile(received)
+	if err != nil {
 		return failure
 	}
-	held, err := into.holds(ctx, bases)
+	bases, err := deltaBases(data, copied.format)
 	if err != nil {
+		return failure
+	}
+	if err := into.complete(ctx, copied, bases); err != nil {
 		return err
 	}
-	lacking := slices.DeleteFunc(bases, func(id string) bool {
-		_, found := slices.BinarySearch(held, id)
-		return found
-	})
-	if err := into.seed(ctx, copied, lacking); err != nil {
-		return err
-	}
-	_, err = o.git(ctx, refspecs, args...)
-	return err
+	return into.takeIn(ctx, bytes.NewReader(data))
 }
 
-// deltaBases returns the ids by which the deltas in a pack's file name their bases.
-func deltaBases(path string, format git.Format) (bases []string, _ error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
+// deltaBases returns the ids by which the deltas in a pack name their bases.
+func deltaBases(data []byte, format git.Format) (bases []string, _ error) {
 	count, err := pack.ParseHeader(data, format)
 	if err != nil {
 		return nil, err

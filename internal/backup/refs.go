@@ -48,6 +48,14 @@ func (r refs) ids(prefix string) (ids []string) {
 // update is a compare-and-swap. Empty is no value.
 type update struct{ ref, old, new string }
 
+// valueOf returns the value that an id of the API stands for.
+func valueOf(id string) string {
+	if strings.Trim(id, "0") == "" {
+		return ""
+	}
+	return id
+}
+
 // changes returns the updates that turn r into goal. Deletes come first, as they may free a name.
 func (r refs) changes(goal refs) (updates []update) {
 	for _, name := range r.names() {

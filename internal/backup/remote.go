@@ -18,6 +18,9 @@ import (
 // errOverLimit is wrapped by the refusal of a push that might pass in smaller pieces.
 var errOverLimit = errors.New("too large for one push")
 
+// errNoObject is wrapped by the refusal of a fetch, and errMoved by that of a push whose references have changed.
+var errNoObject, errMoved = errors.New("the cluster lacks the object"), errors.New("another push has changed it")
+
 // remote is a repository in the cluster.
 type remote struct {
 	*Transfer
@@ -76,38 +79,17 @@ func (r remote) refs(ctx context.Context) (refs, error) {
 	})
 }
 
-// fetch writes a thin pack of what wants reach and haves do not.
-func (r remote) fetch(ctx context.Context, wants, haves []string, to io.Writer) error {
+// fetch writes a pack of what wants reach and haves do not. Argument is one of Git's protocol, such as thin-pack.
+func (r remote) fetch(ctx context.Context, wants, haves []string, argument string, to io.Writer) error {
 	if len(wants) == 0 {
 		_, err := to.Write(emptyPack(r.format))
 		return err
 	}
-	_, err := r.fetchWith(ctx, wants, haves, []string{"thin-pack"}, to)
-	return err
-}
-
-// fetchWith is fetch with more arguments of Git's protocol. It returns the commits whose parents were left out.
-func (r remote) fetchWith(ctx context.Context, wants, haves, arguments []string, to io.Writer) (shallow []string, _ error) {
-	request := r.command(wire.CommandFetch)
-	for _, id := range wants {
-		request = wire.Append(request, "want ", id)
-	}
-	for _, id := range haves {
-		request = wire.Append(request, "have ", id)
-	}
-	for _, word := range append(arguments, "ofs-delta", "no-progress", "done") {
-		request = wire.Append(request, word)
-	}
-	err := r.ask(ctx, "git-upload-pack", append(request, wire.FlushPacket...), nil, func(in *wire.Reader) error {
+	request := r.fetchRequest(wants, haves, argument, "ofs-delta", "no-progress", "done")
+	return r.ask(ctx, "git-upload-pack", request, nil, func(in *wire.Reader) error {
 		_, line, err := in.Line()
-		if err == nil && string(line) == "shallow-info" {
-			_, err = in.Section(func(line []byte) error {
-				shallow = append(shallow, strings.TrimPrefix(string(line), "shallow "))
-				return nil
-			})
-			if err == nil {
-				_, line, err = in.Line()
-			}
+		if _, id, unknown := strings.Cut(string(line), "not our ref "); unknown { // A prune may have overtaken the listing.
+			return fmt.Errorf("%w %s: %w", errNoObject, id, errTransient)
 		}
 		if err != nil || string(line) != "packfile" {
 			return cmp.Or(err, fmt.Errorf("%s: %w", line, errTransient))
@@ -119,7 +101,34 @@ func (r remote) fetchWith(ctx context.Context, wants, haves, arguments []string,
 		}
 		return err
 	})
-	return shallow, err
+}
+
+func (r remote) fetchRequest(wants, haves []string, arguments ...string) []byte {
+	request := r.command(wire.CommandFetch)
+	for _, id := range wants {
+		request = wire.Append(request, "want ", id)
+	}
+	for _, id := range haves {
+		request = wire.Append(request, "have ", id)
+	}
+	for _, word := range arguments {
+		request = wire.Append(request, word)
+	}
+	return append(request, wire.FlushPacket...)
+}
+
+// common returns those of some commits that the cluster has.
+func (r remote) common(ctx context.Context, commits []string) (held []string, _ error) {
+	err := r.ask(ctx, "git-upload-pack", r.fetchRequest(nil, commits, "wait-for-done"), nil, func(in *wire.Reader) error {
+		_, err := in.Section(func(line []byte) error {
+			if id, acknowledged := strings.CutPrefix(string(line), "ACK "); acknowledged {
+				held = append(held, id)
+			}
+			return nil
+		})
+		return err
+	})
+	return held, err
 }
 
 // readBand copies the data band to its end.
@@ -177,7 +186,9 @@ func (r remote) push(ctx context.Context, updates []update, pack *io.SectionRead
 func refusal(ref, reason string) error {
 	has := func(text string) bool { return strings.Contains(reason, text) }
 	switch {
-	case strings.HasPrefix(reason, "busy: "), strings.HasPrefix(reason, "no quorum: "), strings.HasPrefix(reason, "stale info"):
+	case strings.HasPrefix(reason, "stale info"):
+		return fmt.Errorf("%s: %w: %w", ref, errMoved, errTransient)
+	case strings.HasPrefix(reason, "busy: "), strings.HasPrefix(reason, "no quorum: "):
 		return fmt.Errorf("%s: %s: %w", ref, reason, errTransient)
 	case has("max_pack_bytes"), has("max_objects"), has("max_expanded_bytes"):
 		return fmt.Errorf("%w: %s", errOverLimit, reason)

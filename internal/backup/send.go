@@ -30,10 +30,10 @@ type sender struct {
 	limit   int64
 }
 
-// send makes updates in the cluster, where the references are present.
-func send(ctx context.Context, from local, to remote, present refs, updates []update) (err error) {
+// send makes updates in the cluster, which has the objects in held. One push makes up to perPush of them.
+func send(ctx context.Context, from local, to remote, held []string, updates []update, perPush int) (err error) {
 	s := sender{from: from, to: to, limit: to.SliceBytes}
-	s.haves, err = from.holds(ctx, present.ids(""))
+	s.haves, err = from.holds(ctx, held)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func send(ctx context.Context, from local, to remote, present refs, updates []up
 			others = append(others, u)
 		}
 	}
-	for some := range slices.Chunk(others, maxUpdates) {
+	for some := range slices.Chunk(others, perPush) {
 		_, err = s.push(ctx, some, s.limit)
 		if errors.Is(err, errOverLimit) {
 			err = s.sendHistory(ctx, newValues(some))

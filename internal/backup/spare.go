@@ -10,6 +10,9 @@ import (
 	"quorate/internal/api/types"
 )
 
+// errUndoes is wrapped by the refusal of an import that might undo what others wrote.
+var errUndoes = errors.New("give --force to overwrite")
+
 // spareOthers refuses updates, or a new HEAD, that would undo what anything but an import has written.
 func (i *importer) spareOthers(ctx context.Context, from local, updates []update, head string) error {
 	risky := slices.DeleteFunc(slices.Clone(updates), isSlice)
@@ -22,7 +25,7 @@ func (i *importer) spareOthers(ctx context.Context, from local, updates []update
 		return err
 	}
 	if others.forgotten {
-		return errors.New("the feed no longer reaches the last import, so it cannot show that this one undoes nobody's change: give --force to overwrite any")
+		return fmt.Errorf("the feed no longer reaches the last import, so it cannot show that this one undoes nobody's change: %w any", errUndoes)
 	}
 	// Others' work on a reference survives if they only added commits, and the source has them all.
 	risky = slices.DeleteFunc(risky, func(u update) bool {
@@ -35,7 +38,7 @@ func (i *importer) spareOthers(ctx context.Context, from local, updates []update
 		risky = append(risky, update{ref: "HEAD"})
 	}
 	if len(risky) > 0 {
-		return fmt.Errorf("the cluster has changes that the source lacks, in %s: give --force to overwrite them", naming(risky))
+		return fmt.Errorf("the cluster has changes that the source lacks, in %s: %w them", naming(risky), errUndoes)
 	}
 	return nil
 }
@@ -74,18 +77,12 @@ func (w *writes) add(event types.Event) {
 	if event.Head != "" {
 		w.movedHead = !imported
 	}
-	value := func(id string) string {
-		if strings.Trim(id, "0") == "" {
-			return ""
-		}
-		return id
-	}
 	for _, u := range event.Updates {
 		ref := types.UnescapeRef(u.Ref)
 		if imported {
 			delete(w.updates, ref)
 		} else {
-			w.updates[ref] = append(w.updates[ref], update{ref, value(u.Old), value(*u.New)})
+			w.updates[ref] = append(w.updates[ref], update{ref, valueOf(u.Old), valueOf(*u.New)})
 		}
 	}
 }

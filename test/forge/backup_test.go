@@ -99,6 +99,8 @@ func incrementsAreBundles(b backups, format git.Format) {
 	b.to.Quorate("restore", b.dir)
 	b.requireRestored(source)
 	b.from.Quorate("backup", b.dir, "--prefix", b.repo, "--full")
+	require.Len(b, b.bundles(), 6, "the earlier states are kept")
+	b.from.Quorate("backup", b.dir, "--prefix", b.repo, "--keep=0s")
 	require.Len(b, b.bundles(), 1)
 	require.Equal(b, 1, report(b.T, b.to, "restore", b.dir).Unchanged)
 }

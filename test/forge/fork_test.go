@@ -351,3 +351,12 @@ func TestARestoredForkIsAForkAgainEvenWithoutItsParent(t *testing.T) {
 	require.Equal(t, 1, packedCopies(t, other, "node1"))
 	other.Quorate("verify")
 }
+
+func TestAForkTakesItsParentsLFSServerAndNoOtherSetting(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	c.NewRepo("app")
+	c.Quorate("repo", "settings", "app", "--lfs-url=https://lfs.example.com/app", "--read-only")
+	c.Quorate("repo", "fork", "app", "app~ada")
+	c.REST(c.Token, 0).Call("GET repos/app~ada/-/settings", "").Is(http.StatusOK, `"lfs_url":"https://lfs.example.com/app"`, `"read_only":false`)
+}

@@ -127,6 +127,38 @@ func TestImport(t *testing.T) {
 		}
 		c.Quorate("verify", "news")
 	})
+	t.Run("takes only what was rewritten", func(t *testing.T) {
+		c, source := shared.For(t), varied(t, git.SHA1)
+		source.Commit("nested", "dir/inner/file", strings.Repeat("a line\n", 100), "dir/other", "1")
+		fill := func() {
+			for range 110 {
+				source.Git("commit", "--allow-empty", "--message=filler")
+			}
+			source.Commit("tip", "dir/inner/file", strings.Repeat("a line\n", 101))
+		}
+		fill()
+		c.Quorate("import", "reworded", "file://"+source.Dir)
+		for _, change := range []func(){
+			func() { source.Git("commit", "--amend", "--message=reworded") },
+			func() { source.Git("branch", "far-back", "HEAD~112") },
+			func() {
+				source.Git("reset", "--hard", "HEAD~111")
+				source.Git("commit", "--amend", "--message=reworded far back")
+				fill()
+				source.Git("reflog", "expire", "--expire=now", "--all")
+				source.Git("gc", "--prune=now")
+			},
+		} {
+			change()
+			result := c.Try("import", "reworded", "file://"+source.Dir, "--json")
+			var again backup.Report
+			require.NoError(t, json.Unmarshal([]byte(result.OK(t)), &again))
+			require.NotContains(t, result.Stderr, "cloning the whole source")
+			require.Less(t, again.Bytes, int64(100_000), "the large file was sent")
+			require.Equal(t, listing(source, "."), listing(source, c.Remote(0, "reworded")))
+		}
+		c.Quorate("verify", "reworded")
+	})
 	t.Run("says that LFS files stay behind", func(t *testing.T) {
 		c, source := shared.For(t), varied(t, git.SHA1)
 		source.Commit("not yet", ".gitattributes", "# *.psd filter=lfs\n*.txt text\n")

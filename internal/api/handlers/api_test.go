@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,6 +107,7 @@ func (w *world) Read(_ context.Context, place router.Place, read *pb.Read) (*pb.
 	if ask := read.GetEntries(); ask != nil && ask.After < w.trimmed {
 		return nil, router.ErrTrimmed
 	} else if ask != nil {
+		reading.HistoryMs = time.Hour.Milliseconds()
 		reading.Entries = h.entries[ask.After:min(ask.After+uint64(ask.Limit), place.Position)]
 	}
 	return reading, nil
@@ -237,7 +239,10 @@ func TestReaderWhoFellOffTheEndIsToldWhereToResume(t *testing.T) {
 	w := newWorld(t, 3)
 	w.put("a", newHistory(99))
 	for _, w.trimmed = range []uint64{1, 37, 99, 100} {
-		require.Equal(t, w.trimmed, *ask[types.Error](w, "GET repos/a/-/events?after=0", "", http.StatusGone).Resume)
+		before := time.Now()
+		gone := ask[types.Error](w, "GET repos/a/-/events?after=0", "", http.StatusGone)
+		require.Equal(t, w.trimmed, *gone.Resume)
+		require.WithinRange(t, gone.KeptSince.Add(time.Hour), before, time.Now())
 		page := ask[types.EventPage](w, fmt.Sprint("GET repos/a/-/events?after=", w.trimmed), "", http.StatusOK)
 		require.Len(t, page.Events, int(100-w.trimmed))
 		require.EqualValues(t, 100, page.Next)

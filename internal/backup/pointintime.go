@@ -1,0 +1,215 @@
+package backup
+
+// A restore to a point in time is one push, which expects each reference to be as it was listed at the start.
+// So it is atomic, obeys the repository's rules, and fails where it would undo a push that came after the start.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
+)
+
+// offeredCommits is how many of a backup's newest commits are offered to the cluster, to learn which need not be sent.
+const offeredCommits = "10000"
+
+// Point is a position of a repository's present generation or, if that is zero, a time.
+type Point struct {
+	Position uint64
+	Time     time.Time
+}
+
+// Rollback is what a restore to a point in time changes.
+type Rollback struct {
+	// From is the repository's position at the start.
+	From uint64 `json:"from"`
+	// Position is that of the state which is restored. A backup of an earlier generation or release gives none.
+	Position uint64 `json:"position,omitempty"`
+	// Saved is set if the state is a backup's.
+	Saved   time.Time      `json:"saved,omitzero"`
+	Updates []types.Update `json:"updates"`
+	// Warnings, in a dry run, name the settings that may refuse the updates.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// rollback is one attempt at that.
+type rollback struct {
+	remote
+	Rollback
+	there   types.Description
+	present refs
+}
+
+// RestoreTo puts a repository's references back as they were at a point. It goes by the repository's
+// history if that reaches the point. Otherwise it takes the last state before the point from dir, unless that is empty.
+func (t *Transfer) RestoreTo(ctx context.Context, name string, at Point, dir string) (Rollback, error) {
+	there, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{})
+	switch {
+	case absent(err):
+		return Rollback{}, fmt.Errorf("%w: first bring it back with `quorate repo undelete` or `quorate restore`", err)
+	case err != nil:
+		return Rollback{}, err
+	case there.Head == protocol.RestoringHead:
+		return Rollback{}, errors.New("its restore has not finished: run quorate restore again")
+	case at.Position > there.Position:
+		return Rollback{}, fmt.Errorf("the repository is only at position %d", there.Position)
+	}
+	r := rollback{there: there, Rollback: Rollback{From: there.Position, Updates: []types.Update{}}}
+	r.remote, err = t.remote(name, there.ObjectFormat)
+	if err == nil {
+		r.present, err = r.refs(ctx)
+	}
+	if err == nil {
+		err = r.fromHistory(ctx, at)
+	}
+	if errors.Is(err, errNotKept) && dir == "" {
+		err = fmt.Errorf("%w: give --backup and a backup's folder", err)
+	} else if errors.Is(err, errNotKept) {
+		err = r.fromBackup(ctx, at, dir)
+	}
+	return r.Rollback, err
+}
+
+func (r *rollback) fromHistory(ctx context.Context, at Point) (err error) {
+	r.Position = at.Position
+	if at.Position == 0 {
+		r.Position, err = r.positionAt(ctx, r.there.Summary, at.Time)
+		if err != nil {
+			return err
+		}
+	}
+	goal, err := r.refsAt(ctx, r.there.Summary, r.present, r.Position)
+	if err != nil {
+		return err
+	}
+	updates := r.updatesTo(goal)
+	if !r.there.Pruned.IsZero() {
+		if err := r.requireObjects(ctx, newValues(updates)); err != nil {
+			return err
+		}
+	}
+	return r.apply(updates, func() error { return r.push(ctx, updates, nil) })
+}
+
+func (r *rollback) fromBackup(ctx context.Context, at Point, dir string) error {
+	f, err := openFolder(dir, syscall.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	state, err := f.stateAt(r.there.Summary, at)
+	if err != nil {
+		return fmt.Errorf("%w, and %w", errNotKept, err)
+	}
+	r.Position, r.Saved = 0, state.lastBundle().Saved
+	if state.Generation == r.there.Generation {
+		r.Position = state.lastBundle().Position
+	}
+	goal, err := f.refs(state)
+	if err := cmp.Or(err, f.check(state, Checked)); err != nil {
+		return err
+	}
+	updates := r.updatesTo(goal)
+	return r.apply(updates, func() error {
+		return f.withUnbundled(ctx, state, r.format, func(scratch local) error { return r.sendLacking(ctx, scratch, updates) })
+	})
+}
+
+// stateAt returns the last state that was saved at a point or before it.
+func (f folder) stateAt(there types.Summary, at Point) (manifest, error) {
+	states, err := f.states(there.Name)
+	if err != nil {
+		return manifest{}, err
+	}
+	states = slices.DeleteFunc(states, func(m manifest) bool {
+		return m.ObjectFormat != there.ObjectFormat || at.Position != 0 && (m.Generation != there.Generation || m.lastBundle().Position == 0)
+	})
+	if len(states) == 0 && at.Position != 0 {
+		return manifest{}, errors.New("the backup knows no position of this generation of the repository: give --time")
+	} else if len(states) == 0 {
+		return manifest{}, errors.New("the backup does not have this repository")
+	}
+	slices.SortFunc(states, func(a, b manifest) int { return a.lastBundle().Saved.Compare(b.lastBundle().Saved) })
+	for _, m := range slices.Backward(states) {
+		if b := m.lastBundle(); at.Position != 0 && b.Position <= at.Position || at.Position == 0 && !b.Saved.After(at.Time) {
+			return m, nil
+		}
+	}
+	return manifest{}, fmt.Errorf("the backup's oldest state is of %s", states[0].lastBundle().Saved.Format(time.RFC3339Nano))
+}
+
+// sendLacking makes all the updates in one push, with the objects that the cluster lacks.
+func (r *rollback) sendLacking(ctx context.Context, from local, updates []update) error {
+	wants := newValues(updates)
+	newest, err := from.Output(ctx, revisions(wants, nil), "rev-list", "--max-count="+offeredCommits, "--stdin")
+	if err != nil {
+		return err
+	}
+	held, err := r.common(ctx, append(strings.Fields(string(newest)), wants...))
+	if err != nil {
+		return err
+	}
+	return send(ctx, from, r.remote, append(held, r.present.ids("")...), updates, math.MaxInt)
+}
+
+// updatesTo leaves out of goal the slices of an import that was under way.
+func (r *rollback) updatesTo(goal refs) []update {
+	maps.DeleteFunc(goal, func(ref, _ string) bool { return isSlice(update{ref: ref}) })
+	return r.present.changes(goal)
+}
+
+// apply reports the updates, and has push make them unless this is a dry run.
+func (r *rollback) apply(updates []update, push func() error) error {
+	none := types.HexID(nil, r.format.Size())
+	for _, u := range updates {
+		r.Updates = append(r.Updates, types.Update{Ref: types.EscapeRef(u.ref), Old: cmp.Or(u.old, none), New: new(cmp.Or(u.new, none))})
+	}
+	if len(updates) == 0 {
+		return nil
+	} else if r.DryRun {
+		r.Warnings = obstacles(r.there, updates)
+		return nil
+	}
+	switch err := push(); {
+	case errors.Is(err, errMoved):
+		return fmt.Errorf("nothing was restored, so as not to undo a push that came meanwhile (%w)", err)
+	case transient(err):
+		return fmt.Errorf("the references are restored all or none, and running this again settles which: %w", err)
+	case err != nil:
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	return nil
+}
+
+// obstacles names the settings by which the cluster will or may refuse updates.
+func obstacles(there types.Description, updates []update) (found []string) {
+	if *there.Settings.Blocked || *there.Settings.ReadOnly {
+		found = append(found, "the repository is blocked or read-only")
+	}
+	if slices.ContainsFunc(updates, func(u update) bool { return u.new == "" && u.ref == types.UnescapeRef(there.Head) }) {
+		found = append(found, there.Head+" did not exist then, and HEAD's branch may not be deleted")
+	}
+	for _, rule := range *there.Settings.Protections {
+		warn := func(set bool, applies func(update) bool, restriction string) {
+			hit := slices.DeleteFunc(slices.Clone(updates), func(u update) bool {
+				return !set || !applies(u) || !protocol.Glob(types.UnescapeRef(rule.Pattern), u.ref)
+			})
+			if len(hit) > 0 {
+				found = append(found, fmt.Sprintf("the rule %s %s: %s", rule.Pattern, restriction, naming(hit)))
+			}
+		}
+		warn(rule.NoDelete, func(u update) bool { return u.new == "" }, "forbids deletes")
+		warn(rule.NoForce, func(u update) bool { return u.old != "" && u.new != "" }, "allows only fast-forwards")
+		warn(len(rule.Pushers) > 0, func(update) bool { return true }, fmt.Sprintf("allows only the pushers %q", rule.Pushers))
+	}
+	return found
+}
