@@ -79,4 +79,10 @@ func TestHTTP1IsPreferredAndHTTP2IsStillServed(t *testing.T) {
 		require.Equal(t, want, socket.ConnectionState().NegotiatedProtocol)
 		socket.Close()
 	}
+	onlyHTTP2 := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, Protocols: new(http.Protocols)}
+	onlyHTTP2.Protocols.SetHTTP2(true)
+	response, err := (&http.Client{Transport: onlyHTTP2}).Get("https://" + cfg.Listen + "/healthz")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, "HTTP/2.0 200 OK", response.Proto+" "+response.Status)
 }
