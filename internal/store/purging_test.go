@@ -11,7 +11,7 @@ func (n *node) purge() error {
 	names := slices.Sorted(maps.Keys(n.keeper.purges))
 	n.keeper.mu.Unlock()
 	for _, name := range names {
-		n.pruneForPurge(name)
+		_ = n.pruneForPurge(name) // One that fails stays due.
 	}
 	return n.Store.purge()
 }

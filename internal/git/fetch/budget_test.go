@@ -2,7 +2,9 @@ package fetch_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +56,19 @@ func TestEveryBudgetGivesTheSameAnswerOrNone(t *testing.T) {
 			require.Positive(t, elsewhere)
 		})
 	}
+}
+
+func TestALargeTreeIsKnownForLargeBeforeAnyOfItIsPacked(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	var files []string
+	for i := range 200 {
+		files = append(files, fmt.Sprint("file", i), strings.Repeat(fmt.Sprintln("line of file", i), 5000))
+	}
+	request := &pb.Fetch{Wants: raw(repo.Commit("large", files...)), Done: true, Deepen: &pb.Deepen{Depth: 1}}
+	source, steps := repo.Store("main").Source, 0
+	source.Meter = func(uint64) error { steps++; return nil }
+	fetched, err := fetch.Round(&source, request, nil, fetch.Small)
+	require.NoError(t, err)
+	require.NotNil(t, fetched.Rest)
+	require.Less(t, steps, 100)
 }

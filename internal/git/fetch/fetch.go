@@ -73,7 +73,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	if err != nil || answer.Unknown != nil {
 		return err
 	}
-	s.budget.Objects = budget.Objects
+	s.budget.Objects, s.sizes = budget.Objects, source
 	answer.Common = s.commitsAmong(rest.Haves)[len(answer.Unshallow):]
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
 		return err

@@ -13,6 +13,13 @@ import (
 // maxLikeTrees bounds the reader's trees with which a commit without parents is compared.
 const maxLikeTrees = 4
 
+const (
+	// unweighedFiles is how many new files a pack may have before their sizes are looked up. Most fetches have fewer.
+	unweighedFiles = 16
+	// usualCompression is about how many times smaller a new file is in a pack.
+	usualCompression = 3
+)
+
 // selector chooses the objects that a reader lacks.
 type selector struct {
 	pack.Selection
@@ -39,6 +46,9 @@ type selector struct {
 	noTrees bool
 	// mayEnd says that the haves are a round of a negotiation which the answer may end, so not all need be acknowledged.
 	mayEnd bool
+	// sizes, unless nil, tells early that a pack will be over the budget's bytes. It weighs the files that have no former version.
+	sizes                  *pack.Source
+	newFiles, newFileBytes uint64
 	// steps counts the commits walked, and treeBytes the trees read.
 	steps, treeBytes int
 }
@@ -340,6 +350,22 @@ func (s *selector) blob(id git.ID, former []git.ID) error {
 	isNew, err := s.version(id, former)
 	if isNew {
 		s.blobs = append(s.blobs, id)
+	}
+	if isNew && len(former) == 0 && s.sizes != nil {
+		return s.weigh(id)
+	}
+	return err
+}
+
+// weigh returns git.ErrLarge once the new files are likely to fill the pack. A shallow clone of a large tree
+// then costs a few hundred lookups, and not a walk of the tree and a pack that is compressed only to be thrown away.
+func (s *selector) weigh(file git.ID) error {
+	if s.newFiles++; s.newFiles <= unweighedFiles {
+		return nil
+	}
+	size, err := s.sizes.Size(file)
+	if s.newFileBytes += size; s.newFileBytes/usualCompression > uint64(s.budget.Bytes) {
+		return git.ErrLarge
 	}
 	return err
 }
