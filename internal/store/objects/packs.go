@@ -40,6 +40,8 @@ type Pack struct {
 	file    *pack.File
 	trust   *trust
 	indexes []*thinIndex
+	// folded, unless nil, has the objects of a thin pack's last fold, at their places in the pack.
+	folded *recents
 }
 
 // Thin reports whether the pack is in the store's own form, which stock Git cannot read.
@@ -78,6 +80,9 @@ func (p Pack) memoryBytes() int {
 	}
 	for _, x := range p.indexes {
 		bytes += x.memoryBytes()
+	}
+	if p.folded != nil {
+		bytes += recentBytes * len(p.folded.objects)
 	}
 	return bytes
 }

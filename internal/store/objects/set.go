@@ -231,10 +231,10 @@ func (s *Set) Find(id git.ID) (git.Packed, pack.Extent, error) {
 		return o.header(), o.extent(s.folder.shared.Log), nil
 	}
 	for _, p := range slices.Backward(s.Packs) {
-		for _, x := range slices.Backward(p.indexes) {
-			if o, found, err := x.find(id); found || err != nil {
-				return o.header(), x.extent(&o), err
-			}
+		if o, x, err := p.findThin(id); err != nil {
+			return git.Packed{}, pack.Extent{}, err
+		} else if x != nil {
+			return o.header(), x.extent(&o), nil
 		}
 	}
 	return git.Packed{}, pack.Extent{}, nil

@@ -36,6 +36,10 @@ const (
 	maxIndexes       = 6
 )
 
+// The next pushes to a busy repository build on the objects of its last fold, so their places stay in memory if there are this many.
+// Fewer are a quiet repository's, which the cleaning of the log has folded.
+const minKeptFold, maxKeptFold = 512, 4096
+
 // FullThinPack is the size past which a thin pack takes no more folds. It bounds
 // the memory in which an index is made, and the wait for a pack that stock Git can read.
 var FullThinPack = Size{Objects: 1 << 17, Bytes: 256 << 20}
@@ -146,6 +150,21 @@ func (x *thinIndex) find(id git.ID) (o Single, found bool, err error) {
 		}
 	}
 	return Single{}, false, err
+}
+
+// findThin returns an object and the index that has it, or nil. A pack of Git's has none.
+func (p *Pack) findThin(id git.ID) (Single, *thinIndex, error) {
+	if p.folded != nil {
+		if o := p.folded.find(id); o != nil {
+			return *o, p.indexes[len(p.indexes)-1], nil
+		}
+	}
+	for _, x := range slices.Backward(p.indexes) {
+		if o, found, err := x.find(id); found || err != nil {
+			return o, x, err
+		}
+	}
+	return Single{}, nil, nil
 }
 
 // extent returns the place of one of the index's objects. The rest of its pages was pushed at about the same time.
@@ -289,14 +308,15 @@ func (s *Set) appendTo(p Pack) (Pack, error) {
 	if err != nil {
 		return Pack{}, err
 	}
+	placed := make([]Single, 0, len(recent))
 	x := &thinIndex{StoredIndex: &db.StoredIndex{Offset: p.Bytes}, file: d.File(path), format: format}
 	end, err := d.Extend(path, int64(p.Bytes), func(file io.Writer) error {
 		out := s.Scratch().Metered(file)
 		added := make([]byte, 0, len(recent)*recordBytes(format))
 		err := eachStream(s.folder.shared.Log, recent, func(logged *Single, stream []byte) error {
 			o := *logged
-			o.Address, x.Offset = x.Offset, x.Offset+uint64(len(stream))
-			added = appendRecord(added, &o)
+			o.Address, o.before, o.after, x.Offset = x.Offset, 0, 0, x.Offset+uint64(len(stream))
+			added, placed = appendRecord(added, &o), append(placed, o)
 			_, err := out.Write(stream)
 			return err
 		})
@@ -317,5 +337,9 @@ func (s *Set) appendTo(p Pack) (Pack, error) {
 	grown := p.CloneVT()
 	grown.Bytes, grown.Objects = uint64(end), p.Objects+uint64(len(recent))
 	grown.Indexes = append(grown.Indexes[:stay], x.StoredIndex)
-	return Pack{StoredPack: grown, indexes: append(p.indexes[:stay:stay], x)}, nil
+	p = Pack{StoredPack: grown, indexes: append(p.indexes[:stay:stay], x)}
+	if len(placed) >= minKeptFold && len(placed) <= maxKeptFold {
+		p.folded = &recents{objects: placed, index: &recentIndex{}}
+	}
+	return p, nil
 }
