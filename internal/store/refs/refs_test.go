@@ -116,7 +116,10 @@ func TestEverySetKeepsItsValuesWhereverTheDatabaseIs(t *testing.T) {
 			require.NoError(t, database.Apply(unapplied[:count], wal.Point{}))
 			if unapplied = unapplied[count:]; len(unapplied) == 0 && history[len(history)-1] == next {
 				next.set.Applied()
-				require.LessOrEqual(t, next.set.tree.len(), maxSmall)
+				require.LessOrEqual(t, next.set.tree.len(), maxKept)
+				if next.set.since != nil && random.IntN(2) == 0 { // As when it has grown past that.
+					next.set.tree = tree{}
+				}
 				loaded := &model{set: New(database, keys), want: next.want}
 				require.NoError(t, database.Between(keys, db.PrefixEnd(keys), loaded.set.Load))
 				loaded.check(t, random, names)

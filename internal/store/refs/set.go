@@ -6,7 +6,7 @@
 // ahead of it, and corrects what it finds.
 //
 // Invariants of a large set:
-//   - Its tree has every change that the database may lack.
+//   - Its tree has every change that the database may lack, and may have older ones.
 //   - Before a later change can reach the database, the values that it replaces
 //     are on the set's undo chain. So a reader looks at the database first, and
 //     at the chain after that.
@@ -29,6 +29,9 @@ import (
 const (
 	// maxSmall is the most references that are kept in memory whole. It bounds the cost of loading a repository.
 	maxSmall = 256
+	// maxKept is the most references that a large set keeps in memory once the database has them. They were the last to change,
+	// so they are the next to be read.
+	maxKept = 8 * maxSmall
 	// refBytes is roughly what a reference costs in memory.
 	refBytes = 220
 	// A scan reads pages that grow between these sizes, and holds no iterator while its caller works.
@@ -91,12 +94,12 @@ func parse(name string, value []byte) *pb.Ref {
 	return ref
 }
 
-// Applied says that the database has every change up to this set, which then needs less memory.
+// Applied says that the database has every change up to this set, which may then need less memory.
 func (s *Set) Applied() {
 	if s.since == nil && s.tree.len() > maxSmall {
 		s.since = &undo{}
 	}
-	if s.since != nil {
+	if s.tree.len() > maxKept {
 		s.tree = tree{}
 	}
 }
