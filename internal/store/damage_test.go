@@ -17,6 +17,7 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/fetch"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
@@ -35,7 +36,11 @@ func browsing(question *pb.Browse) reading {
 
 func fetching(want git.ID) reading {
 	return func(v *View) ([]byte, error) {
-		answer, err := v.Fetch(&pb.Fetch{Wants: [][]byte{want.Bytes()}, Done: true})
+		request := &pb.Fetch{Wants: [][]byte{want.Bytes()}, Done: true}
+		answer, err := v.Fetch(request)
+		if answer.GetUnknown() != nil { // As a gateway does.
+			answer, err = v.Round(v.s.ctx, request, fetch.Small)
+		}
 		return must(answer.MarshalVT()), err
 	}
 }

@@ -16,9 +16,10 @@ import (
 	"quorate/internal/store/objects"
 )
 
-// Fetch implements replica.View.
+// Fetch implements replica.View. An unknown want mostly means that this replica is a moment behind, so it does not look for damage,
+// which would read every reference. The gateway asks Round before it refuses the fetch.
 func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
-	return v.confirmed(v.round(request, fetch.Small, (*browse.Repo).SmallUnreached))
+	return v.round(request, fetch.Small, (*browse.Repo).SmallUnreached)
 }
 
 // Round is fetch.Round on the view.
