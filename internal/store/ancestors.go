@@ -11,6 +11,7 @@ import (
 	"quorate/internal/jobs"
 	"quorate/internal/store/ancestry"
 	"quorate/internal/store/db"
+	"quorate/internal/store/maintenance"
 )
 
 // maxFollowedCommits is how far a write follows HEAD. A longer way is left to a task.
@@ -105,7 +106,7 @@ func (s *Store) traceAncestorsIn(ctx context.Context, name string) error {
 			return err
 		}
 		if branchNow != branch || c.meta().GetPurgedMs() != v.state.meta().GetPurgedMs() || c.follows(v.state) != nil {
-			return errOvertaken
+			return maintenance.ErrOvertaken
 		}
 		if c.ancestors != v.state.ancestors { // A write has got further.
 			return nil

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/store/disk"
 )
 
 func TestReadsShareAFolderForGitWhileItHasTheirCommits(t *testing.T) {
@@ -22,7 +23,7 @@ func TestReadsShareAFolderForGitWhileItHasTheirCommits(t *testing.T) {
 		defer answer.Close()
 		require.Contains(t, client.Git("show", "--full-index", commit.String())+"\n", string(answer.Comparison.Files[0].Patch))
 	}
-	folders := func() []string { return n.glob(tempDir + "/*/HEAD") }
+	folders := func() []string { return n.glob(disk.TempDir + "/*/HEAD") }
 	first := n.grow(demo, client, 1)
 	patch(first)
 	shared := folders()

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/loop"
 	"quorate/internal/store/db"
+	"quorate/internal/store/forks"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/refs"
 )
@@ -113,7 +114,7 @@ func (c *change) show(end uint64) {
 		s.account(r.name, c.was.row.State, c.row.State)
 	}
 	if c.purge != nil {
-		s.notePurge(r.name, c.purge)
+		s.purges.Note(r.name, c.purge)
 	}
 	for t := range tasks {
 		if c.planned[t] {
@@ -157,7 +158,7 @@ func (c *change) addPack(p objects.Pack) {
 	if p.Objects >= bitmapObjects && c.wantsBitmap() {
 		c.plan(repackTask)
 	}
-	if protocol.IsFork(c.meta()) || p.Bytes >= max(minRelinkedBytes, c.objects.Size().Bytes/2) {
+	if protocol.IsFork(c.meta()) || p.Bytes >= max(forks.MinRelinkedBytes, c.objects.Size().Bytes/2) {
 		c.plan(relinkTask)
 	}
 }

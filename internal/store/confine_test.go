@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/forks"
 )
 
 // thinPack has one delta for each piece, which copies those bytes of base and then inserts text.
@@ -62,7 +63,7 @@ func TestAForksRefusalOfADeltaTellsNothingOfARelativesObject(t *testing.T) {
 	}
 
 	own := client.ID(clean.String() + ":bulk")
-	data := thinPack(t, own, 2*minRelinkedBytes, "", [2]int{0, 1}, [2]int{0, 1})
+	data := thinPack(t, own, 2*forks.MinRelinkedBytes, "", [2]int{0, 1}, [2]int{0, 1})
 	_, err := n.view(demoFork).Check(n.pushOf(demoFork, main, clean, data), data, nil)
 	require.ErrorContains(t, err, "twice", "a base of its own gets the true reason")
 }

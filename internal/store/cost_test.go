@@ -18,6 +18,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/disk"
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 )
@@ -106,11 +107,11 @@ func TestLoadingOpensNoPackAndReadingMapsNone(t *testing.T) {
 	n.restart()
 	v := n.view(demo)
 	require.Eventually(t, func() bool {
-		descriptors, _ := openUnder(t, n.path(packsDir))
+		descriptors, _ := openUnder(t, n.path(disk.PacksDir))
 		return descriptors == 0
 	}, timeout, time.Millisecond)
 	require.NotEmpty(t, must(v.Fetch(&pb.Fetch{Wants: [][]byte{n.ref(demo, main).Bytes()}, Done: true})).Pack)
-	descriptors, mappings := openUnder(t, n.path(packsDir))
+	descriptors, mappings := openUnder(t, n.path(disk.PacksDir))
 	require.Equal(t, 3, descriptors)
 	require.Zero(t, mappings)
 }
@@ -248,5 +249,5 @@ func TestAFullThinPackWaitsForNoMergeAndNoOtherReplica(t *testing.T) {
 
 func TestARepackWaitsForThisReplicasTurn(t *testing.T) {
 	n, _ := started(t, Options{Turn: func(string) (int, int) { return 3, 3 }})
-	require.ErrorAs(t, n.repackIfDue(demo, func(*repoState) bool { return true }), new(maintenance.NotYet))
+	require.ErrorAs(t, n.repackIfDue(demo, always), new(maintenance.NotYet))
 }

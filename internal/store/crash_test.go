@@ -77,7 +77,7 @@ var packStories = map[string]struct {
 	"a quarantined copy": {
 		func(n *node, _ *gittest.Repo) {
 			v := n.view(demo)
-			require.NoError(n.t, n.quarantine(v.r, v.state))
+			require.NoError(n.t, n.setAside(v.r, v.state))
 		},
 		[]string{`\.pack$`, `\.idx$`, `packed-refs$`, `objects/pack$`, `^aside$`},
 	},

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
 )
 
@@ -251,7 +252,7 @@ func TestVerifyReadsAThinPacksSummaryAgain(t *testing.T) {
 }
 
 func TestAFileThatAStartCannotReadIsDamage(t *testing.T) {
-	for _, part := range []string{".log", ".sst", "MANIFEST", "OPTIONS", stampFile} {
+	for _, part := range []string{".log", ".sst", "MANIFEST", "OPTIONS", disk.StampFile} {
 		t.Run(part, func(t *testing.T) {
 			n, client, disk := onFaultyDisk(t, Options{})
 			require.NoError(t, n.db.Flush(t.Context()))

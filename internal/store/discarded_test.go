@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git/gittest"
+	"quorate/internal/store/disk"
 )
 
 func TestADiscardedEntrysObjectsAreKeptOnceAndWhole(t *testing.T) {
@@ -19,7 +20,7 @@ func TestADiscardedEntrysObjectsAreKeptOnceAndWhole(t *testing.T) {
 				require.NoError(t, n.SetAside(demo))
 			}
 
-			kept := n.glob(quarantineDir + "/*")
+			kept := n.glob(disk.QuarantineDir + "/*")
 			require.Len(t, kept, 1)
 			requireFsck(t, kept[0])
 			require.Equal(t, tip.String()+"\trefs/discarded/1/heads/main", client.Git("ls-remote", kept[0]))

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/store/disk/disktest"
+	"quorate/internal/store/quarantine"
 )
 
 // faultyDisk can lose power, and a test can fail or hold its operations.
@@ -233,7 +234,7 @@ func TestDamageThatCouldHideAWriteIsFoundAtOpen(t *testing.T) {
 			_, err := Open(Options{Dir: crashed})
 			require.ErrorIs(t, err, ErrDiskDamaged)
 
-			require.NoError(t, Quarantine(crashed))
+			require.NoError(t, quarantine.SetDiskAside(crashed))
 			fresh := newNode(t, Options{Dir: crashed})
 			require.Zero(t, fresh.Watermark().Disk)
 			require.Len(t, fresh.glob("aside/disk-*/log"), 1)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
@@ -63,10 +64,10 @@ func (s *Store) fold(r *repo, st *repoState, floor space.Floor) ([]objects.Pack,
 	return packs, err
 }
 
-// follows returns errOvertaken unless the change builds on the same objects as st, or more.
+// follows returns maintenance.ErrOvertaken unless the change builds on the same objects as st, or more.
 func (c *change) follows(st *repoState) error {
 	if c.was.era != st.era || c.was.storageID() != st.storageID() {
-		return errOvertaken
+		return maintenance.ErrOvertaken
 	}
 	return nil
 }

@@ -17,17 +17,6 @@ import (
 // formatVersion rises when an older build could no longer read the folder.
 const formatVersion = 2
 
-// What a data folder holds.
-const (
-	stampFile     = "FORMAT"
-	logDir        = "log"
-	databaseDir   = "db"
-	packsDir      = "packs"
-	stagedDir     = "staged"
-	tempDir       = "tmp"
-	quarantineDir = "aside"
-)
-
 const (
 	versionLine = "quorate store %d\n"
 	stampLines  = versionLine + "groups %d\n"
@@ -37,20 +26,20 @@ func (s *Store) path(parts ...string) string {
 	return filepath.Join(s.options.Dir, filepath.Join(parts...))
 }
 
-func (s *Store) folderOf(repo string) string { return s.path(packsDir, disk.NameOf(repo)) }
+func (s *Store) folderOf(repo string) string { return s.path(disk.PacksDir, disk.NameOf(repo)) }
 
 // TempDir returns a scratch folder on the same disk, which Open empties.
 func (s *Store) TempDir() string { return s.temp }
 
 // InUse reports whether a store has ever been opened in dir.
 func InUse(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, stampFile))
+	_, err := os.Stat(filepath.Join(dir, disk.StampFile))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // checkStamp refuses a folder of a newer build or another cluster's size, and stamps a new one.
 func (s *Store) checkStamp() error {
-	file, err := s.options.fs.Open(s.path(stampFile))
+	file, err := s.options.fs.Open(s.path(disk.StampFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		s.format = formatVersion
 		return s.writeStamp()
@@ -68,7 +57,7 @@ func (s *Store) checkStamp() error {
 	case version > formatVersion:
 		return fmt.Errorf("it has format %d, and this build reads up to %d: run a newer one", version, formatVersion)
 	case err != nil || groups == 0:
-		return fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, stampFile)
+		return fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, disk.StampFile)
 	case s.options.Groups != 0 && s.options.Groups != groups:
 		return fmt.Errorf("it belongs to a cluster of %d groups, not %d", groups, s.options.Groups)
 	}
@@ -80,8 +69,8 @@ func (s *Store) writeStamp() error {
 	if s.options.Groups == 0 {
 		return errors.New("it is not a node's data folder")
 	}
-	system, draft := s.disk.FS, s.path(stampFile+".new")
-	if err := errors.Join(system.MkdirAll(s.path(logDir), 0o700), system.MkdirAll(s.path(databaseDir), 0o700)); err != nil {
+	system, draft := s.disk.FS, s.path(disk.StampFile+".new")
+	if err := errors.Join(system.MkdirAll(s.path(disk.LogDir), 0o700), system.MkdirAll(s.path(disk.DatabaseDir), 0o700)); err != nil {
 		return err
 	}
 	file, err := system.Create(draft, vfs.WriteCategoryUnspecified)
@@ -92,7 +81,7 @@ func (s *Store) writeStamp() error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := system.Rename(draft, s.path(stampFile)); err != nil {
+	if err := system.Rename(draft, s.path(disk.StampFile)); err != nil {
 		return err
 	}
 	// A parent that the node may not read is not one in which it has just made the folder.
@@ -104,25 +93,9 @@ func (s *Store) writeStamp() error {
 
 // makeFolders empties the scratch folder but keeps it, as a full disk might not give it back.
 func (s *Store) makeFolders() error {
-	err := removeIn(s.TempDir(), func(fs.DirEntry) bool { return true })
-	for _, dir := range []string{packsDir, stagedDir, tempDir, quarantineDir} {
+	err := disk.RemoveChildren(s.TempDir(), func(fs.DirEntry) bool { return true })
+	for _, dir := range []string{disk.PacksDir, disk.StagedDir, disk.TempDir, disk.QuarantineDir} {
 		err = errors.Join(err, os.MkdirAll(s.path(dir), 0o700))
 	}
 	return errors.Join(err, s.disk.Sync(s.path()))
-}
-
-func syncPath(path string) error { return disk.Sync(vfs.Default, path) }
-
-// removeIn durably removes those of a folder's children for which doomed holds. The folder may be absent.
-func removeIn(dir string, doomed func(fs.DirEntry) bool) error {
-	children, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, child := range children {
-		if doomed(child) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, child.Name())))
-		}
-	}
-	return errors.Join(err, syncPath(dir)) // An earlier attempt may have removed them, and failed here.
 }

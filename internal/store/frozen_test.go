@@ -19,6 +19,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/store/disk"
 )
 
 // Each folder under testdata was written by the first version with that format,
@@ -39,7 +40,7 @@ func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
 		require.Equal(t, string(held), n.describe())
 
 		require.NoError(t, n.Start(7))
-		require.Contains(t, string(must(os.ReadFile(n.path(stampFile)))), fmt.Sprintf(versionLine, formatVersion))
+		require.Contains(t, string(must(os.ReadFile(n.path(disk.StampFile)))), fmt.Sprintf(versionLine, formatVersion))
 		require.NotEmpty(t, n.Unfinished())
 		for _, name := range n.Unfinished() {
 			n.publishRecorded(name)
@@ -108,7 +109,8 @@ func (n *node) describeRepo(out io.Writer, name string) {
 	defer v.Close()
 	row := v.Row()
 	fmt.Fprintf(out, "\n%s: group %d exists %t wrong %t purging %t packs %d recent %d\n",
-		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purgeOf(name) != nil, len(v.state.objects.Packs), v.state.objects.RecentSize().Objects)
+		name, n.group(name), protocol.Exists(row.State), row.Diverged, n.purges.Of(name) != nil,
+		len(v.state.objects.Packs), v.state.objects.RecentSize().Objects)
 	for _, ref := range snapshotOf(n.t, v, 0).Refs {
 		fmt.Fprintf(out, "ref %s %x^%x\n", ref.Name, ref.Id, ref.Peeled)
 	}

@@ -51,18 +51,18 @@ func TestACopyDoesNotResumeAfterBytesWhoseFsyncFailed(t *testing.T) {
 }
 
 func TestAStagedPackThatAStartFindsIsDurable(t *testing.T) {
-	n, client, disk := onFaultyDisk(t, Options{})
+	n, client, faulty := onFaultyDisk(t, Options{})
 	client.Commit("next", "new", "content")
 	require.NoError(t, n.Close())
-	disk.Skip = func(path string) bool { return filepath.Base(path) == stagedDir } // The process dies before that sync.
+	faulty.Skip = func(path string) bool { return filepath.Base(path) == disk.StagedDir } // The process dies before that sync.
 	n.open()
 	push := n.stageHead(demo, client).push()
 	require.NoError(t, n.Close())
-	disk.Skip = nil
+	faulty.Skip = nil
 	n.open()
 
 	require.NoError(t, must(n.check(demo, push, nil)).record())
-	_, err := n.afterPowerLoss(disk, 0, 0).check(demo, push, nil)
+	_, err := n.afterPowerLoss(faulty, 0, 0).check(demo, push, nil)
 	require.NoError(t, err)
 }
 
@@ -71,7 +71,7 @@ func TestAFoldOrAMergeIsWrittenAgainAfterAFailedFsync(t *testing.T) {
 	for _, ext := range []string{".thin", ".thin", ".pack", ".idx"} { // The first makes the thin pack, and the second extends it.
 		n.grow(demo, client, 3)
 		disk.failOnce(ext)
-		work := func() error { return n.foldIf(demo, func(*repoState) bool { return true }) }
+		work := func() error { return n.foldIf(demo, always) }
 		if ext != ".thin" {
 			n.foldNow(demo)
 			work = func() error { return n.complete(n.ctx, demo, objects.Pack.Thin) }
@@ -118,7 +118,7 @@ func TestAStartDoesNotTrustAManifestWhoseFsyncFailed(t *testing.T) {
 	require.ErrorIs(t, disk.Sync(d, manifest), syscall.EIO)
 
 	n.open()
-	durable := filepath.Join(d.PowerCut(0, 0).Root, databaseDir, filepath.Base(manifest))
+	durable := filepath.Join(d.PowerCut(0, 0).Root, disk.DatabaseDir, filepath.Base(manifest))
 	require.Equal(t, must(os.ReadFile(manifest)), must(os.ReadFile(durable)))
 }
 

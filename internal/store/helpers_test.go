@@ -227,7 +227,7 @@ func snapshotOf(t testing.TB, v *View, after uint64) *pb.Snapshot {
 }
 
 func (n *node) foldNow(repo string) {
-	require.NoError(n.t, n.foldIf(repo, func(*repoState) bool { return true }))
+	require.NoError(n.t, n.foldIf(repo, always))
 }
 
 // packNow moves all of a repository's recent objects to a pack of Git's.

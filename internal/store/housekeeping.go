@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -43,28 +42,18 @@ func (t task) String() string {
 // heavyWorkers is how many repositories offer a job for one task at a time. Package jobs decides how many of them run.
 const heavyWorkers = 16
 
-// errOvertaken says that a repository changed under a task, which left it as it was.
-var errOvertaken = errors.New("the repository changed meanwhile")
-
 // keeper is the state of maintenance.
 type keeper struct {
 	queues [tasks]*maintenance.Queue
-	// prunes has the repositories whose purge needs a repack.
-	prunes *maintenance.Queue
 	// stuck says when cleaning last failed to empty a zone.
 	stuck map[uint64]time.Time
 	// floors has each repository's logFloor from its last eviction. One that has written
 	// to many zones is then loaded for the first of them alone.
 	floors    map[string]uint64
 	retention maintenance.Retention
-	// purgeDue wakes the purger.
-	purgeDue chan struct{}
 
 	mu      sync.Mutex
 	retired []retiredPack
-	purges  map[string]*db.StoredPurge
-	// interrupts can end each running repack.
-	interrupts map[string]context.CancelCauseFunc
 }
 
 // retiredPack is deleted once the log is durable up to end, and no view needs it.
@@ -77,12 +66,8 @@ func (k *keeper) init() {
 	for t := range tasks {
 		k.queues[t] = maintenance.NewQueue(t.String())
 	}
-	k.prunes = maintenance.NewQueue("prune")
-	// Forks go one at a time, as each may link to what the one before has packed.
-	k.prunes.Family, k.queues[relinkTask].Family = protocol.FamilyOf, protocol.FamilyOf
-	k.interrupts = map[string]context.CancelCauseFunc{}
+	k.queues[relinkTask].Family = protocol.FamilyOf // Forks go one at a time, as each may link to what the one before has packed.
 	k.stuck, k.floors = map[uint64]time.Time{}, map[string]uint64{}
-	k.purgeDue, k.purges = make(chan struct{}, 1), map[string]*db.StoredPurge{}
 }
 
 func (s *Store) loadTasks() error {
@@ -129,9 +114,9 @@ func (s *Store) startHousekeeping() {
 	s.chores.Serve(s.keeper.queues[completeTask], heavyWorkers, s.completeFull)
 	s.serve(mergeTask, heavyWorkers, s.merge)
 	s.serve(repackTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, (*repoState).wantsBitmap) })
-	s.serve(pruneTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, func(*repoState) bool { return true }) })
-	s.serve(relinkTask, lightWorkers, s.relinkIfDue)
-	s.chores.Serve(s.keeper.prunes, heavyWorkers, s.pruneForPurge)
+	s.serve(pruneTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, always) })
+	s.serve(relinkTask, lightWorkers, s.forks.Relink)
+	s.purges.Serve(heavyWorkers)
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
 	s.chores.Every(time.Second, "measure", s.measureSpace)
@@ -160,11 +145,11 @@ func (s *Store) serve(t task, workers int, work func(name string) error) {
 }
 
 // Overdue describes, in order, the maintenance that keeps failing or has been due for long.
-func (s *Store) Overdue() []string { return s.chores.Overdue(s.overduePurges()) }
+func (s *Store) Overdue() []string { return s.chores.Overdue(s.purges.Overdue()) }
 
 // overtaken reports whether work failed only because the repository changed under it.
 func overtaken(err error) bool {
-	return errors.Is(err, errOvertaken) || errors.Is(err, pack.ErrOutdated) || errors.Is(err, refs.ErrReplaced)
+	return errors.Is(err, maintenance.ErrOvertaken) || errors.Is(err, pack.ErrOutdated) || errors.Is(err, refs.ErrReplaced)
 }
 
 // UnlessOvertaken calls read, which takes a view of its own, again if housekeeping replaced what that view held.

@@ -20,7 +20,9 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/quarantine"
 	"quorate/internal/wake"
 )
 
@@ -202,7 +204,7 @@ func TestAStagedPackReliesOnTheBasesOfItsDeltas(t *testing.T) {
 		n, client := started(t, Options{})
 		p := n.stageOnGarbage(client)
 		n.askForPurge()
-		require.NoError(t, n.repack(demo, n.purgeOf(demo)))
+		require.NoError(t, n.repack(demo, n.purges.Of(demo)))
 		p = n.propose(demo, p.push(), &pb.Outcome{}, p.checks[0])
 		require.ErrorIs(t, p.record(), replica.ErrRecheck)
 	})
@@ -213,7 +215,7 @@ func TestAStagedPackReliesOnTheBasesOfItsDeltas(t *testing.T) {
 		v, folded, err := n.beginPrune(n.view(demo).r, true)
 		require.NoError(t, err)
 		n.propose(demo, p.push(), &pb.Outcome{}, p.checks[0]).commit()
-		require.ErrorIs(t, n.completePrune(n.ctx, v, n.purgeOf(demo), folded), errOvertaken)
+		require.ErrorIs(t, n.completePrune(n.ctx, v, n.purges.Of(demo), folded), maintenance.ErrOvertaken)
 		n.requireSound(demo)
 	})
 }
@@ -248,7 +250,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 			n, client := started(t, Options{})
 			n.forceAway(client, secret+" on an old disk", n.runHead)
 			require.NoError(t, n.Close())
-			require.NoError(t, Quarantine(n.path()))
+			require.NoError(t, quarantine.SetDiskAside(n.path()))
 			n.open()
 			n.create(demo, git.SHA1)
 			n.create("other", git.SHA1)
@@ -260,7 +262,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 			n.foldNow(demo)
 			n.forceAway(client, secret+" staged", n.stageHead)
 			n.forceAway(client, secret+" in the log", n.runHead)
-			require.NoError(t, n.quarantine(n.view(demo).r, n.view(demo).state))
+			require.NoError(t, n.setAside(n.view(demo).r, n.view(demo).state))
 			require.NoError(t, n.Sync())
 			require.GreaterOrEqual(t, len(n.filesWith(secret)), 6)
 
@@ -269,7 +271,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 			require.NoError(t, n.purge())
 			require.Empty(t, n.filesWith(secret))
 			n.restart()
-			require.Empty(t, n.keeper.purges)
+			require.Empty(t, n.purges.All())
 			n.requireSound(demo)
 			n.requireSound("other")
 		})
@@ -279,7 +281,7 @@ func TestAPurgeLeavesNoByteOfItsObjects(t *testing.T) {
 func TestAPackStagedForANewShelfSurvivesThePurgeOfTheOld(t *testing.T) {
 	n, client := started(t, Options{})
 	n.alter(demo, func(m *pb.Meta) { m.Generation, m.StorageId = 2, 2 })
-	require.Eventually(t, func() bool { return time.Now().UnixMilli() > n.purgeOf(demo).TimeMs }, timeout, time.Millisecond)
+	require.Eventually(t, func() bool { return time.Now().UnixMilli() > n.purges.Of(demo).TimeMs }, timeout, time.Millisecond)
 	p := n.stageHead(demo, client)
 	require.NoError(t, n.purge())
 	p.commit()
@@ -389,7 +391,7 @@ func TestEveryChoreRacesWithPushesAndLosesNothing(t *testing.T) {
 		func() error { return n.repack(demo, nil) },
 		func() error { return cmp.Or(n.merge(demo), n.scrub(demo)) },
 		func() error {
-			return cmp.Or(n.foldIf(demo, func(*repoState) bool { return true }), n.traceAncestors(demo))
+			return cmp.Or(n.foldIf(demo, always), n.traceAncestors(demo))
 		},
 		func() error { return n.complete(n.ctx, demo, func(p objects.Pack) bool { return len(p.Indexes) > 1 }) },
 	} {

@@ -99,7 +99,7 @@ func (v *View) gitDirWith(refs func(io.Writer) error, loan *memory.Loan) (*gitdi
 	for _, p := range published.Packs {
 		largest = max(largest, p.Bytes)
 	}
-	dir := &gitdir.Dir{Path: v.s.path(tempDir, disk.UniqueName()), ScatteredBytes: published.Size().Bytes - largest}
+	dir := &gitdir.Dir{Path: v.s.path(disk.TempDir, disk.UniqueName()), ScatteredBytes: published.Size().Bytes - largest}
 	dir.Space, dir.Floor, dir.Loan = &v.s.space, published.Floor(), loan
 	copied := v.state.copiedBytes()
 	if loan != nil {
@@ -121,7 +121,7 @@ func (v *View) gitDirWith(refs func(io.Writer) error, loan *memory.Loan) (*gitdi
 
 // Touch returns once the disk has taken or refused a write such as GitDir's.
 func (s *Store) Touch() {
-	dir := s.path(tempDir, disk.UniqueName())
+	dir := s.path(disk.TempDir, disk.UniqueName())
 	if os.Mkdir(dir, 0o700) == nil {
 		_ = os.Remove(dir) // What is left here goes at the next start.
 	}

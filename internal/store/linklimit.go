@@ -72,7 +72,7 @@ func (v *View) unshare(path string) error {
 		return nil
 	}
 	defer v.r.merging.Unlock()
-	d, copied := v.s.disk, v.s.path(tempDir, disk.UniqueName())
+	d, copied := v.s.disk, v.s.path(disk.TempDir, disk.UniqueName())
 	defer os.Remove(copied) // It is there only after a failure, and goes at the next start.
 	if err := v.s.copyFile(path, copied); err != nil {
 		return err

@@ -41,7 +41,7 @@ func TestEverythingWorksAtTheLimitOfHardLinks(t *testing.T) {
 		func() { n.proposeFork().commit() },
 		func() { n.requireSound(demo) },
 		func() { n.requireSound(demoFork) },
-		func() { v := n.view(demoFork); require.NoError(t, n.quarantine(v.r, v.state)) },
+		func() { v := n.view(demoFork); require.NoError(t, n.setAside(v.r, v.state)) },
 		func() { require.NoError(t, n.repack(demoFork, nil)) },
 		func() { require.NoError(t, n.repack(demo, nil)) },
 		func() { n.orderPrune(); require.NoError(t, n.purge()); require.NoError(t, n.purge()) },

@@ -12,6 +12,8 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/forks"
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 )
 
@@ -37,7 +39,7 @@ func (n *node) proposeFork() proposal {
 func withBulk(t *testing.T) (*node, *gittest.Repo) {
 	n, client := started(t, Options{})
 	plain(client)
-	bulk := make([]byte, 2*minRelinkedBytes)
+	bulk := make([]byte, 2*forks.MinRelinkedBytes)
 	_, _ = rand.Read(bulk)
 	client.Commit("bulk", "bulk", string(bulk))
 	n.stageHead(demo, client).commit()
@@ -49,7 +51,7 @@ func (n *node) largePacks() int {
 	n.restart()
 	files := map[uint64]bool{}
 	for _, path := range n.glob("packs/*/*.pack") {
-		if info := must(os.Stat(path)); info.Size() > minRelinkedBytes {
+		if info := must(os.Stat(path)); info.Size() > forks.MinRelinkedBytes {
 			files[info.Sys().(*syscall.Stat_t).Ino] = true
 		}
 	}
@@ -60,15 +62,15 @@ func TestAForkFollowsItsParentsRepacks(t *testing.T) {
 	n, client := withBulk(t)
 	n.proposeFork().commit()
 	own := n.grow(demoFork, client, 2)
-	require.False(t, must(n.view(demoFork).wantsRelink()))
+	require.False(t, must(n.forks.WantsRelink(relative{n.view(demoFork)})))
 	require.False(t, must(n.hasGarbage(n.ctx, demoFork)))
 
 	require.NoError(t, n.repack(demo, nil))
 	require.Equal(t, 2, n.largePacks())
 	require.True(t, n.keeper.queues[relinkTask].Has(demoFork), "the task must outlive a restart")
-	require.NoError(t, n.relinkIfDue(demoFork))
+	require.NoError(t, n.forks.Relink(demoFork))
 	require.Equal(t, 1, n.largePacks())
-	require.False(t, must(n.view(demoFork).wantsRelink()))
+	require.False(t, must(n.forks.WantsRelink(relative{n.view(demoFork)})))
 	require.Equal(t, own, n.ref(demoFork, main))
 	require.False(t, n.has(own))
 	n.requireSound(demoFork)
@@ -89,7 +91,7 @@ func TestARecordedForkOutlivesARestartAndItsParentsPurge(t *testing.T) {
 	require.NoError(t, fork.publish())
 	require.NoError(t, n.purge())
 	require.False(t, must(n.Remains(demo, n.row(demo).State, nil)).Purging)
-	require.False(t, n.view(demoFork).state.hasLinks())
+	require.False(t, n.view(demoFork).state.objects.HasLinks())
 	n.requireSound(demoFork)
 }
 
@@ -151,7 +153,7 @@ func TestAPruneKeepsTheLinksOfAForkThatIsRecordedMeanwhile(t *testing.T) {
 	require.NoError(t, err)
 	defer v.Close()
 	require.NoError(t, fork.record())
-	require.ErrorIs(t, n.completePrune(n.ctx, v, n.purgeOf(demoFork), folded), errOvertaken)
+	require.ErrorIs(t, n.completePrune(n.ctx, v, n.purges.Of(demoFork), folded), maintenance.ErrOvertaken)
 	n.endPrune(r)
 	require.NoError(t, fork.publish())
 	n.requireSound(demoFork)
@@ -161,15 +163,15 @@ func TestAForkTakesNoDestroyedPacksFromAnotherFork(t *testing.T) {
 	n := leakAndRewind(t, "a secret that must go")
 	n.proposeFork().commit()
 	n.orderPrune()
-	require.NoError(t, n.repack(demo, n.purgeOf(demo)))
-	require.NoError(t, n.searchLinks(demo))
+	require.NoError(t, n.repack(demo, n.purges.Of(demo)))
+	require.NoError(t, n.forks.SearchLinks(demo))
 
-	from, err := n.donorFor(demo+"~second", &pb.Meta{ForkOf: demoFork}, func(*View) (bool, error) { return true, nil })
+	from, err := n.forks.DonorFor(demo+"~second", &pb.Meta{ForkOf: demoFork})
 	require.NoError(t, err)
 	defer from.Close()
-	require.NoError(t, n.repack(demoFork, n.purgeOf(demoFork)))
-	require.NoError(t, from.giveTo(demo+"~second", 8))
-	require.True(t, n.purgeOf(demo+"~second").GetPrune(), "it links to the packs that the donor had before its prune")
+	require.NoError(t, n.repack(demoFork, n.purges.Of(demoFork)))
+	require.NoError(t, from.GiveTo(demo+"~second", 8))
+	require.True(t, n.purges.Of(demo+"~second").GetPrune(), "it links to the packs that the donor had before its prune")
 }
 
 func TestAPruneReachesTheLinksThatAFailureLeftUnlisted(t *testing.T) {
@@ -194,7 +196,7 @@ func TestAPruneReachesTheLinksOfAForkThatWasSetAside(t *testing.T) {
 		"with its disk": (*node).quarantineDisk,
 		"alone": func(n *node) {
 			v := n.view(demoFork)
-			require.NoError(n.t, n.quarantine(v.r, v.state))
+			require.NoError(n.t, n.setAside(v.r, v.state))
 			require.NoError(n.t, n.Drop(n.group(demo)))
 		},
 	} {
@@ -206,7 +208,7 @@ func TestAPruneReachesTheLinksOfAForkThatWasSetAside(t *testing.T) {
 			require.NoError(t, n.purge())
 			now[demo].Meta.PurgedMs = 5
 			require.True(t, must(n.Remains(demo, now[demo], nil)).Purging)
-			require.NoError(t, n.PurgeOrphans(t.Context(), func(repo string) *pb.State { return now[repo] }))
+			require.NoError(t, n.quarantine.PurgeOrphans(t.Context(), func(repo string) *pb.State { return now[repo] }))
 			require.NoError(t, n.purge())
 			require.Empty(t, n.filesWith(secret))
 			remains := must(n.Remains(demo, now[demo], nil))

@@ -9,6 +9,7 @@ import (
 
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/store/quarantine"
 )
 
 func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 	for name, orphan := range map[string]func(*node){
 		"a replica of a group that left": func(n *node) {
 			v := n.view(demo)
-			require.NoError(n.t, n.quarantine(v.r, v.state))
+			require.NoError(n.t, n.setAside(v.r, v.state))
 			require.NoError(n.t, n.Drop(n.group(demo)))
 		},
 		"a disk without its manifest and its log": func(n *node) {
@@ -47,7 +48,7 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 				cluster := newNode(t, Options{})
 				asked := 0
 				round := func() {
-					require.NoError(t, n.PurgeOrphans(t.Context(), func(repo string) *pb.State {
+					require.NoError(t, n.quarantine.PurgeOrphans(t.Context(), func(repo string) *pb.State {
 						asked++
 						return cluster.row(repo).State
 					}))
@@ -67,13 +68,6 @@ func TestAnOrphanIsPurgedOnlyForDestructionThatItHasNotSeen(t *testing.T) {
 	}
 }
 
-func TestADiskThatWasSetAsideKeepsWhatItHadPrunedItself(t *testing.T) {
-	pruned := &pb.State{Born: 3, Meta: &pb.Meta{StorageId: 7, PurgedMs: 5}}
-	require.False(t, purgeLevel{storageID: 7, purgedMs: 5}.doomedBy(pruned))
-	require.True(t, purgeLevel{storageID: 7, purgedMs: 4}.doomedBy(pruned))
-	require.False(t, purgeLevel{}.doomedBy(nil))
-}
-
 // leaked returns a node whose demo holds a secret, in the log and in a pack.
 func leaked(t *testing.T, options Options, secret string) *node {
 	n, client := started(t, options)
@@ -87,7 +81,7 @@ func leaked(t *testing.T, options Options, secret string) *node {
 
 func (n *node) quarantineDisk() {
 	require.NoError(n.t, n.Close())
-	require.NoError(n.t, Quarantine(n.path()))
+	require.NoError(n.t, quarantine.SetDiskAside(n.path()))
 	n.open()
 }
 
@@ -103,14 +97,14 @@ func TestOnlyAnOperatorDeletesACopyFromBeforeAReopening(t *testing.T) {
 			setAside(n)
 			now := &pb.State{Position: 9, Born: 5, Meta: &pb.Meta{Generation: 2, StorageId: 2, PurgedMs: 5}}
 			current := func(string) *pb.State { return now }
-			require.NoError(t, n.PurgeOrphans(t.Context(), current))
+			require.NoError(t, n.quarantine.PurgeOrphans(t.Context(), current))
 			require.NoError(t, n.purge())
 			n.create(demo, git.SHA1)
 			n.alter(demo, func(m *pb.Meta) { m.Generation, m.StorageId, m.PurgedMs = 2, 2, 5 })
 			require.NoError(t, n.purge())
-			n.Store.options.History = -time.Hour
-			require.NoError(t, n.expireQuarantine(time.Now().Add(time.Hour)))
-			require.NoError(t, n.ExpireDisks(t.Context(), current))
+			n.quarantine.History = -time.Hour
+			require.NoError(t, n.quarantine.ExpireRepos(time.Now().Add(time.Hour)))
+			require.NoError(t, n.quarantine.ExpireDisks(t.Context(), current))
 
 			require.NotEmpty(t, n.filesWith(lost+" again"))
 			require.NotEmpty(t, append(n.glob("aside/*/packs/*/*.pack"), n.glob("aside/*/objects/pack/*.pack")...))
@@ -124,7 +118,7 @@ func TestOnlyAnOperatorDeletesACopyFromBeforeAReopening(t *testing.T) {
 
 func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T) {
 	for name, makeDue := range map[string]func(*node){
-		"old":        func(n *node) { n.Store.options.History = -time.Hour },
+		"old":        func(n *node) { n.quarantine.History = -time.Hour },
 		"in the way": func(n *node) { n.space.Set(1<<30, n.space.TotalBytes(), 1<<30) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -134,8 +128,8 @@ func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T
 			require.NoError(t, n.measureSpace())
 			stays := func(answer *pb.State) bool {
 				current := func(string) *pb.State { return answer }
-				require.NoError(t, n.PurgeOrphans(t.Context(), current))
-				require.NoError(t, n.ExpireDisks(t.Context(), current))
+				require.NoError(t, n.quarantine.PurgeOrphans(t.Context(), current))
+				require.NoError(t, n.quarantine.ExpireDisks(t.Context(), current))
 				return len(n.glob("aside/*")) > 0
 			}
 			require.True(t, stays(state))

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/disk"
 	"quorate/internal/store/space"
 )
 
@@ -20,7 +21,6 @@ const (
 	ownerFile  = "OWNER"
 	ownerLines = "cluster %x\nnode %q\n"
 
-	unconfirmedFile = "UNCONFIRMED"
 	unconfirmedLine = "disk %d starts %d writes %d\n"
 )
 
@@ -60,7 +60,7 @@ func DiskID(dir string) (uint64, error) {
 
 // ReadUnconfirmed returns what WriteUnconfirmed last wrote, or nil.
 func ReadUnconfirmed(dir string) (*pb.Watermark, error) {
-	text, err := os.ReadFile(filepath.Join(dir, unconfirmedFile))
+	text, err := os.ReadFile(filepath.Join(dir, disk.UnconfirmedFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil && !pack.Unreadable(err) {
@@ -68,22 +68,22 @@ func ReadUnconfirmed(dir string) (*pb.Watermark, error) {
 	}
 	w := &pb.Watermark{}
 	if _, err := fmt.Sscanf(string(text), unconfirmedLine, &w.Disk, &w.Starts, &w.Writes); err != nil {
-		return nil, fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, unconfirmedFile)
+		return nil, fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, disk.UnconfirmedFile)
 	}
 	return w, nil
 }
 
 // WriteUnconfirmed durably notes a watermark that has yet to be compared with control's record.
 func WriteUnconfirmed(dir string, w *pb.Watermark) error {
-	return replaceFile(dir, unconfirmedFile, fmt.Appendf(nil, unconfirmedLine, w.Disk, w.Starts, w.Writes))
+	return replaceFile(dir, disk.UnconfirmedFile, fmt.Appendf(nil, unconfirmedLine, w.Disk, w.Starts, w.Writes))
 }
 
 // RemoveUnconfirmed durably undoes WriteUnconfirmed.
 func RemoveUnconfirmed(dir string) error {
-	if err := os.Remove(filepath.Join(dir, unconfirmedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(dir, disk.UnconfirmedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return syncPath(dir)
+	return disk.SyncPath(dir)
 }
 
 // replaceFile durably writes a small file in one step.
@@ -91,5 +91,5 @@ func replaceFile(dir, name string, data []byte) error {
 	if err := renameio.WriteFile(filepath.Join(dir, name), data, 0o600, renameio.WithTempDir(dir)); err != nil {
 		return space.AsFull(err)
 	}
-	return syncPath(dir)
+	return disk.SyncPath(dir)
 }

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/jobs"
+	"quorate/internal/store/forks"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
 )
@@ -31,12 +32,12 @@ var errGitFailed = errors.New("git could not repack")
 
 // repacked returns the packs that replace the view's, durable but not yet listed. The donor may be nil.
 // It returns those that it has made after an error too.
-func (v *View) repacked(ctx context.Context, from *donor, purge bool) (packs []objects.Pack, err error) {
+func (v *View) repacked(ctx context.Context, from *forks.Donor, purge bool) (packs []objects.Pack, err error) {
 	if err := context.Cause(ctx); err != nil || len(v.state.published().Packs) == 0 {
 		return nil, err
 	}
 	if from != nil {
-		packs, err = from.linkInto(&v.state.objects, v.state.storageID(), nil)
+		packs, err = from.LinkInto(&v.state.objects, v.state.storageID(), nil)
 		if err != nil {
 			return packs, err
 		}
@@ -164,4 +165,27 @@ func (v *View) packReachable(ctx context.Context, dir *gitdir.Dir, base string, 
 		return "", fmt.Errorf("%w: %w", errGitFailed, err)
 	}
 	return name, nil
+}
+
+// writeRemainder is writeReachable without what the linked packs have.
+func (v *View) writeRemainder(ctx context.Context, base string, linked []objects.Pack) error {
+	both := *v.state
+	both.objects = v.state.objects.Only(slices.Concat(v.state.objects.Packs, linked)...)
+	dir, err := v.of(&both).checkedGitDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := v.expectRepack(ctx, dir, v.state.unlinked().Size().Bytes); err != nil {
+		return err
+	}
+	flags := []string{"--use-bitmap-index"}
+	for _, p := range linked {
+		flags = append(flags, "--keep-pack="+p.Name+objects.PackExt)
+	}
+	name, err := v.packReachable(ctx, dir, filepath.Join(dir.Path, "new"), flags)
+	if err != nil {
+		return err
+	}
+	return objects.Link(filepath.Join(dir.Path, "new-"+name), base, v.s.disk.FS.Link)
 }

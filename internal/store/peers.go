@@ -36,7 +36,7 @@ func (s *Store) ImportForPurge(ctx context.Context, repo string, storageID uint6
 func (s *Store) importDownTo(
 	ctx context.Context, floor space.Floor, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader,
 ) error {
-	raw := s.path(tempDir, disk.UniqueName())
+	raw := s.path(disk.TempDir, disk.UniqueName())
 	defer s.objects.Remove(raw)
 	if _, err := s.staged.Spool(floor, raw+objects.PackExt, 0, data); err != nil {
 		return err

@@ -7,11 +7,9 @@ import (
 
 // purge takes both steps of each purge that is due, which housekeeping takes apart.
 func (n *node) purge() error {
-	n.keeper.mu.Lock()
-	names := slices.Sorted(maps.Keys(n.keeper.purges))
-	n.keeper.mu.Unlock()
+	names := slices.Sorted(maps.Keys(n.purges.All()))
 	for _, name := range names {
-		_ = n.pruneForPurge(name) // One that fails stays due.
+		_ = n.purges.Prune(name) // One that fails stays due.
 	}
-	return n.Store.purge()
+	return n.purges.Finish()
 }

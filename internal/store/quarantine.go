@@ -1,77 +1,44 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
-	"time"
+	"io"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
-	"quorate/internal/store/disk"
+	"quorate/internal/loop"
+	"quorate/internal/store/db"
+	"quorate/internal/store/maintenance"
+	"quorate/internal/store/quarantine"
 )
 
-const (
-	// quarantinedDisk stands for a repository in the name of a whole disk that was set aside.
-	quarantinedDisk = "disk"
-	// descriptionFile has the name of a repository that was set aside.
-	descriptionFile      = "description"
-	quarantineTimeLayout = "20060102T150405"
-)
+// Quarantine returns what the store has set aside.
+func (s *Store) Quarantine() *quarantine.Area { return s.quarantine }
 
-// Quarantine moves the contents of a closed store to a subfolder, which leaves an empty disk.
-func Quarantine(dir string) error {
-	to := quarantinePath(dir, quarantinedDisk)
-	if err := os.MkdirAll(to, 0o700); err != nil {
-		return err
-	}
-	// The log goes first: if this is cut short, what remains is empty or plainly damaged.
-	for _, name := range []string{logDir, databaseDir, packsDir, stagedDir, stampFile, unconfirmedFile} {
-		err := os.Rename(filepath.Join(dir, name), filepath.Join(to, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+func (s *Store) newQuarantine() *quarantine.Area {
+	o := &s.options
+	return &quarantine.Area{Core: quarantine.Core{
+		Dir: o.Dir, ReadOnly: o.readOnly, Groups: o.Groups, History: o.History, Jobs: o.Jobs, Log: o.Log, Reopened: o.Reopened,
+		Disk: s.disk, Space: &s.space, Row: s.Row, OrderPurge: s.purgeOrphan,
+	}}
+}
+
+func (s *Store) purgeOrphan(name string) error {
+	return s.update(name, durably, func(c *change) error {
+		if c.listed { // It has just come, and its bytes in the log are in use.
+			return maintenance.ErrOvertaken
 		}
-	}
-	return errors.Join(syncPath(to), syncPath(filepath.Dir(to)), syncPath(dir))
-}
-
-// quarantinePath returns a new name under which to set something aside.
-func quarantinePath(dir, what string) string {
-	return filepath.Join(dir, quarantineDir, what+"-"+time.Now().UTC().Format(quarantineTimeLayout)+"-"+disk.UniqueName()[:6])
-}
-
-// quarantinedBefore reports whether a name from quarantinePath is from before a time.
-func quarantinedBefore(child fs.DirEntry, limit time.Time) bool {
-	_, rest, _ := strings.Cut(child.Name(), "-")
-	stamp, _, _ := strings.Cut(rest, "-")
-	at, err := time.Parse(quarantineTimeLayout, stamp)
-	return err == nil && at.Before(limit)
-}
-
-// quarantinedRepo returns the name of the repository whose copy a child of the quarantine is.
-func (s *Store) quarantinedRepo(child fs.DirEntry) (string, error) {
-	name, err := os.ReadFile(s.path(quarantineDir, child.Name(), descriptionFile))
-	return strings.TrimSuffix(string(name), "\n"), err
-}
-
-// irreplaceable reports whether a quarantined copy of a repository may hold
-// pushes that the cluster has lost. Only an operator deletes such a copy.
-func (s *Store) irreplaceable(repo string) bool { return s.options.Reopened(s.group(repo)) }
-
-func isQuarantinedDisk(child fs.DirEntry) bool {
-	return strings.HasPrefix(child.Name(), quarantinedDisk+"-")
-}
-
-// mayHaveQuarantined reports whether a copy of a repository may be among what was set aside.
-func (s *Store) mayHaveQuarantined(repo string) bool {
-	asides, err := os.ReadDir(s.path(quarantineDir))
-	return err != nil || slices.ContainsFunc(asides, func(child fs.DirEntry) bool {
-		return isQuarantinedDisk(child) || strings.HasPrefix(child.Name(), disk.NameOf(repo))
+		c.purgeNow(&db.StoredPurge{})
+		return nil
 	})
+}
+
+// setAside keeps what can be read of a state for the operator, as a bare repository.
+func (s *Store) setAside(r *repo, st *repoState) error {
+	v := &View{s: s, r: r, state: st}
+	return s.quarantine.Keep(r.name, func(dir string) error { return v.layOut(dir, v.writeRefs, s.linkOrCopy) })
 }
 
 // QuarantineDamaged checks the published storage id's objects and, unless they are
@@ -98,75 +65,41 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 		return err
 	}
 	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
-	v.state.suspectOrigins(s)
+	for _, p := range v.state.objects.Packs {
+		if p.Linked() { // The origin has the same files.
+			s.options.Unsound(p.Origin)
+		}
+	}
 	return s.update(repo, durably, func(c *change) error {
 		c.dropObjects(0)
 		c.markDiverged()
-		return s.quarantine(c.r, c.was)
+		return s.setAside(c.r, c.was)
 	})
 }
 
-// quarantine keeps what can be read of a state for the operator, as a bare repository.
-func (s *Store) quarantine(r *repo, st *repoState) error {
-	dir := quarantinePath(s.path(), disk.NameOf(r.name))
-	v := &View{s: s, r: r, state: st}
-	err := v.layOut(dir, v.writeRefs, s.linkOrCopy)
-	if errors.Is(err, git.ErrDamaged) {
-		err = nil
-	}
-	if err == nil {
-		err = errors.Join(os.WriteFile(filepath.Join(dir, descriptionFile), []byte(r.name+"\n"), 0o600), s.disk.SyncTree(dir))
-	}
+// SetAside implements replica.Store.
+func (s *Store) SetAside(repo string) error {
+	loop.Detach()
+	v, err := s.Read(repo)
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(dir))
+		return err
 	}
-	s.options.Log.Warn("set a replica's contents aside", "repo", r.name, "path", dir)
-	return nil
-}
-
-// expireQuarantine deletes the repositories that were set aside before a time.
-func (s *Store) expireQuarantine(before time.Time) error {
-	return removeIn(s.path(quarantineDir), func(child fs.DirEntry) bool {
-		repo, unnamed := s.quarantinedRepo(child)
-		return !isQuarantinedDisk(child) && quarantinedBefore(child, before) && (unnamed != nil || !s.irreplaceable(repo))
+	defer v.Close()
+	if v.state.storageID() == 0 { // A fork that was being created has only its parent's objects.
+		return nil
+	}
+	entry := v.Row().Recorded.GetEntry()
+	return s.quarantine.KeepDiscarded(s.ctx, quarantine.Replica{
+		Name: repo, Entry: entry,
+		LayOut:   func(dir string, refs func(io.Writer) error) error { return v.layOut(dir, refs, s.disk.FS.Link) },
+		OpenPack: func(push *pb.Push) (io.ReadCloser, error) { return v.openPack(entry.Position, push) },
 	})
 }
 
-// ExpireDisks deletes the disks that were set aside more than History ago, or at once if they
-// stand in the way of the refill. The caller has found that no group is closed. A repository's
-// copy goes only if it is not irreplaceable, and a quorum answers for it: see PurgeOrphans for current.
-func (s *Store) ExpireDisks(ctx context.Context, current func(repo string) *pb.State) error {
-	children, err := os.ReadDir(s.path(quarantineDir))
-	if s.options.readOnly {
-		return err
+func (v *View) openPack(position uint64, push *pb.Push) (io.ReadCloser, error) {
+	if push.Pack.Staged {
+		return v.s.Staged(v.s.ctx, v.r.name, push.Pack)
 	}
-	for _, child := range children {
-		if isQuarantinedDisk(child) && (s.space.Tight() || quarantinedBefore(child, time.Now().Add(-s.options.History))) {
-			err = errors.Join(err, s.expireDisk(ctx, s.path(quarantineDir, child.Name()), current))
-		}
-	}
-	return err
-}
-
-func (s *Store) expireDisk(ctx context.Context, dir string, current func(string) *pb.State) error {
-	repos, err := readCensus(dir)
-	if err != nil {
-		return err
-	}
-	replaced := map[string]bool{}
-	for name := range repos {
-		if ctx.Err() == nil && !s.irreplaceable(name) && current(name) != nil {
-			replaced[disk.NameOf(name)] = true
-		}
-	}
-	// A damaged disk's census may lack names, so after any reopening its log and database stay.
-	whole := len(replaced) == len(repos)
-	for group := range s.options.Groups {
-		whole = whole && !s.options.Reopened(group)
-	}
-	if !whole {
-		return removeIn(filepath.Join(dir, packsDir), func(child fs.DirEntry) bool { return replaced[child.Name()] })
-	}
-	s.options.Log.Info("deleting a disk that was set aside, as the cluster has all that it held", "path", dir)
-	return removeIn(filepath.Dir(dir), func(child fs.DirEntry) bool { return child.Name() == filepath.Base(dir) })
+	data, err := v.Pack(position, push)
+	return io.NopCloser(bytes.NewReader(data)), err
 }

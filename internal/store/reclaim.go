@@ -27,11 +27,11 @@ func (s *Store) reclaimLoop() {
 	const gather = time.Second / 4
 	for rest := gather; s.sleep(min(rest, time.Minute)) == nil; {
 		began := time.Now()
-		_ = s.run("purge", "", s.purge) // Both come round again.
+		_ = s.run("purge", "", s.purges.Finish) // Both come round again.
 		rest = 4 * time.Since(began).Truncate(time.Millisecond)
 		_ = s.run("clean", "", func() error { return s.cleanLog(s.logCutoff(), time.Second) })
 		select {
-		case <-s.keeper.purgeDue:
+		case <-s.purges.Ready():
 			rest += gather
 		case <-time.After(wake.OnBeat(5 * time.Second)):
 		case <-s.ctx.Done():
@@ -85,7 +85,7 @@ func (s *Store) cleanLog(before time.Time, grace time.Duration) error {
 			}
 		}
 		maps.DeleteFunc(s.keeper.floors, func(_ string, floor uint64) bool { return floor <= round[len(round)-1].To })
-		if err := s.removeZones(emptied, grace); err != nil || len(s.keeper.purgeDue) > 0 {
+		if err := s.removeZones(emptied, grace); err != nil || len(s.purges.Ready()) > 0 {
 			return err
 		}
 	}
@@ -97,7 +97,7 @@ func (s *Store) emptyZone(zone wal.Zone, before time.Time) (empty bool, err erro
 	late := zone.Closed.Add(time.Since(before) + maintenance.LogLifetime)
 	err = s.paced(jobs.Cleaning, "clean", func(pace func() error) (err error) {
 		empty, err = s.evictOwners(zone, func() error {
-			if s.space.Tight() || len(s.keeper.purgeDue) > 0 || time.Now().After(late) {
+			if s.space.Tight() || len(s.purges.Ready()) > 0 || time.Now().After(late) {
 				return s.ctx.Err()
 			}
 			return pace()
@@ -183,7 +183,7 @@ func (s *Store) evict(name string, zone wal.Zone) error {
 	r.writing.Unlock()
 	switch {
 	case slices.ContainsFunc(st.recordedPacks, inZone):
-		return errOvertaken
+		return maintenance.ErrOvertaken
 	case !st.objects.UsesLog(zone.From, zone.To):
 		return nil
 	case !st.objects.RecentSize().Exceeds(maxMovedSize):

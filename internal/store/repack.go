@@ -17,6 +17,7 @@ import (
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/purge"
 	"quorate/internal/store/space"
 )
 
@@ -151,25 +152,18 @@ func (s *Store) repackIn(ctx context.Context, name string, purge *db.StoredPurge
 		return err
 	}
 	r.pruneLost = false
-	return s.relinkForks(r)
+	return s.forks.Repacked(name)
 }
 
 // completePrune replaces the packs of the view that beginPrune gave.
 func (s *Store) completePrune(ctx context.Context, v *View, purge *db.StoredPurge, folded uint64) (err error) {
-	ctx, stop := s.untilPurge(ctx, v.r.name, purge)
+	ctx, stop := s.purges.Watch(ctx, v.r.name, purge)
 	defer stop()
-	var from *donor
-	if protocol.IsFork(v.state.meta()) {
-		from, err = s.donorFor(v.r.name, v.state.meta(), usefulTo(v))
-	}
-	if from != nil {
-		defer from.Close()
-		if from.pruning {
-			return errOvertaken
-		}
-	}
+	from, err := s.forks.DonorForRepack(relative{v})
 	if err != nil {
 		return err
+	} else if from != nil {
+		defer from.Close()
 	}
 	result, err := v.repacked(ctx, from, purge != nil)
 	err = cmp.Or(context.Cause(ctx), err)
@@ -180,7 +174,7 @@ func (s *Store) completePrune(ctx context.Context, v *View, purge *db.StoredPurg
 		result, err = v.extend(ctx, result, relied, anyCount)
 	}
 	if err == nil {
-		err = from.unlessSearched(func() error { return s.replacePacks(v, &result, purge, folded) })
+		err = from.UnlessSearched(func() error { return s.replacePacks(v, &result, purge, folded) })
 	}
 	if err != nil {
 		v.discard(result)
@@ -200,14 +194,14 @@ func (s *Store) replacePacks(v *View, result *[]objects.Pack, purge *db.StoredPu
 		*result, err = v.extend(s.ctx, *result, r.pruning.reliedOn(), limit)
 		if errors.Is(err, git.ErrLarge) {
 			r.pruneLost = true
-			return errOvertaken
+			return maintenance.ErrOvertaken
 		} else if err != nil {
 			return err
 		}
 		c.objectChange.ReplacePacks(objects.Among(v.state.objects.Packs), *result...) // Those of other storage ids were never installed.
 		c.era = s.eras.Add(1)
-		if r.pruning.spoiled || c.isForking() || purge != nil && s.purgeOf(name) != purge {
-			return errOvertaken
+		if r.pruning.spoiled || c.isForking() || purge != nil && s.purges.Of(name) != purge {
+			return maintenance.ErrOvertaken
 		}
 		if purge != nil {
 			c.setPurge(&db.StoredPurge{Before: folded, TimeMs: purge.TimeMs, Inherited: purge.Inherited})
@@ -241,7 +235,7 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 	}
 	r.writing.Unlock()
 	if st.row.Diverged || st.isForking() || st.row.Recorded != nil && st.recordedChecks == nil || !purge && st.borrowingFor() > 0 {
-		return nil, 0, errOvertaken
+		return nil, 0, maintenance.ErrOvertaken
 	}
 	floor := space.Upkeep
 	if purge {
@@ -302,7 +296,7 @@ func (v *View) eachReplaced(each func(git.ID)) error {
 // lastPurge returns the position of the last kept entry that purged unreachable objects, or that
 // made the repository again after it was purged whole, or zero. What earlier entries name is destroyed.
 func (v *View) lastPurge() (position uint64, err error) {
-	if v.state.meta().GetPurgedMs() == 0 && !destroyedAStorageID(v.state.row.State) {
+	if v.state.meta().GetPurgedMs() == 0 && !purge.DestroyedAStorageID(v.state.row.State) {
 		return 0, nil
 	}
 	err = v.kept(0, func(stored *db.StoredEntry) bool {

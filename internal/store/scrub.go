@@ -46,7 +46,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 	}
 	place.After = next
 	if next == "" {
-		return errors.Join(s.expireQuarantine(time.Now().Add(-s.options.History)), s.paced(jobs.Maintenance, "scrub", s.db.Verify))
+		return errors.Join(s.quarantine.ExpireRepos(time.Now().Add(-s.options.History)), s.paced(jobs.Maintenance, "scrub", s.db.Verify))
 	}
 	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.
 	return s.write(lazily, func(b db.Batch) error { b.Put([]byte{db.ScrubKey}, place); return nil })
@@ -99,7 +99,7 @@ func (s *Store) hasGarbage(ctx context.Context, name string) (bool, error) {
 	if v.state.wantsBitmap() { // That repack prunes too.
 		return false, s.request(repackTask, name)
 	}
-	if v.state.hasLinks() {
+	if v.state.objects.HasLinks() {
 		return v.hasOwnGarbage()
 	}
 	dir, err := v.checkedGitDir()
@@ -113,4 +113,15 @@ func (s *Store) hasGarbage(ctx context.Context, name string) (bool, error) {
 	}
 	needed, err := strconv.ParseUint(output, 10, 64)
 	return err == nil && needed < stored, err
+}
+
+// hasOwnGarbage is hasGarbage for a fork with links, of which only its own packs count.
+func (v *View) hasOwnGarbage() (bool, error) {
+	own := v.state.unlinked()
+	ids, err := own.IDs()
+	if err != nil {
+		return false, err
+	}
+	unreached, err := v.beyondHistory(ids)
+	return len(unreached) > 0, err
 }

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/loop"
 	"quorate/internal/store/db"
+	"quorate/internal/store/purge"
 	"quorate/internal/store/space"
 )
 
@@ -91,12 +92,12 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 			}
 		}
 		if old.Diverged && c.published().Size().Objects > 0 {
-			if err := s.quarantine(c.r, c.was); err != nil {
+			if err := s.setAside(c.r, c.was); err != nil {
 				return err
 			}
 		}
 		c.r.pruning.spoil()
-		if c.storageID() == 0 && destroyedAStorageID(state) && s.mayHaveQuarantined(repo) {
+		if c.storageID() == 0 && purge.DestroyedAStorageID(state) && s.quarantine.MayHave(repo) {
 			c.purgeNow(&db.StoredPurge{}) // That copy may have missed the purge.
 		}
 		c.adopt(state.Meta)

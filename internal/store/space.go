@@ -91,7 +91,7 @@ func (s *Store) room() error {
 		return err
 	}
 	// Free bytes say nothing of inodes and quotas.
-	probe := s.path(tempDir, disk.UniqueName())
+	probe := s.path(disk.TempDir, disk.UniqueName())
 	defer os.Remove(probe)
 	if err := space.AsFull(os.WriteFile(probe, make([]byte, 4<<10), 0o600)); errors.Is(err, ErrFull) {
 		return err

@@ -81,7 +81,7 @@ func TestFoldsTogetherLeaveTheReserve(t *testing.T) {
 	n.leave(disk, testReserve+1<<20)
 	folded := 0
 	for _, repo := range repos {
-		if err := n.foldIf(repo, func(*repoState) bool { return true }); err == nil {
+		if err := n.foldIf(repo, always); err == nil {
 			folded++
 		} else {
 			require.ErrorIs(t, err, ErrFull)
@@ -185,7 +185,7 @@ func TestAFullDiskDeletesABranchAndPrunesWhatFilledIt(t *testing.T) {
 			meta := n.row(demo).State.Meta.CloneVT()
 			meta.PurgedMs = time.Now().UnixMilli()
 			n.propose(demo, &pb.Push{Op: pb.Op_OP_PRUNE}, &pb.Outcome{Meta: meta}, nil).commit()
-			require.NoError(t, errors.Join(n.repack(demo, n.purgeOf(demo)), n.purge(), n.measureSpace()))
+			require.NoError(t, errors.Join(n.repack(demo, n.purges.Of(demo)), n.purge(), n.measureSpace()))
 			require.True(t, n.Writable())
 			n.requireSound(demo)
 		})

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
 	"quorate/internal/loop"
+	"quorate/internal/store/disk"
 	"quorate/internal/store/staged"
 )
 
@@ -136,7 +137,7 @@ func (s *Store) Staged(ctx context.Context, repo string, described *pb.Pack) (io
 }
 
 func (s *Store) loadStaged() (err error) {
-	s.staged, err = staged.Open(staged.Options{Dir: s.path(stagedDir), Temp: s.temp, Files: s.objects, Space: &s.space}, s.unfinished)
+	s.staged, err = staged.Open(staged.Options{Dir: s.path(disk.StagedDir), Temp: s.temp, Files: s.objects, Space: &s.space}, s.unfinished)
 	return err
 }
 

@@ -10,12 +10,18 @@
 //	wal, db      the log, and the database that follows it
 //	refs         references, read from the database as they are needed
 //	objects      the way of an object from the log to a pack
-//	changelog    every move of a position, for the feed
 //	staged       large packs that no repository has yet
 //	ancestry     the commits that a push advertisement names
 //	gitdir       stock Git, in throw-away repositories
 //	maintenance  when background work runs
 //	disk, space  the file system, and how full it is
+//
+// These are its clients. Each sees only the Core that it declares, which the file of its name here provides:
+//
+//	changelog    the list of the disk's changes, for the feed
+//	forks        packs that a family of repositories shares
+//	purge        destroying what a repository has lost
+//	quarantine   what was set aside for an operator
 //
 // docs/storage.md has the layout.
 package store
@@ -44,8 +50,11 @@ import (
 	"quorate/internal/store/changelog"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/forks"
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
+	"quorate/internal/store/purge"
+	"quorate/internal/store/quarantine"
 	"quorate/internal/store/space"
 	"quorate/internal/store/staged"
 	"quorate/internal/store/wal"
@@ -73,7 +82,9 @@ type Store struct {
 	space      space.Meter
 	repos      *cache.Cache[string, *repo]
 	staged     *staged.Area
-	families   [familyLocks]family
+	purges     *purge.Purger
+	forks      *forks.Forks
+	quarantine *quarantine.Area
 	keeper     keeper
 	chores     *maintenance.Scheduler
 	changes    *changelog.Log
@@ -113,7 +124,7 @@ func Open(options Options) (*Store, error) {
 		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{},
 		graph: graph.NewCache(), browsing: browse.NewCache(memory.Browsing.Bytes()),
 	}
-	s.temp, s.disk = s.path(tempDir), disk.New(s.options.fs)
+	s.temp, s.disk = s.path(disk.TempDir), disk.New(s.options.fs)
 	s.objects = &objects.Shared{
 		Disk: s.disk, Log: logReader{s}, ZoneBytes: s.options.zoneBytes, Cache: pack.NewCache(memory.Objects.Bytes()),
 	}
@@ -137,7 +148,7 @@ func (s *Store) open() (err error) {
 	if err := s.checkStamp(); err != nil {
 		return err
 	}
-	s.lock, err = db.Lock(s.options.fs, s.path(databaseDir))
+	s.lock, err = db.Lock(s.options.fs, s.path(disk.DatabaseDir))
 	if err != nil {
 		return err
 	}
@@ -152,7 +163,8 @@ func (s *Store) open() (err error) {
 		s.space.Refusal = errReadOnly
 	}
 	s.db, err = db.Open(db.Options{
-		FS: s.options.fs, Dir: s.path(databaseDir), Lock: s.lock, Log: s.options.Log, ReadOnly: s.options.readOnly, Damaged: s.options.Damaged,
+		FS: s.options.fs, Dir: s.path(disk.DatabaseDir), Lock: s.lock, Log: s.options.Log,
+		ReadOnly: s.options.readOnly, Damaged: s.options.Damaged,
 	})
 	switch {
 	case errors.Is(err, db.ErrAbsent) && s.room() != nil:
@@ -167,7 +179,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.log, err = wal.Open(wal.Options{
-		Disk: s.disk, Dir: s.path(logDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
+		Disk: s.disk, Dir: s.path(disk.LogDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
 		Plain: s.syncsPlainly, Refusal: s.space.Refusal,
 	}, from)
 	if err != nil {
@@ -178,6 +190,7 @@ func (s *Store) open() (err error) {
 			return err
 		}
 	}
+	s.forks, s.quarantine = forks.New(forksCore{s}, s.purges), s.newQuarantine()
 	s.db.Serve()
 	return nil
 }

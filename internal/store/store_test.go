@@ -18,6 +18,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/disk"
 )
 
 func TestPushesAndTagsSurviveARestart(t *testing.T) {
@@ -368,7 +369,7 @@ func TestOpenRefusesANewerFormatAndAnotherCluster(t *testing.T) {
 	_, err := Open(Options{Dir: n.path(), Groups: testGroups + 1})
 	require.ErrorContains(t, err, "cluster of 4 groups")
 
-	require.NoError(t, os.WriteFile(n.path(stampFile), []byte("quorate store 3\nanything"), 0o600))
+	require.NoError(t, os.WriteFile(n.path(disk.StampFile), []byte("quorate store 3\nanything"), 0o600))
 	_, err = Open(n.options)
 	require.ErrorContains(t, err, "run a newer one")
 	require.NotErrorIs(t, err, ErrDiskDamaged)

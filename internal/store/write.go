@@ -275,12 +275,12 @@ func (s *Store) Drop(group uint32) error {
 		c := s.begin(r, b)
 		defer c.end()
 		if s.options.Superseded(group) && c.storageID() != 0 {
-			if err := s.quarantine(r, c.was); err != nil {
+			if err := s.setAside(r, c.was); err != nil {
 				return err
 			}
 		}
 		c.dropObjects(0)
-		pending := s.purgeOf(r.name)
+		pending := s.purges.Of(r.name)
 		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})
 		c.tableChange.Clear()
 		c.repoState = repoState{row: emptyRow(), tables: c.tables, objects: c.objects, era: c.era}

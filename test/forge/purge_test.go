@@ -13,7 +13,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/store"
+	"quorate/internal/store/quarantine"
 	"quorate/test/harness"
 )
 
@@ -163,7 +163,7 @@ func TestAPurgeReachesTheSetAsideDiskOfAFormerMember(t *testing.T) {
 	work.Git("push", "origin", "main")
 	c.Converge("app")
 	c.Stop("node3")
-	require.NoError(t, store.Quarantine(c.Process("node3").Data))
+	require.NoError(t, quarantine.SetDiskAside(c.Process("node3").Data))
 	c.Up("--nodes=4")
 	c.Quorate("nodes", "drain", "node3")
 	require.NotEmpty(t, l.traces(c))

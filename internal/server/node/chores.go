@@ -50,14 +50,14 @@ func (n *node) purgeOrphans(ctx context.Context, cluster router.Cluster) {
 		return state
 	}
 	for gap := orphanGap; wake.After(ctx, wake.OnBeat(gap)) == nil; {
-		if n.store.NothingSetAside() {
+		if n.store.Quarantine().Empty() {
 			gap = orphanGap
 			continue
 		}
 		began := time.Now()
-		err := n.store.PurgeOrphans(ctx, current)
+		err := n.store.Quarantine().PurgeOrphans(ctx, current)
 		if view := n.control.View(); err == nil && !slices.ContainsFunc(view.Configs(), view.Closed) {
-			err = n.store.ExpireDisks(ctx, current)
+			err = n.store.Quarantine().ExpireDisks(ctx, current)
 		}
 		gap = min(orphanGap+orphanRest*time.Since(began), expireGap)
 		if err != nil && ctx.Err() == nil {

@@ -38,6 +38,7 @@ import (
 	"quorate/internal/repair/copier"
 	"quorate/internal/staging"
 	"quorate/internal/store"
+	"quorate/internal/store/quarantine"
 	"quorate/internal/telemetry"
 	"quorate/internal/transport"
 	"quorate/internal/transport/streams"
@@ -126,7 +127,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 		switch {
 		case errors.Is(err, store.ErrDiskDamaged), errors.Is(err, errLost):
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
-			err = store.Quarantine(cfg.Data)
+			err = quarantine.SetDiskAside(cfg.Data)
 		case errors.Is(err, clustermap.ErrDiskDead), errors.Is(err, errRoomy):
 			err = nil
 		case errors.Is(err, store.ErrFull):

@@ -28,6 +28,9 @@ const (
 	overdueFailures = 2
 )
 
+// ErrOvertaken says that a repository changed under a chore, which left it as it was.
+var ErrOvertaken = errors.New("the repository changed meanwhile")
+
 // NotYet is the error of a chore that may not run for so long.
 type NotYet time.Duration
 

@@ -150,6 +150,9 @@ func (s Set) Where(keep func(Pack) bool) Set {
 	return s
 }
 
+// HasLinks reports whether any of the packs is another repository's.
+func (s Set) HasLinks() bool { return slices.ContainsFunc(s.Packs, Pack.Linked) }
+
 // Only returns a set of just those packs, with no recent objects.
 func (s Set) Only(packs ...Pack) Set {
 	s.Packs, s.recents = packs, recents{}

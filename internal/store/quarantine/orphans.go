@@ -1,4 +1,4 @@
-package store
+package quarantine
 
 import (
 	"bytes"
@@ -21,6 +21,9 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/jobs"
 	"quorate/internal/store/db"
+	"quorate/internal/store/disk"
+	"quorate/internal/store/maintenance"
+	"quorate/internal/store/purge"
 	"quorate/internal/store/wal"
 )
 
@@ -41,46 +44,47 @@ type purgeLevel struct {
 
 // doomedBy reports whether the copy may hold objects that were destroyed on the way to a state.
 func (v purgeLevel) doomedBy(now *pb.State) bool {
-	return now.GetMeta().GetPurgedMs() > v.purgedMs || destroyedAStorageID(now) && (v.storageID == 0 || v.storageID != now.Meta.StorageId)
+	return now.GetMeta().GetPurgedMs() > v.purgedMs ||
+		purge.DestroyedAStorageID(now) && (v.storageID == 0 || v.storageID != now.Meta.StorageId)
 }
 
 type census map[string]purgeLevel
 
-// NothingSetAside reports whether the quarantine is known to be empty.
-func (s *Store) NothingSetAside() bool {
-	asides, err := os.ReadDir(s.path(quarantineDir))
+// Empty reports whether the quarantine is known to be empty.
+func (a *Area) Empty() bool {
+	asides, err := os.ReadDir(a.path())
 	return err == nil && len(asides) == 0
 }
 
 // PurgeOrphans has the orphans purged whose repositories have been purged or pruned.
 // Current returns the cluster's state of one, or nil if it cannot tell now.
-func (s *Store) PurgeOrphans(ctx context.Context, current func(repo string) *pb.State) error {
-	asides, err := os.ReadDir(s.path(quarantineDir))
-	if s.options.readOnly {
+func (a *Area) PurgeOrphans(ctx context.Context, current func(repo string) *pb.State) error {
+	asides, err := os.ReadDir(a.path())
+	if a.ReadOnly {
 		return err
 	}
 	for _, aside := range asides {
-		dir := s.path(quarantineDir, aside.Name())
-		if isQuarantinedDisk(aside) {
-			err = errors.Join(err, s.purgeOrphansOnDisk(ctx, dir, current))
-		} else if name, unread := s.quarantinedRepo(aside); unread == nil {
-			err = errors.Join(err, s.purgeAmong(ctx, census{name: {}, protocol.FamilyOf(name): {}}, current))
+		dir := a.path(aside.Name())
+		if isDisk(aside) {
+			err = errors.Join(err, a.purgeOrphansOnDisk(ctx, dir, current))
+		} else if name, unread := a.repoOf(aside); unread == nil {
+			err = errors.Join(err, a.purgeAmong(ctx, census{name: {}, protocol.FamilyOf(name): {}}, current))
 		}
 	}
 	return err
 }
 
-func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func(string) *pb.State) error {
+func (a *Area) purgeOrphansOnDisk(ctx context.Context, dir string, current func(string) *pb.State) error {
 	repos, err := readCensus(dir)
 	saved := len(repos)
 	if errors.Is(err, fs.ErrNotExist) {
-		repos, err = s.takeCensus(ctx, dir)
+		repos, err = a.takeCensus(ctx, dir)
 		saved = -1
 	}
 	if err != nil {
 		return err
 	}
-	err = s.purgeAmong(ctx, repos, current)
+	err = a.purgeAmong(ctx, repos, current)
 	if len(repos) != saved {
 		err = errors.Join(err, repos.save(dir))
 	}
@@ -88,65 +92,31 @@ func (s *Store) purgeOrphansOnDisk(ctx context.Context, dir string, current func
 }
 
 // purgeAmong durably orders the purges that are due, and takes their names out of repos.
-func (s *Store) purgeAmong(ctx context.Context, repos census, current func(string) *pb.State) error {
+func (a *Area) purgeAmong(ctx context.Context, repos census, current func(string) *pb.State) error {
 	for name, copied := range repos {
-		row, err := s.Row(name)
+		row, err := a.Row(name)
 		err = cmp.Or(err, ctx.Err())
 		if err != nil {
 			return err
 		}
-		if row.State.Position > 0 || s.irreplaceable(name) || !copied.doomedBy(current(name)) {
+		if row.State.Position > 0 || a.irreplaceable(name) || !copied.doomedBy(current(name)) {
 			continue
 		}
-		err = s.update(name, durably, func(c *change) error {
-			if c.listed { // It has just come, and its bytes in the log are in use.
-				return errOvertaken
-			}
-			c.purgeNow(&db.StoredPurge{})
-			return nil
-		})
-		if err == nil {
+		if err := a.OrderPurge(name); err == nil {
 			delete(repos, name)
-		} else if !errors.Is(err, errOvertaken) {
+		} else if !errors.Is(err, maintenance.ErrOvertaken) {
 			return err
 		}
 	}
 	return nil
 }
 
-// quarantinedForks returns the forks in some families that have a copy under aside/. Nothing says whose
-// packs such a copy links to, so it goes with the destroyed objects of any relative.
-func (s *Store) quarantinedForks(families map[string]bool) (forks []string, _ error) {
-	if len(families) == 0 {
-		return nil, nil
-	}
-	asides, err := os.ReadDir(s.path(quarantineDir))
-	if err != nil {
-		return nil, err
-	}
-	for _, aside := range asides {
-		repos, err := s.heldIn(aside)
-		if isQuarantinedDisk(aside) && errors.Is(err, fs.ErrNotExist) {
-			repos, err = s.takeCensus(s.ctx, s.path(quarantineDir, aside.Name()))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for name := range repos {
-			if family := protocol.FamilyOf(name); name != family && families[family] {
-				forks = append(forks, name)
-			}
-		}
-	}
-	return forks, nil
-}
-
 // heldIn returns the repositories that a child of the quarantine is known to hold.
-func (s *Store) heldIn(aside fs.DirEntry) (census, error) {
-	if isQuarantinedDisk(aside) {
-		return readCensus(s.path(quarantineDir, aside.Name()))
+func (a *Area) heldIn(aside fs.DirEntry) (census, error) {
+	if isDisk(aside) {
+		return readCensus(a.path(aside.Name()))
 	}
-	name, err := s.quarantinedRepo(aside)
+	name, err := a.repoOf(aside)
 	return census{name: {}}, err
 }
 
@@ -170,14 +140,14 @@ func (repos census) save(dir string) error {
 		fmt.Fprintf(&text, censusLine, repos[name].storageID, repos[name].purgedMs, name)
 	}
 	path := filepath.Join(dir, censusFile)
-	if err := errors.Join(os.WriteFile(path+".new", text.Bytes(), 0o600), syncPath(path+".new")); err != nil {
+	if err := errors.Join(os.WriteFile(path+".new", text.Bytes(), 0o600), disk.SyncPath(path+".new")); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path) // If that is lost, work is only done again.
 }
 
 // takeCensus reads a disk's log and tables one by one, since its database may be why it was set aside.
-func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
+func (a *Area) takeCensus(ctx context.Context, dir string) (census, error) {
 	repos, positions, unfinished := census{}, map[string]uint64{}, census{}
 	note := func(key, value []byte) {
 		var stored db.StoredRow
@@ -192,10 +162,10 @@ func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
 			}
 		}
 	}
-	tables, err := fs.Glob(os.DirFS(dir), databaseDir+"/*.sst")
+	tables, err := fs.Glob(os.DirFS(dir), disk.DatabaseDir+"/*.sst")
 	for _, table := range tables {
 		if err := readTable(ctx, filepath.Join(dir, table), note); err != nil {
-			s.options.Log.Warn("cannot read all of a table that was set aside", "disk", dir, "table", table, "error", err)
+			a.Log.Warn("cannot read all of a table that was set aside", "disk", dir, "table", table, "error", err)
 		}
 	}
 	noteBatch := func(changes []byte) {
@@ -204,8 +174,8 @@ func (s *Store) takeCensus(ctx context.Context, dir string) (census, error) {
 			note(key, value)
 		}
 	}
-	err = errors.Join(err, s.options.Jobs.Run(ctx, jobs.Spec{Class: jobs.Maintenance}, func(ctx context.Context) error {
-		return wal.Batches(vfs.Default, filepath.Join(dir, logDir), func() error { return jobs.Yield(ctx) }, noteBatch)
+	err = errors.Join(err, a.Jobs.Run(ctx, jobs.Spec{Class: jobs.Maintenance}, func(ctx context.Context) error {
+		return wal.Batches(vfs.Default, filepath.Join(dir, disk.LogDir), func() error { return jobs.Yield(ctx) }, noteBatch)
 	}), ctx.Err())
 	maps.Copy(repos, unfinished)
 	return repos, err

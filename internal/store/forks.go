@@ -1,0 +1,102 @@
+package store
+
+import (
+	"time"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
+	"quorate/internal/store/forks"
+	"quorate/internal/store/objects"
+)
+
+// Link is forks.Forks.Link, if there is room.
+func (s *Store) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte, err error) {
+	if err := s.space.Admit(0); err != nil {
+		return false, nil, err
+	}
+	return s.forks.Link(repo, meta)
+}
+
+// unlinked returns the published objects that are not in linked packs.
+func (st *repoState) unlinked() objects.Set {
+	return st.published().Where(func(p objects.Pack) bool { return !p.Linked() })
+}
+
+// forksCore implements forks.Core.
+type forksCore struct{ *Store }
+
+func (s forksCore) Replica(name string) (forks.Replica, error) {
+	v, err := s.Read(name)
+	if err != nil {
+		return nil, err
+	}
+	return relative{v}, nil
+}
+
+func (s forksCore) PackAll(name string) {
+	_ = s.run("fold", name, func() error { return s.foldIf(name, always) })
+	_ = s.run("complete", name, func() error { return s.complete(s.ctx, name, objects.Pack.Thin) })
+}
+
+func (s forksCore) Enlist(name string) error {
+	return s.update(name, durably, func(c *change) error { c.ensureListed(); return nil })
+}
+
+func (s forksCore) AddLinks(name string, storageID uint64, inherited bool, link forks.Linker) error {
+	return s.update(name, durably, func(c *change) error {
+		if c.storageID() == storageID && c.published().Size().Objects > 0 {
+			return nil
+		}
+		packs, err := link(&c.objects, storageID, c.objectsOn(storageID).Packs)
+		for _, p := range packs {
+			p.BorrowedMs = time.Now().UnixMilli()
+			c.objectChange.AddPack(p)
+		}
+		if inherited {
+			c.inheritPurge()
+		}
+		c.r.pruning.spoil()
+		c.ensureListed() // The node may have left the group since.
+		return err
+	})
+}
+
+func (s forksCore) InheritPurge(name string) error {
+	return s.update(name, lazily, func(c *change) error { c.inheritPurge(); return nil })
+}
+
+func (c *change) inheritPurge() {
+	due := c.s.purges.Of(c.r.name)
+	c.purgeNow(&db.StoredPurge{Prune: true, Inherited: due == nil || due.Inherited || due.Moved})
+}
+
+func (s forksCore) PlanRelink(name string) error { return s.request(relinkTask, name) }
+func (s forksCore) Repack(name string) error     { return s.repackIfDue(name, always) }
+func (s forksCore) Unsound(name string)          { s.options.Unsound(name) }
+
+func always(*repoState) bool { return true }
+
+// relative implements forks.Replica.
+type relative struct{ *View }
+
+func (r relative) Name() string            { return r.r.name }
+func (r relative) Objects() objects.Set    { return r.state.objects }
+func (r relative) Published() objects.Set  { return r.state.published() }
+func (r relative) Tips() ([][]byte, error) { return r.state.tips() }
+func (r relative) Landmarks() [][]byte     { return r.state.ancestors.GetIds() }
+
+func (r relative) HeadTip() ([]byte, error) {
+	_, tip, err := r.state.headTip()
+	return tip, err
+}
+
+func (r relative) LinkPack(p objects.Pack, base string) error {
+	return objects.Link(r.r.folder.Base(p), base, r.linkForFork)
+}
+
+func (r relative) CopyThin(base string) error {
+	source := r.state.source()
+	source.Cache = pack.NewCache(privateCacheBytes)
+	return r.Published().Where(objects.Pack.Thin).WritePack(base, source)
+}

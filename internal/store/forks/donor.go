@@ -1,0 +1,159 @@
+package forks
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/store/maintenance"
+	"quorate/internal/store/objects"
+)
+
+const (
+	// maxCopiedBytes of a donor's objects that are in no pack of Git's are copied. More are packed first.
+	maxCopiedBytes = 64 << 10
+	// maxDonorsTried bounds the search for a donor among the forks of a parent that is gone.
+	maxDonorsTried = 16
+)
+
+// Donor is a relative whose objects a fork takes. It must be closed.
+type Donor struct {
+	Replica
+	forks *Forks
+	mark  uint64
+	// pruning says that a prune of it was due before it was read, so its packs may hold destroyed objects.
+	pruning bool
+}
+
+// Link gives a fork the objects of a relative, on meta's storage id, which need not be the published
+// one. It reports whether there was such a relative, and returns commits that the fork then has.
+func (f *Forks) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte, err error) {
+	from, err := f.DonorFor(repo, meta)
+	if from == nil {
+		return false, nil, err
+	}
+	defer from.Close()
+	if err := from.GiveTo(repo, meta.StorageId); err != nil {
+		return false, nil, err
+	}
+	commits, err = from.Tips()
+	return true, append(commits, from.Landmarks()...), err
+}
+
+// GiveTo durably lists links to the donor's objects on a storage id of a fork, unless that is published and has objects.
+func (d *Donor) GiveTo(repo string, storageID uint64) error {
+	// The row comes first, so that a purge finds the links that a failure or a crash leaves unlisted.
+	if err := d.forks.core.Enlist(repo); err != nil {
+		return err
+	}
+	return d.UnlessSearched(func() error { return d.forks.core.AddLinks(repo, storageID, d.pruning, d.LinkInto) })
+}
+
+// LinkInto makes durable links to all of the donor's objects, but for the packs that present has.
+func (d *Donor) LinkInto(set *objects.Set, storageID uint64, present []objects.Pack) (made []objects.Pack, _ error) {
+	add := func(origin, originName string, write func(base string) error) error {
+		p, err := set.NewPack(storageID, formatOf(d), write)
+		if err == nil {
+			p.Origin, p.OriginName = origin, originName
+			made = append(made, p)
+		}
+		return err
+	}
+	published := d.Published()
+	for _, p := range published.Packs {
+		origin, name := cmp.Or(p.Origin, d.Name()), cmp.Or(p.OriginName, p.Name)
+		if p.Thin() || slices.ContainsFunc(present, func(q objects.Pack) bool { return q.OriginName == name }) {
+			continue
+		}
+		if err := add(origin, name, func(base string) error { return d.LinkPack(p, base) }); err != nil {
+			return made, err
+		}
+	}
+	if published.Where(objects.Pack.Thin).Size().Objects > 0 {
+		err := add(d.Name(), "", d.CopyThin)
+		if errors.Is(err, git.ErrDamaged) { // It is the donor's damage, and not the fork's.
+			d.forks.core.Unsound(d.Name())
+			err = maintenance.ErrOvertaken
+		}
+		return made, err
+	}
+	return made, nil
+}
+
+// DonorFor returns the relative whose packs a new fork should link to, or nil.
+func (f *Forks) DonorFor(repo string, meta *pb.Meta) (*Donor, error) {
+	return f.donorFor(repo, meta, func(Replica) (bool, error) { return true, nil })
+}
+
+func (f *Forks) donorFor(repo string, meta *pb.Meta, suits func(Replica) (bool, error)) (*Donor, error) {
+	name, err := f.findDonor(repo, meta, suits)
+	if name == "" {
+		return nil, err
+	}
+	// Read the count of searches first. An earlier search has then made the prune due, and a later one changes the count.
+	mark := f.familyOf(repo).mark()
+	pruning := f.purges.Of(name).GetPrune()
+	r, err := f.core.Replica(name)
+	if err != nil {
+		return nil, err
+	}
+	if r.Published().Where(objects.Pack.Thin).Size().Bytes > maxCopiedBytes {
+		r.Close()
+		f.core.PackAll(name) // If that fails, as during a repack, those objects are copied.
+		r, err = f.core.Replica(name)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !canGive(r, repo, meta) {
+		r.Close()
+		return nil, maintenance.ErrOvertaken
+	}
+	return &Donor{r, f, mark, pruning}, nil
+}
+
+// findDonor tries the fork's parent, the head of its family, and then other forks.
+func (f *Forks) findDonor(repo string, meta *pb.Meta, suits func(Replica) (bool, error)) (found string, err error) {
+	family := protocol.FamilyOf(repo)
+	try := func(name string) bool {
+		var r Replica
+		r, err = f.core.Replica(name)
+		if err != nil {
+			return false
+		}
+		defer r.Close()
+		ok := canGive(r, repo, meta)
+		if ok {
+			ok, err = suits(r)
+		}
+		if ok {
+			found = name
+		}
+		return !ok && err == nil
+	}
+	if !try(meta.ForkOf) || family != meta.ForkOf && !try(family) {
+		return found, err
+	}
+	tried := 0
+	listing := f.core.Repos(family+"~", "", func(name string, row *pb.Row) bool {
+		if !protocol.IsFork(row.State.Meta) { // A purged one is none.
+			return true
+		}
+		tried++
+		return try(name) && tried < maxDonorsTried
+	})
+	return found, errors.Join(err, listing)
+}
+
+// canGive reports whether a fork may link to a replica's packs. It never takes back its own, which it may be destroying.
+func canGive(r Replica, fork string, meta *pb.Meta) bool {
+	return r.Name() != fork && !r.Row().Diverged && formatOf(r) == git.Format(meta.Format) &&
+		r.Published().Size().Objects > 0 && !linksTo(r, fork)
+}
+
+func linksTo(r Replica, origin string) bool {
+	return slices.ContainsFunc(r.Objects().Packs, func(p objects.Pack) bool { return p.Origin == origin })
+}

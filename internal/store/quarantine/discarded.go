@@ -1,0 +1,122 @@
+package quarantine
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/git"
+	"quorate/internal/git/stock"
+	"quorate/internal/store/disk"
+)
+
+// Replica is a repository whose recorded entry a reopening discards.
+type Replica struct {
+	Name  string
+	Entry *pb.Entry
+	// LayOut makes a bare repository of the published objects, whose references refs writes.
+	LayOut func(dir string, refs func(io.Writer) error) error
+	// OpenPack reads the pack of one of the entry's pushes, or returns replica.ErrNoPack.
+	OpenPack func(*pb.Push) (io.ReadCloser, error)
+}
+
+// KeepDiscarded makes a bare repository with the published objects and those of the entry, unless it has done so before.
+// What the entry's nth push would have put in refs/NAME is in refs/discarded/n/NAME.
+func (a *Area) KeepDiscarded(ctx context.Context, r Replica) error {
+	refs := discardedRefs(r.Entry)
+	if len(refs) == 0 {
+		return nil
+	}
+	suffix := fmt.Sprintf("-discarded-%x", r.Entry.Id[:8])
+	kept, err := os.ReadDir(a.path())
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(kept, func(child os.DirEntry) bool { return strings.HasSuffix(child.Name(), suffix) }) {
+		// The folder gets its name last, so a crash leaves all of it or none.
+		scratch, dir := filepath.Join(a.Dir, disk.TempDir, disk.UniqueName()), newPath(a.Dir, disk.NameOf(r.Name))+suffix
+		if err := a.fill(scratch, r.Name, func(dir string) error { return a.layOutDiscarded(ctx, dir, r, refs) }); err != nil {
+			return err
+		}
+		if err := os.Rename(scratch, dir); err != nil {
+			return errors.Join(err, os.RemoveAll(scratch))
+		}
+		a.Log.Warn("kept the objects of pushes that a reopening discards", "repo", r.Name, "path", dir)
+	}
+	return disk.SyncPath(a.path())
+}
+
+// discardedRefs names the values that an entry's accepted pushes sent. For a landing that is the pusher's own commit.
+func discardedRefs(entry *pb.Entry) (refs []*pb.Ref) {
+	for i, v := range entry.GetPushes() {
+		for _, u := range v.Push.Updates {
+			if v.Outcome.Verdict == pb.Verdict_ACCEPTED && len(u.New) > 0 {
+				refs = append(refs, &pb.Ref{Name: fmt.Sprintf("refs/discarded/%d/%s", i+1, strings.TrimPrefix(u.Ref, "refs/")), Id: u.New})
+			}
+		}
+	}
+	return refs
+}
+
+// layOutDiscarded goes on past damage, which would otherwise keep the repository closed for good.
+func (a *Area) layOutDiscarded(ctx context.Context, dir string, r Replica, refs []*pb.Ref) error {
+	err := r.LayOut(dir, func(file io.Writer) error {
+		w := bufio.NewWriter(file)
+		for _, ref := range refs {
+			fmt.Fprintf(w, "%x %s\n", ref.Id, ref.Name)
+		}
+		return w.Flush()
+	})
+	if err != nil && !errors.Is(err, git.ErrDamaged) {
+		return err
+	}
+	for i, voted := range r.Entry.Pushes {
+		if voted.Outcome.Verdict != pb.Verdict_ACCEPTED || voted.Push.Pack == nil {
+			continue
+		}
+		err := a.keepPack(ctx, dir, fmt.Sprintf("push-%d.pack", i+1), r, voted.Push)
+		if errors.Is(err, replica.ErrNoPack) || errors.Is(err, git.ErrDamaged) {
+			a.Log.Error("the pack of a discarded push is lost", "repo", r.Name, "push", protocol.PushID(voted.Push.Id), "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepPack adds a recorded push's objects to the repository in dir. If Git cannot take them in, the pack stays there as it was sent.
+func (a *Area) keepPack(ctx context.Context, dir, name string, r Replica, push *pb.Push) error {
+	sent, err := r.OpenPack(push)
+	if err != nil {
+		return err
+	}
+	defer sent.Close()
+	path := filepath.Join(dir, name)
+	if err := a.Disk.Create(path, func(file io.Writer) error {
+		_, err := io.Copy(file, sent)
+		return err
+	}); err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	cmd := stock.Git{Dir: dir}.Command(ctx, "index-pack", "--stdin", "--fix-thin")
+	cmd.Stdin = file
+	if err := stock.Run(cmd); err != nil {
+		a.Log.Warn("could not index the pack of a discarded push", "repo", r.Name, "file", name, "error", err)
+		return ctx.Err()
+	}
+	return os.Remove(path)
+}
