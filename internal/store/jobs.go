@@ -54,3 +54,10 @@ func (v *View) sourceFor(ctx context.Context) *pack.Source {
 	source.Meter = jobs.Meter(ctx)
 	return source
 }
+
+// forLongWork closes the view, and returns one that keeps only its own packs until release is called. Otherwise the packs
+// that a busy repository makes and replaces meanwhile would all stay on the disk. The caller must have pinned the repository.
+func (v *View) forLongWork() (_ *View, release func()) {
+	defer v.Close()
+	return v.of(v.state), v.r.folder.HoldPacks(v.state.objects.Packs)
+}

@@ -62,8 +62,8 @@ func (s *Store) mergeIn(ctx context.Context, name string) error {
 	defer r.unpin()
 	r.merging.Lock(ctx)
 	defer r.merging.Unlock()
-	v := r.view()
-	defer v.Close()
+	v, release := r.view().forLongWork()
+	defer release()
 	if inputs := v.state.mergeable(r.claimed); len(inputs) > 0 {
 		return v.rewrite(ctx, inputs)
 	}

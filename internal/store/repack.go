@@ -147,7 +147,8 @@ func (s *Store) repackIn(ctx context.Context, name string, purge *db.StoredPurge
 	if err != nil {
 		return err
 	}
-	defer v.Close()
+	v, release := v.forLongWork()
+	defer release()
 	if err := s.completePrune(ctx, v, purge, folded); err != nil {
 		return err
 	}

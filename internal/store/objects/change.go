@@ -61,7 +61,7 @@ type Retired struct {
 }
 
 // Held reports whether a reader may still need the pack.
-func (r Retired) Held() bool { return r.folder.heldBefore(r.version) }
+func (r Retired) Held() bool { return r.folder.holds(r) }
 
 // Remove deletes the pack's files.
 func (r Retired) Remove() { r.folder.shared.Remove(r.base) }

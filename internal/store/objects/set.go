@@ -50,6 +50,8 @@ type Folder struct {
 	mu sync.Mutex
 	// readers counts the holds on each version.
 	readers []readers
+	// heldPacks has what HoldPacks was given.
+	heldPacks []*[]Pack
 }
 
 type readers struct {
@@ -84,10 +86,24 @@ func (f *Folder) Release(version uint64) {
 	}
 }
 
-func (f *Folder) heldBefore(version uint64) bool {
+// HoldPacks keeps the files of only those packs, which the caller holds already. Hold keeps all that come later too.
+func (f *Folder) HoldPacks(packs []Pack) (release func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.readers) > 0 && f.readers[0].version < version
+	f.heldPacks = append(f.heldPacks, &packs)
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.heldPacks = slices.DeleteFunc(f.heldPacks, func(held *[]Pack) bool { return held == &packs })
+	}
+}
+
+func (f *Folder) holds(r Retired) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.readers) > 0 && f.readers[0].version < r.version || slices.ContainsFunc(f.heldPacks, func(held *[]Pack) bool {
+		return slices.ContainsFunc(*held, func(p Pack) bool { return f.Base(p) == r.base })
+	})
 }
 
 // Set is safe for concurrent use.
