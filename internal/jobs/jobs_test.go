@@ -7,11 +7,13 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -218,4 +220,28 @@ func TestAJobWhoseAskerHasLeftNeverStarts(t *testing.T) {
 	leave()
 	err := New(Options{}).Run(ctx, Spec{}, func(context.Context) error { return nil })
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestOneSubjectsTransfersTakeTurnsAndLeaveNothingBehind(t *testing.T) {
+	transfers := NewTransfers()
+	var sending sync.WaitGroup
+	var behind atomic.Int32
+	behind.Store(20)
+	// None ends before each has sent some megabytes.
+	for range behind.Load() {
+		sending.Go(func() {
+			transfer := transfers.Begin("repo", "bot")
+			defer transfer.End()
+			for sent, began := 0, time.Now(); behind.Load() > 0 && time.Since(began) < patience; sent++ {
+				assert.NoError(t, transfer.Sent(t.Context(), 1<<20))
+				if sent == 4 {
+					behind.Add(-1)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			assert.Zero(t, behind.Load())
+		})
+	}
+	sending.Wait()
+	require.Empty(t, transfers.scheduler.classes[Request].accounts.children)
 }

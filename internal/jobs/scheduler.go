@@ -8,6 +8,7 @@
 //	class.go      which jobs of a class run
 //	account.go    the fair order of repositories and subjects
 //	job.go        what a job's own code calls
+//	transfer.go   a gateway's sending of long answers
 //	mutex.go      a lock whose holder is not paused while others wait
 //
 // Invariants:
@@ -50,6 +51,8 @@ type Options struct {
 // Scheduler runs jobs. It is safe for concurrent use, and costs nothing while it has none.
 type Scheduler struct {
 	options Options
+	// alwaysYields has the jobs give way without a call of NotePush.
+	alwaysYields bool
 	// pushed is set by each push, and cleared by the next tick.
 	pushed atomic.Bool
 
@@ -162,7 +165,7 @@ func (s *Scheduler) tickWhileNeeded() {
 }
 
 func (s *Scheduler) adjust(now time.Time, delay time.Duration) {
-	if s.pushed.Swap(false) {
+	if s.pushed.Swap(false) || s.alwaysYields {
 		s.pushedAt = now
 	}
 	switch cores := float64(s.options.Cores); {

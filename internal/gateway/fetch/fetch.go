@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,7 @@ import (
 	"quorate/internal/git"
 	gitfetch "quorate/internal/git/fetch"
 	"quorate/internal/git/wire"
+	"quorate/internal/jobs"
 	"quorate/internal/reads"
 	"quorate/internal/reads/spool"
 )
@@ -40,6 +42,9 @@ var (
 	}, []string{"path"})
 	fetchesInMessages, fetchesOnStreams = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
 )
+
+// transfers is shared by the process, as its cores are. It is made after their number has been set.
+var transfers = sync.OnceValue(jobs.NewTransfers)
 
 var errNoPack = errors.New("a replica ended the negotiation without a pack")
 
@@ -193,9 +198,13 @@ func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, r
 		defer pack.Close()
 		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 		defer gateway.WriteBuffers.Put(piece)
+		transfer := transfers().Begin(s.Repo, s.Subject)
+		defer transfer.End()
 		err = pack.Each(s.Ctx, piece[:pieceBytes], func(data []byte) error {
-			_, err := s.Write(q.AppendPack(buffer[:0], data))
-			return err
+			if _, err := s.Write(q.AppendPack(buffer[:0], data)); err != nil {
+				return err
+			}
+			return transfer.Sent(s.Ctx, len(data))
 		})
 	}
 	if err == nil {

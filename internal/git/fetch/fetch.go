@@ -73,7 +73,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	if err != nil || answer.Unknown != nil {
 		return err
 	}
-	s.budget.Objects, s.sizes = budget.Objects, source
+	s.budget.Objects = budget.Objects
 	answer.Common = s.commitsAmong(rest.Haves)[len(answer.Unshallow):]
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
 		return err
@@ -81,7 +81,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	out := bounded{data: make([]byte, 0, usualPackBytes), room: budget.Bytes}
 	err = git.ErrLarge
 	if len(rest.Wants) <= budget.Objects {
-		err = s.selectAll(rest, refs)
+		err = s.selectSmall(source, rest, refs)
 	}
 	if err == nil {
 		_, err = pack.Assemble(&out, source, s.Selection)

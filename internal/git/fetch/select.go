@@ -14,9 +14,10 @@ import (
 const maxLikeTrees = 4
 
 const (
-	// unweighedFiles is how many new files a pack may have before their sizes are looked up. Most fetches have fewer.
+	// A new file is one with no former version. Most fetches have at most unweighedFiles, and their sizes are not looked up.
 	unweighedFiles = 16
-	// usualCompression is about how many times smaller a new file is in a pack.
+	// In a pack, a new file takes about usualFileBytes or more, and is usualCompression times smaller than it is.
+	usualFileBytes   = 2 << 10
 	usualCompression = 3
 )
 
@@ -46,9 +47,9 @@ type selector struct {
 	noTrees bool
 	// mayEnd says that the haves are a round of a negotiation which the answer may end, so not all need be acknowledged.
 	mayEnd bool
-	// sizes, unless nil, tells early that a pack will be over the budget's bytes. It weighs the files that have no former version.
-	sizes                  *pack.Source
-	newFiles, newFileBytes uint64
+	// newFiles is the chosen blobs that have no former version. Unless maxNewFiles is zero, more than that are over the budget.
+	newFiles    []git.ID
+	maxNewFiles int
 	// steps counts the commits walked, and treeBytes the trees read.
 	steps, treeBytes int
 }
@@ -83,7 +84,7 @@ func (s *selector) free() {
 	clear(s.outside)
 	*s = selector{
 		Selection: pack.Selection{IDs: s.IDs[:0], Former: s.Former}, walk: s.walk, chosen: s.chosen, held: s.held, outside: s.outside,
-		commits: s.commits[:0], blobs: s.blobs[:0], common: s.common[:0],
+		commits: s.commits[:0], blobs: s.blobs[:0], newFiles: s.newFiles[:0], common: s.common[:0],
 	}
 	selectors.Put(s)
 }
@@ -351,23 +352,32 @@ func (s *selector) blob(id git.ID, former []git.ID) error {
 	if isNew {
 		s.blobs = append(s.blobs, id)
 	}
-	if isNew && len(former) == 0 && s.sizes != nil {
-		return s.weigh(id)
+	if isNew && len(former) == 0 && s.maxNewFiles > 0 {
+		if s.newFiles = append(s.newFiles, id); len(s.newFiles) > s.maxNewFiles {
+			return git.ErrLarge
+		}
 	}
 	return err
 }
 
-// weigh returns git.ErrLarge once the new files are likely to fill the pack. A shallow clone of a large tree
-// then costs a few hundred lookups, and not a walk of the tree and a pack that is compressed only to be thrown away.
-func (s *selector) weigh(file git.ID) error {
-	if s.newFiles++; s.newFiles <= unweighedFiles {
-		return nil
+// selectSmall is selectAll for a pack that must fit the budget's bytes. It returns git.ErrLarge if the new files are likely
+// to fill that. So a shallow clone of a large tree does not walk it, and compress a pack only to throw that away.
+func (s *selector) selectSmall(source *pack.Source, request *pb.Fetch, refs Refs) error {
+	s.maxNewFiles = max(unweighedFiles, s.budget.Bytes/usualFileBytes)
+	if err := s.selectAll(request, refs); err != nil || len(s.newFiles) <= unweighedFiles {
+		return err
 	}
-	size, err := s.sizes.Size(file)
-	if s.newFileBytes += size; s.newFileBytes/usualCompression > uint64(s.budget.Bytes) {
-		return git.ErrLarge
+	var bytes uint64
+	for _, id := range s.newFiles {
+		size, err := source.Size(id)
+		if err != nil {
+			return err
+		}
+		if bytes += size; bytes/usualCompression > uint64(s.budget.Bytes) {
+			return git.ErrLarge
+		}
 	}
-	return err
+	return nil
 }
 
 func seekVersions(former []git.ID, trees []git.Cursor, now git.Entry) []git.ID {
