@@ -42,3 +42,6 @@ with their garbage. A purge now packs in process when that copy does not fit.
 
 Under 400 pushes a second to 200 repositories, three disks of 1 GB stopped at their reserve of 48 MB. Cleaning the log took them down to 20 MB
 for some seconds at a time. Purging half of the repositories then left 100 MB or more free on each.
+
+Reads still failed at the reserve, as stock Git needs a copy of the thin packs: 59 MB on a disk with 30 MB free. Making every such pack in process
+would not serve archives or blame, and holds about 400 bytes for each object. So the copy goes to memory first, and the node packs by itself only if that fails too.

@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
@@ -58,4 +60,21 @@ func TestAFullDiskReadsAFileThatIsTooLargeForTheHeap(t *testing.T) {
 	n.leave(disk, 0)
 	file := must(n.view(demo).source().Read(gittest.Hash(git.SHA1, gittest.Blob(content))))
 	require.True(t, string(file.Data) == content)
+}
+
+func TestADivergedReplicaTakesAnEntryWithoutItsObjectsAndIsThenPurged(t *testing.T) {
+	n, client, disk := onSmallDisk(t, Options{})
+	client.Commit("lost", "new", "lost")
+	lost := n.runHead(demo, client)
+	lost.checks = []replica.Checked{nil}
+	require.ErrorIs(t, lost.record(), replica.ErrRecheck)
+
+	n.leave(disk, testReserve/2)
+	require.NoError(t, n.MarkDiverged(demo))
+	lost.commit()
+	n.restart()
+	require.True(t, n.row(demo).Diverged)
+	require.ErrorIs(t, n.Verify(demo), git.ErrDamaged)
+	n.alter(demo, func(m *pb.Meta) { m.StorageId = 0 })
+	require.NoError(t, errors.Join(n.purge(), n.Verify(demo)))
 }

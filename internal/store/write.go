@@ -27,8 +27,9 @@ func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Chec
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
-		for _, v := range recorded.Entry.Pushes {
-			if err := s.admit(c.was, v.Push); err != nil {
+		for i, v := range recorded.Entry.Pushes {
+			withoutObjects := c.row.Diverged && (i >= len(checks) || checks[i] == nil) // A purge waits behind it.
+			if err := s.admit(c.was, v.Push); err != nil && !withoutObjects {
 				return err
 			}
 		}
@@ -101,7 +102,7 @@ func (c *change) takeIn(entry *pb.Entry, checks []replica.Checked) ([]*checked, 
 	for i, v := range entry.Pushes {
 		packs[i] = c.recordedPack(v.Push, i)
 		if i >= len(checks) || checks[i] == nil {
-			if v.Push.Pack != nil && len(protocol.AppliedUpdates(v)) > 0 {
+			if v.Push.Pack != nil && len(protocol.AppliedUpdates(v)) > 0 && !c.row.Diverged {
 				return nil, nil, replica.ErrRecheck
 			}
 			continue

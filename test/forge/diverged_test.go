@@ -1,6 +1,7 @@
 package forge_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -43,6 +44,39 @@ func TestARepositoryThatIsDamagedOnEveryReplicaCanBePurged(t *testing.T) {
 
 	c.Quorate("repo", "create", "app")
 	work.Git("push", "origin", "main")
+	c.Converge("app")
+	c.Quorate("verify", "app")
+}
+
+func TestARepositoryWhoseLastPushIsLostCanBePurged(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	c.Converge("app")
+	c.Stop("node2")
+	work.Commit("large", "large", noise(900<<10))
+	work.Git("push", "origin", "main")
+	harness.Eventually(t, func() error {
+		if packs, _ := filepath.Glob(filepath.Join(c.Dir, "node1/packs/*/*.pack")); len(packs) == 0 {
+			return errors.New("node1 has not published the push")
+		}
+		return nil
+	})
+	c.Stop("node1", "node3")
+	for _, pattern := range []string{"node1/packs/*/*.pack", "node1/staged/*"} {
+		paths, err := filepath.Glob(filepath.Join(c.Dir, pattern))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	c.Start("node1", "node2")
+
+	// Node 2 is needed for a majority, and nobody can give it the push.
+	c.Quorate("repo", "purge", "app", "--yes")
+	c.Quorate("repo", "create", "app")
+	work.Git("push", "origin", "main")
+	c.Start("node3")
 	c.Converge("app")
 	c.Quorate("verify", "app")
 }

@@ -57,9 +57,11 @@ type Coordinator struct {
 	sweeping bool
 	// unadopted is the id of the last entry that too few replicas could record again, as when its only pack is damaged.
 	unadopted []byte
-	moves     moves
-	claims    claimQueue
-	pace      pace
+	// packless is the id of the last such entry of whose packs every member lacked one.
+	packless []byte
+	moves    moves
+	claims   claimQueue
+	pace     pace
 }
 
 // New returns a coordinator that leads nothing until it is asked to.

@@ -92,6 +92,9 @@ func (e *proposal) question(node string) protocol.Body {
 func (e *proposal) expired() {
 	if e.origin == adopted {
 		e.repo.coordinator.unadopted = e.parcel.Entry.Id
+		if !slices.ContainsFunc(e.repo.term.config.Members, func(m *pb.Member) bool { return !slices.Contains(e.needPacks, m.Node) }) {
+			e.repo.coordinator.packless = e.parcel.Entry.Id
+		}
 	}
 	e.repo.term.end(pb.Why_NO_QUORUM)
 }

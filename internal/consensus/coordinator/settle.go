@@ -61,6 +61,9 @@ func (r *repo) settle() {
 			r.proceed()
 		case protocol.Discards(r.term.config, orphan):
 			r.discard(published, orphan.Entry)
+		case protocol.PrecedesReopening(r.term.config, orphan) && bytes.Equal(orphan.Entry.Id, r.coordinator.packless):
+			r.coordinator.Log.Error("an entry chosen at a reopening is discarded, as no survivor can read its pack", "repo", r.name)
+			r.discard(published, orphan.Entry)
 		default:
 			r.adopt(published, withPacks(orphan.Entry, answers))
 		}

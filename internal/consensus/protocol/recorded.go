@@ -27,7 +27,12 @@ func Newest(rows []*pb.Row) (published *pb.State, orphan *pb.Recorded) {
 // Discards reports whether an entry is from before the group's reopening, and the operator did not choose to apply it (rule 17).
 func Discards(c *pb.Config, recorded *pb.Recorded) bool {
 	chosen := func(id []byte) bool { return bytes.Equal(id, recorded.Entry.Id) }
-	return recorded.Epoch.GetVersion() < c.GetReopening().GetVersion() && !slices.ContainsFunc(c.Reopening.Applied, chosen)
+	return PrecedesReopening(c, recorded) && !slices.ContainsFunc(c.Reopening.Applied, chosen)
+}
+
+// PrecedesReopening reports whether an entry was last recorded before the group's reopening, and so has not committed since.
+func PrecedesReopening(c *pb.Config, recorded *pb.Recorded) bool {
+	return recorded.Epoch.GetVersion() < c.GetReopening().GetVersion()
 }
 
 // Reopened returns the first configuration of a group's next lineage. Applied has the ids of the entries that the operator chose.

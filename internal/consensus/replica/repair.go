@@ -133,7 +133,7 @@ func (p *repo) startRepair() {
 	case len(sources) == 0:
 		p.fruitless("", 1)
 		p.replica.repairs.Remove(p.name)
-	case (p.row.Diverged || p.repair.needSnapshot) && p.identified(p.nextSource(sources)):
+	case (p.row.Diverged && !p.awaitsPurge() || p.repair.needSnapshot) && p.identified(p.nextSource(sources)):
 		p.repair.pulling = true
 		p.replica.repairs.Run(p.name, repair.Copying, func() {
 			p.repair.pulling = false
@@ -187,7 +187,7 @@ func (p *repo) fruitless(source string, sources int) {
 
 func (p *repo) pull(source string, after uint64, maxBytes uint32, sources int) {
 	p.repair.pulling = true
-	pull := &pb.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited, MaxBytes: maxBytes}
+	pull := &pb.Pull{After: after, Known: p.known, Urgent: p.urgency() == repair.Awaited, MaxBytes: maxBytes, PurgeWaits: p.awaitsPurge()}
 	lineage := p.lineage
 	p.askSources(source, pull, func(source string, answer *pb.Message) {
 		switch pulled := answer.GetPulled(); {

@@ -45,6 +45,9 @@ func (p *repo) replay(o *offer, packs [][]byte) {
 		case err == nil:
 			o.checked = checked
 		case !hadPacks && len(o.Packs) > 0: // They came meanwhile.
+		case !unvoted && !o.unvoted() && p.givesUpOn(o):
+			p.markDiverged("a purge waits behind an entry that it cannot run: " + err.Error())
+			o.checked = make([]Checked, len(packs))
 		case errors.Is(err, ErrNoPack) && !o.committed && o.asker.Message != nil:
 			p.replica.refuse(o.takeAsker(), pb.Why_NEED_PACKS)
 		case unvoted && (errors.Is(err, errOutvoted) || errors.Is(err, errLacking)):

@@ -157,6 +157,8 @@ func (p *repo) receive(req request) {
 		if p.replica.believes(req) {
 			p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
 		}
+	case *pb.Message_PurgeWaits:
+		p.hearOfPurge()
 	case *pb.Message_Attest:
 		p.attest(req, body.Attest)
 	case *pb.Message_Dissent:

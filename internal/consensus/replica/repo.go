@@ -59,6 +59,7 @@ type repo struct {
 	// changedAt is when row last changed, or the replica last asked about its recorded entry.
 	changedAt time.Time
 	doubt     doubt
+	obstacle  obstacle
 	repair    repairState
 
 	usedAt time.Time

@@ -84,6 +84,9 @@ func parcelsAfter(v View, pull *pb.Pull) (*pb.Pulled, error) {
 	err := v.Entries(pull.After, func(e *pb.Entry) bool {
 		parcel := &pb.Parcel{Entry: e}
 		parcel.Packs, noPack = packsOf(v, e, nil)
+		if noPack != nil && pull.PurgeWaits {
+			parcel.Packs, noPack = make([][]byte, len(e.Pushes)), nil
+		}
 		pulled.Parcels, size = append(pulled.Parcels, parcel), size+parcel.SizeVT()
 		return noPack == nil && size < maxBytes && len(pulled.Parcels) < maxPulledEntries
 	})

@@ -23,7 +23,7 @@ type Store interface {
 	Promise(group uint32, epoch *pb.Epoch) error
 	// Record durably sets the recorded entry, with its packs. Its objects stay
 	// invisible, and what they rely on is not pruned. Checked has one item a
-	// push, nil where the push brings and needs no objects.
+	// push, nil where the push brings and needs no objects, or where a diverged replica does without them.
 	Record(repo string, recorded *pb.Recorded, checked []Checked) error
 	// Publish applies the entry that leads to state: its references and rewinds, its
 	// objects and the history. It drops the recorded entry, which may be

@@ -68,6 +68,9 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 	now := c.env.Now()
 	p := &pendingPush{client: c, group: c.group(c.cluster.Group(repo)), repo: repo, push: push, pack: pack, done: done, began: now, deadline: c.now().Add(protocol.TimeoutOf(push))}
 	p.lineage = c.cluster.Config(p.group.id).GetLineage()
+	if push.Op == pb.Op_OP_PURGE {
+		p.clearWay()
+	}
 	if known, ok := c.located.get(now, repo); ok && known.lineage == p.lineage {
 		p.since, p.seenSound = known.position, known.sound
 		p.attempt()

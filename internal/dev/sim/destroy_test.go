@@ -43,5 +43,55 @@ func (s *scene) purgeAfterARecordedEntry() {
 	s.jams = nil
 	s.a.start()
 	s.wait(5 * time.Second)
+	deleted := s.push(s.g1, &pb.Push{Op: pb.Op_OP_DELETE})
+	s.wait(3 * time.Second)
+	s.accepted(deleted)
 	s.takesPurge()
+}
+
+// loseTheLastPack leaves an acknowledged push recorded on A and B alone, neither of which can read its pack.
+func (s *scene) loseTheLastPack() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.jam(traffic{to: s.c}, traffic{kind: kind[*pb.Message_Publish]()})
+	s.accepted(s.pushX(s.g1, nil))
+	s.jams = nil
+	nodes := []*machine{s.a, s.b}
+	for _, node := range nodes {
+		node.process.kill()
+		node.process.muted, node.disk.everDamaged[0] = true, true
+		node.disk.alter(s.r, func(held *stored) { held.recordedPacks = nil })
+	}
+	for _, node := range nodes {
+		s.startWithControl(node)
+	}
+}
+
+func (s *scene) takesPurgeInTheEnd() {
+	answer := s.push(s.g1, &pb.Push{Op: pb.Op_OP_PURGE})
+	s.wait(12 * time.Second)
+	s.accepted(answer)
+}
+
+func (s *scene) purgeBehindALostPack() {
+	s.loseTheLastPack()
+	s.wait(20 * time.Second)
+	require.NotNil(s.t, s.a.disk.copyOf(s.r.name).row.Recorded, "without a purge, nothing is given up")
+	s.takesPurgeInTheEnd()
+}
+
+// Only A has published the entry, and has lost its objects since. B has never seen it, and C is down.
+func (s *scene) purgeBehindALostEntry() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.jam(traffic{to: s.b})
+	s.accepted(s.pushX(s.g1, nil))
+	s.wait(moment)
+	s.c.process.kill()
+	s.a.disk.everDamaged[0] = true
+	s.a.disk.alter(s.r, func(held *stored) { held.packs, held.storageIDs, held.damaged = nil, nil, true })
+	s.jams = nil
+	s.wait(10 * time.Second)
+	s.takesPurgeInTheEnd()
+	s.c.start()
 }

@@ -104,6 +104,8 @@ type disk struct {
 	identity
 	// everDamaged marks the repositories that may rightly be called diverged here.
 	everDamaged [maxRepos]bool
+	// purgeWaited is set once the node has been told that a purge waits. It may then take an entry without its objects.
+	purgeWaited bool
 	// verified marks those that have passed a full check.
 	verified [maxRepos]bool
 }
@@ -274,7 +276,12 @@ func (d *disk) takeIn(s *stored, e *pb.Entry, checks []replica.Checked) (brought
 		return brought, relied, nil, replica.ErrRecheck
 	}
 	for ref := range protocol.RefsSetBy(e) {
-		if !s.damaged && !held.plus(brought).covers(d.objects.find(ref.Id).reach()) {
+		switch {
+		case s.damaged || held.plus(brought).covers(d.objects.find(ref.Id).reach()):
+		case s.row.Diverged && d.purgeWaited:
+			s.damaged = true
+			d.counts["entries taken without their objects"]++
+		default:
 			d.failf("promise 1: %s writes entry %d without the objects of %s", d.name, e.Position, ref.Id)
 		}
 	}

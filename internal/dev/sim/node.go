@@ -194,6 +194,9 @@ func (p *process) receive(sender *machine, watermark *pb.Watermark, m *pb.Messag
 		return
 	}
 	p.hear(from, watermark, m)
+	if m.GetPurgeWaits() != nil {
+		p.disk.purgeWaited, p.disk.everDamaged[p.repoNamed(m.Repo).index] = true, true
+	}
 	if m.To != pb.Role_WITNESS && p.set != nil {
 		p.set.Receive(from, m)
 	}

@@ -85,6 +85,18 @@ func (s *scene) chosenEntry() {
 	require.Same(s.t, refused, s.r.head().refs[refX])
 }
 
+func (s *scene) chosenEntryWithoutItsPack() {
+	s.refuseBehindC()
+	lost := s.loseAAndB()
+	s.c.disk.alter(s.r, func(held *stored) { held.recordedPacks = nil })
+	s.startWithControl(s.c)
+	s.reopenOnC(lost, s.choose(lost, always)...)
+	s.r.discarded[string(s.r.chosen.Id)], s.r.chosen = true, nil
+	s.wait(10 * time.Second)
+	require.NotEmpty(s.t, s.c.disk.copyOf(s.r.name).aside)
+	s.takesPush()
+}
+
 // The operator asks for all that is listed, and the listing is empty.
 func (s *scene) recordedAfterTheListing() {
 	s.create(s.a)

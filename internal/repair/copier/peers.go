@@ -81,7 +81,13 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		if err != nil {
 			return err
 		}
-		add := func(entries []*pb.Entry) error { return p.store.AddHistory(repo, entries) }
+		add := func(to *pb.State, entries []*pb.Entry) error {
+			err := p.store.AddHistory(repo, entries)
+			if errors.Is(err, store.ErrFull) && bringsPurge(mine.GetState().GetMeta(), to.GetMeta()) {
+				return nil // The purge makes room, which is worth a gap in this replica's history.
+			}
+			return err
+		}
 		snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes})
 		if err != nil {
 			return err

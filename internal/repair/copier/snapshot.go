@@ -2,6 +2,7 @@ package copier
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"quorate/internal/consensus/protocol"
@@ -35,18 +36,18 @@ func sendSnapshot(snapshot *pb.Snapshot, send func(*pb.Snapshot) error) error {
 // history gathers a snapshot's entries: the chain since the last gap.
 type history struct {
 	// overflow takes a chain that has reached limit bytes and goes on.
-	overflow func([]*pb.Entry) error
+	overflow func(to *pb.State, chain []*pb.Entry) error
 	limit    int
 
 	chain []*pb.Entry
 	bytes int
 }
 
-func (h *history) add(entry *pb.Entry) (err error) {
+func (h *history) add(to *pb.State, entry *pb.Entry) (err error) {
 	if n := len(h.chain); n > 0 && !bytes.Equal(entry.Parent, h.chain[n-1].Id) {
 		h.chain, h.bytes = nil, 0
 	} else if h.bytes >= h.limit {
-		err = h.overflow(h.chain)
+		err = h.overflow(to, h.chain)
 		h.chain, h.bytes = nil, 0
 	}
 	h.chain, h.bytes = append(h.chain, entry), h.bytes+entry.SizeVT()
@@ -57,10 +58,10 @@ func (h *history) add(entry *pb.Entry) (err error) {
 func receiveSnapshot(next func() (*pb.Snapshot, error), h *history) (*pb.Snapshot, error) {
 	whole := &pb.Snapshot{}
 	if err := streams.Each(next, func(part *pb.Snapshot) (err error) {
-		whole.State, whole.Refs = part.State, append(whole.Refs, part.Refs...)
+		whole.State, whole.Refs = cmp.Or(part.State, whole.State), append(whole.Refs, part.Refs...)
 		whole.Rewinds = append(whole.Rewinds, part.Rewinds...)
 		for i := 0; err == nil && i < len(part.Entries); i++ {
-			err = h.add(part.Entries[i])
+			err = h.add(whole.State, part.Entries[i])
 			whole.Entries = h.chain
 		}
 		return err

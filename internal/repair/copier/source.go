@@ -71,6 +71,10 @@ func (s *Service) snapshot(at *streamspb.At, send func(*pb.Snapshot) error) erro
 		if err != nil {
 			return err
 		}
+		// The state comes first too, so that a replica with a full disk knows at once whether the snapshot brings a purge.
+		if err := send(&pb.Snapshot{State: snapshot.State}); err != nil {
+			return err
+		}
 		if err := view.History(at.Min, func(page []*pb.Entry) error { return send(&pb.Snapshot{Entries: page}) }); err != nil {
 			return err
 		}

@@ -224,6 +224,7 @@ type Message struct {
 	//	*Message_Surveyed
 	//	*Message_Lagging
 	//	*Message_SetAside
+	//	*Message_PurgeWaits
 	//	*Message_Attest
 	//	*Message_Attested
 	//	*Message_Restarted
@@ -621,6 +622,15 @@ func (x *Message) GetSetAside() *SetAside {
 	return nil
 }
 
+func (x *Message) GetPurgeWaits() *Done {
+	if x != nil {
+		if x, ok := x.Body.(*Message_PurgeWaits); ok {
+			return x.PurgeWaits
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAttest() *Publish {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Attest); ok {
@@ -824,6 +834,11 @@ type Message_SetAside struct {
 	SetAside *SetAside `protobuf:"bytes,90,opt,name=set_aside,json=setAside,proto3,oneof"`
 }
 
+type Message_PurgeWaits struct {
+	// A gateway tells the replicas that a purge of the repository has had no answer for a while.
+	PurgeWaits *Done `protobuf:"bytes,91,opt,name=purge_waits,json=purgeWaits,proto3,oneof"`
+}
+
 type Message_Attest struct {
 	// Attest names the asker's last entry. Attested names the entry in the
 	// answerer's history at that position, or its own last if that is earlier.
@@ -923,6 +938,8 @@ func (*Message_Surveyed) isMessage_Body() {}
 func (*Message_Lagging) isMessage_Body() {}
 
 func (*Message_SetAside) isMessage_Body() {}
+
+func (*Message_PurgeWaits) isMessage_Body() {}
 
 func (*Message_Attest) isMessage_Body() {}
 
@@ -3260,7 +3277,9 @@ type Pull struct {
 	// What the asker knows to be committed, in case the source does not.
 	Known *Publish `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
 	// The answer ends with the entry that reaches this size.
-	MaxBytes      uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// A purge waits for the asker, which takes entries even without their packs.
+	PurgeWaits    bool `protobuf:"varint,10,opt,name=purge_waits,json=purgeWaits,proto3" json:"purge_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3321,6 +3340,13 @@ func (x *Pull) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *Pull) GetPurgeWaits() bool {
+	if x != nil {
+		return x.PurgeWaits
+	}
+	return false
 }
 
 type Pulled struct {
@@ -4090,7 +4116,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\xcf\x12\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\x8a\x13\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -4132,7 +4158,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
 	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x125\n" +
 	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x129\n" +
-	"\tset_aside\x18Z \x01(\v2\x1a.quorate.protocol.SetAsideH\x00R\bsetAside\x123\n" +
+	"\tset_aside\x18Z \x01(\v2\x1a.quorate.protocol.SetAsideH\x00R\bsetAside\x129\n" +
+	"\vpurge_waits\x18[ \x01(\v2\x16.quorate.protocol.DoneH\x00R\n" +
+	"purgeWaits\x123\n" +
 	"\x06attest\x18< \x01(\v2\x19.quorate.protocol.PublishH\x00R\x06attest\x127\n" +
 	"\battested\x18= \x01(\v2\x19.quorate.protocol.PublishH\x00R\battested\x126\n" +
 	"\trestarted\x18d \x01(\v2\x16.quorate.protocol.DoneH\x00R\trestarted\x12B\n" +
@@ -4302,12 +4330,15 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\x82\x01\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xa3\x01\n" +
 	"\x04Pull\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12/\n" +
 	"\x05known\x18\x03 \x01(\v2\x19.quorate.protocol.PublishR\x05known\x12\x1b\n" +
-	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"u\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\x12\x1f\n" +
+	"\vpurge_waits\x18\n" +
+	" \x01(\bR\n" +
+	"purgeWaits\"u\n" +
 	"\x06Pulled\x122\n" +
 	"\aparcels\x18\x01 \x03(\v2\x18.quorate.protocol.ParcelR\aparcels\x127\n" +
 	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\"\t\n" +
@@ -4506,66 +4537,67 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	43, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	40, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
 	32, // 36: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	13, // 37: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
-	13, // 38: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
-	4,  // 39: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	46, // 40: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	49, // 41: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	50, // 42: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
-	54, // 43: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
-	1,  // 44: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	55, // 45: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14, // 46: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	23, // 47: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	56, // 48: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	57, // 49: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	56, // 50: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	58, // 51: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	59, // 52: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 53: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 54: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	18, // 55: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	19, // 56: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	20, // 57: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 58: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	60, // 59: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	4,  // 60: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	16, // 61: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	61, // 62: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	21, // 63: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	20, // 64: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	62, // 65: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	61, // 66: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 67: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 68: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	59, // 69: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 70: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	22, // 71: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	63, // 72: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	55, // 73: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	53, // 74: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	55, // 75: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	64, // 76: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	47, // 77: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
-	35, // 78: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 79: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 80: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 81: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	52, // 82: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	54, // 83: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	55, // 84: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	53, // 85: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	53, // 86: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	47, // 87: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	48, // 88: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	55, // 89: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	54, // 90: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
-	2,  // 91: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	4,  // 37: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Done
+	13, // 38: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
+	13, // 39: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
+	4,  // 40: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
+	46, // 41: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	49, // 42: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	50, // 43: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
+	54, // 44: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
+	1,  // 45: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	55, // 46: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14, // 47: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	23, // 48: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	56, // 49: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	57, // 50: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	56, // 51: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	58, // 52: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	59, // 53: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 54: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 55: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	18, // 56: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	19, // 57: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	20, // 58: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 59: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	60, // 60: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	4,  // 61: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	16, // 62: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	61, // 63: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	21, // 64: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	20, // 65: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	62, // 66: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	61, // 67: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 68: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 69: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	59, // 70: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 71: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	22, // 72: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	63, // 73: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	55, // 74: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	53, // 75: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	55, // 76: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	64, // 77: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	47, // 78: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	35, // 79: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	13, // 80: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 81: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 82: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	52, // 83: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
+	54, // 84: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	55, // 85: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	53, // 86: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	53, // 87: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	47, // 88: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	48, // 89: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	55, // 90: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	54, // 91: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	2,  // 92: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -4610,6 +4642,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Surveyed)(nil),
 		(*Message_Lagging)(nil),
 		(*Message_SetAside)(nil),
+		(*Message_PurgeWaits)(nil),
 		(*Message_Attest)(nil),
 		(*Message_Attested)(nil),
 		(*Message_Restarted)(nil),

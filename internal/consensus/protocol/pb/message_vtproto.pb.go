@@ -351,6 +351,15 @@ func (m *Message_SetAside) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_PurgeWaits) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_PurgeWaits)(nil)
+	}
+	r := new(Message_PurgeWaits)
+	r.PurgeWaits = m.PurgeWaits.CloneVT()
+	return r
+}
+
 func (m *Message_Attest) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Attest)(nil)
@@ -1347,6 +1356,7 @@ func (m *Pull) CloneVT() *Pull {
 	r.Urgent = m.Urgent
 	r.Known = m.Known.CloneVT()
 	r.MaxBytes = m.MaxBytes
+	r.PurgeWaits = m.PurgeWaits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2618,6 +2628,31 @@ func (this *Message_SetAside) EqualVT(thatIface isMessage_Body) bool {
 		}
 		if q == nil {
 			q = &SetAside{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Message_PurgeWaits) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_PurgeWaits)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PurgeWaits, that.PurgeWaits; p != q {
+		if p == nil {
+			p = &Done{}
+		}
+		if q == nil {
+			q = &Done{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -4016,6 +4051,9 @@ func (this *Pull) EqualVT(that *Pull) bool {
 	if !this.Known.EqualVT(that.Known) {
 		return false
 	}
+	if this.PurgeWaits != that.PurgeWaits {
+		return false
+	}
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
@@ -5301,6 +5339,27 @@ func (m *Message_SetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_PurgeWaits) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_PurgeWaits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PurgeWaits != nil {
+		size, err := m.PurgeWaits.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
 	}
 	return len(dAtA) - i, nil
 }
@@ -7640,6 +7699,16 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.PurgeWaits {
+		i--
+		if m.PurgeWaits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Known != nil {
 		size, err := m.Known.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8897,6 +8966,18 @@ func (m *Message_SetAside) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Message_PurgeWaits) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PurgeWaits != nil {
+		l = m.PurgeWaits.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Message_Restarted) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9828,6 +9909,9 @@ func (m *Pull) SizeVT() (n int) {
 	if m.Known != nil {
 		l = m.Known.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PurgeWaits {
+		n += 2
 	}
 	if m.MaxBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
@@ -11760,6 +11844,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_SetAside{SetAside: v}
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeWaits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_PurgeWaits); ok {
+				if err := oneof.PurgeWaits.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Done{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_PurgeWaits{PurgeWaits: v}
 			}
 			iNdEx = postIndex
 		case 100:
@@ -17084,6 +17209,26 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PurgeWaits = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)

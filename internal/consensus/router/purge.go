@@ -1,0 +1,37 @@
+package router
+
+import (
+	"time"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+const (
+	// purgeNoticeGap is how long a purge goes unanswered before the replicas are told, and again between notices.
+	purgeNoticeGap = time.Second
+	// purgeGrace is the time that the replicas get to clear a purge's way.
+	purgeGrace = 8 * time.Second
+)
+
+// clearWay keeps telling the replicas that a purge waits. They then take an entry that is in its way even without its objects (rule 13).
+func (p *pendingPush) clearWay() {
+	c, done, answered := p.client, p.done, false
+	p.deadline = p.deadline.Add(purgeGrace)
+	p.done = func(answer Answer) {
+		answered = true
+		done(answer)
+	}
+	var notify func()
+	notify = func() {
+		if answered {
+			return
+		}
+		m := c.message(pb.Role_REPLICA, p.repo, &pb.Message_PurgeWaits{PurgeWaits: &pb.Done{}})
+		for _, node := range protocol.NodesOf(c.cluster.Config(p.group.id)) {
+			c.env.Send(node, m)
+		}
+		c.env.After(purgeNoticeGap, notify)
+	}
+	c.env.After(purgeNoticeGap, notify)
+}
