@@ -107,7 +107,7 @@ type backupCommand struct {
 	transferFlags
 	Dest   string           `arg:"" type:"path" help:"The backup's folder."`
 	Prefix once             `help:"Save only names that start with this."`
-	Full   bool             `xor:"mode" help:"Replace each repository's bundles with one new one."`
+	Full   bool             `xor:"mode" help:"Save each repository afresh, in one new bundle."`
 	Quick  bool             `xor:"mode" help:"Check only the sizes of earlier bundles, and not their checksums."`
 	Keep   *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The folder remembers it."`
 }

@@ -126,6 +126,7 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
+	f.date(last)
 	m := manifest{Layout: manifestLayout, Description: now, Bundles: []bundle{}}
 	// After a prune the chain starts afresh, so that the destroyed objects leave the backup too.
 	if mode != Full && m.follows(last) && last.Pruned.Equal(now.Pruned) {

@@ -82,13 +82,10 @@ func (f folder) states(repo string) (states []manifest, _ error) {
 		return nil, err
 	}
 	for _, chain := range chains {
+		f.date(chain)
 		for i, b := range chain.Bundles {
-			if b.Saved.IsZero() { // An earlier release wrote it, at this time or before.
-				info, err := f.Stat(fileOf(repo, b.File))
-				if err != nil {
-					return nil, err
-				}
-				chain.Bundles[i].Saved = info.ModTime().UTC()
+			if b.Saved.IsZero() { // Its file is gone, and the later bundles need it.
+				break
 			}
 			state := chain
 			state.Bundles = chain.Bundles[:i+1]
@@ -96,6 +93,18 @@ func (f folder) states(repo string) (states []manifest, _ error) {
 		}
 	}
 	return states, nil
+}
+
+// date gives each of m's bundles that an earlier release wrote the time of its file. It was saved then or before.
+func (f folder) date(m manifest) {
+	for i, b := range m.Bundles {
+		if !b.Saved.IsZero() {
+			continue
+		}
+		if info, err := f.Stat(fileOf(m.Name, b.File)); err == nil {
+			m.Bundles[i].Saved = info.ModTime().UTC()
+		}
+	}
 }
 
 func (m manifest) lastBundle() bundle { return m.Bundles[len(m.Bundles)-1] }

@@ -27,7 +27,7 @@ const (
 	TransferHeader = "Quorate-Transfer"
 	// ImportSuffix ends the pusher's name in a push with that header.
 	ImportSuffix = auth.ImportSuffix
-	// TransferAsSelf, as that header's value in a Git request, leaves the suffix off.
+	// TransferAsSelf is the value of that header with which a Git request leaves the suffix off.
 	TransferAsSelf = "self"
 )
 
