@@ -60,7 +60,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 13 lets an entry hold up a purge", "consensus/router/push.go", "p.clearWay()", ""},
 	{"rule 13 does without objects though no purge waits", "consensus/replica/destroy.go", "return p.awaitsPurge() && (", "return ("},
 	{"rule 13 sends no entry without its packs", "consensus/replica/source.go", "noPack != nil && pull.PurgeWaits", "false"},
-	{"rule 17 waits for a chosen entry's lost pack", "consensus/coordinator/entry.go", "e.repo.coordinator.packless = e.parcel.Entry.Id", ""},
+	{"rule 17 waits for a lost pack", "consensus/coordinator/entry.go", "e.repo.coordinator.packless = e.parcel.Entry.Id", ""},
 	{"rule 13 clears a suspicion without a check", "consensus/replica/diverged.go", "return p.replica.Store.Verify(p.name)", "return nil"},
 	{"rule 13 applies no entry by its outcome", "consensus/replica/replay.go", "case !sound ||", "case true || !sound ||"},
 	{"rule 13 gives up a history on one peer's word", "consensus/replica/contradiction.go", "protocol.IsQuorum(p.replica.Map.Config(p.group.id), peers)", "len(peers) > 0"},
