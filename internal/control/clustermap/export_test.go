@@ -1,6 +1,9 @@
 package clustermap
 
-import "context"
+import (
+	"context"
+	"log/slog"
+)
 
 // OpenSharing opens a client that begins with c's view. Thousands of views would not fit in one process.
 func (c *Client) OpenSharing(ctx context.Context) (*Client, error) {
@@ -8,7 +11,7 @@ func (c *Client) OpenSharing(ctx context.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	other, err := newClient(Options{Endpoints: c.options.Endpoints, TLS: c.options.TLS})
+	other, err := newClient(Options{Endpoints: c.options.Endpoints, TLS: c.options.TLS, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,9 @@ import (
 const (
 	// AttemptTimeout is how long one member of etcd has to answer before the next is tried.
 	AttemptTimeout = 2 * time.Second
-	// maxSlowRounds bounds how often that doubles while every member is too slow. Each
+	// leastTries lets a request outlast a short stall of a lone member, as it would with three.
+	leastTries = 3
+	// maxSlowRounds bounds how often AttemptTimeout doubles while every member is too slow. Each
 	// try costs control a handshake, so a fleet in a hurry would keep it from catching up.
 	maxSlowRounds = 3
 	// returnGap is the least time for which a link stays away from a member that has failed it.
@@ -156,9 +158,9 @@ func kv(conn *grpc.ClientConn) etcd.KV {
 	return etcd.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
 }
 
-// Txn runs ops if the conditions hold, trying each member once. It may run twice.
+// Txn runs ops if the conditions hold, trying each member at least once. It may run twice.
 func (l *Link) Txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (reply *etcd.TxnResponse, err error) {
-	for range len(l.endpoints) {
+	for range max(len(l.endpoints), leastTries) {
 		var conn *grpc.ClientConn
 		conn, err = l.current()
 		if err != nil {

@@ -1,10 +1,20 @@
 package clustermap
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"quorate/internal/auth"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/config"
 )
 
 func TestTheClientsOfAFailedMemberGoToAllTheOthers(t *testing.T) {
@@ -41,4 +51,36 @@ func TestALinkReturnsToItsFirstChoiceOnlyIfThatAnswers(t *testing.T) {
 	require.Zero(t, l.at)
 	require.NotSame(t, away, l.conn)
 	eventually(t, "answering", answers)
+}
+
+// stalling does not answer its first request.
+type stalling struct {
+	etcdserverpb.UnimplementedKVServer
+	stalled atomic.Bool
+}
+
+func (s *stalling) Txn(ctx context.Context, _ *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	if !s.stalled.Swap(true) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &etcdserverpb.TxnResponse{}, nil
+}
+
+func TestARequestOutlastsAStallOfALoneMember(t *testing.T) {
+	t.Parallel()
+	dialling, err := DialTLS(&config.Process{Name: "control1", TLS: authtest.NewCA(t).Files("control1", auth.Control)})
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(dialling)))
+	etcdserverpb.RegisterKVServer(server, &stalling{})
+	go func() { _ = server.Serve(listener) }() // It ends with Stop.
+	defer server.Stop()
+
+	l, err := newLink([]string{listener.Addr().String()}, dialling)
+	require.NoError(t, err)
+	defer l.close()
+	_, err = l.Txn(t.Context(), nil)
+	require.NoError(t, err)
 }
