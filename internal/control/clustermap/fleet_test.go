@@ -58,25 +58,22 @@ type stubFleet struct {
 	busy atomic.Bool
 }
 
-// BenchmarkFleet measures what the three controls cost together. Run it with -benchtime 1x.
+// BenchmarkFleet measures what the three controls cost together. Run it with -v -benchtime 1x.
 func BenchmarkFleet(b *testing.B) {
 	f := newStubFleet(b)
 	f.place(*fleetNodes, 16384)
 	time.Sleep(10 * time.Second)
-	f.measure("no-nodes", *fleetWindow/4)
+	f.measure("no nodes", *fleetWindow/4)
 	var stubs sync.WaitGroup
 	b.Cleanup(stubs.Wait)
 	for _, node := range f.client.View().Nodes() {
-		c, err := f.client.OpenSharing(b.Context())
+		c, err := f.client.OpenSharing()
 		require.NoError(b, err)
 		stubs.Go(func() { f.runStub(c, node) })
 		time.Sleep(3 * time.Millisecond)
 	}
 	time.Sleep(15 * time.Second)
 	f.measure("idle", *fleetWindow)
-	f.busy.Store(true)
-	f.measure("busy", *fleetWindow/4)
-	f.busy.Store(false)
 	for i := range f.controls {
 		f.stop(i)
 	}
@@ -85,6 +82,8 @@ func BenchmarkFleet(b *testing.B) {
 		time.Sleep(time.Duration(i) * 10 * time.Second)
 	}
 	f.measure("restarted", *fleetWindow)
+	f.busy.Store(true)
+	f.measure("busy", *fleetWindow/4)
 }
 
 func newStubFleet(b *testing.B) *stubFleet {
@@ -163,7 +162,7 @@ func (f *stubFleet) place(nodes, groups int) {
 		}, time.Minute, time.Second)
 	}
 	require.NoError(f.b, f.client.Ready(f.b.Context()))
-	f.b.ReportMetric(float64(len(f.client.View().Snapshot())), "map-bytes")
+	f.b.Logf("the map has %d bytes", len(f.client.View().Snapshot()))
 }
 
 func (f *stubFleet) runStub(c *clustermap.Client, node *clustermap.Node) {
@@ -183,7 +182,7 @@ func (f *stubFleet) runStub(c *clustermap.Client, node *clustermap.Node) {
 	}
 }
 
-// totals returns the counts so far, by their units.
+// totals returns the counts so far.
 func (f *stubFleet) totals() map[string]float64 {
 	var revision int64
 	require.Eventually(f.b, func() bool {
@@ -197,18 +196,19 @@ func (f *stubFleet) totals() map[string]float64 {
 		stat, statErr := process.Stat()
 		io, ioErr := process.IO()
 		require.NoError(f.b, cmp.Or(statErr, ioErr))
-		totals["cpu-ms"] += 1000 * stat.CPUTime()
-		totals["disk-kB"] += float64(io.WriteBytes) / 1000
-		totals["read-kB"] += float64(io.RChar) / 1000
+		totals["ms"] += 1000 * stat.CPUTime()
+		totals["disk"] += float64(io.WriteBytes) / 1000
+		totals["read"] += float64(io.RChar) / 1000
 	}
 	return totals
 }
 
+// measure logs what the controls use in a second, and how many files each then has open.
 func (f *stubFleet) measure(state string, window time.Duration) {
-	before := f.totals()
+	rates := f.totals()
 	time.Sleep(window)
 	for unit, total := range f.totals() {
-		f.b.ReportMetric((total-before[unit])/window.Seconds(), state+"-"+unit+"/s")
+		rates[unit] = (total - rates[unit]) / window.Seconds()
 	}
 	var files []int
 	for _, cmd := range f.controls {
@@ -216,5 +216,6 @@ func (f *stubFleet) measure(state string, window time.Duration) {
 		require.NoError(f.b, err)
 		files = append(files, len(open))
 	}
-	f.b.Logf("%s: the controls have %v files open", state, files)
+	f.b.Logf("%s: %.0f ms, %.0f writes, %.0f kB read, %.0f kB to disk; open files %v",
+		state, rates["ms"], rates["writes"], rates["read"], rates["disk"], files)
 }

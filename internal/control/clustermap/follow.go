@@ -81,16 +81,18 @@ type agreement struct {
 	head head
 }
 
-// agree compares the client's rows with control's, unless neither has changed since it last did.
-// A slow control would otherwise have a whole fleet load every row, again and again. It needs syncing.
+// agree compares the client's rows with control's, unless their digests are equal or neither has changed since it last did.
+// A restart or a slow control would otherwise have a whole fleet load every row, again and again. It needs syncing.
 func (c *Client) agree(ctx context.Context) (Loaded, error) {
 	known := c.View()
-	if c.agreed.view == known {
-		found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey), etcd.OpGet(HeadKey))
+	if known.Cluster() != nil {
+		found, revision, err := c.link.Get(ctx, etcd.OpGet(TermKey), etcd.OpGet(HeadKey), etcd.OpGet(DigestKey))
 		if err != nil {
 			return Loaded{}, err
 		}
-		if term, _ := First(found[0]); headOf(found[1]) == c.agreed.head {
+		term, _ := First(found[0])
+		now := agreement{known, headOf(found[1])}
+		if digest, written := First(found[2]); now == c.agreed || string(digest) == known.Digest() && written >= now.head.revision {
 			return Loaded{revision: revision, Term: string(term)}, nil
 		}
 	}

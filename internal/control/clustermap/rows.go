@@ -22,6 +22,8 @@ const (
 	HeadKey = "/quorate/head"
 	// CheckpointKey holds a Snapshot, which is exact unless headKey was written later.
 	CheckpointKey = "/quorate/checkpoint"
+	// DigestKey holds the rows' View.Digest. It is written with the checkpoint, and is exact in the same way.
+	DigestKey = "/quorate/digest"
 	// PlanKey is the planner's heartbeat, and says what it is doing.
 	PlanKey     = "/quorate/plan"
 	ReportKeys  = "/quorate/report/"

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"quorate/internal/consensus/protocol"
 	pb "quorate/internal/consensus/protocol/pb"
 )
@@ -45,6 +47,8 @@ type View struct {
 	reopenings uint64
 	// nodes counts the nodes' rows, and moves the groups that are moving.
 	nodes, moves int
+	// digest is the sum of the rows' hashes.
+	digest uint64
 }
 
 // Cluster returns the cluster's settings, or nil before the first placement.
@@ -125,9 +129,11 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 	maps.Copy(next.rows, v.rows)
 	var taken []*Row
 	for _, row := range rows {
-		if old := next.Like(row); old.GetVersion() > row.Version || old.EqualVT(row) {
+		old := next.Like(row)
+		if old.GetVersion() > row.Version || old.EqualVT(row) {
 			continue
 		}
+		next.digest += hashOf(row) - hashOf(old)
 		taken = append(taken, row)
 		if row.Config == nil {
 			next.setRow(row)
@@ -137,6 +143,16 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 	}
 	return next, taken
 }
+
+func hashOf(row *Row) uint64 {
+	if row == nil {
+		return 0
+	}
+	return xxhash.Sum64String(encode(row))
+}
+
+// Digest is the same for views with the same rows.
+func (v *View) Digest() string { return strconv.FormatUint(v.digest, 36) }
 
 func (v *View) setRow(row *Row) {
 	if row.Node != nil && v.rows[row.Key] == nil {

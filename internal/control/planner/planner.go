@@ -265,14 +265,14 @@ func (p *planner) move(ctx context.Context, view *clustermap.View) error {
 
 // keepCheckpoint writes a checkpoint whenever the rows have changed and come to rest.
 func (p *planner) keepCheckpoint(ctx context.Context) error {
-	var before, tried int64
+	var before int64
 	for wake.After(ctx, beatEvery) == nil {
-		found, _, err := p.Link().Get(ctx, etcd.OpGet(clustermap.HeadKey), etcd.OpGet(clustermap.CheckpointKey, etcd.WithKeysOnly()))
+		found, _, err := p.Link().Get(ctx, etcd.OpGet(clustermap.HeadKey), etcd.OpGet(clustermap.DigestKey))
 		if err != nil {
 			return err
 		}
 		_, head := clustermap.First(found[0])
-		if _, written := clustermap.First(found[1]); written < head && head == before && head != tried && p.View().Cluster() != nil {
+		if _, written := clustermap.First(found[1]); written < head && head == before && p.View().Cluster() != nil {
 			at, err := p.Link().Load(ctx)
 			if err == nil {
 				_, err = p.Link().Txn(ctx, at.Current(), checkpoint(at.View)...)
@@ -280,17 +280,17 @@ func (p *planner) keepCheckpoint(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			tried = head
 		}
 		before = head
 	}
 	return ctx.Err()
 }
 
-// checkpoint returns the write of a checkpoint, unless etcd would refuse its size.
+// checkpoint returns the writes of a view's digest and, unless etcd would refuse its size, of the view.
 func checkpoint(view *clustermap.View) []etcd.Op {
+	ops := []etcd.Op{etcd.OpPut(clustermap.DigestKey, view.Digest())}
 	if data := view.Snapshot(); len(data) < 1<<20 {
-		return []etcd.Op{etcd.OpPut(clustermap.CheckpointKey, string(data))}
+		ops = append(ops, etcd.OpPut(clustermap.CheckpointKey, string(data)))
 	}
-	return nil
+	return ops
 }
