@@ -7,7 +7,9 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -135,9 +137,9 @@ func (p *planner) reigning() etcd.Cmp {
 func (p *planner) beat(ctx context.Context, revision int64) error {
 	for wake.After(ctx, beatEvery) == nil {
 		h := heartbeat{Planner: p.config.Name, Silent: map[string]int{}}
-		for _, n := range p.View().Nodes() {
-			if c := p.condition(n.Info.Name); !c.up {
-				h.Silent[n.Info.Name] = int(c.silence.Seconds())
+		for name, c := range p.conditions(p.View()) {
+			if !c.up {
+				h.Silent[name] = int(c.silence.Seconds())
 			}
 		}
 		reply, err := p.Link().Txn(ctx, clustermap.Unchanged(clustermap.PlanKey, revision), h.put())
@@ -178,10 +180,22 @@ func (p *planner) condition(node string) condition {
 	return condition{up: time.Since(h.at) < quietFor, silence: max(0, time.Since(h.at)), usage: h.usage}
 }
 
+// conditions yields those of the nodes that have not been removed. It does not sort them, since it runs every second.
+func (p *planner) conditions(view *clustermap.View) iter.Seq2[string, condition] {
+	return func(yield func(string, condition) bool) {
+		for name, row := range view.Under(clustermap.NodeRows) {
+			if row.Node.State != clustermap.State_REMOVED && !yield(name, p.condition(name)) {
+				return
+			}
+		}
+	}
+}
+
 // situation is all that a plan depends on, so that an idle cluster is not planned again.
 type situation struct {
-	view  *clustermap.View
-	nodes []standing
+	view    *clustermap.View
+	nodes   map[string]standing
+	anyDown bool
 }
 
 type standing struct {
@@ -190,13 +204,13 @@ type standing struct {
 }
 
 func (p *planner) situation() situation {
-	s := situation{view: p.View()}
+	s := situation{view: p.View(), nodes: map[string]standing{}}
 	grace := time.Duration(s.view.Cluster().GetGraceSeconds()) * time.Second
-	for _, n := range s.view.Nodes() {
-		c := p.condition(n.Info.Name)
-		s.nodes = append(s.nodes, standing{
+	for name, c := range p.conditions(s.view) {
+		s.anyDown = s.anyDown || !c.up
+		s.nodes[name] = standing{
 			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.usage.GetReopenings(),
-		})
+		}
 	}
 	return s
 }
@@ -212,9 +226,9 @@ func (p *planner) plan(ctx context.Context) error {
 			err = p.bootstrap(ctx)
 		case now.view.Recovery().GetWaiting():
 			err = p.finishRecovery(ctx)
-		case slices.ContainsFunc(now.nodes, func(s standing) bool { return !s.up }) && time.Since(p.began) < quietFor/2:
+		case now.anyDown && time.Since(p.began) < quietFor/2:
 			// A plan for the few that have reported so far would only be undone.
-		case now.view != last.view || !slices.Equal(now.nodes, last.nodes):
+		case now.view != last.view || !maps.Equal(now.nodes, last.nodes):
 			last, err = now, p.move(ctx, now.view)
 		}
 		if err != nil {
