@@ -78,6 +78,9 @@ func printStatus(w io.Writer, s *types.Status) {
 	if len(full) > 0 {
 		fmt.Fprintf(w, "  nearly full\t%s\n", report.Few(full))
 	}
+	if drained := s.Drained(); len(drained) > 0 {
+		fmt.Fprintf(w, "  drained\t%s\n", report.Few(drained))
+	}
 	printSlow(w, s.Nodes)
 	fmt.Fprintf(w, "Groups\t%d of %d replicas each; %d moving, %d waiting\n", s.Groups.Total, s.Settings.Replicas, s.Groups.Moving, s.Groups.Waiting)
 	if s.ControlUp {
@@ -98,7 +101,8 @@ func printRepositories(w io.Writer, s *types.Status) {
 		fmt.Fprintln(w, "Repositories\tunknown")
 		return
 	}
-	fmt.Fprintf(w, "Repositories\t%d; %d unavailable, %d refusing pushes, %d with too few copies\n", r.Total, r.Unavailable, r.Unwritable, r.Short)
+	fmt.Fprintf(w, "Repositories\t%d; %d refusing pushes, %d refusing reads too, %d with too few copies\n",
+		r.Total, r.RefusingPushes(), r.Unavailable, r.Short)
 	for _, busy := range s.Busiest[:min(len(s.Busiest), shownBusiest)] {
 		fmt.Fprintf(w, "  busy\t%s: %d requests in the last 1 to 2 minutes\n", busy.Repo, busy.Requests)
 	}
@@ -108,8 +112,9 @@ func printRepositories(w io.Writer, s *types.Status) {
 func printSlow(w io.Writer, nodes []types.NodeStatus) {
 	byCause, isSlow := map[string][]string{}, map[string]bool{}
 	for _, n := range nodes {
+		isSlow[n.Name] = n.Slow != "" || n.Stale > 0 // Repair delays a node's answers, which is no fault of its links.
 		if n.Slow != "" {
-			byCause[n.Slow], isSlow[n.Name] = append(byCause[n.Slow], n.Name), true
+			byCause[n.Slow] = append(byCause[n.Slow], n.Name)
 		}
 	}
 	for _, n := range nodes {

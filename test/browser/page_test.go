@@ -7,8 +7,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -16,9 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
-	"quorate/internal/auth/authtest"
 	"quorate/internal/gateway/activity"
-	"quorate/internal/gateway/statuspage"
 	"quorate/test/harness"
 )
 
@@ -66,16 +62,7 @@ func TestAPageWhoseGatewayHangsStopsSayingHealthy(t *testing.T) {
 }
 
 func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
-	access, admin := authtest.NewAccess(t)
-	mux := http.NewServeMux()
-	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.Handle("/", statuspage.New(statuspage.Options{
-		Gateway: "gateway7", Access: access, Activity: tenBusyMinutes(),
-		Status: func(context.Context) *types.Status { return fleet() },
-	}))
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	tab := open(t, server.URL, admin.Secret)
+	tab := servePage(t, tenBusyMinutes(), func(context.Context) *types.Status { return fleet() })
 	tab.await("#totals", "1,098 of 1,100")
 	tab.await("#zones", "<b>west</b>")
 	tab.await("#repair", "4,800")

@@ -50,7 +50,7 @@ type Options struct {
 	Gateway  string
 	Activity *activity.Tally
 	Access   *auth.Access
-	// Status asks every process now, and takes a few seconds at most.
+	// Status asks the cluster now, and takes a few seconds at most.
 	Status func(context.Context) *types.Status
 }
 

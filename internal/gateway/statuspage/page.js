@@ -1,4 +1,4 @@
-// Fetches the page again every few seconds while it is in view, and swaps in the parts that changed.
+// Fetches the page again every few seconds while it is in view, and shows what changed.
 // The verdict is withdrawn, in the page and in its title, whenever it may be out of date.
 "use strict";
 
@@ -9,21 +9,27 @@ const probeGapMs = 1000;
 const probeTimeoutMs = 1500;
 // A page that is this old is overdue, whatever the cause.
 const overdueMs = pauseMs + 3000;
-const parts = "main > [id], .row > [id]";
 const trouble = document.getElementById("trouble");
 let shownAt = Date.now();
 let refreshing = false;
 
+// Changes only what differs, so that what the reader has selected, scrolled or opened stays as it is, and no part need stand still.
+function update(old, fresh) {
+  if (old.isEqualNode(fresh)) return;
+  if (old.nodeName !== fresh.nodeName || old.id !== fresh.id) return old.replaceWith(fresh);
+  if (old.nodeType === Node.TEXT_NODE) return old.replaceData(0, old.length, fresh.data);
+  if (old.open) fresh.open = true;
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  const children = [...fresh.childNodes];
+  while (old.childNodes.length > children.length) old.lastChild.remove();
+  [...old.childNodes].forEach((child) => update(child, children.shift()));
+  old.append(...children);
+}
+
 function show(fresh) {
   document.title = fresh.title;
-  for (const open of document.querySelectorAll("details[open]")) {
-    fresh.getElementById(open.id)?.setAttribute("open", "");
-  }
-  for (const part of fresh.querySelectorAll(parts)) {
-    const old = document.getElementById(part.id);
-    const beingCopied = part.id !== "health" && !getSelection().isCollapsed && getSelection().containsNode(old, true);
-    if (!old.isEqualNode(part) && !beingCopied) old.replaceWith(part);
-  }
+  update(document.querySelector("main"), fresh.querySelector("main"));
   shownAt = Date.now();
   trouble.hidden = true;
 }

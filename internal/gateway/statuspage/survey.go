@@ -8,7 +8,7 @@ import (
 	"quorate/internal/api/types"
 )
 
-// A survey has every node compare itself with its peers, so larger clusters are asked less often.
+// A survey reads every node's report, so larger clusters are asked less often.
 const (
 	leastInterval   = 5 * time.Second
 	intervalPerNode = 30 * time.Millisecond

@@ -1,0 +1,14 @@
+package types
+
+// RefusingPushes counts the repositories that refuse pushes, whether or not they refuse reads too.
+func (r Repositories) RefusingPushes() int { return r.Unavailable + r.Unwritable }
+
+// Drained names the nodes whose drain is finished.
+func (s *Status) Drained() (names []string) {
+	for _, n := range s.Nodes {
+		if n.Drain != nil && n.Groups == 0 {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,61 @@
+//go:build browser
+
+package browser
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/gateway/activity"
+	"quorate/internal/gateway/statuspage"
+)
+
+// servePage opens the page of a cluster that is as status says.
+func servePage(t *testing.T, pushes *activity.Tally, status func(context.Context) *types.Status) *tab {
+	access, admin := authtest.NewAccess(t)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.Handle("/", statuspage.New(statuspage.Options{Gateway: "gateway7", Access: access, Activity: pushes, Status: status}))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return open(t, server.URL, admin.Secret)
+}
+
+func TestOnAPhoneARefreshShowsEveryChangeAndDisturbsNothing(t *testing.T) {
+	long := strings.Repeat("storage-east-", 4)
+	var failed atomic.Bool
+	tab := servePage(t, &activity.Tally{}, func(context.Context) *types.Status {
+		s := &types.Status{ControlUp: true, Repositories: &types.Repositories{Total: 200}}
+		for i := range 3 {
+			name := fmt.Sprint(long, i)
+			s.Nodes = append(s.Nodes, types.NodeStatus{Name: name, Machine: name, Address: name + ":7411", Up: i == 0 || !failed.Load()})
+			s.Busiest = append(s.Busiest, types.Busy{Repo: "team/" + name, Requests: 9})
+		}
+		s.Nodes[0].Drain = &types.Drain{}
+		if failed.Load() {
+			s.Repositories.Unavailable = 200
+		}
+		return s
+	})
+	tab.resize(390)
+	tab.await("#health", "Drained, and safe to stop:\n"+long+"0")
+	const table = `document.querySelector("#zones .scroll")`
+	evaluate[bool](tab, table+`.scrollLeft = 300, getSelection().selectAllChildren(document.querySelector(".nodes td")), true`)
+	failed.Store(true)
+	tab.await("#node-"+long+"1", "down")
+	tab.await("#repositories", "Refusing pushes\n200")
+	require.Equal(t, 300, evaluate[int](tab, table+`.scrollLeft`))
+	require.Equal(t, long+"0", evaluate[string](tab, `getSelection().toString()`))
+	require.Zero(t, evaluate[int](tab, `[...document.querySelectorAll("td")].filter((td) => td.scrollWidth > td.clientWidth).length`), "cut")
+	require.Equal(t, 390, evaluate[int](tab, `document.documentElement.scrollWidth`))
+	require.Empty(t, tab.complaints())
+}
