@@ -80,6 +80,8 @@ type Finder struct {
 	// for a comparison that starts after theirs did.
 	comparing map[string][]func(*comparison)
 	listing   int
+	// unchecked holds the peers with which no comparison has succeeded since the start, a broken connection or one that failed.
+	unchecked map[string]bool
 	// calmAt is when the node started, or was last seen without a storm to repair.
 	calmAt time.Time
 }
@@ -99,6 +101,10 @@ type comparison struct {
 // NewFinder returns a finder that compares at once, and then now and then.
 func NewFinder(o Options) *Finder {
 	f := &Finder{Options: o, calls: call.NewTable(o.Env), comparing: map[string][]func(*comparison){}, calmAt: o.Env.Now()}
+	f.unchecked = map[string]bool{}
+	for _, peer := range f.Peers() {
+		f.unchecked[peer] = true
+	}
 	f.routine()
 	return f
 }
@@ -126,7 +132,11 @@ func (f *Finder) MapChanged() { f.shared = nil }
 // broken connection may have missed entries.
 func (f *Finder) Changed(node string, up bool) {
 	f.calls.Changed(node, up)
-	if up && slices.Contains(f.Peers(), node) {
+	if !slices.Contains(f.Peers(), node) {
+		return
+	}
+	f.unchecked[node] = true
+	if up {
 		f.compare(node, nil)
 	}
 }
@@ -138,11 +148,7 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 	case *pb.Message_Compare:
 		f.list(body.Compare, answer)
 	case *pb.Message_Survey:
-		if body.Survey.DigestsOnly {
-			f.sumDigests(answer)
-		} else {
-			f.survey(body.Survey.Alike, answer)
-		}
+		f.survey(body.Survey, answer)
 	case *pb.Message_Listed:
 		repos := slices.DeleteFunc(slices.Clone(body.Listed.Repos), func(s *pb.Summary) bool {
 			return !protocol.Believes(f.Map.Config(f.Map.Group(s.Repo)), from, nil)
@@ -182,6 +188,7 @@ func (f *Finder) begin(peer string) {
 }
 
 func (f *Finder) end(c *comparison) {
+	f.unchecked[c.peer] = !c.complete
 	if len(f.comparing[c.peer]) > 0 {
 		f.begin(c.peer)
 	} else {

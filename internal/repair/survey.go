@@ -10,68 +10,73 @@ import (
 )
 
 const (
-	// surveyGrace lets the live stream deliver what a peer had a moment sooner.
-	surveyGrace = 100 * time.Millisecond
-	// surveyTimeout bounds the wait for comparisons, which a long backlog holds back.
+	// surveyTimeout bounds the wait for comparisons, and then for replicas to catch up, which are looked at every settleGap.
 	surveyTimeout = 2 * time.Second
-	// pingWait is long enough for a peer that does not answer a ping to be found down.
-	pingWait = 750 * time.Millisecond
-	maxNamed = 20
+	settleGap     = 100 * time.Millisecond
+	maxNamed      = 20
 )
 
-// sumDigests answers with one digest for each peer, from which the asker can tell the pairs that need no comparison.
-func (f *Finder) sumDigests(answer func(protocol.Body)) {
-	digests := map[string]uint64{}
-	for _, peer := range f.Peers() {
-		for _, group := range f.shared[peer] {
-			digests[peer] += f.Disk.GroupDigest(group)
-		}
-	}
-	answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: f.Disk.Watermark().Disk, Digests: digests}})
+// Doubts says, for the node's report, whether status has a reason to ask it, and about which peers.
+func (f *Finder) Doubts() (unsettled bool, peers []string) {
+	_, waiting := f.Awaited()
+	sound := func(peer string) bool { return !f.unchecked[peer] && !f.isSlow(peer) }
+	return waiting > 0 || f.Replica.Backlog() > 0, slices.DeleteFunc(f.Peers(), sound)
 }
 
-// survey compares the node now with its peers, and counts its stale replicas. Of a
-// peer that is known to be alike, it checks only that the link works.
-func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
-	peers := f.Peers()
-	unchecked := slices.Clone(peers)
-	targets := map[string]uint64{}
-	left, ended := len(peers), false
+func (f *Finder) isSlow(peer string) bool { return f.Env.Health(peer).IsLastinglySlow() }
+
+// survey is one question of status.
+type survey struct {
+	began time.Time
+	// targets holds, for each replica that may be stale, a position that a peer had during the survey.
+	targets   map[string]uint64
+	unchecked []string
+	answer    func(protocol.Body)
+}
+
+// survey counts the node's stale replicas. First it compares the node with its peers, unless the asker wants only what
+// is known, or so much is known to be stale that comparisons are put off.
+func (f *Finder) survey(question *pb.Survey, answer func(protocol.Body)) {
+	s := &survey{began: f.Env.Now(), targets: map[string]uint64{}, unchecked: f.Peers(), answer: answer}
 	end := func() {
-		if ended {
-			return
-		}
-		ended = true
-		maps.Copy(targets, f.Replica.Unsettled())
-		report := func() {
-			stale := slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(repo string) bool { return f.Replica.Reached(repo, targets[repo]) })
-			awaited, waiting := f.Awaited()
-			answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{
-				Awaited: awaited, WaitingGroups: uint32(waiting),
-				Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: unchecked,
-				SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.Env.Health(peer).IsLastinglySlow() }),
-			}})
-		}
-		if len(targets) == 0 {
-			report()
+		maps.Copy(s.targets, f.Replica.Unsettled())
+		if len(s.targets) == 0 {
+			f.settle(s)
 		} else {
-			f.Env.After(surveyGrace, report)
+			f.Env.After(settleGap, func() { f.settle(s) })
+		}
+	}
+	if question.KnownOnly || f.putsOff() || len(s.unchecked) == 0 {
+		s.unchecked = slices.DeleteFunc(s.unchecked, func(peer string) bool { return !f.unchecked[peer] })
+		end()
+	} else {
+		f.compareAll(s, end)
+	}
+}
+
+// compareAll calls done once, when every comparison has ended or the time is up.
+func (f *Finder) compareAll(s *survey, done func()) {
+	left := len(s.unchecked)
+	end := func() {
+		if left >= 0 {
+			left = -1
+			done()
 		}
 	}
 	f.Env.After(surveyTimeout, end)
-	for _, peer := range peers {
-		// A survey of a whole fleet is a burst of work, in which a sound peer can seem silent for a moment.
+	for _, peer := range f.Peers() {
+		// A survey is a burst of work, in which a sound peer can seem silent for a moment.
 		mayRetry := f.Env.UpFor(peer) > 0
 		var compared func(*comparison)
 		compared = func(c *comparison) {
-			if ended {
+			if left < 0 {
 				return
 			}
 			for repo, position := range c.ahead {
-				targets[repo] = max(targets[repo], position)
+				s.targets[repo] = max(s.targets[repo], position)
 			}
 			if c.complete {
-				unchecked = slices.DeleteFunc(unchecked, func(p string) bool { return p == peer })
+				s.unchecked = slices.DeleteFunc(s.unchecked, func(p string) bool { return p == peer })
 			} else if mayRetry {
 				mayRetry = false
 				f.Env.After(retryGap, func() { f.compare(peer, compared) })
@@ -82,20 +87,23 @@ func (f *Finder) survey(alike []string, answer func(protocol.Body)) {
 				end()
 			}
 		}
-		if !slices.Contains(alike, peer) {
-			f.compareInTurn(peer, compared)
-			continue
-		}
-		f.Env.Ping(peer) // An idle link may have been broken for minutes.
-		f.Env.After(pingWait, func() {
-			if f.Env.UpFor(peer) > 0 {
-				compared(&comparison{complete: true})
-			} else {
-				f.compare(peer, compared)
-			}
-		})
+		f.compareInTurn(peer, compared)
 	}
-	if left == 0 {
-		end()
+}
+
+// settle answers once the replicas have reached their targets, or have had their time. The targets stand still, so a replica
+// that follows the live stream reaches its own however busy it is. A long backlog is not worth the wait.
+func (f *Finder) settle(s *survey) {
+	reached := func(repo string) bool { return f.Replica.Reached(repo, s.targets[repo]) }
+	stale := slices.DeleteFunc(slices.Sorted(maps.Keys(s.targets)), reached)
+	if len(stale) > 0 && f.Replica.Backlog() < stormBacklog && f.Env.Now().Sub(s.began) < surveyTimeout {
+		f.Env.After(settleGap, func() { f.settle(s) })
+		return
 	}
+	awaited, waiting := f.Awaited()
+	s.answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{
+		Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: s.unchecked,
+		Awaited: awaited, WaitingGroups: uint32(waiting),
+		SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.isSlow(peer) }),
+	}})
 }

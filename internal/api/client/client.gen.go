@@ -366,7 +366,7 @@ func (c *Client) RevokeCertificates(ctx context.Context, body types.Certificates
 	return c.do(ctx, r)
 }
 
-// GetStatus calls GET /status. Ask every process how it is now.
+// GetStatus calls GET /status. Say how the cluster is now.
 func (c *Client) GetStatus(ctx context.Context, headers ...Header) (types.Status, error) {
 	r := call{method: "GET", path: expand("/status"), headers: headers}
 	return fetch[types.Status](ctx, c, r)

@@ -17,7 +17,7 @@ const (
 	statusGap     = 200 * time.Millisecond
 )
 
-// Status asks every process how it is. It asks again until the cluster is
+// Status asks how the cluster is. It asks again until the cluster is
 // healthy or wait has passed, and returns the last answer. The expected nodes must have joined.
 func (c *Client) Status(ctx context.Context, wait time.Duration, expected ...string) (types.Status, error) {
 	for end := time.Now().Add(wait); ; {
@@ -30,7 +30,7 @@ func (c *Client) Status(ctx context.Context, wait time.Duration, expected ...str
 		if err == nil && status.Healthy || ourFault || !time.Now().Before(end) {
 			return status, err
 		}
-		// Each answer makes every node compare itself with its peers, so let them rest in proportion.
+		// Each answer makes nodes compare themselves with their peers, so let them rest in proportion.
 		if err := wake.After(ctx, min(max(statusGap, time.Since(began)/2), time.Until(end))); err != nil {
 			return status, err
 		}

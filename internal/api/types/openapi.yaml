@@ -470,7 +470,7 @@ paths:
   /status:
     get:
       operationId: getStatus
-      summary: Ask every process how it is now.
+      summary: Say how the cluster is now.
       x-scope: status
       responses:
         "200": {description: Whether or not it is healthy., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
@@ -1211,6 +1211,7 @@ components:
           properties:
             up: {type: boolean, description: It answered just now.}
             busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: A gateway's part of the cluster's busiest.}
+            fault: {type: string, description: "Why a gateway does not serve as it should, in words that follow its name."}
     NodeStatus:
       type: object
       additionalProperties: false

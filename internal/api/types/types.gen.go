@@ -535,6 +535,9 @@ type Presence struct {
 	// Busiest A gateway's part of the cluster's busiest.
 	Busiest []Busy `json:"busiest,omitempty"`
 
+	// Fault Why a gateway does not serve as it should, in words that follow its name.
+	Fault string `json:"fault,omitempty"`
+
 	// Up It answered just now.
 	Up bool `json:"up"`
 }

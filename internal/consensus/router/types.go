@@ -123,8 +123,6 @@ type Survey struct {
 	// WaitingGroups counts the groups in which it does not count yet since its start. Awaited names the peers that it needs and are down.
 	WaitingGroups int
 	Awaited       []string
-	// Digests answers a survey of the digests alone, by peer.
-	Digests map[string]uint64
 }
 
 var (

@@ -59,8 +59,8 @@ type Client struct {
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
 
-	// busiest is nil except in a gateway.
-	busiest atomic.Pointer[func() []types.Busy]
+	// describe is nil except in a gateway.
+	describe atomic.Pointer[func() (busiest []types.Busy, fault string)]
 
 	view    atomic.Pointer[View]
 	groups  atomic.Pointer[protocol.Map]

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/api/types"
@@ -25,19 +27,24 @@ func (c *Client) answerRollCalls(ctx context.Context) {
 }
 
 func (c *Client) watchRollCalls(ctx context.Context) error {
-	var tablesAt int64
-	reply, err := c.link.Txn(ctx, nil, c.answer(tablesAt))
+	answer := rollCallAnswer{Process: c.options.Process}
+	reply, err := c.link.Txn(ctx, nil, answer.put())
 	if err != nil {
 		return err
 	}
 	return c.link.Watch(ctx, rollCallKey, reply.Header.Revision, func(calls Entries) (err error) {
 		for _, call := range calls.Kvs {
 			if string(call.Key) == tablesCallKey && err == nil {
-				tablesAt, err = c.catchUp(ctx, tablesAt, call.ModRevision)
+				answer.TablesAt, err = c.catchUp(ctx, answer.TablesAt, call.ModRevision)
 			}
 		}
+		// Describing may wait for a disk, so a change to the tables does not ask for it.
+		byStatus := slices.ContainsFunc(calls.Kvs, func(call *mvccpb.KeyValue) bool { return string(call.Key) == rollCallKey })
+		if describe := c.describe.Load(); describe != nil && byStatus {
+			answer.Busiest, answer.Fault = (*describe)()
+		}
 		if err == nil {
-			_, err = c.link.Txn(ctx, nil, c.answer(tablesAt))
+			_, err = c.link.Txn(ctx, nil, answer.put())
 		}
 		return err
 	})
@@ -47,18 +54,17 @@ func (c *Client) watchRollCalls(ctx context.Context) error {
 type rollCallAnswer struct {
 	types.Process
 	Busiest []types.Busy `json:"busiest,omitempty"`
+	Fault   string       `json:"fault,omitempty"`
 	// TablesAt is a revision up to which a gateway has every change to the tables.
 	TablesAt int64 `json:"tables_at,omitempty"`
 }
 
-// TellBusiest has the process add its busiest repositories to its answers.
-func (c *Client) TellBusiest(list func() []types.Busy) { c.busiest.Store(&list) }
+// Describe has the process add its busiest repositories to its answers, and what keeps it from serving.
+func (c *Client) Describe(describe func() (busiest []types.Busy, fault string)) {
+	c.describe.Store(&describe)
+}
 
-func (c *Client) answer(tablesAt int64) etcd.Op {
-	answer := rollCallAnswer{Process: c.options.Process, TablesAt: tablesAt}
-	if list := c.busiest.Load(); list != nil {
-		answer.Busiest = (*list)()
-	}
+func (answer rollCallAnswer) put() etcd.Op {
 	text, _ := json.Marshal(answer) // Strings and numbers always encode.
 	return etcd.OpPut(ProcessKeys+answer.Name, string(text))
 }
@@ -86,7 +92,7 @@ func (c *Client) call(
 				return err
 			}
 			up := counts(answer, kv.ModRevision, reply.Header.Revision)
-			roll[answer.Name] = &types.Presence{Process: answer.Process, Up: up, Busiest: answer.Busiest}
+			roll[answer.Name] = &types.Presence{Process: answer.Process, Up: up, Busiest: answer.Busiest, Fault: answer.Fault}
 		}
 		for _, p := range roll {
 			if !p.Up {

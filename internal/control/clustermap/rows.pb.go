@@ -846,8 +846,12 @@ type Usage struct {
 	// The groups that used a notable part of its processors.
 	Heat []*Heat `protobuf:"bytes,20,rep,name=heat,proto3" json:"heat,omitempty"`
 	// How much of its maintenance is overdue, and the first few, such as "purge of team/app".
-	Overdue       uint32   `protobuf:"varint,30,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	OverdueNames  []string `protobuf:"bytes,31,rep,name=overdue_names,json=overdueNames,proto3" json:"overdue_names,omitempty"`
+	Overdue      uint32   `protobuf:"varint,30,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	OverdueNames []string `protobuf:"bytes,31,rep,name=overdue_names,json=overdueNames,proto3" json:"overdue_names,omitempty"`
+	// These tell status whom to ask. Unsettled says that it has replicas to repair, or groups in which it does not count yet.
+	Unsettled bool `protobuf:"varint,40,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// The peers that it has not been able to compare itself with, or finds slow.
+	DoubtedPeers  []string `protobuf:"bytes,41,rep,name=doubted_peers,json=doubtedPeers,proto3" json:"doubted_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +952,20 @@ func (x *Usage) GetOverdue() uint32 {
 func (x *Usage) GetOverdueNames() []string {
 	if x != nil {
 		return x.OverdueNames
+	}
+	return nil
+}
+
+func (x *Usage) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
+}
+
+func (x *Usage) GetDoubtedPeers() []string {
+	if x != nil {
+		return x.DoubtedPeers
 	}
 	return nil
 }
@@ -1094,7 +1112,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xcb\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\x8e\x03\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -1110,7 +1128,9 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"groupSizes\x12)\n" +
 	"\x04heat\x18\x14 \x03(\v2\x15.quorate.control.HeatR\x04heat\x12\x18\n" +
 	"\aoverdue\x18\x1e \x01(\rR\aoverdue\x12#\n" +
-	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\"\xdf\x01\n" +
+	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\x12\x1c\n" +
+	"\tunsettled\x18( \x01(\bR\tunsettled\x12#\n" +
+	"\rdoubted_peers\x18) \x03(\tR\fdoubtedPeers\"\xdf\x01\n" +
 	"\x06Report\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +

@@ -56,14 +56,18 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	s.diagnoseProcesses(known)
 	s.diagnoseNodes(f)
 	s.diagnoseMaintenance(known)
+	draining := func(n types.NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }
 	switch busy := s.Groups.Moving + s.Groups.Waiting; {
 	case busy > 0:
+		s.nodesProblem(draining, "nodes being drained",
+			"Wait. `quorate nodes drain NAME` shows the progress, and says when a node is safe to stop.")
 		s.problem(fmt.Sprintf("groups moving: %d, and waiting to move: %d", s.Groups.Moving, s.Groups.Waiting), "Wait. Pushes and reads go on meanwhile.")
 	case s.Groups.Short > s.Groups.Closed:
 		s.problem(fmt.Sprintf("groups with fewer than %d copies: %d", s.Settings.Replicas, s.Groups.Short-s.Groups.Closed),
 			"Start a node on another machine, or free some space, so that they have somewhere to go.")
+		fallthrough
 	default:
-		s.nodesProblem(func(n types.NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }, "draining, with nowhere for their groups to go",
+		s.nodesProblem(draining, "draining, with nowhere for their groups to go",
 			"Start or add a node, free some space, or run `quorate nodes undrain NAME`.")
 	}
 }
@@ -110,6 +114,12 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 	}
 	if names := down["gateway"]; len(names) > 0 {
 		s.problem("gateways down: "+report.Few(names), "Start them, or run `quorate control forget NAME` for one that is retired.")
+	}
+	for _, p := range s.Processes {
+		if p.Up && p.Fault != "" {
+			s.problem(fmt.Sprintf("gateway %s %s", p.Name, p.Fault),
+				"Read its log. If the cause is on its own machine, send its clients to other gateways meanwhile.")
+		}
 	}
 	if s.ControlUp && known.view.Recovery().GetWaiting() {
 		what := "control lost data and is taking it back from the nodes, so nothing moves"

@@ -27,12 +27,12 @@ const (
 	shownGroups = 20
 )
 
-// Status asks every process now. It takes a few seconds at most.
+// Status says how the cluster is now. It takes a few seconds at most.
 func (a *Admin) Status(ctx context.Context) *types.Status {
 	s := &types.Status{Problems: []types.Problem{}}
 	var asking sync.WaitGroup
 	asking.Go(func() { s.Processes, s.ControlUp = a.processes(ctx) })
-	surveys := a.survey(ctx, a.View().Nodes())
+	surveys := a.survey(ctx, a.View().Nodes(), a.lastReports(ctx))
 	asking.Wait()
 
 	// Read after the surveys, since a node reports a new disk before it answers any.
@@ -75,12 +75,17 @@ func (a *Admin) learn(ctx context.Context, k *knowledge) error {
 	if err != nil {
 		return err
 	}
+	k.view = view
+	return a.readReports(ctx, k)
+}
+
+func (a *Admin) readReports(ctx context.Context, k *knowledge) error {
 	found, _, err := a.Link().Get(ctx, etcd.OpGet(clustermap.PlanKey), etcd.OpGet(clustermap.TermKey), etcd.OpGet(clustermap.ReportKeys, etcd.WithPrefix()))
 	if err != nil {
 		return err
 	}
 	term, _ := clustermap.First(found[1])
-	k.view, k.term = view, string(term)
+	k.term = string(term)
 	k.reports, err = clustermap.ParseReports(found[2])
 	if err != nil {
 		return err
@@ -124,7 +129,10 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 		}
 		c, info := f.conditions[i], n.Info
 		survey, up := surveys[info.Name]
-		unchecked := slices.DeleteFunc(slices.Clone(survey.Unchecked), func(peer string) bool { _, up := surveys[peer]; return !up })
+		unchecked := slices.DeleteFunc(slices.Clone(survey.Unchecked), func(peer string) bool {
+			theirs, up := surveys[peer]
+			return !up || theirs.Stale > 0 // One with much to repair puts comparisons off, which is no fault of this node's.
+		})
 		nodes = append(nodes, types.NodeStatus{
 			Name: info.Name, Address: info.Address, Zone: info.Zone, Machine: info.Machine, Weight: cmp.Or(info.Weight, 1),
 			Up: up, SilentSeconds: int(c.silence.Seconds()), WrongDisk: up && survey.Disk != n.Disk,

@@ -10,24 +10,46 @@ import (
 	"quorate/internal/consensus/router"
 )
 
-// In a large cluster a survey compares only the pairs whose digests differ.
-func TestASurveyNamesABrokenLinkToAPeerThatIsAlike(t *testing.T) {
+// survey asks a node, and returns a function that waits for the answer.
+func (s *scene) survey(node *machine, question *pb.Survey) func() router.Survey {
+	var got *router.Survey
+	s.g1.process.clientLoop.Do(func() {
+		s.g1.process.client.Survey(node.name, question, func(survey router.Survey, err error) {
+			require.NoError(s.t, err)
+			got = &survey
+		})
+	})
+	return func() router.Survey {
+		s.until(func() bool { return got != nil })
+		return *got
+	}
+}
+
+func TestASurveyNamesABrokenLinkUntilItIsMended(t *testing.T) {
 	s := newScene(t)
 	s.create(s.a)
-	unchecked := func() []string {
-		var got *router.Survey
-		s.g1.process.clientLoop.Do(func() {
-			s.g1.process.client.Survey(s.a.name, &pb.Survey{Alike: []string{s.b.name, s.c.name}}, func(survey router.Survey, err error) {
-				require.NoError(t, err)
-				got = &survey
-			})
-		})
-		s.until(func() bool { return got != nil })
-		return got.Unchecked
-	}
-	require.Empty(t, unchecked())
+	require.Empty(t, s.survey(s.a, &pb.Survey{})().Unchecked)
 	s.cutOff(s.a, s.b)
-	require.Equal(t, []string{s.b.name}, unchecked())
-	s.wait(10 * time.Second)
+	for _, question := range []*pb.Survey{{}, {KnownOnly: true}} {
+		require.Equal(t, []string{s.b.name}, s.survey(s.a, question)().Unchecked)
+	}
+	s.wait(15 * time.Second)
+	require.Empty(t, s.survey(s.a, &pb.Survey{KnownOnly: true})().Unchecked)
 	s.finish()
+}
+
+func TestAReplicaThatIsBrieflyBehindIsNotCalledStale(t *testing.T) {
+	for lag, stale := range map[time.Duration]int{700 * time.Millisecond: 0, 2500 * time.Millisecond: 1} {
+		s := newScene(t)
+		s.create(s.a)
+		s.jam(traffic{to: s.c})
+		s.accepted(s.pushX(s.g1, nil))
+		s.jams = nil
+		release := s.jam(traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
+		answer := s.survey(s.c, &pb.Survey{})
+		s.wait(lag)
+		release()
+		require.Equal(t, stale, answer().Stale, "after %v", lag)
+		s.finish()
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
 	"quorate/internal/staging"
@@ -106,6 +107,7 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 	case int64(len(data)) > int64(svc.limits.MaxPackBytes):
 		return svc.packTooLarge()
 	case !whole:
+		request.From(s.Ctx).Large = len(data) > protocol.MaxInlinePackBytes
 		return offloop.Do(func() error { return svc.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p) })
 	case objects > 0:
 		p.about, p.inline = protocol.InlinePack(data), data

@@ -64,6 +64,7 @@ type Log struct {
 	// Lines gets one for each request, so it should not block.
 	Lines    slog.Handler
 	Activity *activity.Tally
+	Failures Failures
 	// Tracer is nil if tracing is off.
 	Tracer  trace.Tracer
 	Proxies Proxies
@@ -109,6 +110,7 @@ func (r *Request) count(now time.Time, took time.Duration) {
 	if r.outcome == Unauthenticated {
 		return
 	}
+	r.log.Failures.note(r, now)
 	if r.Operation < API {
 		result := "served"
 		if r.outcome != OK && r.Pushed == nil {

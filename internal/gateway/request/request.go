@@ -105,6 +105,8 @@ type Request struct {
 	Repo, Subject     string
 	// Call is the method and path of a request that is not Git's.
 	Call string
+	// Large says that a push's pack is too large for a message.
+	Large bool
 	// Pushed is set once a write has its answer.
 	Pushed *Pushed
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
@@ -82,6 +83,8 @@ type parts struct {
 	pushes        *push.Service
 	services      gateway.Services
 	http          *githttp.Handler
+	// tryingSpool is set while fault tries the spool.
+	tryingSpool atomic.Bool
 }
 
 func assemble(o options) *parts {

@@ -100,7 +100,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log, Tracer: tracer,
 		Up: up, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 	})
-	ctl.TellBusiest(g.busiest)
+	ctl.Describe(func() ([]types.Busy, string) { return g.busiest(), g.fault() })
 	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err

@@ -76,10 +76,14 @@ func (n *node) usage() *clustermap.Usage {
 	usage := n.store.Usage()
 	groups, sizes := n.store.GroupSizes()
 	overdue := n.store.Overdue()
+	var unsettled bool
+	var doubted []string
+	n.replicaLoop.Do(func() { unsettled, doubted = n.roles.Load().Finder.Doubts() })
 	return &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
 		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
+		Unsettled: unsettled, DoubtedPeers: doubted,
 	}
 }
 

@@ -3495,10 +3495,8 @@ func (x *Compare) GetDigests() []uint64 {
 // Survey asks a node to compare itself with its peers now.
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Asks for the digests alone.
-	DigestsOnly bool `protobuf:"varint,1,opt,name=digests_only,json=digestsOnly,proto3" json:"digests_only,omitempty"`
-	// Peers whose digests were the same, and need no comparison.
-	Alike         []string `protobuf:"bytes,2,rep,name=alike,proto3" json:"alike,omitempty"`
+	// Asks for what the node knows already, without comparing.
+	KnownOnly     bool `protobuf:"varint,3,opt,name=known_only,json=knownOnly,proto3" json:"known_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3533,18 +3531,11 @@ func (*Survey) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
-func (x *Survey) GetDigestsOnly() bool {
+func (x *Survey) GetKnownOnly() bool {
 	if x != nil {
-		return x.DigestsOnly
+		return x.KnownOnly
 	}
 	return false
-}
-
-func (x *Survey) GetAlike() []string {
-	if x != nil {
-		return x.Alike
-	}
-	return nil
 }
 
 type Surveyed struct {
@@ -3555,9 +3546,7 @@ type Surveyed struct {
 	// Peers that it could not compare itself with.
 	Unchecked []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	Disk      uint64   `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`
-	// With digests_only: for each peer, the sum of the digests of the groups shared with it.
-	Digests   map[string]uint64 `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	SlowPeers []string          `protobuf:"bytes,30,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	SlowPeers []string `protobuf:"bytes,30,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
 	// The groups in which it does not count yet after its start, and the peers that it waits for and that are down.
 	WaitingGroups uint32   `protobuf:"varint,40,opt,name=waiting_groups,json=waitingGroups,proto3" json:"waiting_groups,omitempty"`
 	Awaited       []string `protobuf:"bytes,41,rep,name=awaited,proto3" json:"awaited,omitempty"`
@@ -3621,13 +3610,6 @@ func (x *Surveyed) GetDisk() uint64 {
 		return x.Disk
 	}
 	return 0
-}
-
-func (x *Surveyed) GetDigests() map[string]uint64 {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
 }
 
 func (x *Surveyed) GetSlowPeers() []string {
@@ -4345,23 +4327,19 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aLagging\";\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"A\n" +
-	"\x06Survey\x12!\n" +
-	"\fdigests_only\x18\x01 \x01(\bR\vdigestsOnly\x12\x14\n" +
-	"\x05alike\x18\x02 \x03(\tR\x05alike\"\xc7\x02\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"3\n" +
+	"\x06Survey\x12\x1d\n" +
+	"\n" +
+	"known_only\x18\x03 \x01(\bR\tknownOnlyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xce\x01\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x03(\tR\tunchecked\x12\x12\n" +
-	"\x04disk\x18\x04 \x01(\x04R\x04disk\x12A\n" +
-	"\adigests\x18\x05 \x03(\v2'.quorate.protocol.Surveyed.DigestsEntryR\adigests\x12\x1d\n" +
+	"\x04disk\x18\x04 \x01(\x04R\x04disk\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\x1e \x03(\tR\tslowPeers\x12%\n" +
 	"\x0ewaiting_groups\x18( \x01(\rR\rwaitingGroups\x12\x18\n" +
-	"\aawaited\x18) \x03(\tR\aawaited\x1a:\n" +
-	"\fDigestsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x1c\n" +
+	"\aawaited\x18) \x03(\tR\aawaitedJ\x04\b\x05\x10\x06\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\"a\n" +
 	"\bRecalled\x129\n" +
@@ -4431,7 +4409,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),            // 0: quorate.protocol.Role
 	(Why)(0),             // 1: quorate.protocol.Why
@@ -4485,24 +4463,23 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Holdings)(nil),     // 49: quorate.protocol.Holdings
 	(*CatchUp)(nil),      // 50: quorate.protocol.CatchUp
 	(*Relay)(nil),        // 51: quorate.protocol.Relay
-	nil,                  // 52: quorate.protocol.Surveyed.DigestsEntry
-	(*Epoch)(nil),        // 53: quorate.protocol.Epoch
-	(*Watermark)(nil),    // 54: quorate.protocol.Watermark
-	(*Config)(nil),       // 55: quorate.protocol.Config
-	(*Push)(nil),         // 56: quorate.protocol.Push
-	(*Outcome)(nil),      // 57: quorate.protocol.Outcome
-	(*Voted)(nil),        // 58: quorate.protocol.Voted
-	(*Entry)(nil),        // 59: quorate.protocol.Entry
-	(*Browse)(nil),       // 60: quorate.protocol.Browse
-	(*Ref)(nil),          // 61: quorate.protocol.Ref
-	(*State)(nil),        // 62: quorate.protocol.State
-	(*Browsed)(nil),      // 63: quorate.protocol.Browsed
-	(*Row)(nil),          // 64: quorate.protocol.Row
+	(*Epoch)(nil),        // 52: quorate.protocol.Epoch
+	(*Watermark)(nil),    // 53: quorate.protocol.Watermark
+	(*Config)(nil),       // 54: quorate.protocol.Config
+	(*Push)(nil),         // 55: quorate.protocol.Push
+	(*Outcome)(nil),      // 56: quorate.protocol.Outcome
+	(*Voted)(nil),        // 57: quorate.protocol.Voted
+	(*Entry)(nil),        // 58: quorate.protocol.Entry
+	(*Browse)(nil),       // 59: quorate.protocol.Browse
+	(*Ref)(nil),          // 60: quorate.protocol.Ref
+	(*State)(nil),        // 61: quorate.protocol.State
+	(*Browsed)(nil),      // 62: quorate.protocol.Browsed
+	(*Row)(nil),          // 63: quorate.protocol.Row
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	53, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	52, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -4544,60 +4521,59 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	46, // 41: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
 	49, // 42: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
 	50, // 43: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
-	54, // 44: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
+	53, // 44: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
 	1,  // 45: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	55, // 46: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	54, // 46: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14, // 47: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
 	23, // 48: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	56, // 49: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	57, // 50: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	56, // 51: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	58, // 52: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	59, // 53: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	55, // 49: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	56, // 50: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	55, // 51: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	57, // 52: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	58, // 53: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 54: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
 	15, // 55: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
 	18, // 56: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
 	19, // 57: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
 	20, // 58: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 59: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	60, // 60: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	59, // 60: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
 	4,  // 61: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
 	16, // 62: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	61, // 63: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	60, // 63: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
 	21, // 64: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
 	20, // 65: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	62, // 66: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	61, // 67: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	61, // 66: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	60, // 67: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
 	16, // 68: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
 	17, // 69: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	59, // 70: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	58, // 70: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
 	8,  // 71: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
 	22, // 72: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	63, // 73: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	55, // 74: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	53, // 75: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	55, // 76: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	64, // 77: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	62, // 73: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	54, // 74: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	52, // 75: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	54, // 76: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	63, // 77: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
 	47, // 78: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
 	35, // 79: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
 	13, // 80: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
 	11, // 81: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
 	13, // 82: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	52, // 83: quorate.protocol.Surveyed.digests:type_name -> quorate.protocol.Surveyed.DigestsEntry
-	54, // 84: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	55, // 85: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	53, // 86: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	53, // 87: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	47, // 88: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	48, // 89: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	55, // 90: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	54, // 91: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
-	2,  // 92: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	53, // 83: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	54, // 84: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	52, // 85: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	52, // 86: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	47, // 87: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	48, // 88: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	54, // 89: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	53, // 90: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	2,  // 91: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -4667,7 +4643,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1439,12 +1439,7 @@ func (m *Survey) CloneVT() *Survey {
 		return (*Survey)(nil)
 	}
 	r := new(Survey)
-	r.DigestsOnly = m.DigestsOnly
-	if rhs := m.Alike; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Alike = tmpContainer
-	}
+	r.KnownOnly = m.KnownOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1473,13 +1468,6 @@ func (m *Surveyed) CloneVT() *Surveyed {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Unchecked = tmpContainer
-	}
-	if rhs := m.Digests; rhs != nil {
-		tmpContainer := make(map[string]uint64, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v
-		}
-		r.Digests = tmpContainer
 	}
 	if rhs := m.SlowPeers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -4159,17 +4147,8 @@ func (this *Survey) EqualVT(that *Survey) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.DigestsOnly != that.DigestsOnly {
+	if this.KnownOnly != that.KnownOnly {
 		return false
-	}
-	if len(this.Alike) != len(that.Alike) {
-		return false
-	}
-	for i, vx := range this.Alike {
-		vy := that.Alike[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4210,18 +4189,6 @@ func (this *Surveyed) EqualVT(that *Surveyed) bool {
 	}
 	if this.Disk != that.Disk {
 		return false
-	}
-	if len(this.Digests) != len(that.Digests) {
-		return false
-	}
-	for i, vx := range this.Digests {
-		vy, ok := that.Digests[i]
-		if !ok {
-			return false
-		}
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.SlowPeers) != len(that.SlowPeers) {
 		return false
@@ -7917,24 +7884,15 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Alike) > 0 {
-		for iNdEx := len(m.Alike) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Alike[iNdEx])
-			copy(dAtA[i:], m.Alike[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Alike[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if m.DigestsOnly {
+	if m.KnownOnly {
 		i--
-		if m.DigestsOnly {
+		if m.KnownOnly {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0x18
 	}
 	return len(dAtA) - i, nil
 }
@@ -7996,24 +7954,6 @@ func (m *Surveyed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1
 			i--
 			dAtA[i] = 0xf2
-		}
-	}
-	if len(m.Digests) > 0 {
-		for k := range m.Digests {
-			v := m.Digests[k]
-			baseI := i
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(v))
-			i--
-			dAtA[i] = 0x11
-			i -= len(k)
-			copy(dAtA[i:], k)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(k)))
-			i--
-			dAtA[i] = 0xa
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
-			i--
-			dAtA[i] = 0x2a
 		}
 	}
 	if m.Disk != 0 {
@@ -9976,14 +9916,8 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.DigestsOnly {
+	if m.KnownOnly {
 		n += 2
-	}
-	if len(m.Alike) > 0 {
-		for _, s := range m.Alike {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10012,14 +9946,6 @@ func (m *Surveyed) SizeVT() (n int) {
 	}
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
-	}
-	if len(m.Digests) > 0 {
-		for k, v := range m.Digests {
-			_ = k
-			_ = v
-			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + 8
-			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
-		}
 	}
 	if len(m.SlowPeers) > 0 {
 		for _, s := range m.SlowPeers {
@@ -17650,9 +17576,9 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Survey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DigestsOnly", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownOnly", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -17669,39 +17595,7 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.DigestsOnly = bool(v != 0)
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Alike", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Alike = append(m.Alike, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
+			m.KnownOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17855,110 +17749,6 @@ func (m *Surveyed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Digests == nil {
-				m.Digests = make(map[string]uint64)
-			}
-			var mapkey string
-			var mapvalue uint64
-			for iNdEx < postIndex {
-				entryPreIndex := iNdEx
-				var wire uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					wire |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				fieldNum := int32(wire >> 3)
-				if fieldNum == 1 {
-					var stringLenmapkey uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						stringLenmapkey |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					intStringLenmapkey := int(stringLenmapkey)
-					if intStringLenmapkey < 0 {
-						return protohelpers.ErrInvalidLength
-					}
-					postStringIndexmapkey := iNdEx + intStringLenmapkey
-					if postStringIndexmapkey < 0 {
-						return protohelpers.ErrInvalidLength
-					}
-					if postStringIndexmapkey > l {
-						return io.ErrUnexpectedEOF
-					}
-					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
-					iNdEx = postStringIndexmapkey
-				} else if fieldNum == 2 {
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					mapvalue = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-				} else {
-					iNdEx = entryPreIndex
-					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-					if err != nil {
-						return err
-					}
-					if (skippy < 0) || (iNdEx+skippy) < 0 {
-						return protohelpers.ErrInvalidLength
-					}
-					if (iNdEx + skippy) > postIndex {
-						return io.ErrUnexpectedEOF
-					}
-					iNdEx += skippy
-				}
-			}
-			m.Digests[mapkey] = mapvalue
-			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowPeers", wireType)
