@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -379,6 +380,29 @@ func TestARepositoryThatCannotBeReadHoldsUpOnlyTheDisksThatLoggedIt(t *testing.T
 			page, err := c.reader().Read(c.Context(), c.cursor, 7, time.Second)
 			require.NoError(c, err)
 			c.take(page)
+		}
+		require.Equal(c, c.committed, c.heard)
+	})
+}
+
+func TestANodeThatIsCutOffFromItsPeersLosesItsReader(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.catchUp()
+		at, err := parseCursor(c.cursor)
+		require.NoError(c, err)
+		home := c.byName[at.Home]
+		home.kill(false)
+		c.start(home)
+		home.run.Load().Nodes = func(ctx context.Context, node string, watch bool, call func(context.Context, feedpb.FeedClient) error) error {
+			if node != home.Node {
+				return errDown
+			}
+			return c.call(ctx, node, watch, call)
+		}
+		c.edit(func() { c.members[0] = slices.DeleteFunc(c.members[0], func(d *stubDisk) bool { return d == home }) })
+		c.push("a")
+		for range 30 { // Each request draws one of the three nodes.
+			c.read(7)
 		}
 		require.Equal(c, c.committed, c.heard)
 	})

@@ -22,6 +22,8 @@ import (
 const (
 	// parallelReads bounds the repositories whose entries a node reads at one time for one page.
 	parallelReads = 16
+	// maxFollowers leaves most of a node's streams to clones and repairs.
+	maxFollowers = 1024
 	// readTimeout is how long it reads. One entry may have 250,000 updates.
 	readTimeout = 4 * time.Second
 )
@@ -57,8 +59,9 @@ type Options struct {
 type Service struct {
 	feedpb.UnimplementedFeedServer
 	Options
-	run  uint64
-	idle idleSessions
+	run       uint64
+	followers atomic.Int32
+	idle      idleSessions
 }
 
 // NewService returns a service that must be closed.
@@ -78,6 +81,10 @@ func (s *Service) End(ctx context.Context, request *feedpb.Place) (*feedpb.Place
 
 // Follow implements feedpb.FeedServer. A stream lasts no longer than the run, so its marks are about the log that it has shown.
 func (s *Service) Follow(stream feedpb.Feed_FollowServer) error {
+	defer s.followers.Add(-1)
+	if s.followers.Add(1) > maxFollowers {
+		return streams.ErrBusy
+	}
 	request, err := stream.Recv()
 	if err != nil {
 		return err

@@ -113,13 +113,23 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 			s.filledAt = time.Time{}
 		}
 		if p.events > 0 || ended(ctx) || !time.Now().Before(deadline) {
-			cursor := formatCursor(&feedpb.Cursor{Cluster: s.ClusterID, Home: s.Self.Node, Links: s.links})
-			return &feedpb.Page{Histories: p.histories, Cursor: cursor, More: more}, nil
+			return &feedpb.Page{Histories: p.histories, Cursor: s.cursor(), More: more}, nil
 		}
 		if !more {
 			s.awaitNews(ctx, min(time.Until(deadline), stalledPause))
 		}
 	}
+}
+
+// cursor names this node only if it reaches most disks. A node that is cut off from its peers thus loses its readers to others.
+func (s *session) cursor() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &feedpb.Cursor{Cluster: s.ClusterID, Links: s.links}
+	if 2*len(s.sources) > len(s.followed) {
+		c.Home = s.Self.Node
+	}
+	return formatCursor(c)
 }
 
 // ended reports whether the reader has stopped waiting. The session then stays, as the reader may ask again.
