@@ -2,8 +2,6 @@ package feed
 
 import (
 	"context"
-	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -62,11 +60,6 @@ func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) erro
 func (c *ClusterHooks) Run(ctx context.Context, self string, cluster router.Cluster, client *webhook.Client) {
 	hook := func() *pb.Webhook { return c.Get().PostReceive }
 	c.job.Run(ctx, self, func() bool { return hook() != nil }, func(ctx context.Context, checkpoint *atomic.Pointer[string]) {
-		r := &relay{feed: c.Feed, hook: hook, lags: map[string]lag{}, shrunk: make(chan struct{}, 1)}
-		r.engine = newEngine(r, client, clusterCalls, slog.Default())
-		var following sync.WaitGroup
-		following.Go(func() { r.follow(ctx, checkpoint) })
-		r.run(ctx, cluster)
-		following.Wait()
+		relayFeed(ctx, c.Feed, cluster, client, hook, checkpoint)
 	})
 }

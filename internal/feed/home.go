@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/feed/feedpb"
 )
@@ -17,6 +19,8 @@ const (
 	// A node keeps up to maxIdle sessions between their pages, or two and as many more as have maxIdleStreams together.
 	maxIdle        = 32
 	maxIdleStreams = 16_000
+	// parallelEnds is about as many handshakes as a node can make before the first of them times out.
+	parallelEnds = 1024
 )
 
 var errNoDisk = errors.New("no node is answering")
@@ -73,17 +77,19 @@ func (s *Service) issued(c cursor) bool {
 func (s *Service) ends(ctx context.Context) map[uint64]*feedpb.Place {
 	var mu sync.Mutex
 	ends := map[uint64]*feedpb.Place{}
-	var calls sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(parallelEnds)
 	for _, peer := range s.Disks() {
-		calls.Go(func() {
+		calls.Go(func() error {
 			if end, err := ask(ctx, s.Nodes, peer.Node, nodeTimeout, feedpb.FeedClient.End, &feedpb.Place{Disk: peer.Disk}); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				ends[peer.Disk] = end
 			}
+			return nil
 		})
 	}
-	calls.Wait()
+	_ = calls.Wait() // No call returns an error.
 	return ends
 }
 

@@ -74,6 +74,12 @@ func (c *client) take(page types.FeedPage) {
 	c.cursor = page.Cursor
 }
 
+func (c *client) home() *stubDisk {
+	at, err := parseCursor(c.cursor)
+	require.NoError(c, err)
+	return c.byName[at.Home]
+}
+
 func (c *client) catchUp() {
 	pass(2 * MaxRedial)
 	for more := true; more; {
@@ -193,6 +199,22 @@ func TestAnOldDiskThatUsesItsNumbersAgainHidesNothing(t *testing.T) {
 	}
 }
 
+func TestAPlaceFromBeforeAnOldDiskIsNotBelieved(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		c.cursor, c.heard["a"] = Now, 1
+		c.requireAll()
+		d := c.disks[slices.IndexFunc(c.disks, func(d *stubDisk) bool { return d != c.home() })]
+		d.kill(false)
+		c.edit(func() {
+			d.log, d.marks, c.committed["b"] = nil, nil, 1
+			d.publish("b", 1, 0)
+		})
+		c.start(d)
+		c.requireAll()
+	})
+}
+
 func TestAnEarlierCursorGivesTheSameEventsAgain(t *testing.T) {
 	withGroup(t, 0, func(c *client) {
 		var cursors []string
@@ -305,6 +327,15 @@ func TestNowSkipsThePastAndOutlastsAPowerCut(t *testing.T) {
 	})
 }
 
+// releasedCursor returns a cursor of version 1, with the same place on every disk.
+func (f *fleet) releasedCursor(sequence, partial byte) string {
+	data := []byte{placesVersion}
+	for _, d := range f.disks {
+		data = append(binary.BigEndian.AppendUint64(data, d.Disk), sequence, partial)
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}
+
 func TestACursorOfVersion1GoesOn(t *testing.T) {
 	withGroup(t, 0, func(c *client) {
 		c.push("a")
@@ -314,11 +345,7 @@ func TestACursorOfVersion1GoesOn(t *testing.T) {
 				d.publish("a", 5, 0)
 			}
 		})
-		data := []byte{placesVersion}
-		for _, d := range c.disks {
-			data = append(binary.BigEndian.AppendUint64(data, d.Disk), 1, 3) // Past the first change, and part of the second.
-		}
-		c.cursor, c.heard["a"] = base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))), 3
+		c.cursor, c.heard["a"] = c.releasedCursor(1, 3), 3 // Past the first change, and part of the second.
 		c.requireAll()
 		require.Zero(c, c.repeats)
 	})
@@ -388,9 +415,7 @@ func TestARepositoryThatCannotBeReadHoldsUpOnlyTheDisksThatLoggedIt(t *testing.T
 func TestANodeThatIsCutOffFromItsPeersLosesItsReader(t *testing.T) {
 	withGroup(t, 0, func(c *client) {
 		c.catchUp()
-		at, err := parseCursor(c.cursor)
-		require.NoError(c, err)
-		home := c.byName[at.Home]
+		home := c.home()
 		home.kill(false)
 		c.start(home)
 		home.run.Load().Nodes = func(ctx context.Context, node string, watch bool, call func(context.Context, feedpb.FeedClient) error) error {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/feed/webhook"
 	"quorate/internal/wake"
 )
 
@@ -35,6 +38,18 @@ type relay struct {
 	lags map[string]lag
 	// shrunk is signalled when a lag ends.
 	shrunk chan struct{}
+}
+
+// relayFeed takes the feed to a webhook until ctx ends.
+func relayFeed(ctx context.Context, feed *Reader, cluster router.Cluster, client *webhook.Client,
+	hook func() *pb.Webhook, checkpoint *atomic.Pointer[string],
+) {
+	r := &relay{feed: feed, hook: hook, lags: map[string]lag{}, shrunk: make(chan struct{}, 1)}
+	r.engine = newEngine(r, client, clusterCalls, slog.Default())
+	var following sync.WaitGroup
+	following.Go(func() { r.follow(ctx, checkpoint) })
+	r.run(ctx, cluster)
+	following.Wait()
 }
 
 // follow goes on from the checkpoint, which is a cursor and perhaps a space and the lags, until ctx ends.

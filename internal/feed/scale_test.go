@@ -106,7 +106,11 @@ func followStubs(b *testing.B, nodes, rate int) {
 			}
 		}
 	}
-	follow(8 * time.Second) // The streams open.
+	for open := 0; open < nodes; {
+		follow(2 * time.Second)
+		s := home.idle.list[0]
+		s.change(func() { open = len(s.sources) })
+	}
 	startLoad()
 	follow(3 * time.Second)
 	lags = nil

@@ -143,14 +143,18 @@ func (s *session) awaitNews(ctx context.Context, most time.Duration) {
 	}
 }
 
-// awaitBatches waits for the awaited disks. Those that are late are not waited for again.
+// awaitBatches waits for the awaited disks, until none has come for nodeTimeout. The others are not waited for again.
 func (s *session) awaitBatches(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for deadline := time.Now().Add(nodeTimeout); len(s.awaited) > 0 && time.Now().Before(deadline) && !ended(ctx); {
+		before := len(s.awaited)
 		s.mu.Unlock()
 		s.awaitNews(ctx, time.Until(deadline))
 		s.mu.Lock()
+		if len(s.awaited) < before {
+			deadline = time.Now().Add(nodeTimeout)
+		}
 	}
 	clear(s.awaited)
 }
