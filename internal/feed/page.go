@@ -39,7 +39,9 @@ type logged struct {
 	*feedpb.Change
 	by     *source
 	timeMs int64
-	repo   *repoProgress
+	// index keeps the order of equal times.
+	index int
+	repo  *repoProgress
 }
 
 // step is how far a page takes one disk.
@@ -78,12 +80,10 @@ func newPage(s *session, limit int) *page {
 		var latest int64
 		for _, change := range src.changes {
 			latest = max(latest, change.TimeMs)
-			p.changes = append(p.changes, logged{Change: change, by: src, timeMs: latest})
+			p.changes = append(p.changes, logged{Change: change, by: src, timeMs: latest, index: len(p.changes)})
 		}
 	}
-	slices.SortFunc(p.changes, func(a, b logged) int {
-		return cmp.Or(cmp.Compare(a.timeMs, b.timeMs), cmp.Compare(a.Sequence, b.Sequence))
-	})
+	slices.SortFunc(p.changes, func(a, b logged) int { return cmp.Or(cmp.Compare(a.timeMs, b.timeMs), a.index-b.index) })
 	if p.cut = len(p.changes) > changesPerEvent*limit; p.cut {
 		p.changes = p.changes[:changesPerEvent*limit]
 	}

@@ -54,7 +54,9 @@ func TestTheClustersWebhookGoesOnFromAReleasedCheckpointAndFromItsOwn(t *testing
 	for round := range 4 { // Each gateway but the last stops in the middle of its work.
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		running.Go(func() { relayFeed(ctx, f.reader(), f, client, func() *pb.Webhook { return &pb.Webhook{Url: server.URL} }, &checkpoint) })
+		running.Go(func() {
+			relayFeed(ctx, f.reader(), f, client, func() *pb.Webhook { return &pb.Webhook{Url: server.URL} }, &checkpoint)
+		})
 		for i := range 2 * maxHeld {
 			f.push([]string{"hot", "hot", fmt.Sprint("r", i%(2*maxLagging))}[i%3])
 		}
