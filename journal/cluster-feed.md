@@ -1,5 +1,7 @@
 # One feed for the whole cluster
 
+Stands in part: the log on each disk and the rule for repeats do. The cursor and the asking of every node were replaced, as [feed-at-scale.md](feed-at-scale.md) tells.
+
 **Problem.** A forge must hear of every change in 1.8 million repositories. With only a feed for each repository it would poll them all,
 or set 1.8 million webhooks, each of which costs its repository an extra voted entry a second. There is no global order to read:
 each repository has its own, and no database may be on a push's path.
@@ -34,8 +36,7 @@ Two details took thought.
   reuse a number that a reader had seen.
 
 An old disk that no witness notices keeps its id, and used to hand out numbers again that a cursor had passed. Its later changes then counted as delivered.
-An independent check found that ([fault-runs.md](fault-runs.md)). Each run now starts its numbers at the clock's microsecond, which lengthens a cursor by about a quarter.
-The count of starts could not serve, as it goes back with the disk. An id for each run in the cursor would need no clock, but changes the cursor's format. It has not been built.
+An independent check found that ([fault-runs.md](fault-runs.md)). For a while each run started its numbers at the clock's microsecond, which failed if the clock was put back too.
 
 A first draft ended every round 50 ms after the first node had answered. A near, busy node would then have starved distant ones for ever. Now only a long poll ends so.
 
@@ -56,8 +57,7 @@ The load was `quorate bench fleet --repos 20000 --rate 1000 --reads 0`, and one 
 
 ## What is left
 
-- A page asks every node, and a cursor has about 18 characters for each. Neither has been measured beyond four nodes.
 - `cursor=now` cannot place a node that is down. When it returns, its whole log is read, though its peers keep that from reaching the reader.
 - A reopening writes no change, so a reader learns of it only from the repository's next position.
 - The cluster's post-receive webhook is a reader whose cursor is in control. Putting it in each repository's settings would have missed the
-  repositories that exist, and added an entry for each delivery. The price is that one call which keeps failing holds up all.
+  repositories that exist, and added an entry for each delivery.

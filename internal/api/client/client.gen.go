@@ -56,7 +56,7 @@ func (c *Client) ReadFeed(ctx context.Context, params types.ReadFeedParams, head
 	return fetch[types.FeedPage](ctx, c, r)
 }
 
-// ReadFeedByPost calls POST /events. The same, for a cursor that is too long for a proxy's URLs. It grows by about 18 characters a node.
+// ReadFeedByPost calls POST /events. The same, for a cursor of an earlier version, which may be too long for a proxy's URLs.
 func (c *Client) ReadFeedByPost(ctx context.Context, params types.ReadFeedByPostParams, body types.FeedRequest, headers ...Header) (types.FeedPage, error) {
 	r := call{method: "POST", path: expand("/events"), headers: headers, query: url.Values{}, body: body}
 	add(r.query, "wait", params.Wait)

@@ -343,7 +343,7 @@ paths:
   /events:
     parameters:
       - {name: wait, in: query, description: "How long to wait if there is no event: seconds, or a duration such as 30s. Over 60 s counts as 60 s.", schema: {type: string}}
-      - {name: limit, in: query, description: "A page never splits a position, so it may pass the limit.", schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      - {name: limit, in: query, description: "A page never splits a position, so it may pass the limit.", schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
     get:
       operationId: readFeed
       summary: Read the events of every repository, at least once and in order for each.
@@ -355,7 +355,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: readFeedByPost
-      summary: The same, for a cursor that is too long for a proxy's URLs. It grows by about 18 characters a node.
+      summary: The same, for a cursor of an earlier version, which may be too long for a proxy's URLs.
       x-scope: admin
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/FeedRequest"}}}}
       responses: *feed
