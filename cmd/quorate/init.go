@@ -35,7 +35,8 @@ type initCommand struct {
 }
 
 func (c *initCommand) Help() string {
-	return "For example: quorate init --dir mycluster db1@east db2@west db3@north\n\nRun it again with more machines to add them. Your edits to the files are kept."
+	return "For example: quorate init --dir mycluster db1@east db2@west db3@north\n\n" +
+		"Run it again with more machines to add them. Your edits to the files are kept."
 }
 
 func (c *initCommand) Run() error {
@@ -69,7 +70,8 @@ func (c *initCommand) Run() error {
 		fmt.Fprintln(w, "\nOpen http and ssh to clients, cluster to every machine of the cluster, and peers to the other controls.")
 		fmt.Fprintf(w, "First copy what is in %s to /etc/quorate on each HOST.\n", filepath.Join(c.Dir, "config", "HOST"))
 		if grown && slices.ContainsFunc(added, func(p provision.Process) bool { return p.Role == auth.Control }) {
-			fmt.Fprintln(w, "Every earlier file now lists the new controls. Copy those out too, and once the new ones run, restart one machine at a time.")
+			fmt.Fprintln(w, "Every earlier file now lists the new controls. Copy those files out too.")
+			fmt.Fprintln(w, "Once the new controls run, restart one machine at a time.")
 		}
 		fmt.Fprintln(w, "With the package's units, start each as quorate-ROLE@NAME: see docs/operations.md.")
 		fmt.Fprintf(w, "Keep %s private: it has the authority's key and an admin token.\n", c.Dir)

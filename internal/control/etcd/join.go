@@ -154,7 +154,8 @@ func (j joiner) addLearner(ctx context.Context, cluster etcdserverpb.ClusterClie
 	addresses := slices.Collect(maps.Values(j.config.Peers))
 	for _, m := range list.Members {
 		if !m.IsLearner && j.config.Peers[m.Name] == "" && !slices.Contains(addresses, strings.TrimPrefix(m.PeerURLs[0], "https://")) {
-			return nil, fmt.Errorf("peers lacks the member %q at %s; a replacement keeps the name of the member it replaces", m.Name, m.PeerURLs[0])
+			return nil, fmt.Errorf("peers lacks the member %q at %s; a replacement keeps the name of the member it replaces",
+				m.Name, m.PeerURLs[0])
 		}
 	}
 	for _, m := range list.Members {
@@ -173,7 +174,8 @@ func (j joiner) addLearner(ctx context.Context, cluster etcdserverpb.ClusterClie
 	return added.GetMembers(), err
 }
 
-// awaitVote returns once the member is in touch with the others and votes, or ctx has ended. A learner asks for its vote until it has caught up.
+// awaitVote returns once the member is in touch with the others and votes, or ctx has ended.
+// A learner asks for its vote until it has caught up.
 func awaitVote(ctx context.Context, server *etcdserver.EtcdServer) {
 	select {
 	case <-server.ReadyNotify():
