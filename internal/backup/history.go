@@ -23,7 +23,8 @@ var errNotKept = errors.New("the kept history does not reach back that far")
 func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, position uint64) (refs, error) {
 	before := refs{}
 	for end := uint64(0); end == 0 || position < end; {
-		page, err := r.Client.ListEvents(ctx, r.name, types.ListEventsParams{After: position, Generation: there.Generation, Limit: types.MaxPage})
+		params := types.ListEventsParams{After: position, Generation: there.Generation, Limit: types.MaxPage}
+		page, err := r.Client.ListEvents(ctx, r.name, params)
 		if client.Status(err) == http.StatusGone {
 			return nil, errNotKept
 		} else if err != nil {
@@ -58,7 +59,8 @@ func (r remote) requireObjects(ctx context.Context, ids []string) error {
 func (r remote) positionAt(ctx context.Context, there types.Summary, at time.Time) (uint64, error) {
 	// next returns the first position with events after another, unless one of them is later than at.
 	next := func(after uint64) (position uint64, found bool, _ error) {
-		page, err := r.Client.ListEvents(ctx, r.name, types.ListEventsParams{After: after, Generation: there.Generation, All: true, Limit: 1})
+		params := types.ListEventsParams{After: after, Generation: there.Generation, All: true, Limit: 1}
+		page, err := r.Client.ListEvents(ctx, r.name, params)
 		if len(page.Events) == 0 || slices.ContainsFunc(page.Events, func(e types.Event) bool { return e.Time.After(at) }) {
 			return 0, false, err
 		}

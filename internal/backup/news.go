@@ -103,11 +103,13 @@ func (l local) seedFolders(ctx context.Context, from remote, wants, haves []stri
 
 // fetchThin fetches into a repository that lacks objects on which the source's pack relies, as the bases of deltas or as
 // unchanged files. Git then fails, once it has the whole pack. So that pack is kept, and completed with bases from the cluster,
-// which will check that nothing else is missing. Git's own way, a promisor remote, recurses without end in version 2.39 if the source is shallow.
+// which will check that nothing else is missing.
+// Git's own way, a promisor remote, recurses without end in version 2.39 if the source is shallow.
 func (o origin) fetchThin(ctx context.Context, into local, copied remote, refspecs []byte) error {
 	received := filepath.Join(into.Dir, "received.pack")
 	o.env = append(slices.Clip(o.env), "GIT_TRACE_PACKFILE="+received)
-	_, failure := o.git(ctx, refspecs, "--git-dir", into.Dir, "-c", "fetch.unpackLimit=1", "fetch", "--quiet", "--no-tags", "--stdin", "--", o.url)
+	_, failure := o.git(ctx, refspecs, "--git-dir", into.Dir, "-c", "fetch.unpackLimit=1",
+		"fetch", "--quiet", "--no-tags", "--stdin", "--", o.url)
 	if failure == nil {
 		return nil
 	}

@@ -313,7 +313,9 @@ func (r remote) unbundle(ctx context.Context, f folder, m manifest, present refs
 			return err
 		}
 	}
-	return f.withUnbundled(ctx, m, r.format, func(scratch local) error { return send(ctx, scratch, r, present.ids(""), updates, maxUpdates) })
+	return f.withUnbundled(ctx, m, r.format, func(scratch local) error {
+		return send(ctx, scratch, r, present.ids(""), updates, maxUpdates)
+	})
 }
 
 // withUnbundled calls use with a temporary repository that has the objects of m's bundles.

@@ -25,7 +25,8 @@ func (i *importer) spareOthers(ctx context.Context, from local, updates []update
 		return err
 	}
 	if others.forgotten {
-		return fmt.Errorf("the feed no longer reaches the last import, so it cannot show that this one undoes nobody's change: %w any", errUndoes)
+		return fmt.Errorf("the feed no longer reaches the last import, so it cannot show that this one undoes nobody's change: %w any",
+			errUndoes)
 	}
 	// Others' work on a reference survives if they only added commits, and the source has them all.
 	risky = slices.DeleteFunc(risky, func(u update) bool {

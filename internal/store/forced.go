@@ -35,7 +35,9 @@ func (v *View) MarkForced(entries []*pb.Entry) (marked []*pb.Entry) {
 		for i, voted := range e.Pushes {
 			pushes[i] = &pb.Voted{Push: voted.Push, Outcome: voted.Outcome, Vote: voted.Vote, Forced: markForced(commits, voted)}
 		}
-		marked = append(marked, &pb.Entry{Position: e.Position, Parent: e.Parent, Id: e.Id, Digest: e.Digest, TimeMs: e.TimeMs, Pushes: pushes})
+		marked = append(marked, &pb.Entry{
+			Position: e.Position, Parent: e.Parent, Id: e.Id, Digest: e.Digest, TimeMs: e.TimeMs, Pushes: pushes,
+		})
 		reads += commits.reads
 	}
 	return marked

@@ -94,7 +94,8 @@ func eventsSayWhichSettingsChanged(t *testing.T, c *harness.Cluster, repo string
 	for _, step := range []struct{ request, body, old, new string }{
 		{"PUT protections", main, rules(""), rules(main)},
 		{"PUT protections", tags, rules(""), rules(tags)},
-		{"PATCH protections", `{"pattern":"refs/heads/main","pushers":["ci"]}`, rules(main), rules(main[:len(main)-1] + `,"pushers":["ci"]}`)},
+		{"PATCH protections", `{"pattern":"refs/heads/main","pushers":["ci"]}`,
+			rules(main), rules(main[:len(main)-1] + `,"pushers":["ci"]}`)},
 		{"DELETE protections?pattern=refs/tags/*", "", rules(tags), rules("")},
 		{"PATCH settings", `{"read_only":true,"blocked":false}`, `{"read_only":false}`, `{"read_only":true}`},
 		{"PATCH settings", `{"pre_receive":{"url":"https://example.com/","secret":"one"}}`, `{"pre_receive":{"url":""}}`, hook},

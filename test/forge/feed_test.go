@@ -64,7 +64,8 @@ func TestTheFeedHasEveryKindOfChangeOnce(t *testing.T) {
 	}
 	require.Equal(t, []string{"team/app create", "team/app push", "team/app configure", "team/app delete", "team/app undelete", "team/app purge"}, ops)
 	require.Equal(t, []string{"ci.skip", "title=two words"}, events[1].Options)
-	require.Equal(t, []types.Update{{Ref: "refs/heads/main", Old: strings.Repeat("0", 40), New: &tip, Forced: new(false)}}, events[1].Updates)
+	created := types.Update{Ref: "refs/heads/main", Old: strings.Repeat("0", 40), New: &tip, Forced: new(false)}
+	require.Equal(t, []types.Update{created}, events[1].Updates)
 	require.Equal(t, events[0].Generation, events[1].Generation)
 	require.Greater(t, events[4].Generation, events[3].Generation)
 	admin.Call("GET events?wait=0.3&cursor="+cursor, "").Is(http.StatusOK, `"events":[]`)

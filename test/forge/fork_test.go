@@ -358,5 +358,6 @@ func TestAForkTakesItsParentsLFSServerAndNoOtherSetting(t *testing.T) {
 	c.NewRepo("app")
 	c.Quorate("repo", "settings", "app", "--lfs-url=https://lfs.example.com/app", "--read-only")
 	c.Quorate("repo", "fork", "app", "app~ada")
-	c.REST(c.Token, 0).Call("GET repos/app~ada/-/settings", "").Is(http.StatusOK, `"lfs_url":"https://lfs.example.com/app"`, `"read_only":false`)
+	c.REST(c.Token, 0).Call("GET repos/app~ada/-/settings", "").
+		Is(http.StatusOK, `"lfs_url":"https://lfs.example.com/app"`, `"read_only":false`)
 }

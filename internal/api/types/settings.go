@@ -15,7 +15,9 @@ func SettingsOf(meta *pb.Meta) Settings {
 	s := own(meta.Settings)
 	protections := []Protection{}
 	for _, p := range s.Protections {
-		protections = append(protections, Protection{Pattern: EscapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers})
+		protections = append(protections, Protection{
+			Pattern: EscapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers,
+		})
 	}
 	return Settings{
 		DefaultBranch: new(strings.TrimPrefix(EscapeRef(meta.Head), "refs/heads/")),
@@ -71,5 +73,6 @@ func without(rules, others []Protection) *[]Protection {
 	for _, other := range others {
 		byPattern[other.Pattern] = other
 	}
-	return new(slices.DeleteFunc(slices.Clone(rules), func(rule Protection) bool { return reflect.DeepEqual(rule, byPattern[rule.Pattern]) }))
+	shared := func(rule Protection) bool { return reflect.DeepEqual(rule, byPattern[rule.Pattern]) }
+	return new(slices.DeleteFunc(slices.Clone(rules), shared))
 }
