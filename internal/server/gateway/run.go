@@ -93,7 +93,10 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		return nil
 	}
 
-	hooks.Feed = &feed.Reader{Nodes: feed.Remote(nodes), Up: up, Disks: func() []protocol.Peer { return ctl.View().Disks() }}
+	hooks.Feed = &feed.Reader{
+		Nodes: feed.Remote(nodes), Disks: func() []protocol.Peer { return ctl.View().Disks() },
+		Up: func(node string) bool { return ctl.View().Node(node) != nil && up(node) }, // The name may come from a cursor, and up dials.
+	}
 	go hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
 
 	g := assemble(options{
