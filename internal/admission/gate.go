@@ -16,10 +16,8 @@ import (
 )
 
 const (
-	// maxBacklog is the backlog at which no call starts. A repository's first call counts a quarter of each further one.
-	// So it may have two calls in progress up to a fifth of this, and ten up to a 37th.
-	maxBacklog  = time.Second
-	furtherCall = 4
+	// No call starts at maxBacklog. At soleBacklog each repository may have one in progress, and at a tenth of that a hundred.
+	maxBacklog, soleBacklog = time.Second, 400 * time.Millisecond
 	// recheckGap is how often a gate with waiters looks whether the backlog has shrunk.
 	recheckGap = 10 * time.Millisecond
 	// begunInARow is how many begun calls of a repository go before a new one does.
@@ -148,7 +146,8 @@ func (g *Gate) startMore() {
 // The methods below need mu.
 
 func (r *repoCalls) hasRoom(backlog time.Duration) bool {
-	return time.Duration(1+furtherCall*r.inProgress)*backlog <= maxBacklog
+	part := float64(backlog) / float64(soleBacklog)
+	return backlog < maxBacklog && float64(r.inProgress)*part*part < 1
 }
 
 func (g *Gate) dropIfUnused(r *repoCalls) {

@@ -35,10 +35,13 @@ type direction struct {
 	// ready is false if a system call is known to be in vain. Changed is set whenever that or anything else ends a wait.
 	ready   atomic.Bool
 	changed Signal
-	// deadline is by now, or zero. The timer is set only during a wait.
+	// deadline is by now, or zero.
 	deadline atomic.Int64
-	timer    *Timer
-	waiting  atomic.Bool
+	// timer is set for timerAt, which belongs to the user. Most waits move the deadline on and then end
+	// early, so the timer is left as it is. If it comes too soon, it only makes the waiter set it again.
+	timer   *Timer
+	timerAt time.Duration
+	waiting atomic.Bool
 }
 
 // Adopt moves a connection to the loop, and closes it in package net. Nobody may be using it.
@@ -203,23 +206,24 @@ func (c *Conn) Write(b []byte) (written int, _ error) {
 
 // await returns once a system call may succeed, and takes it that the next will not.
 func (d *direction) await() error {
+	d.waiting.Store(true) // Before the deadline is read, so that a change of it is not missed.
+	defer d.waiting.Store(false)
 	for {
+		var at time.Duration
 		deadline := time.Duration(d.deadline.Load())
-		if deadline != 0 && deadline <= now() {
-			return os.ErrDeadlineExceeded
+		if deadline != 0 {
+			if at = now(); deadline <= at {
+				return os.ErrDeadlineExceeded
+			}
 		}
 		if d.ready.Swap(false) {
 			return nil
 		}
-		if deadline != 0 {
-			d.timer.Reset(deadline - now())
+		if deadline != 0 && (d.timerAt <= at || deadline < d.timerAt) {
+			d.timerAt = deadline
+			d.timer.resetAt(deadline)
 		}
-		d.waiting.Store(true)
 		d.changed.Wait()
-		d.waiting.Store(false)
-		if deadline != 0 {
-			d.timer.Stop()
-		}
 	}
 }
 
@@ -249,6 +253,7 @@ func (c *Conn) Close() error {
 	for _, d := range []*direction{&c.in, &c.out} {
 		d.ready.Store(true)
 		d.changed.Set()
+		d.timer.Stop()
 	}
 	return syscallError("close", errno)
 }
@@ -294,6 +299,7 @@ func (d *direction) setDeadline(t time.Time) {
 	if !t.IsZero() {
 		at = max(t.Sub(started), 1)
 	}
-	d.deadline.Store(int64(at))
-	d.changed.Set()
+	if d.deadline.Store(int64(at)); d.waiting.Load() {
+		d.changed.Set()
+	}
 }

@@ -16,8 +16,6 @@ const (
 	backlogGap, useGap = 5 * time.Millisecond, 20 * time.Millisecond
 	// delaySamples is about how many tasks' waits make up Delay.
 	delaySamples = 32
-	// Each eagerUse cores that the process has lately used keep one more runner at hand.
-	eagerUse = 0.7
 	// There are at most roomFactor runners for each core that it has used, and roomPlus more.
 	roomFactor, roomPlus = 1.25, 2
 )
@@ -40,8 +38,8 @@ type load struct {
 
 	// used is the process's processor time at usedAt.
 	used, usedAt time.Duration
-	// Up to eager runners start without waiting for a queue to form, and at most most.
-	eager, most int
+	// maxRunners follows from that.
+	maxRunners int
 	// processors follows GOMAXPROCS.
 	processors   int
 	processorsAt time.Duration
@@ -81,7 +79,7 @@ func (s *scheduler) measure(at time.Duration) {
 	if at-l.usedAt >= useGap && s.poller.isBusy() {
 		l.countRunners(at)
 	} else if !s.poller.isBusy() {
-		l.eager, l.most = 1, l.processors
+		l.maxRunners = l.processors
 	}
 }
 
@@ -99,6 +97,5 @@ func (l *load) countRunners(at time.Duration) {
 	used := time.Duration(spec.Nano())
 	cores := float64(used-l.used) / float64(at-l.usedAt)
 	l.used, l.usedAt = used, at
-	l.most = min(int(cores*roomFactor+roomPlus), l.processors)
-	l.eager = min(int(cores/eagerUse)+1, l.most)
+	l.maxRunners = min(int(cores*roomFactor+roomPlus), l.processors)
 }

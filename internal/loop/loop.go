@@ -59,8 +59,17 @@ type scheduler struct {
 	polling  bool
 	wakeAt   time.Duration
 	polledAt time.Duration
+	// due is what unlock is to do.
+	due      effects
 	load     load
 	watchdog watchdog
+}
+
+// effects are the system calls that follow from a change of the scheduler's state.
+// Each takes as long as a short task, so the other runners must not wait for it.
+type effects struct {
+	runners             int
+	interrupt, watchdog bool
 }
 
 // runner is a goroutine that runs tasks.
@@ -74,10 +83,10 @@ var (
 	shared  scheduler
 	start   = sync.OnceFunc(func() {
 		shared.mu.Lock()
-		defer shared.mu.Unlock()
+		defer shared.unlock()
 		shared.poller, shared.queue.accounts = newPoller(), map[string]*account{}
 		shared.countProcessors(now())
-		shared.load.eager, shared.load.most = 1, shared.load.processors
+		shared.load.maxRunners = shared.load.processors
 		shared.watchdog.start(&shared)
 		shared.startRunner()
 	})
@@ -96,7 +105,7 @@ func GoFor(account string, fn func()) {
 	s.mu.Lock()
 	s.enqueue(s.newTask(account, fn), now())
 	s.ensureRunner()
-	s.mu.Unlock()
+	s.unlock()
 }
 
 // Charge gives the calling task an account, or none, from its next wait on. Outside a task it does nothing.
@@ -118,11 +127,27 @@ func Detach() {
 			s.countDetached(t)
 			s.ensureRunner()
 		}
-		s.mu.Unlock()
+		s.unlock()
 	}
 }
 
 // The methods below need mu.
+
+// unlock releases mu, and then does what has become due.
+func (s *scheduler) unlock() {
+	due := s.due
+	s.due = effects{}
+	s.mu.Unlock()
+	if due.interrupt {
+		s.poller.interrupt()
+	}
+	for range due.runners {
+		go s.run()
+	}
+	if due.watchdog {
+		setTimerFD(s.watchdog.fd, 0, stallAfter)
+	}
+}
 
 func (s *scheduler) enqueue(t *task, at time.Duration) {
 	t.state, t.readyAt = ready, at
@@ -165,13 +190,12 @@ func (s *scheduler) addRunner() {
 func (s *scheduler) startRunner() {
 	s.starting = true
 	runners.Inc()
-	go s.run()
+	s.due.runners++
 }
 
 func (s *scheduler) interrupt() {
 	if s.wakeAt != 0 {
-		s.wakeAt = 0
-		s.poller.interrupt()
+		s.wakeAt, s.due.interrupt = 0, true
 	}
 }
 
@@ -186,12 +210,12 @@ func (s *scheduler) run() {
 		case !s.polling && (s.queue.len() == 0 || at-s.polledAt > pollGap):
 			s.poll(at)
 		case s.queue.len() == 0:
-			s.mu.Unlock()
+			s.unlock()
 			return
 		case len(s.running)+1 >= s.load.processors && at-yieldedAt > yieldGap:
 			s.running, r.task = append(s.running, r), nil
-			s.watchdog.postpone(at)
-			s.mu.Unlock()
+			s.due.watchdog = s.watchdog.postpone(at)
+			s.unlock()
 			runtime.Gosched()
 			s.mu.Lock()
 			s.release(r)
@@ -213,12 +237,11 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 	s.running = append(s.running, r)
 	waited, l := at-t.readyAt, &s.load
 	l.delay, l.takenAt = l.delay+(waited-l.delay)/delaySamples, at
-	queues := s.queue.len() > 0 && waited > spillAfter
-	if queues && len(s.running) < l.most || len(s.running) < l.eager && (s.queue.len() > 0 || !s.polling) {
+	if s.queue.len() > 0 && waited > spillAfter && len(s.running) < l.maxRunners {
 		s.addRunner()
 	}
-	s.watchdog.postpone(at)
-	s.mu.Unlock()
+	s.due.watchdog = s.watchdog.postpone(at)
+	s.unlock()
 	t.resume()
 	s.mu.Lock()
 	s.release(r)
@@ -255,11 +278,13 @@ func (s *scheduler) poll(at time.Duration) {
 	}
 	s.polling, s.wakeAt = true, wakeAt
 	processors := s.load.processors
-	s.mu.Unlock()
+	s.unlock()
 	events := s.poller.wait(at, wakeAt, processors)
-	s.mu.Lock()
-	s.wakeAt = 0
-	s.mu.Unlock()
+	if wakeAt != 0 {
+		s.mu.Lock()
+		s.wakeAt = 0
+		s.unlock()
+	}
 	s.poller.dispatch(events)
 	s.mu.Lock()
 	s.polling, s.polledAt = false, now()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -24,6 +25,11 @@ const (
 	busyWakes, quietWakes = 40, 25
 	maxEvents             = 256
 )
+
+var onBusy atomic.Pointer[func()]
+
+// OnBusy has fn called on a goroutine whenever a quiet process turns busy. It replaces any earlier one.
+func OnBusy(fn func()) { onBusy.Store(&fn) }
 
 type poller struct {
 	epoll int
@@ -162,6 +168,9 @@ func (p *poller) countWake(at time.Duration, processors int) {
 	case !p.isBusy() && wakes >= busyWakes && processors > 1:
 		_ = p.nested.Close() // Nothing is written to it.
 		p.nested = nil
+		if fn := onBusy.Load(); fn != nil {
+			go (*fn)()
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// urgentWait lets a few other tasks run between two rounds of messages, which then make larger batches.
-	urgentWait = 300 * time.Microsecond
+	urgentWait = time.Millisecond
 	// An account is heavy once it has used heavyUse. Its use is halved each halfLife.
 	heavyUse = 2 * stallAfter
 	halfLife = time.Second

@@ -116,7 +116,7 @@ func (t *task) wake() {
 	} else {
 		t.state = woken
 	}
-	s.mu.Unlock()
+	s.unlock()
 }
 
 // Signal wakes one task or goroutine, which waits for it. A Set that comes first is kept for the next Wait.

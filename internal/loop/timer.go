@@ -28,12 +28,13 @@ func After(d time.Duration, fn func()) *Timer {
 }
 
 // Reset has the function run once d has passed, and not when it would have.
-func (t *Timer) Reset(d time.Duration) {
+func (t *Timer) Reset(d time.Duration) { t.resetAt(now() + min(d, never/2)) }
+
+func (t *Timer) resetAt(at time.Duration) {
 	start()
 	s := &shared
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	at := now() + min(d, never/2)
+	defer s.unlock()
 	s.timers.Set(&t.place, t, at)
 	if at < s.wakeAt {
 		s.interrupt()
@@ -44,7 +45,7 @@ func (t *Timer) Reset(d time.Duration) {
 func (t *Timer) Stop() bool {
 	s := &shared
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	return s.timers.Remove(&t.place)
 }
 

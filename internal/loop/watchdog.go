@@ -59,11 +59,13 @@ func (w *watchdog) start(s *scheduler) {
 	}()
 }
 
-func (w *watchdog) postpone(at time.Duration) {
-	if w.expiresAt == never || w.expiresAt-at < stallAfter-postponeGap {
+// postpone reports whether the timer must be set again, for stallAfter.
+func (w *watchdog) postpone(at time.Duration) bool {
+	due := w.expiresAt == never || w.expiresAt-at < stallAfter-postponeGap
+	if due {
 		w.expiresAt = at + stallAfter
-		setTimerFD(w.fd, at, w.expiresAt)
 	}
+	return due
 }
 
 // beforeSleep keeps the watchdog from expiring while no task runs, and returns when the sleep must end for that.
@@ -92,7 +94,7 @@ type stall struct {
 // Whatever blocked them may block the next ones too, so each stall in a row starts twice as many runners.
 func (s *scheduler) detachAll() (stalled []stall) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	if now() < s.watchdog.expiresAt || len(s.running) == 0 {
 		return nil
 	}

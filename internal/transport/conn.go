@@ -44,6 +44,8 @@ type conn struct {
 	// midBatch says that the reader has yet to deliver some of a batch's messages.
 	// If that takes long, the peer's pings wait behind them, and it needs ours.
 	midBatch atomic.Bool
+	// delivered is set once the reader has handed on a message.
+	delivered bool
 	// batches counts the headers read.
 	batches atomic.Uint64
 	// The counts when arriving last looked, under peer.mu.
@@ -187,14 +189,19 @@ func (c *conn) read() error {
 }
 
 // deliver hands on a message, unless the connection has been closed. A peer that restarts replaces its
-// connections, so no message of its earlier run arrives after one of the next (rule 20).
+// connections, so no message of its earlier run is handled after one of the next (rule 20).
 func (c *conn) deliver(from protocol.Peer, m *pb.Message) bool {
 	c.peer.delivering.Lock()
 	defer c.peer.delivering.Unlock()
 	if c.socket.closed.Load() {
 		return false
 	}
-	c.peer.t.opts.Receive(from, m)
+	opts := &c.peer.t.opts
+	if !c.delivered && opts.Flush != nil {
+		opts.Flush()
+	}
+	c.delivered = true
+	opts.Receive(from, m)
 	return true
 }
 

@@ -36,6 +36,9 @@ type Options struct {
 	Report func() health.Report
 	// Receive is given each message, in the order of its connection.
 	Receive func(from protocol.Peer, m *pb.Message)
+	// Flush, if set, is called before the first message of a connection. It returns once every message that
+	// Receive was given has been handled. Unlike the others, it may wait for that.
+	Flush func()
 	// Changed, if set, is told when a node, this one included, goes up or down.
 	Changed func(node string, up bool)
 	// Slowed, if set, is told when a node that is up turns slow or overdue.

@@ -3,10 +3,12 @@
 package eventloop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/consensus/protocol"
@@ -24,26 +26,100 @@ type Network interface {
 	RoundTrip() time.Duration
 }
 
+// maxRounds bounds the batches of others' events that one caller runs before it leaves the rest to a new task.
+const maxRounds = 4
+
 // Loop runs events on whichever task or goroutine brings them, which saves a hand-off for each.
+// Events run in the order in which Post and Do were called.
 type Loop struct {
 	Network
 
-	mu      sync.Mutex
+	// running is held during an event, and guards the fields below it.
+	running sync.Mutex
 	stopped bool
 	// waiters holds the calls of Await that have no answer yet.
 	waiters map[*waiter]struct{}
+	spare   []event
+
+	// posted holds the events that came during another. Whoever releases running looks for them afterwards.
+	postedMu  sync.Mutex
+	posted    []event
+	hasPosted atomic.Bool
+
 	working sync.WaitGroup
+}
+
+type event struct {
+	fn func()
+	// waiter, if set, waits for fn or a later event to answer it.
+	waiter *waiter
 }
 
 // New returns a running loop.
 func New(network Network) *Loop { return &Loop{Network: network, waiters: map[*waiter]struct{}{}} }
 
-// Do runs fn as an event, unless the loop has stopped.
+// Do runs fn as an event, unless the loop has stopped, and returns after that.
 func (l *Loop) Do(fn func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.stopped {
-		fn()
+	l.running.Lock()
+	l.runAndUnlock(event{fn: fn})
+	l.runPosted()
+}
+
+// Post is Do, but leaves fn to the runner of the event in progress if there is one.
+// To wait for that would put a thread to sleep, which costs more than several events.
+func (l *Loop) Post(fn func()) { l.post(event{fn: fn}) }
+
+func (l *Loop) post(e event) {
+	if l.running.TryLock() {
+		l.runAndUnlock(e)
+	} else {
+		l.postedMu.Lock()
+		l.posted = append(l.posted, e)
+		l.hasPosted.Store(true)
+		l.postedMu.Unlock()
+	}
+	l.runPosted()
+}
+
+func (l *Loop) runPosted() {
+	for round := 0; l.hasPosted.Load(); round++ {
+		if round == maxRounds {
+			loop.Go(l.runPosted)
+			return
+		}
+		if !l.running.TryLock() {
+			return
+		}
+		l.runAndUnlock(event{fn: func() {}})
+	}
+}
+
+// runAndUnlock runs the posted events, and then last.
+func (l *Loop) runAndUnlock(last event) {
+	defer l.running.Unlock()
+	if l.hasPosted.Load() {
+		l.postedMu.Lock()
+		events := l.posted
+		l.posted = l.spare
+		l.hasPosted.Store(false)
+		l.postedMu.Unlock()
+		for _, e := range events {
+			l.run(e)
+		}
+		clear(events)
+		l.spare = events[:0]
+	}
+	l.run(last)
+}
+func (l *Loop) run(e event) {
+	switch {
+	case !l.stopped:
+		if e.waiter != nil {
+			l.waiters[e.waiter] = struct{}{}
+		}
+		e.fn()
+	case e.waiter != nil:
+		e.waiter.ended.Set()
 	}
 }
 
@@ -68,14 +144,14 @@ func (*Loop) Random() uint64 { return rand.Uint64() }
 func (l *Loop) After(d time.Duration, fn func()) { l.NewTimer(fn).Reset(d) }
 
 // NewTimer implements protocol.Env.
-func (l *Loop) NewTimer(fn func()) protocol.Timer { return loop.NewTimer(func() { l.Do(fn) }) }
+func (l *Loop) NewTimer(fn func()) protocol.Timer { return loop.NewTimer(func() { l.Post(fn) }) }
 
 // Go implements protocol.Env. Callers bound how much work they start.
 func (l *Loop) Go(repo string, work, done func()) {
 	l.working.Add(1)
 	loop.GoFor(repo, func() {
 		work()
-		l.Do(done)
+		l.Post(done)
 		l.working.Done()
 	})
 }
@@ -85,35 +161,32 @@ var ErrStopped = errors.New("the process is stopping")
 
 type waiter struct{ ended loop.Signal }
 
-// Await runs start as an event, and waits until that or a later event calls done.
+// Await runs start as an event, and waits until that or a later event calls done, which must happen in bounded time.
+//
+// A task does not stop waiting just because ctx is cancelled, unless ctx has a deadline. Its client has then left, the call
+// goes on in the cluster all the same, and to watch for that would cost each request as much as the call.
 func Await[T any](ctx context.Context, l *Loop, start func(done func(T, error))) (none T, _ error) {
 	call := &struct {
 		waiter
-		answered bool
+		answered atomic.Bool
 		value    T
 		err      error
 	}{}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.stopped {
-		return none, ErrStopped
-	}
-	start(func(value T, err error) {
-		call.answered, call.value, call.err = true, value, err
-		call.ended.Set()
-	})
-	if !call.answered {
-		l.waiters[&call.waiter] = struct{}{}
-		l.mu.Unlock()
+	l.post(event{waiter: &call.waiter, fn: func() {
+		start(func(value T, err error) {
+			delete(l.waiters, &call.waiter)
+			call.value, call.err = value, err
+			call.answered.Store(true)
+			call.ended.Set()
+		})
+	}})
+	if _, bounded := ctx.Deadline(); bounded || !loop.InTask() {
 		call.ended.WaitContext(ctx)
-		l.mu.Lock()
-		delete(l.waiters, &call.waiter)
+	} else {
+		call.ended.Wait()
 	}
-	switch {
-	case call.answered:
-		return call.value, call.err
-	case l.stopped:
-		return none, ErrStopped
+	if !call.answered.Load() {
+		return none, cmp.Or(ctx.Err(), ErrStopped)
 	}
-	return none, ctx.Err()
+	return call.value, call.err
 }

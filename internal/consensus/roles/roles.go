@@ -20,6 +20,8 @@ type Loop interface {
 	protocol.Env
 	// Do runs fn as an event. It may wait for the event in progress.
 	Do(fn func())
+	// Post is Do without the wait: fn may run later, but before any event that is brought after it.
+	Post(fn func())
 }
 
 // Disk is a node's store, as the roles see it.
@@ -101,15 +103,22 @@ func (s *Set) Receive(from protocol.Peer, m *pb.Message) {
 	}
 	switch m.To {
 	case pb.Role_COORDINATOR:
-		s.CoordinatorLoop.Do(func() { s.Coordinator.Receive(from, m) })
+		s.CoordinatorLoop.Post(func() { s.Coordinator.Receive(from, m) })
 	case pb.Role_REPLICA:
-		s.ReplicaLoop.Do(func() { s.Replica.Receive(from, m) })
+		s.ReplicaLoop.Post(func() { s.Replica.Receive(from, m) })
 	case pb.Role_REPAIR:
-		s.ReplicaLoop.Do(func() { s.Finder.Receive(from, m) })
+		s.ReplicaLoop.Post(func() { s.Finder.Receive(from, m) })
 	case pb.Role_RECOVERY:
-		s.ReplicaLoop.Do(func() { s.Recovery.Receive(from, m) })
+		s.ReplicaLoop.Post(func() { s.Recovery.Receive(from, m) })
 	case pb.Role_CLIENT:
-		s.ClientLoop.Do(func() { s.Client.Receive(from, m) })
+		s.ClientLoop.Post(func() { s.Client.Receive(from, m) })
+	}
+}
+
+// Flush returns once the roles have handled every message that they have been handed.
+func (s *Set) Flush() {
+	for _, l := range []Loop{s.CoordinatorLoop, s.ReplicaLoop, s.ClientLoop} {
+		l.Do(func() {})
 	}
 }
 

@@ -88,7 +88,7 @@ func Connect(o Options) *Connection {
 	// The transport calls nothing before the first Send or UpFor.
 	network := transport.New(transport.Options{
 		Name: o.Name, TLS: o.TLS, Address: o.Address, Health: o.Health, Log: o.Log,
-		Receive: func(from protocol.Peer, m *pb.Message) { b.loop.Do(func() { b.client.Receive(from, m) }) },
+		Receive: func(from protocol.Peer, m *pb.Message) { b.loop.Post(func() { b.client.Receive(from, m) }) },
 		Changed: func(node string, up bool) { b.loop.Do(func() { b.client.Changed(node, up) }) },
 		Slowed:  func(node string) { b.loop.Do(func() { b.client.Slowed(node) }) },
 	})

@@ -143,6 +143,8 @@ func (l *loop) Do(fn func()) {
 	l.entered = false
 }
 
+func (l *loop) Post(fn func()) { l.Do(fn) }
+
 // NewTimer lets events come between a timer's falling due and its call, as they do in a real process.
 func (l *loop) NewTimer(fn func()) protocol.Timer {
 	return aftertimer.New(l.after, func() { l.After(0, fn) })

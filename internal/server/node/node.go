@@ -206,6 +206,11 @@ func (n *node) connect(port net.Listener) (streamsPort net.Listener, disconnect 
 		Heard: func(_ string, watermark *pb.Watermark) {
 			n.witnessLoop.Do(func() { n.witness.Heard(watermark) })
 		},
+		Flush: func() {
+			if set := n.roles.Load(); set != nil {
+				set.Flush()
+			}
+		},
 		Changed: func(node string, up bool) {
 			if set := n.roles.Load(); set != nil {
 				set.Changed(node, up)
