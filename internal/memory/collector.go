@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/loop"
 	"quorate/internal/wake"
 )
 
@@ -39,8 +40,11 @@ func GuideCollector() {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
+	// The heap fills from its start. Only half of it has huge pages, as the kernel may keep all of those resident.
+	hot := reserveHeap(min(Budget(), maxDefaultBytes) / 2)
+	loop.OnBusy(func() { hot.useHugePages(true) })
 	retune(markCycle())
-	go releaseWhenIdle()
+	go releaseWhenIdle(hot)
 }
 
 // tuning is held while the collector's percentage and limit change together.
@@ -89,7 +93,7 @@ func collectorGoals(budgetBytes int64, cores int, h heap) (percent int, limitByt
 }
 
 // releaseWhenIdle gives garbage back to the system. The runtime would keep it until the next collection.
-func releaseWhenIdle() {
+func releaseWhenIdle(hot heapRange) {
 	allocated, idleChecks := total("/gc/heap/allocs:bytes"), 0
 	for {
 		time.Sleep(wake.OnBeat(idleCheckGap))
@@ -99,7 +103,9 @@ func releaseWhenIdle() {
 			idleChecks = 0
 			continue
 		}
-		idleChecks++
+		if idleChecks++; idleChecks == 1 {
+			hot.useHugePages(false)
+		}
 		held := total("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes")
 		if held > total("/gc/heap/live:bytes")+spareBytes || idleChecks == settledChecks {
 			debug.FreeOSMemory()
