@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 	"sync/atomic"
+	"unique"
 
 	"quorate/internal/consensus/protocol/pb"
 
@@ -112,11 +113,17 @@ func GroupOf(repo string, groups uint32) uint32 {
 
 // Map is a process's cache of every group's configuration. It is safe for concurrent use.
 type Map struct {
-	configs []atomic.Pointer[pb.Config]
+	configs []atomic.Pointer[known]
+}
+
+// known is a configuration, with its NodesOf.
+type known struct {
+	config *pb.Config
+	nodes  []string
 }
 
 // NewMap returns a map that knows no configuration yet.
-func NewMap(groups uint32) *Map { return &Map{configs: make([]atomic.Pointer[pb.Config], groups)} }
+func NewMap(groups uint32) *Map { return &Map{configs: make([]atomic.Pointer[known], groups)} }
 
 // Groups returns the number of groups in the cluster.
 func (m *Map) Groups() uint32 { return uint32(len(m.configs)) }
@@ -126,10 +133,18 @@ func (m *Map) Group(repo string) uint32 { return GroupOf(repo, m.Groups()) }
 
 // Config returns the newest known configuration of a group, or nil.
 func (m *Map) Config(group uint32) *pb.Config {
-	if group >= m.Groups() {
-		return nil
+	config, _ := m.ConfigAndNodes(group)
+	return config
+}
+
+// ConfigAndNodes returns Config and its NodesOf, which is shared and must not be changed.
+func (m *Map) ConfigAndNodes(group uint32) (*pb.Config, []string) {
+	if group < m.Groups() {
+		if k := m.configs[group].Load(); k != nil {
+			return k.config, k.nodes
+		}
 	}
-	return m.configs[group].Load()
+	return nil, nil
 }
 
 // Learn keeps c if it is newer than what the map has, and reports whether it was.
@@ -139,10 +154,14 @@ func (m *Map) Learn(c *pb.Config) bool {
 	}
 	for slot := &m.configs[c.Group]; ; {
 		old := slot.Load()
-		if old.GetVersion() >= c.Version {
+		if c.Version == 0 || old != nil && old.config.Version >= c.Version {
 			return false
 		}
-		if slot.CompareAndSwap(old, c) {
+		nodes := NodesOf(c)
+		for i, node := range nodes {
+			nodes[i] = unique.Make(node).Value() // One copy of each name stays in the processor's cache.
+		}
+		if slot.CompareAndSwap(old, &known{c, slices.Clip(nodes)}) {
 			return true
 		}
 	}

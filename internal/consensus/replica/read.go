@@ -53,6 +53,8 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 		}})
 	case probe.Piggyback == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
 		answer(nil)
+	case p.hasNoChanges(probe.Piggyback): // The position says that.
+		answer(nil)
 	default:
 		serve()
 	}
@@ -73,9 +75,14 @@ func (p *repo) read(req request, read *pb.Read) {
 	p.awaitFor(req, read.Min, func() { p.serve(read, answer) })
 }
 
+// hasNoChanges reports whether read asks only for what has changed since the published position.
+func (p *repo) hasNoChanges(read *pb.Read) bool {
+	return read.GetRefs().GetHave() == p.published() && len(read.GetRefs().GetSpans()) == 0 && protocol.Exists(p.row.State)
+}
+
 // serve gives done a sound replica's answer to read, or why there is none.
 func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
-	unchanged := protocol.Exists(p.row.State) && read.GetRefs().GetHave() == p.published() && len(read.GetRefs().GetSpans()) == 0
+	unchanged := p.hasNoChanges(read)
 	switch {
 	case !protocol.IsSupportedRead(read):
 		done(nil, pb.Why_UNSUPPORTED)

@@ -35,6 +35,7 @@ type probe struct {
 	client *Client
 	call   call.Call
 	repo   string
+	group  uint32
 	sentAt time.Time
 	config *pb.Config
 	began  time.Time
@@ -48,6 +49,8 @@ type probe struct {
 	// early is the piggybacked read, and its answer once that has come.
 	early     Early
 	standings []standing
+	// room holds the standings of an ordinary group.
+	room [3]standing
 	// quorate is set once a majority has answered, and the next probe may start.
 	quorate bool
 	// awaited is the position that would end the probe, once a majority has answered.
@@ -93,7 +96,7 @@ func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
 }
 
 func (c *Client) newProbe(repo string) *probe {
-	p := &probe{client: c, repo: repo, began: c.now(), waiting: c.locating[repo]}
+	p := &probe{client: c, repo: repo, group: c.cluster.Group(repo), began: c.now(), waiting: c.locating[repo]}
 	c.locating[repo] = nil
 	p.call.Answer, p.call.Late = p.heard, p.late
 	return p
@@ -101,9 +104,9 @@ func (c *Client) newProbe(repo string) *probe {
 
 func (p *probe) open(wait time.Duration) {
 	p.client.calls.Close(&p.call)
-	p.config, p.standings, p.awaited, p.early = p.client.cluster.Config(p.client.cluster.Group(p.repo)), nil, 0, Early{}
-	p.split, p.outvoted = false, nil
-	p.sentAt, p.call.Among = p.client.env.Now(), protocol.NodesOf(p.config)
+	p.config, p.call.Among = p.client.cluster.ConfigAndNodes(p.group)
+	p.standings, p.awaited, p.early = p.room[:0], 0, Early{}
+	p.split, p.outvoted, p.sentAt = false, nil, p.client.env.Now()
 	p.client.calls.Open(&p.call, p.client.slowAfter(wait))
 }
 
@@ -230,12 +233,12 @@ func (p *probe) covered(position uint64) bool {
 }
 
 func (p *probe) outdated() bool {
-	return p.client.cluster.Config(p.client.cluster.Group(p.repo)) != p.config
+	return p.client.cluster.Config(p.group) != p.config
 }
 
 func (p *probe) late() {
 	// A newer configuration may have a majority.
-	g, reachable := p.client.group(p.client.cluster.Group(p.repo)), p.outdated() || protocol.Reachable(p.config, p.client.env)
+	g, reachable := p.client.group(p.group), p.outdated() || protocol.Reachable(p.config, p.client.env)
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
 	p.strand(!reachable)
 	hopeless := (g.lost || p.client.stranded > maxStranded) && !reachable && !p.quorate && p.client.now().Sub(p.began) >= probeGap
@@ -291,7 +294,7 @@ func (p *probe) makeWay() {
 }
 
 func (p *probe) found(position uint64) {
-	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: protocol.NodesOf(p.config), Early: p.early}
+	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: slices.Clone(p.call.Among), Early: p.early}
 	if p.split {
 		place.Early, place.Nodes = Early{}, slices.DeleteFunc(place.Nodes, func(node string) bool { return slices.Contains(p.outvoted, node) })
 	}
@@ -319,7 +322,7 @@ func (p *probe) found(position uint64) {
 			place.Avoid = append(place.Avoid, node)
 		}
 	}
-	p.client.group(p.config.Group).lost = false
+	p.client.group(p.group).lost = false
 	sound := protocol.HasMajority(p.config, func(m *pb.Member) bool {
 		return slices.ContainsFunc(p.standings, func(s standing) bool {
 			return s.Is(m) && !s.stale && !s.unwritable && max(s.reach, s.published) >= position

@@ -2,6 +2,7 @@
 package fetch
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -46,6 +47,8 @@ var (
 // transfers is shared by the process, as its cores are. It is made after their number has been set.
 var transfers = sync.OnceValue(jobs.NewTransfers)
 
+var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
 var errNoPack = errors.New("a replica ended the negotiation without a pack")
 
 // Service answers fetches. It is safe for concurrent use.
@@ -81,7 +84,15 @@ func (svc *Service) Upload(s *gateway.Session) error {
 	if err := svc.Repos.Admit(s); err != nil {
 		return err
 	}
-	read, in := wire.ReadWants, wire.NewReader(&metered{session: s, limit: int64(svc.Limits.MaxFetchRequestBytes)})
+	var from io.Reader = &metered{session: s, limit: int64(svc.Limits.MaxFetchRequestBytes)}
+	if !s.Stateful { // The input is this request's alone, so it may be read ahead of the packets.
+		buffered := readers.Get().(*bufio.Reader)
+		defer readers.Put(buffered)
+		defer buffered.Reset(nil)
+		buffered.Reset(from)
+		from = buffered
+	}
+	read, in := wire.ReadWants, wire.NewReader(from)
 	if s.V2 {
 		read = wire.ReadCommand
 	}
@@ -119,8 +130,11 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 	fetch.SeeHidden, fetch.Confined = s.Transfer, !s.MayWrite && !svc.asksForTips(s.Repo, fetch)
 	read := &pb.Read{}
 	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows)+len(fetch.Deepen.GetExcluded()) <= maxMessageIDs {
-		// A copy, as the request may be sent after this returns and its owner changes it between rounds.
-		read.What = &pb.Read_Fetch{Fetch: fetch.CloneVT()}
+		sent := fetch
+		if !s.V2 { // The request may be sent after this returns, and its owner changes it between rounds.
+			sent = fetch.CloneVT()
+		}
+		read.What = &pb.Read_Fetch{Fetch: sent}
 	}
 	place, reading, err := svc.Repos.Read(s, read)
 	if err == nil {

@@ -78,7 +78,6 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	record.Subject, record.Repo = token.Subject, repo
-	loop.Charge(repo)
 	connlimit.Identify(ctx, token.Holder())
 	if route == nil && lfs {
 		h.serveLFS(ctx, w, r, &token.Grant, repo)
@@ -140,6 +139,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	if err := s.Grant(grant, service, repo); err != nil {
 		return err
 	}
+	loop.Charge(repo) // Only now, or anyone could use up another's share.
 	c.began = s.Authorized
 	s.Transfer = header[types.TransferHeader] != nil
 	s.Imports = s.Transfer && header.Get(types.TransferHeader) != types.TransferAsSelf

@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/gateway/activity"
+	"quorate/internal/telemetry"
 )
 
 // maxLoggedBytes bounds each text in a line that a client chose.
@@ -37,8 +38,9 @@ var (
 		Name: "quorate_gateway_requests_total", Help: "Git requests, by transport and by whether they were served or met an error.",
 	}, []string{"transport", "result"})
 
-	// secondsOf spares a request the search for its series of requestSeconds.
-	secondsOf [operations][outcomes]func() prometheus.Observer
+	// These spare a request the search for its series.
+	servedOverHTTP = sync.OnceValue(func() prometheus.Counter { return gitRequests.WithLabelValues("http", "served") })
+	secondsOf      [operations][outcomes]func() prometheus.Observer
 )
 
 // Prometheus sees no rise in a series that appears with its first failures already counted.
@@ -61,8 +63,9 @@ func init() {
 
 // Log is where a gateway's requests are recorded. It is safe for concurrent use.
 type Log struct {
-	// Lines gets one for each request, so it should not block.
+	// Lines gets one for each request, when Later says so.
 	Lines    slog.Handler
+	Later    func(telemetry.Line)
 	Activity *activity.Tally
 	Failures Failures
 	// Tracer is nil if tracing is off.
@@ -95,14 +98,22 @@ func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (
 
 // Finish records the request, and returns how long it took. One that was never ended is OK.
 func (r *Request) Finish() time.Duration {
-	now := time.Now()
-	took := now.Sub(r.began)
-	r.count(now, took)
-	r.writeLine(now, took)
+	r.took = time.Since(r.began)
+	r.count(r.began.Add(r.took), r.took)
 	if r.span != nil {
 		r.endSpan()
 	}
-	return took
+	r.log.Later(r)
+	return r.took
+}
+
+// Log implements telemetry.Line. It does all of a finished request's recording that can wait.
+func (r *Request) Log() {
+	now := r.began.Add(r.took)
+	if r.Operation < API && r.outcome != Rejected && r.outcome != Unauthenticated && protocol.ValidRepoName(r.Repo) == nil {
+		r.log.Activity.AddRequest(now, r.Repo)
+	}
+	r.writeLine(now, r.took)
 }
 
 func (r *Request) count(now time.Time, took time.Duration) {
@@ -116,9 +127,10 @@ func (r *Request) count(now time.Time, took time.Duration) {
 		if r.outcome != OK && r.Pushed == nil {
 			result = "error"
 		}
-		gitRequests.WithLabelValues(r.Transport, result).Inc()
-		if r.outcome != Rejected && protocol.ValidRepoName(r.Repo) == nil {
-			r.log.Activity.AddRequest(now, r.Repo)
+		if r.Transport == "http" && result == "served" {
+			servedOverHTTP().Inc()
+		} else {
+			gitRequests.WithLabelValues(r.Transport, result).Inc()
 		}
 	}
 	pushed := r.Pushed

@@ -112,6 +112,8 @@ type Request struct {
 
 	log   *Log
 	began time.Time
+	// took is set by Finish. After that only Log uses the request.
+	took  time.Duration
 	spent [phases]atomic.Int64
 	// proxy is the peer that passed the request on, if Remote is not the peer.
 	proxy string
@@ -137,7 +139,7 @@ func From(ctx context.Context) *Request {
 	if r, ok := ctx.Value(contextKey{}).(*Request); ok {
 		return r
 	}
-	return &Request{log: &Log{}}
+	return &Request{log: &Log{}, began: time.Now()}
 }
 
 // End sets the outcome, unless an earlier call has.
@@ -154,13 +156,14 @@ func (r *Request) Add(phase Phase, took time.Duration) { r.spent[phase].Add(int6
 type Timer struct {
 	request *Request
 	phase   Phase
-	began   time.Time
-	span    trace.Span
+	// began is since the request did.
+	began time.Duration
+	span  trace.Span
 }
 
 // Start begins a phase.
 func (r *Request) Start(phase Phase) Timer {
-	t := Timer{request: r, phase: phase, began: time.Now()}
+	t := Timer{request: r, phase: phase, began: time.Since(r.began)}
 	if r.span != nil {
 		_, t.span = r.log.Tracer.Start(trace.ContextWithSpan(context.Background(), r.span), phase.String())
 	}
@@ -169,7 +172,7 @@ func (r *Request) Start(phase Phase) Timer {
 
 // Stop ends the phase.
 func (t Timer) Stop() {
-	t.request.Add(t.phase, time.Since(t.began))
+	t.request.Add(t.phase, time.Since(t.request.began)-t.began)
 	if t.span != nil {
 		t.span.End()
 	}

@@ -29,6 +29,7 @@ import (
 	"quorate/internal/loop"
 	"quorate/internal/memory"
 	"quorate/internal/reads/spool"
+	"quorate/internal/telemetry"
 )
 
 // keepPacksFor is how long a gateway keeps a pack for equal requests. The node that made it keeps it longer.
@@ -56,8 +57,9 @@ type options struct {
 	Rules   func() uint32
 	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
 	PreReceive func() *pb.Webhook
-	// Log gets a line for each request, so it should not block.
-	Log *slog.Logger
+	// Log gets a line for each request, by way of LogLater. Neither should block.
+	Log      *slog.Logger
+	LogLater func(telemetry.Line)
 	// Tracer is nil if tracing is off.
 	Tracer trace.Tracer
 }
@@ -67,7 +69,8 @@ func (o *options) reachable(group uint32) bool {
 }
 
 func (o *options) backlog(repo string) time.Duration {
-	return max(loop.Backlog(), protocol.BacklogOf(protocol.NodesOf(o.Map.Config(o.Map.Group(repo))), o.Backlog))
+	_, nodes := o.Map.ConfigAndNodes(o.Map.Group(repo))
+	return max(loop.Backlog(), protocol.BacklogOf(nodes, o.Backlog))
 }
 
 // parts is a gateway that listens nowhere yet.
@@ -102,9 +105,11 @@ func assemble(o options) *parts {
 	}
 	repos.Refs.Admit = cluster.Admit
 	g := &parts{
-		options:    o,
-		cluster:    cluster,
-		requests:   &request.Log{Lines: o.Log.Handler(), Activity: &activity.Tally{}, Tracer: o.Tracer, Proxies: o.Config.Proxies()},
+		options: o,
+		cluster: cluster,
+		requests: &request.Log{
+			Lines: o.Log.Handler(), Later: o.LogLater, Activity: &activity.Tally{}, Tracer: o.Tracer, Proxies: o.Config.Proxies(),
+		},
 		memory:     gateway.NewBudget("memory", requestBytes),
 		spool:      gateway.NewBudget("spool", int64(limits.SpoolBytes)),
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),

@@ -32,6 +32,7 @@ import (
 	"quorate/internal/reads"
 	"quorate/internal/reads/spool"
 	"quorate/internal/staging"
+	"quorate/internal/telemetry"
 	"quorate/internal/transport/streams"
 )
 
@@ -185,7 +186,7 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	g := assemble(options{
 		Config: cfg, Cluster: c, Reads: c, Stager: c, Map: protocol.NewMap(1), Access: access, Up: func(string) bool { return true },
 		Backlog: func(string) time.Duration { return 0 },
-		Rules:   func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)),
+		Rules:   func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)), LogLater: telemetry.Line.Log,
 	})
 	g.Map.Learn(&pb.Config{Version: 1, Members: []*pb.Member{{Node: "node1"}}})
 	routes := newRoutes()
