@@ -17,6 +17,10 @@ import (
 	"quorate/internal/git/wire"
 )
 
+// closeInputTime is how long a channel stays open after the answer, unless the client closes its input.
+// go-git reports a failure, even of a push that applied, if it cannot do that because the answer came first.
+const closeInputTime = 3 * time.Second
+
 // command is one run of git-upload-pack or git-receive-pack. Each step of it is recorded as a request, as over HTTP.
 type command struct {
 	*sshConn
@@ -30,6 +34,8 @@ type command struct {
 	began time.Time
 	// advertised is how long the advertisement took.
 	advertised time.Duration
+	// served says that the command ended with an answer to Git, and not because the client had no more to ask.
+	served bool
 }
 
 func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *sshConn, requests <-chan *ssh.Request) {
@@ -47,6 +53,9 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 	cmd := &command{sshConn: c, server: s, client: client}
 	cmd.session = &gateway.Session{V2: v2, Stateful: true, Conn: cmd}
 	c.exit(cmd.run(ctx, line))
+	if cmd.served {
+		c.drain(closeInputTime)
+	}
 }
 
 func (c *command) run(ctx context.Context, line string) error {
@@ -71,6 +80,7 @@ func (c *command) run(ctx context.Context, line string) error {
 	err = c.step(ctx, opens, func() error { return c.server.Services.Advertise(c.session, service) })
 	for again := true; again && err == nil; again = c.session.V2 && service == gateway.UploadPack {
 		err = c.step(ctx, continues, func() error { return c.server.Services.Serve(c.session, service) })
+		c.served = err == nil
 	}
 	if errors.Is(err, wire.ErrNoRequest) {
 		return nil

@@ -22,6 +22,8 @@ type sshConn struct {
 	idle     time.Duration
 	// hangUp closes the whole connection: nothing less wakes a blocked channel.
 	hangUp func()
+	// drained is nil until drain is called, and is closed when the client's input ends.
+	drained chan struct{}
 }
 
 // watch ends the connection unless it is stopped in time. A client that still reads is told why.
@@ -99,13 +101,20 @@ func (c *sshConn) WarnStale(at protocol.Position) {
 
 func (c *sshConn) Interrupt(message []byte) {
 	_ = c.Answer(message)
-	drained := make(chan struct{})
-	go func() {
-		defer close(drained)
-		_, _ = io.Copy(io.Discard, c.channel)
-	}()
+	c.drain(gateway.DrainTime)
+}
+
+// drain discards what the client sends, until it closes its input or the time is up.
+func (c *sshConn) drain(limit time.Duration) {
+	if c.drained == nil { // The channel's end would wake only one of two readers.
+		c.drained = make(chan struct{})
+		go func() {
+			defer close(c.drained)
+			_, _ = io.Copy(io.Discard, c.channel)
+		}()
+	}
 	select {
-	case <-drained:
-	case <-time.After(min(gateway.DrainTime, c.idle)):
+	case <-c.drained:
+	case <-time.After(min(limit, c.idle)):
 	}
 }
