@@ -152,7 +152,7 @@ func (c *Client) start() {
 	c.stop = stop
 	c.tasks.Go(func() { c.follow(ctx) })
 	c.tasks.Go(func() { c.publishIncoming(ctx) })
-	if c.options.Process.Name != "" {
+	if !c.isNode() {
 		c.tasks.Go(func() { c.answerRollCalls(ctx) })
 	} else {
 		// Only nodes are many enough to matter, and a change of member would end a planner's term or a roll call.
@@ -170,6 +170,8 @@ func (c *Client) start() {
 		})
 	}
 }
+
+func (c *Client) isNode() bool { return c.options.Process.Name == "" }
 
 func (c *Client) readFile() (*View, error) {
 	if c.options.File == "" {
@@ -318,6 +320,9 @@ func (c *Client) install(view *View, taken []*Row) {
 	}
 	c.groups.Store(groups)
 	c.view.Store(view)
+	if c.isNode() {
+		c.link.rush.Store(int64(view.Rush()))
+	}
 	for _, fn := range c.subscribers {
 		fn(change)
 	}

@@ -72,7 +72,7 @@ func BenchmarkFleet(b *testing.B) {
 		stubs.Go(func() { f.runStub(c, node) })
 		time.Sleep(3 * time.Millisecond)
 	}
-	time.Sleep(15 * time.Second)
+	time.Sleep(time.Minute)
 	f.measure("idle", *fleetWindow)
 	for i := range f.controls {
 		f.stop(i)
@@ -81,7 +81,8 @@ func BenchmarkFleet(b *testing.B) {
 		f.start(i)
 		time.Sleep(time.Duration(i) * 10 * time.Second)
 	}
-	f.measure("restarted", *fleetWindow)
+	f.measure("restarting", *fleetWindow/2)
+	f.measure("restarted", *fleetWindow/2)
 	f.busy.Store(true)
 	f.measure("busy", *fleetWindow/4)
 }
@@ -174,7 +175,7 @@ func (f *stubFleet) runStub(c *clustermap.Client, node *clustermap.Node) {
 		if f.busy.Load() {
 			watermark.Writes++
 		}
-		ctx, cancel := context.WithTimeout(f.b.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(f.b.Context(), time.Second+c.View().Rush())
 		if gap = 3 * time.Second; !c.MaySkipReport(watermark, usage) && c.Report(ctx, node.Info, watermark, usage) != nil {
 			gap = time.Second
 		}

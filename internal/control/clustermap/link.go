@@ -53,6 +53,8 @@ type Link struct {
 	left chan struct{}
 	// timeouts counts the tries that ran out of time since one was quick.
 	timeouts atomic.Int64
+	// rush is View.Rush in a node, and otherwise zero.
+	rush atomic.Int64
 
 	mu     sync.Mutex
 	at     int
@@ -158,6 +160,10 @@ func kv(conn *grpc.ClientConn) etcd.KV {
 	return etcd.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
 }
 
+func (l *Link) patience() time.Duration {
+	return AttemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds) + time.Duration(l.rush.Load())
+}
+
 // Txn runs ops if the conditions hold, trying each member at least once. It may run twice.
 func (l *Link) Txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (reply *etcd.TxnResponse, err error) {
 	for range max(len(l.endpoints), leastTries) {
@@ -166,7 +172,7 @@ func (l *Link) Txn(ctx context.Context, conditions []etcd.Cmp, ops ...etcd.Op) (
 		if err != nil {
 			return nil, err
 		}
-		began, timeout := time.Now(), AttemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds)
+		began, timeout := time.Now(), l.patience()
 		attempt, cancel := context.WithTimeout(ctx, timeout)
 		reply, err = kv(conn).Txn(attempt).If(conditions...).Then(ops...).Commit()
 		cancel()

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/config"
@@ -83,4 +85,13 @@ func TestARequestOutlastsAStallOfALoneMember(t *testing.T) {
 	defer l.close()
 	_, err = l.Txn(t.Context(), nil)
 	require.NoError(t, err)
+}
+
+func TestOnlyNodesAreMorePatientInALargerFleet(t *testing.T) {
+	for process, patience := range map[types.Process]time.Duration{{}: 12 * time.Second, {Name: "gateway1"}: AttemptTimeout} {
+		c, err := newClient(Options{Endpoints: []string{"unused"}, Process: process})
+		require.NoError(t, err)
+		c.install(placed(10_000, 1), nil)
+		require.Equal(t, patience, c.link.patience())
+	}
 }

@@ -87,6 +87,10 @@ func CompareNames(a, b string) int {
 	return cmp.Or(strings.Compare(stem(a), stem(b)), cmp.Compare(len(a), len(b)), strings.Compare(a, b))
 }
 
+// Rush is about how long control needs to answer every node once, as after a restart. A node adds that to its timeouts.
+// If it gave up sooner and asked again, a large fleet would keep control busy with requests that nobody waits for.
+func (v *View) Rush() time.Duration { return time.Duration(v.nodes) * time.Millisecond }
+
 // Recovery returns nil unless control has ever lost data.
 func (v *View) Recovery() *Recovery { return v.rows[RecoveryRow].GetRecovery() }
 

@@ -66,9 +66,14 @@ func (p *process) join(ctx context.Context) error {
 	return p.control.Ready(ctx)
 }
 
+// forControl bounds a wait for control.
+func (p *process) forControl(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, controlTimeout+p.control.View().Rush())
+}
+
 // askControl returns control's record of the node or, with an error, what the saved map has of it.
 func (p *process) askControl(ctx context.Context) (witness.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	ctx, cancel := p.forControl(ctx)
 	defer cancel()
 	record, err := p.control.Recorded(ctx, p.cfg.Name)
 	if err != nil {
@@ -128,7 +133,7 @@ func (n *node) decide(ctx context.Context, e *witness.Evidence) witness.Verdict 
 	if verdict := witness.Decide(*e); verdict != witness.Keep || !e.ControlUp {
 		return verdict
 	}
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	ctx, cancel := n.forControl(ctx)
 	defer cancel()
 	if record, err := n.control.FenceReports(ctx, n.cfg.Name); err == nil {
 		e.Record = record

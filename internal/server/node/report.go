@@ -60,7 +60,7 @@ func (n *node) report(ctx context.Context, asked bool) error {
 	if !asked && n.control.MaySkipReport(n.store.Watermark(), usage) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	ctx, cancel := n.forControl(ctx)
 	defer cancel()
 	err := n.control.ReportWithAbsences(ctx, n.info(), usage, func() (absences []*pb.Absence, _ *pb.Watermark) {
 		n.withRecovery(func(r *recovery.Recovery) { absences = r.Reporting() })
@@ -95,7 +95,7 @@ func (n *node) askAfterAwaited(ctx context.Context) bool {
 	if len(awaited) == 0 {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	ctx, cancel := n.forControl(ctx)
 	defer cancel()
 	reports, _ := n.control.ReportsOf(ctx, awaited) // The next round asks again.
 	n.withRecovery(func(r *recovery.Recovery) {
