@@ -144,6 +144,9 @@ func newClient(options Options) (*Client, error) {
 	}
 	c := &Client{options: options, log: cmp.Or(options.Log, slog.Default()), link: link, syncing: make(chan struct{}, 1)}
 	c.file.path, c.incoming.wake, c.unsaved.wake = options.File, make(chan struct{}, 1), make(chan struct{}, 1)
+	if c.isNode() {
+		link.rush = func() time.Duration { return c.View().Rush() }
+	}
 	return c, nil
 }
 
@@ -320,9 +323,6 @@ func (c *Client) install(view *View, taken []*Row) {
 	}
 	c.groups.Store(groups)
 	c.view.Store(view)
-	if c.isNode() {
-		c.link.rush.Store(int64(view.Rush()))
-	}
 	for _, fn := range c.subscribers {
 		fn(change)
 	}

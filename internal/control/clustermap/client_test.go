@@ -164,7 +164,7 @@ func TestAFullQuotaRefusesWritesButEndsNoWatch(t *testing.T) {
 func TestAClientIsReadyOnlyOnceItsSubscribersHaveHeard(t *testing.T) {
 	impatient, cancel := context.WithCancel(t.Context())
 	cancel()
-	c, view := &Client{link: new(Link)}, placed(3, 6)
+	c, view := &Client{}, placed(3, 6)
 	c.subscribers = append(c.subscribers, func(Change) { require.Error(t, c.Ready(impatient)) })
 	c.install(view, view.all())
 	require.NoError(t, c.Ready(impatient))

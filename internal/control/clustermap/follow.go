@@ -50,7 +50,7 @@ func (c *Client) follow(ctx context.Context) {
 		} else if !errors.Is(err, errReload) {
 			spread += 100 * time.Millisecond
 		}
-		if wake.After(ctx, rand.N(max(min(spread, 3*time.Second), time.Duration(c.link.rush.Load())))) != nil {
+		if wake.After(ctx, rand.N(max(min(spread, 3*time.Second), c.link.rush()))) != nil {
 			return
 		}
 	}

@@ -54,7 +54,7 @@ type Link struct {
 	// timeouts counts the tries that ran out of time since one was quick.
 	timeouts atomic.Int64
 	// rush is View.Rush in a node, and otherwise zero.
-	rush atomic.Int64
+	rush func() time.Duration
 
 	mu     sync.Mutex
 	at     int
@@ -68,7 +68,7 @@ func newLink(endpoints []string, config *tls.Config) (*Link, error) {
 	}
 	choices := slices.Clone(endpoints)
 	rand.Shuffle(len(choices), func(i, j int) { choices[i], choices[j] = choices[j], choices[i] })
-	return &Link{endpoints: endpoints, choices: choices, tls: config, left: make(chan struct{}, 1)}, nil
+	return &Link{endpoints: endpoints, choices: choices, tls: config, left: make(chan struct{}, 1), rush: func() time.Duration { return 0 }}, nil
 }
 
 func (l *Link) dial(endpoint string) (*grpc.ClientConn, error) {
@@ -161,7 +161,7 @@ func kv(conn *grpc.ClientConn) etcd.KV {
 }
 
 func (l *Link) patience() time.Duration {
-	return AttemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds) + time.Duration(l.rush.Load())
+	return AttemptTimeout<<min(l.timeouts.Load()/int64(len(l.endpoints)), maxSlowRounds) + l.rush()
 }
 
 // Txn runs ops if the conditions hold, trying each member at least once. It may run twice.
