@@ -87,6 +87,7 @@ func (s *Store) pin(name string) (*repo, error) {
 			r.pins.Add(-1)
 			return nil, err
 		}
+		st.prefetchHead()
 		r.state.Store(st)
 	}
 	return r, nil

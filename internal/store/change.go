@@ -104,6 +104,7 @@ func (c *change) show(end uint64) {
 	if end <= s.log.Applied().Address {
 		c.tables.Applied()
 	}
+	c.prefetchHead()
 	r.written.Store(end)
 	retired := c.objectChange.Keep(func() {
 		next := c.repoState // A copy, as the change is used again.

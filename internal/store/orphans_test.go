@@ -125,7 +125,7 @@ func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T
 			n := leaked(t, Options{}, "content")
 			state := n.row(demo).State
 			n.quarantineDisk()
-			require.NoError(t, n.measureSpace())
+			n.space.Set(1<<40, 1<<40, 1) // However full this machine is.
 			stays := func(answer *pb.State) bool {
 				current := func(string) *pb.State { return answer }
 				require.NoError(t, n.quarantine.PurgeOrphans(t.Context(), current))

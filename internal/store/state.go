@@ -89,6 +89,9 @@ func (st *repoState) headTip() (branch string, tip []byte, err error) {
 	return branch, ref.GetId(), err
 }
 
+// prefetchHead spares each listing of a wide repository a search of the database for the default branch.
+func (st *repoState) prefetchHead() { st.tables.Refs.Prefetch(st.meta().GetHead()) }
+
 // published returns the objects of the published storage id.
 func (st *repoState) published() objects.Set { return st.objectsOn(st.storageID()) }
 

@@ -124,6 +124,9 @@ func TestEverySetKeepsItsValuesWhereverTheDatabaseIs(t *testing.T) {
 				require.NoError(t, database.Between(keys, db.PrefixEnd(keys), loaded.set.Load))
 				loaded.check(t, random, names)
 			}
+			if history[len(history)-1] == next {
+				next.set.Prefetch(randomRef(random, names).Name)
+			}
 			if next.set.since != nil {
 				large++
 			}

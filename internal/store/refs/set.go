@@ -104,6 +104,17 @@ func (s *Set) Applied() {
 	}
 }
 
+// Prefetch keeps a reference of a large set in memory, like one that has changed. No reader may have the set yet.
+func (s *Set) Prefetch(name string) {
+	if s.since == nil || s.tree.get(name) != nil {
+		return
+	}
+	if ref, err := s.Get(name); err == nil { // Whoever reads the reference meets any error again.
+		s.tree = s.tree.clone()
+		s.tree.put(cmp.Or(ref, &pb.Ref{Name: name}))
+	}
+}
+
 // MemoryBytes estimates the memory held.
 func (s *Set) MemoryBytes() int { return refBytes * s.tree.len() }
 
