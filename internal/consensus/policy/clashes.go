@@ -49,32 +49,15 @@ type clashes struct {
 	inside map[string]string
 }
 
-// findContents fills in inside for some folders, whose names end in a slash. It passes through the references once, and seeks over gaps.
+// findContents fills in inside for some folders, whose names end in a slash.
 func (c *clashes) findContents(folders []string) error {
-	const maxGap = 8
-	slices.Sort(folders)
-	for len(folders) > 0 {
-		gap, prefix := 0, ""
-		if len(folders) == 1 {
-			prefix = folders[0]
-		}
-		err := c.refs.RefsFrom(prefix, folders[0], func(ref *pb.Ref) bool {
-			if exists, known := c.exists[ref.Name]; known && !exists {
-				return true // The push deletes it.
-			}
-			// For each of these folders, this is the first reference that stays and does not sort before it.
-			for gap++; len(folders) > 0 && folders[0] <= ref.Name; folders, gap = folders[1:], 0 {
-				if strings.HasPrefix(ref.Name, folders[0]) {
-					c.inside[strings.TrimSuffix(folders[0], "/")] = ref.Name
-				}
-			}
-			return len(folders) > 0 && gap < maxGap
-		})
-		if err != nil || gap < maxGap {
-			return err
-		}
+	deleted := func(ref string) bool {
+		exists, inPush := c.exists[ref]
+		return inPush && !exists
 	}
-	return nil
+	return seekEach(c.refs, folders, deleted, func(folder string, ref *pb.Ref) {
+		c.inside[strings.TrimSuffix(folder, "/")] = ref.Name
+	})
 }
 
 func (c *clashes) obstacle(ref string) (other string, _ error) {

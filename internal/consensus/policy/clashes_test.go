@@ -32,7 +32,7 @@ func (r *countingRefs) Ref(name string) ([]byte, error) {
 func (r *countingRefs) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
 	r.searches++
 	at, _ := slices.BinarySearch(r.names, max(prefix, from))
-	for at < len(r.names) && strings.HasPrefix(r.names[at], prefix) && each(&pb.Ref{Name: r.names[at]}) {
+	for at < len(r.names) && strings.HasPrefix(r.names[at], prefix) && each(&pb.Ref{Name: r.names[at], Id: []byte("a")}) {
 		at++
 	}
 	return nil
@@ -108,5 +108,30 @@ func TestAPushOfManyNewReferencesSearchesAFewTimes(t *testing.T) {
 	outcome, err := policy.CheckClashes(refs, push)
 	require.NoError(t, err)
 	require.Nil(t, outcome)
-	require.Less(t, refs.searches, 5)
+	outcome, err = policy.CompareTo(refs, push)
+	require.NoError(t, err)
+	require.Nil(t, outcome)
+	require.Less(t, refs.searches, 6)
+}
+
+func TestManyUpdatesAreComparedAsFewAre(t *testing.T) {
+	random, refs, push := rand.New(rand.NewPCG(1, 1)), &countingRefs{}, &pb.Push{}
+	for _, i := range random.Perm(20_000) {
+		name := fmt.Sprint("refs/tags/", i)
+		if random.IntN(2) == 0 {
+			refs.names = append(refs.names, name)
+		}
+		if random.IntN(10) == 0 {
+			push.Updates = append(push.Updates, &pb.Update{Ref: name, Old: []byte("a")[:random.IntN(2)]})
+		}
+	}
+	slices.Sort(refs.names)
+	want, err := policy.Compare(refs.Ref, push)
+	require.NoError(t, err)
+	require.NotEmpty(t, want.Seen)
+	refs.searches = 0
+	got, err := policy.CompareTo(refs, push)
+	require.NoError(t, err)
+	require.True(t, want.EqualVT(got))
+	require.Less(t, refs.searches, len(push.Updates)/2)
 }

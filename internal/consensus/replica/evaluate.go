@@ -94,7 +94,7 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		return outcome, nil
 	}
 	if push.Op != pb.Op_OP_LAND {
-		if o, err := policy.Compare(e.view.Ref, push); o != nil || err != nil {
+		if o, err := policy.CompareTo(e.view, push); o != nil || err != nil {
 			return o, err
 		}
 		if o, err := policy.CheckClashes(e.view, push); o != nil || err != nil {

@@ -9,6 +9,9 @@ import (
 	"quorate/internal/store/db"
 )
 
+// maxLinkedUndo is the most old values that a set keeps alive for the change that led to it.
+const maxLinkedUndo = 16
+
 // Change turns a copy of the newest set into the next one, and fills the batch
 // that makes the database agree. A repository has one change at a time, which
 // ends with Keep or Cancel.
@@ -28,6 +31,10 @@ func (s *Set) Change(batch db.Batch) Change { return Change{set: s, batch: batch
 func (c *Change) Keep() {
 	if c.undo != nil && c.set.since == c.was.since {
 		c.set.since = c.undo
+		if c.undo.old.len() > maxLinkedUndo { // Only older sets need those values, and they go with the last of them.
+			c.set.since = &undo{}
+			c.undo.next.Store(c.set.since)
+		}
 	}
 	c.undo = nil
 }
