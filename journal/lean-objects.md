@@ -21,13 +21,14 @@ A real history is a folder that `QUORATE_REPLAY` names. Its first pack has the p
 
 ```sh
 git rev-list --first-parent -n 2001 TIP | tac | while read -r id; do
-	printf '%s\n' "$id" ${last:+"^$last"} | git pack-objects -q --revs --thin --delta-base-offset --stdout >"$dir/$(printf %05d $((i++)))-$id.pack"
+	printf -v name '%s/%05d-%s.pack' "$dir" $((i++)) "$id"
+	printf '%s\n' "$id" ${last:+"^$last"} | git pack-objects -q --revs --thin --delta-base-offset --stdout >"$name"
 	last=$id
 done
 ```
 
 The machine had a load of 40 to 140 on 32 cores, and no counter of instructions. So times are a thread's processor time, and are good only as ratios.
-The benchmark does not wait for the log, so its newest objects are read from memory, and it counts too few reads of them.
+The benchmark did not yet wait for the log, so its newest objects were read from memory, and it counted too few reads of them.
 
 ## The roofline
 
@@ -112,4 +113,5 @@ A run of pushes is checked on other threads only from 64 KB on, where each pack 
 - **The limit on depth** is 5 to 6%.
 - **A fetch** mostly waits for memory. A third of the generator's goes to reading the 16 commits that a reader names. Two thirds of Git's go to walking back to where merged branches began.
 - **Reads.** A saturated node with 1,000 repositories made about one for each push: 60% in folds, and 30% in thin packs' indexes.
-  A fetch reads the log once for each object, though a push's objects lie together. That is 2% of a node that serves reads.
+
+[lean-store.md](lean-store.md) goes on from here.

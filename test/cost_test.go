@@ -33,9 +33,9 @@ func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 		do   func(*smart.Session)
 		most cost
 	}{
-		{"a push", user.push, cost{allocations: 1030, messages: 13.8, detachments: rarely}},
+		{"a push", user.push, cost{allocations: 860, messages: 13.8, detachments: rarely}},
 		{"a listing", user.list, cost{allocations: 145, messages: 4.6, detachments: rarely}},
-		{"a fetch", user.fetch, cost{allocations: 460, messages: 6.9, detachments: rarely}},
+		{"a fetch", user.fetch, cost{allocations: 400, messages: 6.9, detachments: rarely}},
 	} {
 		least := leastCost(c, operation.most, func() { user.run(operation.do) })
 		t.Logf("%s: %.0f allocations, %.1f messages, %.2f detachments", operation.name, least.allocations, least.messages, least.detachments)
