@@ -14,8 +14,8 @@ import (
 const (
 	// claimAheadAfter lets the claims that pushes wait for go first, and a short silence pass.
 	claimAheadAfter = 250 * time.Millisecond
-	// Bounds on the background claims in progress.
-	maxMoveClaims, maxIdleClaims = 128, 32
+	// maxClaims bounds the background claims in progress. A push's messages queue behind theirs.
+	maxClaims = 32
 )
 
 // claimQueue holds the groups that may lack a coordinator.
@@ -44,10 +44,10 @@ func (c *Coordinator) claimAheadLater() {
 
 func (c *Coordinator) claimQueued() {
 	q := &c.claims
-	for ; len(q.moving) > 0 && q.running < maxMoveClaims; q.moving = q.moving[1:] {
+	for ; len(q.moving) > 0 && q.running < maxClaims; q.moving = q.moving[1:] {
 		c.claimAhead(c.Map.Config(q.moving[0]))
 	}
-	for ; len(q.idle) > 0 && q.running < maxIdleClaims; q.idle = q.idle[1:] {
+	for ; len(q.idle) > 0 && q.running < maxClaims; q.idle = q.idle[1:] {
 		c.claimAhead(c.Map.Config(q.idle[0]))
 	}
 }

@@ -17,7 +17,8 @@ import (
 //   - In the second the configuration is joint, which makes the change safe. Little is left to copy.
 
 const (
-	maxMovingGroups = 64
+	// maxMovingGroups is small, as the moves of empty groups follow each other at once, and a push's messages queue behind theirs.
+	maxMovingGroups = 16
 	// maxSecuring bounds the repositories of one group that are being copied.
 	maxSecuring = 8
 	// reviewGap spaces the attempts at moves that have not ended.

@@ -44,7 +44,8 @@ func (p *repo) followChase(coordinator string, latest uint64) {
 	case latest <= p.published()+liveLag:
 		p.repair.chase = nil
 	case now.Sub(c.since) < chaseWindow || now.Sub(c.askedAt) < laggingGap:
-	case c.askedAt.IsZero() && !c.isLosing(now, p.published(), latest):
+	// With many other repairs to do, this replica is slow because of those, and ordinary repositories would be held for nothing.
+	case c.askedAt.IsZero() && (p.replica.repairs.IsLong() || !c.isLosing(now, p.published(), latest)):
 		*c = chase{since: now, published: p.published(), latest: latest}
 	default:
 		c.askedAt = now

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/repair"
 )
 
 func TestAReplicaAsksForASlowerStormOnlyIfThatWouldHelp(t *testing.T) {
@@ -14,4 +18,18 @@ func TestAReplicaAsksForASlowerStormOnlyIfThatWouldHelp(t *testing.T) {
 	require.False(t, c.isLosing(now, 2000, 2600), "it is about to catch up")
 	require.False(t, c.isLosing(now, 1100, 2010), "new pushes are not the cause")
 	require.False(t, c.isLosing(now, 1000, 2100), "it is stuck")
+}
+
+func TestAReplicaWithManyRepairsSlowsNoRepository(t *testing.T) {
+	for others, asks := range map[int]bool{0: true, 100: false} {
+		a := &alone{}
+		r := &Replica{Options: Options{Env: a}, repairs: repair.NewQueue(nil, 0, nil)}
+		for i := range others {
+			r.repairs.Add(strconv.Itoa(i), repair.Rest)
+		}
+		p := &repo{replica: r, env: a, group: &group{}, row: &pb.Row{State: &pb.State{Position: 1100}}}
+		p.repair.chase = &chase{since: a.Now().Add(-chaseWindow), published: 1000, latest: 2000}
+		p.followChase("coordinator", 2100)
+		require.Equal(t, asks, a.sent.GetLagging() != nil)
+	}
 }

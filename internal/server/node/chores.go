@@ -20,6 +20,8 @@ const (
 	orphanRest = 50
 	// movedTimeout covers a batch of thousands of groups.
 	movedTimeout = 30 * time.Second
+	// movedGap gathers finished moves, as each change of the map has every process look at all the groups.
+	movedGap = 500 * time.Millisecond
 )
 
 // doChores does the node's background work until ctx ends.
@@ -30,7 +32,12 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*pb.Co
 	cluster := router.Block(n.clientLoop, set.Client)
 	var chores sync.WaitGroup
 	chores.Go(func() { n.mapChanged.drain(ctx, set.MapChanged) })
-	chores.Go(func() { moved.drain(ctx, func(configs []*pb.Config) { n.reportMoved(ctx, configs) }) })
+	chores.Go(func() {
+		moved.drain(ctx, func(configs []*pb.Config) {
+			n.reportMoved(ctx, configs)
+			_ = wake.After(ctx, movedGap) // The drain ends with ctx.
+		})
+	})
 	chores.Go(func() { n.keepReporting(ctx) })
 	chores.Go(func() { n.deliverer.Run(ctx, cluster) })
 	chores.Go(func() {
