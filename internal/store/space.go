@@ -80,7 +80,8 @@ func (s *Store) measureSpace() error {
 	if err != nil {
 		return err
 	}
-	s.space.Set(usage.AvailBytes, usage.TotalBytes, s.options.ReserveBytes)
+	// As in df, blocks that the filesystem keeps back count neither as free nor as used.
+	s.space.Set(usage.AvailBytes, usage.UsedBytes+usage.AvailBytes, cmp.Or(s.options.ReserveBytes, space.DefaultReserve(usage.TotalBytes)))
 	freeBytes.Set(float64(usage.AvailBytes))
 	return nil
 }

@@ -46,7 +46,8 @@ func (d *smallDisk) used() (bytes int64) {
 func (d *smallDisk) free() int64 { return max(d.size.Load()-d.used(), 0) }
 
 func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: uint64(d.free()), TotalBytes: uint64(d.size.Load())}, nil
+	free, size := uint64(d.free()), uint64(d.size.Load())
+	return vfs.DiskUsage{AvailBytes: free, UsedBytes: size - free, TotalBytes: size}, nil
 }
 
 func onSmallDisk(t *testing.T, options Options) (*node, *gittest.Repo, *smallDisk) {

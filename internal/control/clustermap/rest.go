@@ -42,9 +42,10 @@ func (r *Report) Rest() time.Duration { return time.Duration(r.GetRestSeconds())
 
 // says reports whether a watermark and a usage would add nothing to r.
 func (r *Report) says(watermark *pb.Watermark, usage *Usage) bool {
-	old, free := r.GetUsage().CloneVT(), usage.GetFreeBytes()
-	if old != nil && max(old.FreeBytes, free)-min(old.FreeBytes, free) <= old.TotalBytes/freeSpaceParts {
-		old.FreeBytes = free
+	old := r.GetUsage().CloneVT()
+	near := func(a, b uint64) bool { return max(a, b)-min(a, b) <= old.TotalBytes/freeSpaceParts }
+	if old != nil && near(old.FreeBytes, usage.GetFreeBytes()) && near(old.TotalBytes, usage.GetTotalBytes()) {
+		old.FreeBytes, old.TotalBytes = usage.GetFreeBytes(), usage.GetTotalBytes()
 	}
 	return r.GetWatermark().EqualVT(watermark) && old.EqualVT(usage)
 }

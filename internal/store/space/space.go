@@ -56,11 +56,14 @@ type Meter struct {
 	buffered atomic.Int64
 }
 
-// Set takes a measurement. A reserve of zero is 1 GiB, or a twentieth of a smaller disk.
+// DefaultReserve is 1 GiB, or a twentieth of a smaller disk.
+func DefaultReserve(diskBytes uint64) uint64 { return min(1<<30, diskBytes/20) }
+
+// Set takes a measurement.
 func (m *Meter) Set(freeBytes, totalBytes, reserveBytes uint64) {
 	m.free.Store(int64(freeBytes))
 	m.total.Store(int64(totalBytes))
-	m.reserve.Store(int64(cmp.Or(reserveBytes, min(1<<30, totalBytes/20))))
+	m.reserve.Store(int64(reserveBytes))
 }
 
 // Spend counts a write.
@@ -78,7 +81,7 @@ func (m *Meter) Flushed(bytes int64) {
 // FreeBytes returns the free space, with the reserve.
 func (m *Meter) FreeBytes() uint64 { return uint64(max(m.free.Load(), 0)) }
 
-// TotalBytes returns the size of the disk.
+// TotalBytes returns the used and the free space together.
 func (m *Meter) TotalBytes() uint64 { return uint64(m.total.Load()) }
 
 // Allows returns an error unless there is room for that many bytes now. It keeps no room for them, and never waits for the disk.

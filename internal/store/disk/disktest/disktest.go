@@ -6,6 +6,7 @@ package disktest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -29,7 +30,7 @@ const blockBytes = 4 << 10
 type FS struct {
 	vfs.FS
 	Root string
-	// Usage is what GetDiskUsage returns.
+	// Usage is what GetDiskUsage returns. Unless it says otherwise, all that is not free is used.
 	Usage atomic.Pointer[vfs.DiskUsage]
 	// Skip, if set, is asked before each sync, which does nothing if it returns true.
 	Skip func(path string) bool
@@ -192,7 +193,11 @@ func (f *FS) restore(n *node, path string, stays func() bool) {
 }
 
 // GetDiskUsage implements vfs.FS.
-func (f *FS) GetDiskUsage(string) (vfs.DiskUsage, error) { return *f.Usage.Load(), nil }
+func (f *FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usage := *f.Usage.Load()
+	usage.UsedBytes = cmp.Or(usage.UsedBytes, usage.TotalBytes-usage.AvailBytes)
+	return usage, nil
+}
 
 // Create implements vfs.FS.
 func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
