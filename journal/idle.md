@@ -49,11 +49,11 @@ A way to keep both would be a shared mapping of the file, which outlives the pro
 
 | Work | Why it stays |
 |---|---|
-| The report every 3 s, which is a read and then a write in etcd | Control's detection of silence rests on it. Rule 20 needs the read first, so that an outage of control puts no absence on record |
+| The report every 3 s, which is a read and then a write in etcd | Control's detection of silence rests on it, though in a fleet an idle node now [rests](idle-control.md). Rule 20 needs the read first, so that an outage of control puts no absence on record |
 | A look at the data folder's path and at the free space, once a second | Every 3 s would save an estimated 0.4 ms a second, but an exchanged folder or a disk that others fill would go unnoticed for longer |
 | Go's monitor thread, a third of a node's time | It polls every 20 µs whenever anything runs |
 | The groups' sizes in each report | A few percent with three nodes. In a fleet a node has some 45 groups |
-| A control's 45 ms and 1,000 switches a second | They were not looked into. A fleet has only a few controls |
+| A control's 45 ms and 1,000 switches a second | Most is etcd's own ticking. See [what an idle fleet costs control](idle-control.md) |
 
 Keep-alives of streams end with their idle connections. Admission, the maintenance queues, the feed and `/readyz` had no timer while idle,
 and the comparisons every 30 s did not stand out in the profile.
