@@ -8,7 +8,7 @@ import (
 
 // The queue shares the threads between accounts, which are repositories, by the time that their tasks take.
 //
-//   - Tasks without an account carry messages, write the log, and finish what has begun. They wait at most urgentWait.
+//   - Tasks without an account carry messages, write the log, and finish what has begun. They wait at most maxUrgentWait.
 //     So a process with a long queue still answers its peers at once, and is not taken for dead.
 //   - Then come the light accounts' tasks, first in, first out.
 //   - Then those of the heavy account that has used the least.
@@ -16,8 +16,10 @@ import (
 // An account is charged only for time in which others waited, so a process with time to spare keeps no accounts.
 
 const (
-	// urgentWait lets a few other tasks run between two rounds of messages, which then make larger batches.
-	urgentWait = time.Millisecond
+	// maxUrgentWait lets other tasks run between two rounds of messages, which then make larger batches.
+	maxUrgentWait = 1500 * time.Microsecond
+	// shareSamples is about how many tasks make up the light accounts' share.
+	shareSamples = 256
 	// An account is heavy once it has used heavyUse. Its use is halved each halfLife.
 	heavyUse = 2 * stallAfter
 	halfLife = time.Second
@@ -29,6 +31,9 @@ type queue struct {
 	heavy    minheap.Heap[*account]
 	accounts map[string]*account
 	halvedAt time.Duration
+	// lightShare is the light accounts' part of the recent tasks that had an account. The last of theirs ran at lightAt.
+	lightShare float64
+	lightAt    time.Duration
 	// size leaves out the tasks that are held.
 	size int
 	// maxDetached bounds an account's tasks that have left the loop, as each of those takes a thread and memory.
@@ -94,13 +99,26 @@ func (q *queue) next(at time.Duration) *task {
 			a, from = least, &least.tasks
 		}
 	}
-	if q.urgent.size > 0 && (from.size == 0 || q.urgent.peek().readyAt <= max(from.peek().readyAt, at-urgentWait)) {
+	if q.urgent.size > 0 && (from.size == 0 || q.urgent.peek().readyAt <= max(from.peek().readyAt, at-q.urgentWait(at))) {
 		return q.urgent.pop()
 	}
-	if a != nil && from.size == 1 {
+	q.lightShare -= q.lightShare / shareSamples
+	if a == nil {
+		q.lightShare, q.lightAt = q.lightShare+1.0/shareSamples, at
+	} else if from.size == 1 {
 		q.heavy.Remove(&a.place)
 	}
 	return from.pop()
+}
+
+// urgentWait trades the size of batches against the wait of light accounts, whose pushes each pass a dozen urgent tasks.
+// Batches save up to a fifth of the time. That is given up only for light accounts that are a minority among heavy ones.
+func (q *queue) urgentWait(at time.Duration) time.Duration {
+	if at-q.lightAt > halfLife {
+		return maxUrgentWait
+	}
+	part := min(2*q.lightShare, 1)
+	return time.Duration(part * part * float64(maxUrgentWait))
 }
 
 func (q *queue) account(name string) *account {

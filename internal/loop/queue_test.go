@@ -54,15 +54,25 @@ func TestAQuietAccountPassesAStormThatCameAtOnce(t *testing.T) {
 	require.Zero(t, q.oldest(q.at), "the storm's wait is the backlog")
 }
 
-func TestATaskWithNoAccountPassesAnyBacklog(t *testing.T) {
-	q := newTestQueue()
-	for i := range 1000 {
-		q.add(string(rune('a'+i)), 1)
+func TestATaskWithNoAccountWaitsForABatchUnlessFewAccountsAreLight(t *testing.T) {
+	for name, c := range map[string]struct {
+		light, heavy int
+		waits        bool
+	}{"all light": {1000, 0, true}, "all heavy": {0, 1000, true}, "a light one beside a storm": {1, 1000, false}} {
+		q := newTestQueue()
+		q.at = time.Minute
+		q.charge("heavy", time.Second)
+		q.add("light", c.light)
+		q.add("heavy", c.heavy)
+		q.run(900, nil)
+		q.at++
+		q.add("", 1)
+		if c.waits {
+			require.NotEmpty(t, q.pop(q.at+maxUrgentWait/2).account, name)
+			q.at += maxUrgentWait
+		}
+		require.Empty(t, q.pop(q.at+maxUrgentWait/100).account, name)
 	}
-	q.at++
-	q.add("", 1)
-	require.NotEmpty(t, q.pop(q.at).account)
-	require.Empty(t, q.pop(q.at+urgentWait).account)
 }
 
 func TestAHeavyAccountIsNotStarvedByLightOnes(t *testing.T) {
