@@ -85,6 +85,7 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 	memory.SetBudget(cmp.Or(int64(cfg.Common().MemoryBytes), memory.DefaultBudget(flags.Sharers)))
 	if role != auth.Control {
 		memory.GuideCollector()
+		process.ShortenTimeSlices()
 	}
 	stopTelemetry, err := telemetry.Start(cfg.Common(), string(role))
 	if err != nil {
