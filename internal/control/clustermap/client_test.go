@@ -2,10 +2,8 @@ package clustermap
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +19,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
 	member "quorate/internal/control/etcd"
+	"quorate/internal/dev/local/localtest"
 )
 
 // placed returns the rows of a cluster whose groups are all placed.
@@ -47,18 +46,11 @@ func eventually(t *testing.T, what string, condition func() bool) {
 
 // startEtcd runs an etcd that holds a placed cluster and has no planner. It returns a way to get a ready client.
 func startEtcd(t *testing.T) (connect func() *Client) {
-	var addresses []string
-	var listeners []net.Listener
-	for range 2 {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		addresses, listeners = append(addresses, l.Addr().String()), append(listeners, l)
-	}
+	addresses := localtest.Addresses(t, 2)
 	cfg := config.DefaultControl()
 	cfg.Name, cfg.Data, cfg.TLS = "control1", t.TempDir(), authtest.NewCA(t).Files("control1", auth.Control)
 	cfg.Listen, cfg.Advertise, cfg.PeerListen = addresses[0], addresses[0], addresses[1]
 	cfg.Peers, cfg.Controls = map[string]string{cfg.Name: cfg.PeerListen}, addresses[:1]
-	require.NoError(t, errors.Join(listeners[0].Close(), listeners[1].Close()))
 	var running sync.WaitGroup
 	running.Go(func() {
 		assert.NoError(t, member.Run(t.Context(), cfg, func(ctx context.Context, _ *config.Control) error { <-ctx.Done(); return nil }))

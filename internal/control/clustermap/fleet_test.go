@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -29,6 +28,7 @@ import (
 	"quorate/internal/control"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/placement"
+	"quorate/internal/dev/local/localtest"
 	"quorate/internal/wake"
 )
 
@@ -89,22 +89,13 @@ func BenchmarkFleet(b *testing.B) {
 
 func newStubFleet(b *testing.B) *stubFleet {
 	f, ca, peers := &stubFleet{b: b}, authtest.NewCA(b), map[string]string{}
-	var free []string
-	var held []net.Listener
-	for range 2 * len(f.controls) {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(b, err)
-		free, held = append(free, l.Addr().String()), append(held, l)
-	}
+	free := localtest.Addresses(b, 2*len(f.controls))
 	for i := range f.controls {
 		cfg := config.DefaultControl()
 		cfg.Name, cfg.Data, cfg.State = fmt.Sprint("control", i+1), b.TempDir(), b.TempDir()
 		cfg.TLS, cfg.Controls, cfg.Peers = ca.Files(cfg.Name, auth.Control), free[:len(f.controls)], peers
 		cfg.Listen, cfg.Advertise, cfg.PeerListen = free[i], free[i], free[len(f.controls)+i]
 		peers[cfg.Name], f.configs = cfg.PeerListen, append(f.configs, cfg)
-	}
-	for _, l := range held {
-		require.NoError(b, l.Close())
 	}
 	for i := range f.controls {
 		f.start(i)

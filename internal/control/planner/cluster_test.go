@@ -3,7 +3,6 @@ package planner
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,6 +25,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	member "quorate/internal/control/etcd"
+	"quorate/internal/dev/local/localtest"
 	"quorate/internal/wake"
 )
 
@@ -40,27 +40,15 @@ type testCluster struct {
 	nodes    []*testNode
 }
 
-// chosen holds the addresses given out, since the system may offer one twice before it is used.
-var chosen sync.Map
-
-func freeAddress(t testing.TB) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer l.Close()
-	if _, again := chosen.LoadOrStore(l.Addr().String(), true); again {
-		return freeAddress(t)
-	}
-	return l.Addr().String()
-}
-
 func newCluster(t testing.TB, controls, nodes int, groups uint32) *testCluster {
 	tc := &testCluster{t: t, ca: authtest.NewCA(t), stops: make([]func(), controls)}
 	peers := map[string]string{}
 	var addresses []string
+	free := localtest.Addresses(t, 2*controls)
 	for i := range controls {
 		cfg := config.DefaultControl()
 		cfg.Name, cfg.Data, cfg.State = fmt.Sprint("control", i+1), t.TempDir(), t.TempDir()
-		cfg.TLS, cfg.Listen, cfg.PeerListen = tc.ca.Files(cfg.Name, auth.Control), freeAddress(t), freeAddress(t)
+		cfg.TLS, cfg.Listen, cfg.PeerListen = tc.ca.Files(cfg.Name, auth.Control), free[2*i], free[2*i+1]
 		cfg.Advertise, cfg.Peers, cfg.Groups, cfg.InitialNodes = cfg.Listen, peers, groups, nodes
 		peers[cfg.Name], addresses = cfg.PeerListen, append(addresses, cfg.Listen)
 		tc.controls = append(tc.controls, cfg)

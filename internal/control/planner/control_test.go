@@ -23,6 +23,7 @@ import (
 	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/dev/local/localtest"
 )
 
 // More groups than fit one transaction.
@@ -338,7 +339,7 @@ func TestAnOldControlRevivesNoConfigurationAndNoDisk(t *testing.T) {
 
 func TestControlCanUseTheOperatorsOwnEtcd(t *testing.T) {
 	t.Parallel()
-	address := freeAddress(t)
+	address := localtest.Addresses(t, 1)[0]
 	certs, err := transport.SelfCert(zap.NewNop(), t.TempDir(), []string{address}, 1, x509.ExtKeyUsageClientAuth)
 	require.NoError(t, err)
 	certs.TrustedCAFile = certs.CertFile

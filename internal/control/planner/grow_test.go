@@ -13,6 +13,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/dev/local/localtest"
 )
 
 // planControls configures more controls, each of which knows all, and starts none.
@@ -21,7 +22,8 @@ func (tc *testCluster) planControls(count int) {
 	for range count {
 		cfg := *tc.controls[0]
 		cfg.Name, cfg.Data, cfg.State = fmt.Sprint("control", len(tc.controls)+1), tc.t.TempDir(), tc.t.TempDir()
-		cfg.TLS, cfg.Listen, cfg.PeerListen = tc.ca.Files(cfg.Name, auth.Control), freeAddress(tc.t), freeAddress(tc.t)
+		free := localtest.Addresses(tc.t, 2)
+		cfg.TLS, cfg.Listen, cfg.PeerListen = tc.ca.Files(cfg.Name, auth.Control), free[0], free[1]
 		cfg.Advertise, cfg.Peers = cfg.Listen, peers
 		peers[cfg.Name], addresses = cfg.PeerListen, append(addresses, cfg.Listen)
 		tc.controls, tc.stops = append(tc.controls, &cfg), append(tc.stops, nil)

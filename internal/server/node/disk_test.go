@@ -17,22 +17,19 @@ import (
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/dev/local"
+	"quorate/internal/dev/local/localtest"
 )
 
 func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
 	const timeout = time.Minute
-	port, release, err := local.FreePorts()
-	require.NoError(t, err)
-	defer release()
-	address := func(n int) string { return fmt.Sprint("127.0.0.1:", port+n) }
+	addresses := localtest.Addresses(t, 5)
 	ca := authtest.NewCA(t)
 	describe := func(p *config.Process, name string, role auth.Role) {
-		p.Name, p.State, p.TLS, p.Controls = name, t.TempDir(), ca.Files(name, role), []string{address(0)}
+		p.Name, p.State, p.TLS, p.Controls = name, t.TempDir(), ca.Files(name, role), []string{addresses[0]}
 	}
 	cfg := config.DefaultControl()
 	describe(&cfg.Process, "control1", auth.Control)
-	cfg.Data, cfg.Listen, cfg.Advertise, cfg.PeerListen = t.TempDir(), address(0), address(0), address(1)
+	cfg.Data, cfg.Listen, cfg.Advertise, cfg.PeerListen = t.TempDir(), addresses[0], addresses[0], addresses[1]
 	cfg.Peers, cfg.Groups, cfg.InitialNodes = map[string]string{cfg.Name: cfg.PeerListen}, 16, 3
 
 	var running sync.WaitGroup
@@ -42,7 +39,7 @@ func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
 	startNode := func(n int) *config.Node {
 		node := config.DefaultNode()
 		describe(&node.Process, fmt.Sprint("node", n), auth.Node)
-		node.Data, node.Machine, node.Listen, node.Advertise = t.TempDir(), node.Name, address(1+n), address(1+n)
+		node.Data, node.Machine, node.Listen, node.Advertise = t.TempDir(), node.Name, addresses[1+n], addresses[1+n]
 		running.Go(func() { assert.NoError(t, Run(ctx, node)) })
 		return node
 	}
