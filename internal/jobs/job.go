@@ -103,7 +103,9 @@ func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, c
 	return timed, func() { cancel(nil) }
 }
 
-// timeRun returns for how long the job has been free to run.
+// TimeRun returns for how long the job of ctx has been free to run. There must be one.
+func TimeRun(ctx context.Context) time.Duration { return jobOf(ctx).timeRun() }
+
 func (j *job) timeRun() time.Duration {
 	j.scheduler.mu.Lock()
 	defer j.scheduler.mu.Unlock()

@@ -51,6 +51,8 @@ type keeper struct {
 	// to many zones is then loaded for the first of them alone.
 	floors    map[string]uint64
 	retention maintenance.Retention
+	// lastVisit is how long the scrub's last visit took, without its pauses.
+	lastVisit time.Duration
 
 	mu      sync.Mutex
 	retired []retiredPack

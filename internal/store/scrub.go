@@ -19,7 +19,6 @@ func (s *Store) scrubLoop() {
 	if _, err := s.db.Get([]byte{db.ScrubKey}, &place); err != nil {
 		return
 	}
-	var took time.Duration
 	for {
 		// A pause is short enough to notice that the node has filled up.
 		began := time.Now()
@@ -27,11 +26,10 @@ func (s *Store) scrubLoop() {
 			if s.sleep(min(pause, wake.OnBeat(10*time.Second))) != nil {
 				return
 			}
-			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), time.Duration(s.options.scrubRest)*took, 10*time.Millisecond) - time.Since(began)
+			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), time.Duration(s.options.scrubRest)*s.keeper.lastVisit, 10*time.Millisecond) - time.Since(began)
 		}
-		began = time.Now()
+		s.keeper.lastVisit = 0
 		_ = s.run("scrub", "", func() error { return s.scrubNext(&place) }) // The next round goes on, or finds the store closed.
-		took = time.Since(began)
 	}
 }
 
@@ -54,7 +52,10 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 
 // scrub checks one repository, and does whatever housekeeping an idle one misses.
 func (s *Store) scrub(name string) error {
-	return s.inJob(s.WalkJob(jobs.Maintenance, name), func(ctx context.Context) error { return s.scrubIn(ctx, name) })
+	return s.inJob(s.WalkJob(jobs.Maintenance, name), func(ctx context.Context) error {
+		defer func() { s.keeper.lastVisit = jobs.TimeRun(ctx) }()
+		return s.scrubIn(ctx, name)
+	})
 }
 
 func (s *Store) scrubIn(ctx context.Context, name string) error {

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/mailmap"
+	"quorate/internal/jobs"
 )
 
 const (
@@ -89,10 +90,10 @@ type index struct {
 	idle           atomic.Bool
 	octopusParents atomic.Int64
 	// adding lets one request read a long history while the others wait for it.
-	adding sync.Mutex
+	adding jobs.Mutex
 	// contents is nil until a tree or a blob is asked for by id. Listing lets one request have Git list them.
 	contents atomic.Pointer[contents]
-	listing  sync.Mutex
+	listing  jobs.Mutex
 
 	mu sync.Mutex
 	// hints names, for a commit off the default branch, a reference that once reached it.
@@ -162,7 +163,7 @@ func (r *reader) number(id git.ID) (graph.Commit, error) {
 		return c, nil
 	}
 	if !r.small {
-		x.adding.Lock()
+		x.adding.Lock(r.ctx)
 		defer x.adding.Unlock()
 	}
 	return x.Add(historySource{r}, id)

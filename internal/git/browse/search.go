@@ -208,7 +208,7 @@ func (s *searcher) listTrunk() error {
 		return git.ErrLarge
 	}
 	x := s.history()
-	x.listing.Lock()
+	x.listing.Lock(s.ctx)
 	defer x.listing.Unlock()
 	if latest := x.contents.Load(); latest != s.known && latest != nil && latest.listed != nil && s.reached.Has(latest.base) {
 		s.known = latest // Another question has listed it meanwhile.
