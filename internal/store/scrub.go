@@ -26,7 +26,8 @@ func (s *Store) scrubLoop() {
 			if s.sleep(min(pause, wake.OnBeat(10*time.Second))) != nil {
 				return
 			}
-			pause = max(s.options.ScrubEvery/time.Duration(1+s.existing.Load()), time.Duration(s.options.scrubRest)*s.keeper.lastVisit, 10*time.Millisecond) - time.Since(began)
+			share := s.options.ScrubEvery / time.Duration(1+s.existing.Load())
+			pause = max(share, time.Duration(s.options.scrubRest)*s.keeper.lastVisit, 10*time.Millisecond) - time.Since(began)
 		}
 		s.keeper.lastVisit = 0
 		_ = s.run("scrub", "", func() error { return s.scrubNext(&place) }) // The next round goes on, or finds the store closed.
