@@ -83,6 +83,7 @@ func (f *Node) check(c *checker) {
 func (f *Gateway) check(c *checker) {
 	f.Process.check(c)
 	c.readable("token_key", &f.TokenKey)
+	c.label("zone", f.Zone)
 	host, ok := c.listen("listen", f.Listen)
 	if f.HTTPS != (HTTPS{}) {
 		c.readable("https.cert", &f.HTTPS.Cert)

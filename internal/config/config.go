@@ -125,6 +125,8 @@ type Node struct {
 type Gateway struct {
 	Process
 	Listen string `toml:"listen"`
+	// Zone is that of the nodes from which it prefers to read.
+	Zone string `toml:"zone"`
 	// BehindProxy allows plain HTTP off loopback, for a proxy that ends TLS.
 	BehindProxy bool `toml:"behind_proxy"`
 	// TrustedProxies are the networks whose X-Forwarded-For names the client in the log.

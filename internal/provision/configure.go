@@ -31,6 +31,7 @@ func (f *Folder) configure(p Process) error {
 	case auth.Gateway:
 		gateway := config.DefaultGateway()
 		gateway.Listen, gateway.BehindProxy, gateway.TokenKey = p.listen(p.Port), f.Plan.BehindProxy, tokenKey
+		gateway.Zone = p.Zone
 		gateway.SSH.Listen, gateway.SSH.HostKey = p.listen(p.SecondPort), hostKey
 		if f.Plan.https() {
 			gateway.HTTPS.Cert, gateway.HTTPS.Key = "https.crt", "https.key"

@@ -33,8 +33,8 @@ type Source struct {
 	Min uint64
 	// Nodes are tried in order.
 	Nodes []string
-	// Avoid lists those of them that no spreading of work may put first.
-	Avoid []string
+	// Avoid lists those of them that no spreading of work may put first, and Near those that it puts first if there are any.
+	Avoid, Near []string
 }
 
 func (s Source) request() *streamspb.At { return &streamspb.At{Repo: s.Repo, Min: s.Min} }

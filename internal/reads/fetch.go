@@ -26,12 +26,15 @@ func (f Fetch) request() *readspb.FetchRequest {
 	return &readspb.FetchRequest{At: f.From.request(), Generation: f.Generation, Subject: f.Subject, Fetch: f.Request}
 }
 
-// order sends equal requests to one replica, through any gateway, and spreads different ones.
+// order sends equal requests to one replica, through any gateway of a zone, and spreads different ones.
 func (f Fetch) order() []string {
 	digest, nodes := digestOf(f.Request), slices.Sorted(slices.Values(f.From.Nodes))
 	first := binary.BigEndian.Uint64(digest[:]) % uint64(max(len(nodes), 1))
 	isAvoided := func(node string) bool { return slices.Contains(f.From.Avoid, node) }
 	well := slices.DeleteFunc(slices.Concat(nodes[first:], nodes[:first]), isAvoided)
+	if near := slices.IndexFunc(well, func(node string) bool { return slices.Contains(f.From.Near, node) }); near > 0 {
+		well[0], well[near] = well[near], well[0]
+	}
 	return append(well, slices.DeleteFunc(slices.Clone(f.From.Nodes), func(node string) bool { return !isAvoided(node) })...)
 }
 

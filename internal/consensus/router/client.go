@@ -7,6 +7,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/call"
@@ -19,6 +20,9 @@ const readTimeout = 3 * time.Second
 
 // Client is called only from its Env's events, and calls back in later ones or at once.
 type Client struct {
+	// InZone, unless nil, reports whether a node is in this process's zone. It must not block.
+	InZone func(node string) bool
+
 	alerts  alerts
 	env     protocol.Env
 	cluster *protocol.Map
@@ -81,6 +85,18 @@ func (c *Client) slowAfter(calm time.Duration) time.Duration {
 
 func (c *Client) observe(roundTrip time.Duration) {
 	c.roundTrip += (min(max(roundTrip, 0), 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
+}
+
+// isNear reports whether a node is in this process's zone, is well and has time.
+func (c *Client) isNear(config *pb.Config, node string) bool {
+	return c.InZone != nil && c.InZone(node) && protocol.HealthIn(config, c.env, node) == protocol.Steady && c.env.Backlog(node) < hedgeAfter
+}
+
+// nearFirst moves the first near node to the front, and keeps the order of the rest.
+func (c *Client) nearFirst(config *pb.Config, nodes []string) {
+	for i := slices.IndexFunc(nodes, func(node string) bool { return c.isNear(config, node) }); i > 0; i-- {
+		nodes[i-1], nodes[i] = nodes[i], nodes[i-1]
+	}
 }
 
 // timedOut returns why a group has not answered in time, which is otherwise unless that time went in its nodes' queues.

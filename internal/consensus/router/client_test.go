@@ -178,6 +178,31 @@ func TestTheSparedReplicaIsAskedWhenAnotherIsLate(t *testing.T) {
 	require.Equal(t, []uint64{7}, *served)
 }
 
+func TestTheReplicaInTheZoneServesWhileItIsCurrentAndWell(t *testing.T) {
+	s := newStage(1)
+	s.InZone = func(node string) bool { return node == "c" }
+	var place Place
+	locate := func(positions ...uint64) (server string) {
+		s.sent = nil
+		s.Locate(fmt.Sprint("r", positions), &pb.Read{}, func(p Place, _ error) { place = p })
+		for i, position := range positions {
+			s.stand(i, position)
+		}
+		return s.sent[0].to
+	}
+	require.Equal(t, "c", locate(7, 7))
+	require.Equal(t, "c", place.Nodes[0])
+	require.Equal(t, []string{"c"}, place.Near)
+
+	locate(6, 7)
+	require.Equal(t, "a", place.Nodes[0], "it is behind")
+	s.backlogs = map[string]time.Duration{"c": time.Second}
+	require.Equal(t, "a", locate(8, 8), "it has no time")
+	s.backlogs, s.returned = nil, "c"
+	require.Equal(t, "a", locate(9, 9), "it is recovering")
+	require.Empty(t, place.Near)
+}
+
 func TestOnlyAMajoritysBacklogPutsOffAskingAnotherReplica(t *testing.T) {
 	const backlog = 200 * time.Millisecond
 	s := newStage(1)

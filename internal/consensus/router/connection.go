@@ -72,8 +72,10 @@ type Options struct {
 	Map  *protocol.Map
 	// Address returns a node's host and port.
 	Address func(node string) string
-	Health  health.Settings
-	Log     *slog.Logger
+	// InZone, unless nil, is that of Client.
+	InZone func(node string) bool
+	Health health.Settings
+	Log    *slog.Logger
 }
 
 // Connection is a Cluster for a process that is not a node.
@@ -94,6 +96,7 @@ func Connect(o Options) *Connection {
 	})
 	b.loop = eventloop.New(network)
 	b.client = New(b.loop, o.Map)
+	b.client.InZone = o.InZone
 	return &Connection{b, network}
 }
 

@@ -138,6 +138,7 @@ func (p *probe) startLean(piggyback *pb.Read) {
 		p.start()
 		return
 	}
+	p.client.nearFirst(p.config, nodes)
 	chosen := nodes[:need]
 	p.spared = nodes[need:]
 	p.early.Read = piggyback
@@ -313,6 +314,7 @@ func (p *probe) found(position uint64) {
 	if first < len(place.Nodes) && p.client.env.Health(place.Nodes[0]).IsSlow() { // Another that is a moment behind will be quicker.
 		protocol.SortByHealth(place.Nodes, p.config, p.client.env)
 	}
+	p.client.nearFirst(p.config, place.Nodes[:first])
 	if place.Lineage > 0 { // Streams go by name, and a node that has not answered may be on a disk from before the reopening.
 		place.Nodes = slices.DeleteFunc(place.Nodes, p.unheard)
 	}
@@ -320,6 +322,8 @@ func (p *probe) found(position uint64) {
 		isStale := slices.ContainsFunc(p.standings, func(s standing) bool { return s.Node == node && s.stale })
 		if isStale || protocol.HealthIn(p.config, p.client.env, node) != protocol.Steady {
 			place.Avoid = append(place.Avoid, node)
+		} else if p.client.isNear(p.config, node) {
+			place.Near = append(place.Near, node)
 		}
 	}
 	p.client.group(p.group).lost = false

@@ -53,7 +53,9 @@ func (r *reading) next() {
 		return
 	}
 	if len(r.left) == 0 {
-		r.left = protocol.Candidates(r.client.cluster.Config(r.request.Group), r.client.env)
+		config := r.client.cluster.Config(r.request.Group)
+		r.left = protocol.Candidates(config, r.client.env)
+		r.client.nearFirst(config, r.left)
 	}
 	for asked := false; !asked && len(r.left) > 0; r.left = r.left[1:] {
 		asked = r.client.env.UpFor(r.left[0]) > 0

@@ -66,9 +66,9 @@ type Place struct {
 	ID uint64
 	// Nodes lists the group's nodes, those known to be at Position first.
 	Nodes []string
-	// Avoid lists those of them that are down, slow or stale.
-	Avoid []string
-	Early Early
+	// Avoid lists those of them that are down, slow or stale, and Near those of the rest that are in this process's zone.
+	Avoid, Near []string
+	Early       Early
 }
 
 // At returns the position of the entry with a number, in the place's lineage.

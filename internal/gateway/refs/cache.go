@@ -147,7 +147,7 @@ func (c *Cache) keep(e *entry) *entry {
 
 // Source returns where a stream may serve a read at place.
 func Source(place router.Place) reads.Source {
-	return reads.Source{Repo: place.Repo, Min: place.Position, Nodes: place.Nodes, Avoid: place.Avoid}
+	return reads.Source{Repo: place.Repo, Min: place.Position, Nodes: place.Nodes, Avoid: place.Avoid, Near: place.Near}
 }
 
 // request is one call of Current. Its steps return a nil view if there is more to do.

@@ -77,7 +77,10 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	if ctl.Ready(ctx) != nil {
 		return nil
 	}
-	cluster := router.Connect(router.Options{Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default()})
+	cluster := router.Connect(router.Options{
+		Name: cfg.Name, TLS: peers, Map: ctl.Map(), Address: ctl.Address, Health: cfg.Health.Settings(), Log: slog.Default(),
+		InZone: func(node string) bool { return cfg.Zone != "" && ctl.View().Node(node).GetInfo().GetZone() == cfg.Zone },
+	})
 	defer cluster.Close()
 	up := func(node string) bool { return cluster.UpFor(node) > 0 }
 	nodes := streams.NewClient(streams.ClientOptions{TLS: peers, Address: ctl.Address, Up: up})
