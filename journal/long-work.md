@@ -44,8 +44,11 @@ The rows are those of `scripts/targets`, with Git's history. The cells are the q
 | It counts them first, and the gateway's sending is a job | 39 ms | 188 ms |
 
 So the scheduler alone did nothing for the herd, whose cost was short work that was thrown away. The last step came with the loop's fair queue, and we did not part the two.
-On 8 cores at a load of 35 to 55, `herd` gave a p99 of 23 ms against 33 calm, and `verify` 29 against 24. `clones` gave 9 to 11 times calm and `forks` 2.4 to 4.6 times,
-at loads of 170 to 210. A fork now takes its parent's list of ancestors, and most of what is left is its links and their syncs. `repacks` had no usable run.
+On 8 cores at a load of 35 to 55, `herd` gave a p99 of 23 ms against 33 calm, and `verify` 29 against 24.
+
+`clones` misses its target there, with 165 ms against 20. Reads took only 36 ms, so we suspect the writing of the spooled packs, which no floor slows enough.
+`forks` gave 2.4 to 4.6 times calm at a load of 180. A fork now takes its parent's list of ancestors, and most of what is left is its links and their syncs.
+`repacks` had no usable run, as even its calm phase had a p99 of seconds.
 
 **Landings with clones** ran for two minutes, with thin packs and the thresholds of repacks made 16 times smaller. Listed thin packs swung between 1 and 8 before, and stay at 1 or 2.
 On a crowded machine their files reached 93 before, and still 38 to 60 afterwards: a repack's view kept every replaced file. It now keeps only its own packs.
