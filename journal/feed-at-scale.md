@@ -69,15 +69,16 @@ On a simulated clock, with the real service on stub disks that take 200 ms to sy
 Eight is what a lone event takes: a batch and an acknowledgement for each of three disks, and one call for the entry. A larger fleet only shares fewer of them.
 `TestTheFeedsCostFollowsTheEventsAndNotTheFleet` holds that.
 
-`BenchmarkFleet` runs the stubs in a second process, over gRPC and TLS. It ran on 24 cores of a virtual AMD EPYC whose load average was 90 to 180, so its processor times are high,
-and its rates and delays vary with the other work. The costs are those of the session's node and the gateway together.
+`BenchmarkFleet` runs the stubs in a second process, over gRPC and TLS, with 15,000 events a second. It ran on 24 cores of a virtual AMD EPYC that other work was overloading,
+at a load average of 35 to 65. The costs are those of the session's node and the gateway together.
 
-| Nodes | Cores with no events | For an event at 15,000/s | Events/s, of 15,000 | Delay, p50; p99 | Memory |
-|---|---|---|---|---|---|
-| 100 | 0.004 | 36 µs | 15,000 | 0.6; 1.1 s | 41 MB |
-| 1,100 | 0.03 | 65 to 111 µs | 15,000 in two runs of four; else 8,600 and 9,800 | 0.7; 1.6 s at best | 160 MB |
-| 10,000 | 0.28 | 270 to 310 µs | 2,800 to 7,000 | Falls behind | 860 MB |
+| Nodes | Runs | Events/s | Delay at p50 | Delay at p99 | Cores | Cores with no events | Memory |
+|---|---|---|---|---|---|---|---|
+| 100 | 1 | 15,100 | 0.4 s | 0.6 s | 0.9 | 0.005 | 36 MB |
+| 1,100 | 4 | 14,300 to 15,800 | 0.5 to 1.1 s | 0.9 to 1.8 s | 1.5 to 2.5 | 0.05 | 150 MB |
+| 10,000 | 4 | 12,600 to 15,400 | 0.6 to 3.6 s | 1.0 to 4.3 s | 3.4 to 6.2 | 0.35 | 850 MB |
 
+At a load average of 90 to 180, the reader fell behind in two runs of four on 1,100 nodes, and in all on 10,000. The comparison of the options above was made at that load, so its rates are rough.
 It has not been run on a quiet machine, or on a real fleet. The part of a page that one goroutine does takes about 25 µs an event, which would allow 40,000 a second.
 
 On a real cluster of 12 nodes, a Python reader with the defaults alternated between two gateways. The same 103,072 events were read by both builds.
@@ -99,5 +100,6 @@ The cluster's webhook gained from that. A page no longer waits for its slowest c
 
 - The feed has more code than before: about 2,350 lines against 1,500. The sessions and the marks are new, and one engine is no shorter than the two were.
 - A session's node keeps a connection to every node. With a reader and no events, their keep-alives and memory still grow with the fleet.
+- At 10,000 nodes and this rate, one reader takes about five cores of a node that also stores repositories.
 - A page waits 2 s for a replica that has just gone silent, once. Going on without its answer would risk repeats whenever a node is merely slow.
 - Each reader has its own session. Many readers at the head of the feed could share their streams.
