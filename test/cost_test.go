@@ -34,7 +34,7 @@ func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 		most cost
 	}{
 		{"a push", user.push, cost{allocations: 860, messages: 13.8, detachments: rarely}},
-		{"a listing", user.list, cost{allocations: 145, messages: 4.6, detachments: rarely}},
+		{"a listing", user.list, cost{allocations: 105, messages: 4.6, detachments: rarely}},
 		{"a fetch", user.fetch, cost{allocations: 400, messages: 6.9, detachments: rarely}},
 	} {
 		least := leastCost(c, operation.most, func() { user.run(operation.do) })

@@ -23,6 +23,8 @@ const (
 	leastQueueBytes = 24 << 20
 	// messageOverheadBytes is about what a message holds in memory beyond its encoding.
 	messageOverheadBytes = 256
+	// rideFor is how long a message that nobody waits for may wait for others to travel with.
+	rideFor = 3 * time.Millisecond
 )
 
 // maxQueueBytes bounds a peer's queue, apart from one message of over half that.
@@ -69,6 +71,11 @@ type peer struct {
 	// dueAt, unless zero, is since when a batch is to be written, even an empty one. Ping says that it asks for one back.
 	dueAt time.Duration
 	ping  bool
+	// batchGap is the mean time between batches, of which the last became due at batchAt.
+	batchGap, batchAt time.Duration
+	// rider is set while riding is. It makes a batch due for messages that have waited for one in vain.
+	rider  *loop.Timer
+	riding bool
 	// usedAt is when this process last had a use for the peer.
 	usedAt time.Duration
 
@@ -86,10 +93,16 @@ type peer struct {
 }
 
 func newPeer(t *Transport, name string) *peer {
-	return &peer{
-		t: t, name: name, session: rand.Uint64(),
+	p := &peer{
+		t: t, name: name, session: rand.Uint64(), batchGap: 8 * rideFor,
 		verdict: health.Verdict{Slow: protocol.Steady, OverdueAfter: t.opts.Health.DownAfter, DownAfter: t.opts.Health.DownAfter},
 	}
+	p.rider = loop.NewTimer(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.flush(false)
+	})
+	return p
 }
 
 // seek dials the peer if need be.
@@ -126,6 +139,14 @@ func (p *peer) send(m *pb.Message) {
 	}
 	now := p.t.now()
 	p.use(now)
+	// Where batches are rare, the timer would wake this process as well, and save nothing.
+	if protocol.MayRide(m) && p.dueAt == 0 && p.batchGap < rideFor {
+		if !p.riding {
+			p.riding = true
+			p.rider.Reset(rideFor)
+		}
+		return
+	}
 	p.flush(false)
 	if protocol.AwaitsAnswer(m) {
 		p.await(now)
@@ -149,11 +170,16 @@ func (p *peer) use(now time.Duration) {
 
 // flush has the writer send a batch, if there is a connection.
 func (p *peer) flush(ping bool) {
+	if p.riding {
+		p.riding = false
+		p.rider.Stop()
+	}
 	if len(p.conns) == 0 {
 		return
 	}
 	if p.dueAt == 0 {
 		p.dueAt = p.t.now()
+		p.batchGap, p.batchAt = p.batchGap+(min(p.dueAt-p.batchAt, 8*rideFor)-p.batchGap)/8, p.dueAt
 		p.conns[0].due.Set()
 	}
 	p.ping = p.ping || ping

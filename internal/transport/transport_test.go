@@ -270,3 +270,15 @@ func TestOverflowDropsAndShowsAsABreak(t *testing.T) {
 	}
 	require.Less(t, received, sent)
 }
+
+func TestAPublishThatFindsNothingToTravelWithStillArrives(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
+	a.awaitUp("b")
+	p := a.peer("b")
+	p.mu.Lock()
+	p.batchGap = 0 // As for a busy pair.
+	p.mu.Unlock()
+	a.Send("b", &pb.Message{Id: 1, Body: &pb.Message_Publish{Publish: &pb.Publish{}}})
+	require.Equal(t, uint64(1), b.next().message.Id)
+}

@@ -71,6 +71,10 @@ func AwaitsAnswer(m *pb.Message) bool {
 	}
 }
 
+// MayRide reports whether m can wait a moment for other messages to the same node. A publish can, as the
+// push has been answered and the coordinator's own replica has it, so no read needs the others.
+func MayRide(m *pb.Message) bool { return m.GetPublish() != nil }
+
 // Refuse returns the body of a refusal.
 func Refuse(why pb.Why, detail string) Body {
 	return &pb.Message_Refusal{Refusal: &pb.Refusal{Why: why, Detail: detail}}
