@@ -1,5 +1,7 @@
 # Sharing a gateway and a node
 
+This design has been replaced by [a fair queue on the loop](fair-queue.md), and by [jobs](long-work.md).
+
 The first version had about nine throttles, most added for one row of a benchmark. The [storm brake](experiments/storm-brake) could hold only one
 repository, took 3 ms for calm on every machine, and under overlapping faults `busy` was most of the failures. Package `admission` replaces them.
 The goal was that a quiet repository's p99 stays within twice calm beside any trouble. The second goal, which turned out to be the harder one,

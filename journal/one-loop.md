@@ -44,13 +44,13 @@ So with Git's connections the median wait is 2 ms longer. A likely cause is that
 
 **The loop was chosen**, for a tenth less processor time and a fifth of the p99 at the load where a forge lives.
 **It loses 18% when saturated**, where it uses 13 of 16 cores and the goroutines use 14.8. That cancels what the [leaner checks](lean-objects.md) gained.
-The cause has not been found.
+The cause was [a role's lock](lean-requests.md), and is mended.
 
 ## Wrong guesses
 
 - **That the saturated loop is short of threads**, because a task that waits for a mutex keeps its place among the runners. Allowing four times `GOMAXPROCS`
   changed nothing, in one run on a busy machine: 4,179 pushes a second against 4,199, and 5,105 with goroutines.
-  Still to try: the scheduler's one lock, the one poller, runners that start one at a time, and the map that finds the current task.
+  That test hid the cause: more runners only put more threads to sleep on the same lock.
 - **That the transport and the protocol were most of it.** With only those on the loop (`8781c31` against `f47d7f7`), the nodes fell from 4.78 to 3.63 ms and the gateways stayed at 4.1.
   A gateway gained nothing until [its requests](gateway-on-the-loop.md) were tasks too, and the nodes' next third came with [the log](log.md) and the rest.
 
@@ -64,4 +64,4 @@ The cause has not been found.
 
 ## Not built yet
 
-One owner for each repository, a publish that rides on other traffic, SSH on the loop, and one failure detector, estimator and way to retry.
+One owner for each repository, SSH on the loop, and one failure detector, estimator and way to retry.
