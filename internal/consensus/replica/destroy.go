@@ -29,12 +29,28 @@ type obstacle struct {
 	since, purgeWaitsAt time.Time
 }
 
-func (p *repo) hearOfPurge() {
-	p.obstacle.purgeWaitsAt = p.env.Now()
-	if o := p.offers[p.published()+1]; o != nil {
-		o.failedDiverged = false
+// hearOfPurge runs the purge first. Nothing may be given up for one that names another generation, or repeats a key.
+func (p *repo) hearOfPurge(purge *pb.Push) {
+	if purge.GetOp() != pb.Op_OP_PURGE {
+		return
 	}
+	t := p.trial([]*pb.Push{purge})
+	work(p.replica, "", func() ([]verdict, error) {
+		return t.run(func(View) ([][]byte, error) { return [][]byte{nil}, nil })
+	}, func(verdicts []verdict, err error) {
+		if err != nil || !mayDestroy(verdicts[0].Outcome.Verdict) {
+			return
+		}
+		p.obstacle.purgeWaitsAt = p.env.Now()
+		if o := p.offers[p.published()+1]; o != nil {
+			o.failedDiverged = false
+		}
+		p.advance()
+	})
 }
+
+// mayDestroy is true also where there is no repository yet, as the entry in the purge's way may be the one that creates it.
+func mayDestroy(v pb.Verdict) bool { return v == pb.Verdict_ACCEPTED || v == pb.Verdict_NO_REPOSITORY }
 
 func (p *repo) awaitsPurge() bool {
 	return !p.obstacle.purgeWaitsAt.IsZero() && p.env.Now().Sub(p.obstacle.purgeWaitsAt) < purgeWaitsFor

@@ -158,7 +158,7 @@ func (p *repo) receive(req request) {
 			p.learn(body.Publish.Position, body.Publish.Id, req.from.Node)
 		}
 	case *pb.Message_PurgeWaits:
-		p.hearOfPurge()
+		p.hearOfPurge(body.PurgeWaits)
 	case *pb.Message_Attest:
 		p.attest(req, body.Attest)
 	case *pb.Message_Dissent:

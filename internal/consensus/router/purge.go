@@ -27,7 +27,7 @@ func (p *pendingPush) clearWay() {
 		if answered {
 			return
 		}
-		m := c.message(pb.Role_REPLICA, p.repo, &pb.Message_PurgeWaits{PurgeWaits: &pb.Done{}})
+		m := c.message(pb.Role_REPLICA, p.repo, &pb.Message_PurgeWaits{PurgeWaits: protocol.WithID(p.push, nil, p.began)})
 		for _, node := range protocol.NodesOf(c.cluster.Config(p.group.id)) {
 			c.env.Send(node, m)
 		}

@@ -95,3 +95,14 @@ func (s *scene) purgeBehindALostEntry() {
 	s.takesPurgeInTheEnd()
 	s.c.start()
 }
+
+// A purge that names another generation is a late retry, or was meant for another repository.
+func (s *scene) forbiddenPurgeBehindALostPack() {
+	s.loseTheLastPack()
+	s.push(s.g1, &pb.Push{Op: pb.Op_OP_PURGE, Generation: s.r.head().Meta.Generation + 1})
+	s.wait(30 * time.Second)
+	for _, node := range []*machine{s.a, s.b, s.c} {
+		require.False(s.t, node.disk.copyOf(s.r.name).row.Diverged, "%s has given up the entry's objects", node.name)
+	}
+	s.takesPurgeInTheEnd()
+}

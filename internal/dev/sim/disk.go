@@ -104,8 +104,8 @@ type disk struct {
 	identity
 	// everDamaged marks the repositories that may rightly be called diverged here.
 	everDamaged [maxRepos]bool
-	// purgeWaited is set once the node has been told that a purge waits. It may then take an entry without its objects.
-	purgeWaited bool
+	// purgeWaited marks those for which the node has heard of a waiting purge that could apply. It may then do without objects.
+	purgeWaited [maxRepos]bool
 	// verified marks those that have passed a full check.
 	verified [maxRepos]bool
 }
@@ -250,13 +250,13 @@ func (d *disk) Record(name string, recorded *pb.Recorded, checks []replica.Check
 	return d.writeRepo("record", name, true, func(r *repo, s *stored) (err error) {
 		r.checkKept(d.name, s, recorded)
 		s.row = &pb.Row{State: s.row.State, Recorded: recorded, Diverged: s.row.Diverged}
-		_, s.relied, s.recordedPacks, err = d.takeIn(s, recorded.Entry, checks)
+		_, s.relied, s.recordedPacks, err = d.takeIn(r, s, recorded.Entry, checks)
 		return err
 	})
 }
 
 // takeIn returns the objects that an entry brings, those that it relies on, and its packs.
-func (d *disk) takeIn(s *stored, e *pb.Entry, checks []replica.Checked) (brought, relied objectSet, packs []keptPack, err error) {
+func (d *disk) takeIn(r *repo, s *stored, e *pb.Entry, checks []replica.Checked) (brought, relied objectSet, packs []keptPack, err error) {
 	if e.Position != s.position()+1 || !bytes.Equal(e.Parent, s.row.State.GetId()) {
 		d.failf("contract: %s writes entry %d on top of position %d, or of another parent", d.name, e.Position, s.position())
 	}
@@ -278,8 +278,8 @@ func (d *disk) takeIn(s *stored, e *pb.Entry, checks []replica.Checked) (brought
 	for ref := range protocol.RefsSetBy(e) {
 		switch {
 		case s.damaged || held.plus(brought).covers(d.objects.find(ref.Id).reach()):
-		case s.row.Diverged && d.purgeWaited:
-			s.damaged = true
+		case s.row.Diverged && d.purgeWaited[r.index]:
+			s.damaged, d.everDamaged[r.index] = true, true
 			d.counts["entries taken without their objects"]++
 		default:
 			d.failf("promise 1: %s writes entry %d without the objects of %s", d.name, e.Position, ref.Id)
@@ -290,7 +290,7 @@ func (d *disk) takeIn(s *stored, e *pb.Entry, checks []replica.Checked) (brought
 
 func (d *disk) Publish(name string, state *pb.State, e *pb.Entry, checks []replica.Checked) error {
 	return d.writeRepo("publish", name, false, func(r *repo, s *stored) error {
-		brought, _, packs, err := d.takeIn(s, e, checks)
+		brought, _, packs, err := d.takeIn(r, s, e, checks)
 		if err != nil {
 			return err
 		}
@@ -340,7 +340,7 @@ func (d *disk) Install(name string, snapshot *pb.Snapshot) error {
 
 func (d *disk) MarkDiverged(name string) error {
 	return d.writeRepo("mark diverged", name, true, func(r *repo, s *stored) error {
-		if !d.everDamaged[r.index] {
+		if !d.everDamaged[r.index] && !d.purgeWaited[r.index] {
 			d.failf("a sound replica was marked diverged: %s on %s", name, d.name)
 		}
 		s.row = &pb.Row{State: s.row.State, Recorded: s.row.Recorded, Diverged: true}

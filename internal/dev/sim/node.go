@@ -194,8 +194,11 @@ func (p *process) receive(sender *machine, watermark *pb.Watermark, m *pb.Messag
 		return
 	}
 	p.hear(from, watermark, m)
-	if m.GetPurgeWaits() != nil {
-		p.disk.purgeWaited, p.disk.everDamaged[p.repoNamed(m.Repo).index] = true, true
+	if purge := m.GetPurgeWaits(); purge != nil {
+		r, own := p.repoNamed(m.Repo), p.disk.copyOf(m.Repo).row.State.GetMeta().GetGeneration()
+		if purge.Generation == 0 || own <= purge.Generation && purge.Generation <= r.head().GetMeta().GetGeneration() {
+			p.disk.purgeWaited[r.index] = true
+		}
 	}
 	if m.To != pb.Role_WITNESS && p.set != nil {
 		p.set.Receive(from, m)

@@ -70,6 +70,7 @@ func TestScenarios(t *testing.T) {
 		{"they commit first the entry that they had recorded", (*scene).purgeAfterARecordedEntry},
 		{"a purge gets past a recorded entry whose packs are all lost", (*scene).purgeBehindALostPack},
 		{"and past a published one that a replica cannot catch up with", (*scene).purgeBehindALostEntry},
+		{"but not if it names another generation", (*scene).forbiddenPurgeBehindALostPack},
 		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},
 		{"a replica with a longer history of its own overwrites nobody", (*scene).longerFork},
 		{"nor does one that suspected replicas must take a snapshot from", (*scene).forkAmongSuspects},

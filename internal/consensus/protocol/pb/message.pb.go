@@ -622,7 +622,7 @@ func (x *Message) GetSetAside() *SetAside {
 	return nil
 }
 
-func (x *Message) GetPurgeWaits() *Done {
+func (x *Message) GetPurgeWaits() *Push {
 	if x != nil {
 		if x, ok := x.Body.(*Message_PurgeWaits); ok {
 			return x.PurgeWaits
@@ -835,8 +835,8 @@ type Message_SetAside struct {
 }
 
 type Message_PurgeWaits struct {
-	// A gateway tells the replicas that a purge of the repository has had no answer for a while.
-	PurgeWaits *Done `protobuf:"bytes,91,opt,name=purge_waits,json=purgeWaits,proto3,oneof"`
+	// A gateway tells the replicas that this purge has had no answer for a while.
+	PurgeWaits *Push `protobuf:"bytes,91,opt,name=purge_waits,json=purgeWaits,proto3,oneof"`
 }
 
 type Message_Attest struct {
@@ -2128,7 +2128,7 @@ type Fetch struct {
 	// The commits whose parents the reader lacks.
 	Shallows [][]byte `protobuf:"bytes,11,rep,name=shallows,proto3" json:"shallows,omitempty"`
 	Deepen   *Deepen  `protobuf:"bytes,12,opt,name=deepen,proto3" json:"deepen,omitempty"`
-	// The reader may not write, and asks for more than the values of references. So the commits that it asks for must be reached by one.
+	// The reader may not write, and asks for more than the values of references. So the objects that it asks for must be reached by one.
 	Confined bool `protobuf:"varint,13,opt,name=confined,proto3" json:"confined,omitempty"`
 	// The reader may see the references that are hidden from readers.
 	SeeHidden     bool `protobuf:"varint,50,opt,name=see_hidden,json=seeHidden,proto3" json:"see_hidden,omitempty"`
@@ -4141,7 +4141,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x125\n" +
 	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x129\n" +
 	"\tset_aside\x18Z \x01(\v2\x1a.quorate.protocol.SetAsideH\x00R\bsetAside\x129\n" +
-	"\vpurge_waits\x18[ \x01(\v2\x16.quorate.protocol.DoneH\x00R\n" +
+	"\vpurge_waits\x18[ \x01(\v2\x16.quorate.protocol.PushH\x00R\n" +
 	"purgeWaits\x123\n" +
 	"\x06attest\x18< \x01(\v2\x19.quorate.protocol.PublishH\x00R\x06attest\x127\n" +
 	"\battested\x18= \x01(\v2\x19.quorate.protocol.PublishH\x00R\battested\x126\n" +
@@ -4464,9 +4464,9 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*CatchUp)(nil),      // 50: quorate.protocol.CatchUp
 	(*Relay)(nil),        // 51: quorate.protocol.Relay
 	(*Epoch)(nil),        // 52: quorate.protocol.Epoch
-	(*Watermark)(nil),    // 53: quorate.protocol.Watermark
-	(*Config)(nil),       // 54: quorate.protocol.Config
-	(*Push)(nil),         // 55: quorate.protocol.Push
+	(*Push)(nil),         // 53: quorate.protocol.Push
+	(*Watermark)(nil),    // 54: quorate.protocol.Watermark
+	(*Config)(nil),       // 55: quorate.protocol.Config
 	(*Outcome)(nil),      // 56: quorate.protocol.Outcome
 	(*Voted)(nil),        // 57: quorate.protocol.Voted
 	(*Entry)(nil),        // 58: quorate.protocol.Entry
@@ -4514,21 +4514,21 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	43, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	40, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
 	32, // 36: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	4,  // 37: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Done
+	53, // 37: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
 	13, // 38: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13, // 39: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	4,  // 40: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
 	46, // 41: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
 	49, // 42: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
 	50, // 43: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
-	53, // 44: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
+	54, // 44: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
 	1,  // 45: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	54, // 46: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	55, // 46: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14, // 47: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
 	23, // 48: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	55, // 49: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	53, // 49: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
 	56, // 50: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	55, // 51: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	53, // 51: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
 	57, // 52: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
 	58, // 53: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 54: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
@@ -4551,23 +4551,23 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	8,  // 71: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
 	22, // 72: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
 	62, // 73: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	54, // 74: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	55, // 74: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
 	52, // 75: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	54, // 76: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	55, // 76: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
 	63, // 77: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
 	47, // 78: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
 	35, // 79: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
 	13, // 80: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
 	11, // 81: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
 	13, // 82: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	53, // 83: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	54, // 84: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	54, // 83: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	55, // 84: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
 	52, // 85: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
 	52, // 86: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
 	47, // 87: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
 	48, // 88: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	54, // 89: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	53, // 90: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	55, // 89: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	54, // 90: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
 	2,  // 91: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
 	92, // [92:92] is the sub-list for method output_type
 	92, // [92:92] is the sub-list for method input_type

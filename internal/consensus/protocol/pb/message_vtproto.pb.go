@@ -2637,10 +2637,10 @@ func (this *Message_PurgeWaits) EqualVT(thatIface isMessage_Body) bool {
 	}
 	if p, q := this.PurgeWaits, that.PurgeWaits; p != q {
 		if p == nil {
-			p = &Done{}
+			p = &Push{}
 		}
 		if q == nil {
-			q = &Done{}
+			q = &Push{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -11806,7 +11806,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Done{}
+				v := &Push{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
