@@ -92,8 +92,7 @@ func (s *Scheduler) Run(ctx context.Context, spec Spec, work func(context.Contex
 		return err
 	}
 	s.classes[spec.Class].metrics.waits.Observe(time.Since(j.arrived).Seconds())
-	runtime.LockOSThread() // The thread's processor time is then the job's.
-	defer runtime.UnlockOSThread()
+	defer loop.LockOSThread()() // The thread's processor time is then the job's.
 	defer j.watch(0, threadClock())(0)
 	return work(context.WithValue(ctx, jobKey{}, j))
 }

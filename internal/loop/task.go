@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,20 @@ func current() *task {
 
 // InTask reports whether the caller is a task.
 func InTask() bool { return current() != nil }
+
+// LockOSThread is runtime.LockOSThread for code that a task may call. Go ends the process if a coroutine
+// switches while its thread is locked. So until unlock is called, a task is detached and waits as a goroutine does.
+func LockOSThread() (unlock func()) {
+	Detach()
+	t, wasTask := tasks.LoadAndDelete(goid.Get())
+	runtime.LockOSThread()
+	return func() {
+		runtime.UnlockOSThread()
+		if wasTask {
+			tasks.Store(goid.Get(), t)
+		}
+	}
+}
 
 func (s *scheduler) newTask(account string, fn func()) (t *task) {
 	if last := len(s.idle) - 1; last >= 0 {

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -41,10 +40,8 @@ func RunNice(cmd *Cmd) error { return cmd.run(true) }
 func (c *Cmd) Run() error { return Run(c) }
 
 func (c *Cmd) run(nice bool) error {
-	loop.Detach()
 	// Linux kills the child when the thread that started it ends, so this one must last.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	defer loop.LockOSThread()()
 	dieWithParent(c.Cmd)
 	var stderr tail
 	c.Stderr = &stderr
