@@ -1,9 +1,9 @@
 package process
 
 import (
-	"syscall"
+	"os"
+	"strconv"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,10 +15,13 @@ const timeSlice = 250 * time.Microsecond
 // processors as it is. A push wakes a dozen threads, and on busy cores each would wait for another's whole slice.
 // It needs no privilege. Linux before 6.12 ignores it, and new threads inherit it.
 func ShortenTimeSlices() {
-	attr, err := unix.SchedGetAttr(0, 0)
-	if err != nil || attr.Policy != unix.SCHED_NORMAL { // An operator has chosen otherwise.
-		return
+	// Each thread has its own niceness and policy. So syscall.AllThreadsSyscall may be refused for some, and Go then ends the process.
+	threads, _ := os.ReadDir("/proc/self/task") // All of this bears only on speed.
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL { // Any other is an operator's choice.
+			attr.Runtime = uint64(timeSlice)
+			_ = unix.SchedSetAttr(id, attr, 0)
+		}
 	}
-	attr.Runtime = uint64(timeSlice)
-	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(attr)), 0) // It bears only on speed.
 }
