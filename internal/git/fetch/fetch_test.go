@@ -124,7 +124,9 @@ func TestALineOfCachedHavesCostsOneSearch(t *testing.T) {
 
 	// The answer to a first round has the same pack, and needs no other have than the parent.
 	request.Done = false
+	store.Lookups.Store(0)
 	first := answer(t, store, request)
+	require.Less(t, int(store.Lookups.Load()), 8)
 	require.Equal(t, raw(line[1]), first.Common)
 	require.Equal(t, fetched.Pack, first.Pack)
 	request.WaitForDone = true

@@ -116,8 +116,8 @@ func TestEverySetKeepsItsValuesWhereverTheDatabaseIs(t *testing.T) {
 			require.NoError(t, database.Apply(unapplied[:count], wal.Point{}))
 			if unapplied = unapplied[count:]; len(unapplied) == 0 && history[len(history)-1] == next {
 				next.set.Applied()
-				require.LessOrEqual(t, next.set.tree.len(), maxKept)
-				if next.set.since != nil && random.IntN(2) == 0 { // As when it has grown past that.
+				require.True(t, next.set.since != nil || next.set.tree.len() <= maxSmall, "a large set reads the database")
+				if next.set.since != nil && random.IntN(2) == 0 { // As when it has grown past maxKept.
 					next.set.tree = tree{}
 				}
 				loaded := &model{set: New(database, keys), want: next.want}
@@ -136,4 +136,25 @@ func TestEverySetKeepsItsValuesWhereverTheDatabaseIs(t *testing.T) {
 		require.Equal(t, names > 20, large > 0)
 		require.NoError(t, database.Close())
 	}
+}
+
+func TestAGrowingSetKeepsOnlySoManyReferencesInMemory(t *testing.T) {
+	database, err := db.Open(db.Options{FS: vfs.NewMem(), Dir: "db", Log: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer database.Close()
+	set, id := New(database, db.ContentsOf(1, "repo")), bytes.Repeat([]byte{1}, 20)
+	const count = 2*maxKept + maxSmall
+	for i := range count {
+		batch := database.NewBatch()
+		change := set.Change(batch)
+		require.NoError(t, change.Set(&pb.Ref{Name: fmt.Sprint("refs/", i), Id: id}))
+		change.Keep()
+		require.NoError(t, database.Apply([][]byte{batch.Bytes()}, wal.Point{}))
+		batch.Close()
+		set.Applied()
+		require.LessOrEqual(t, set.MemoryBytes(), maxKept*refBytes)
+	}
+	all, err := set.All()
+	require.NoError(t, err)
+	require.Len(t, all, count)
 }
