@@ -35,7 +35,7 @@ var mutants = []struct{ name, file, from, to string }{
 		"asked = &pb.Run{Position: min(asked.Position, p.published()), Pushes: asked.Pushes, Packs: asked.Packs}"},
 	{"rule 7 takes the first vote", "consensus/coordinator/ballot.go", "if protocol.HasMajority(b.repo.term.config, func", "if true || protocol.HasMajority(b.repo.term.config, func"},
 	{"rule 8 records without exactly n", "consensus/replica/stream.go", "\to := p.accept(parcel)\n", `if e.Position > p.published()+1 {
-		p.replica.write(p.replica.Store.Sync, func(error) { p.acknowledge(req, true) })
+		p.replica.write("", p.replica.Store.Sync, func(error) { p.acknowledge(req, true) })
 		return
 	}
 	o := p.accept(parcel)
@@ -68,7 +68,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 13 gives up a history on one peer's word", "consensus/replica/contradiction.go", "protocol.IsQuorum(p.replica.Map.Config(p.group.id), peers)", "len(peers) > 0"},
 	{"rule 13 takes a snapshot of another history", "consensus/replica/repair.go", "if contradicts(snapshot, mine.State) {", "if false {"},
 	{"rule 14 makes no routine comparison", "repair/finder.go", "%uint64(gap)), f.routine)", "%uint64(gap)), func() {})"},
-	{"rule 15 does not wait for durably", "consensus/replica/promise.go", "p.replica.write(p.replica.Store.Sync,", "p.replica.write(func() error { return nil },"},
+	{"rule 15 does not wait for durably", "consensus/replica/promise.go", "p.replica.Store.Sync,", "func() error { return nil },"},
 	{"rule 15 lists without raising the promise", "consensus/replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
 	{"rule 15 counts the learners", "consensus/protocol/config.go", "(!IsJoint(c) || IsMajority(c.Next, yes))", "(!IsMoving(c) || IsMajority(Target(c), yes))"},
 	{"rule 15 has a lone member wait for a learner", "consensus/coordinator/acks.go", "len(members) == 1", "len(p.term.nodes) == 1"},
@@ -123,7 +123,7 @@ var mutants = []struct{ name, file, from, to string }{
 		"slices.Contains(NodesOf(c), node)"},
 	{"rule 20 asks without its map", "consensus/recovery/holdings.go", "r.learn(question.Configs)", ""},
 	{"rule 20 counts an acknowledgement from before an absence", "consensus/coordinator/coordinator.go", "c.restarts[node]++", ""},
-	{"rule 20 has the others catch up by an old map", "consensus/recovery/absence.go", " || r.mapLags()", ""},
+	{"rule 20 has the others catch up by an old map", "consensus/recovery/absence.go", "if r.mapLags() {", "if false {"},
 	{"rule 20 declares an absence by an old map", "consensus/recovery/absence.go", "r.mapIsCurrent && ", ""},
 	{"rule 20 takes a new member's word on withdrawals", "consensus/recovery/recovery.go", "!hasNode(config.Members, node)", "false"},
 	{"rule 20 lets an absent pair commit", "consensus/coordinator/acks.go", " && !slices.Contains(a.excluded, b.Node) && !slices.Contains(b.excluded, a.Node)", ""},
