@@ -33,7 +33,22 @@ One run each, of 6 to 8 s, on a 32-vCPU machine. Two runs of one build differ by
 No quiet request failed in any of these. In milliseconds the quiet p99 in `overload` was 41 to 62, where `7eb7592` had 959.
 
 **The target of three times calm is missed.** With five processes on eight full cores, a push waits in the kernel's queue at each of a dozen steps, and no order inside a process helps with that.
-On six cores, a gate six times tighter gave 2.3 times calm, but it left a third of the cores idle. The first, tight gate also halved `contend`. Processes on machines of their own have not been measured.
+On six cores, a gate six times tighter gave 2.3 times calm, but it left a third of the cores idle. The first, tight gate also halved `contend`.
+
+## On separate machines
+
+Three nodes of 2 cores and one gateway of 4, over HTTPS, with 3 ms between them and tunnels that use the same cores. The capacity was about 1,000 pushes a second with reads, and a crowd offered 4,000. One run each.
+
+| Handshakes | Quiet requests that failed | Quiet p99, ms (calm: 26 to 39) | Crowd's pushes/s |
+|---|---|---|---|
+| Had no account, so thousands stood before the messages. The backlog passed a second, and the gate closed for all | 126 | The timeout | 648 |
+| Had a third of the time, and no more were accepted than could be greeted. Quiet clients stood in the kernel's queue behind the crowd | 478 | The timeout | 493 |
+| Have a third of the time, with addresses in turn. Two runs | 0 | 218 and 408 | 598 and 433 |
+
+So only about half of the capacity is served there: the crowd's clients time out and connect again, and each handshake costs what a command would.
+
+With 512 pushes in flight to one repository, none failed, at 2,000 a second. But its coordinator was found slow, as its round trips took 40 ms against 10, and all its groups moved, and then the next node's.
+Taking the backlog off each round trip made the busy nodes seem quick, and so an idle one slow. Now the limit rises by twice a node's median backlog. **One node's groups still moved once**, at 19 ms against 6.
 
 ## Wrong guesses
 
@@ -46,4 +61,4 @@ On six cores, a gate six times tighter gave 2.3 times calm, but it left a third 
 
 ## Left
 
-A subject's share is by turns at the gateway, and not by time. A subject that spreads over many repositories gets as many shares. TLS handshakes have no account.
+A subject's share is by turns at the gateway, and not by time. A subject that spreads over many repositories gets as many shares. Clients behind one address share one line for their handshakes.

@@ -253,7 +253,7 @@ func (s *scheduler) endTurn(t *task, at time.Duration) {
 	if name := cmp.Or(t.account, t.nextAccount); t.detachedFrom != nil {
 		s.queue.charge(name, now()-at)
 		s.queue.reattach(t.detachedFrom)
-	} else if name != "" && s.queue.len() > 0 {
+	} else if s.queue.len() > 0 {
 		s.queue.charge(name, now()-at)
 	}
 	t.account, t.detachedFrom = t.nextAccount, nil

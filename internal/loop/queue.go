@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"strings"
 	"time"
 
 	"quorate/internal/minheap"
@@ -10,10 +11,19 @@ import (
 //
 //   - Tasks without an account carry messages, write the log, and finish what has begun. They wait at most maxUrgentWait.
 //     So a process with a long queue still answers its peers at once, and is not taken for dead.
+//   - Handshakes get up to a third of the time, which is about their part of a Git command. Clients' addresses take turns.
 //   - Then come the light accounts' tasks, first in, first out.
 //   - Then those of the heavy account that has used the least.
 //
 // An account is charged only for time in which others waited, so a process with time to spare keeps no accounts.
+
+// Handshake returns the account of a client's address, for the work that comes before it is known whose a request is.
+// The wait of that work is no part of the backlog, as holding calls back would not shorten it.
+func Handshake(address string) string { return handshakeMark + address }
+
+const handshakeMark = " " // No repository has a space in its name.
+
+func isHandshake(account string) bool { return strings.HasPrefix(account, handshakeMark) }
 
 const (
 	// maxUrgentWait lets other tasks run between two rounds of messages, which then make larger batches.
@@ -27,6 +37,9 @@ const (
 
 type queue struct {
 	urgent, light ring
+	// handshakes has the first task of each address, whose account has the rest. HandshakeDebt is their use beyond their share.
+	handshakes    ring
+	handshakeDebt time.Duration
 	// heavy has the accounts whose own rings have tasks, by their use.
 	heavy    minheap.Heap[*account]
 	accounts map[string]*account
@@ -44,6 +57,8 @@ type account struct {
 	used  time.Duration
 	tasks ring
 	place minheap.Place
+	// inHandshakes is set while that ring has one of its tasks.
+	inHandshakes bool
 	// held has the tasks that may not start until fewer are detached.
 	held     ring
 	detached int
@@ -53,11 +68,32 @@ func (q *queue) len() int { return q.size }
 
 func (q *queue) push(t *task) {
 	q.size++
-	if t.account == "" {
+	switch {
+	case t.account == "":
 		q.urgent.push(t)
-	} else if !q.pushIfHeavy(t) {
+	case isHandshake(t.account):
+		q.pushHandshake(t)
+	case !q.pushIfHeavy(t):
 		q.light.push(t)
 	}
+}
+
+func (q *queue) pushHandshake(t *task) {
+	if a := q.account(t.account); a.inHandshakes {
+		a.tasks.push(t)
+	} else {
+		a.inHandshakes = true
+		q.handshakes.push(t)
+	}
+}
+
+func (q *queue) popHandshake() *task {
+	t := q.handshakes.pop()
+	a := q.accounts[t.account]
+	if a.inHandshakes = a.tasks.size > 0; a.inHandshakes {
+		q.handshakes.push(a.tasks.pop())
+	}
+	return t
 }
 
 func (q *queue) pushIfHeavy(t *task) bool {
@@ -99,6 +135,9 @@ func (q *queue) next(at time.Duration) *task {
 			a, from = least, &least.tasks
 		}
 	}
+	if q.handshakes.size > 0 && (q.handshakeDebt <= 0 || q.urgent.size+from.size == 0) {
+		return q.popHandshake()
+	}
 	if q.urgent.size > 0 && (from.size == 0 || q.urgent.peek().readyAt <= max(from.peek().readyAt, at-q.urgentWait(at))) {
 		return q.urgent.pop()
 	}
@@ -131,6 +170,13 @@ func (q *queue) account(name string) *account {
 }
 
 func (q *queue) charge(name string, took time.Duration) {
+	if isHandshake(name) {
+		q.handshakeDebt = min(q.handshakeDebt+2*took, heavyUse)
+		return
+	}
+	if q.handshakeDebt = max(q.handshakeDebt-took, 0); name == "" {
+		return
+	}
 	a := q.account(name)
 	a.used += took
 	if a.place.InHeap() {
@@ -158,7 +204,7 @@ func (q *queue) forget(at time.Duration) {
 		a.used >>= halvings
 		if a.place.InHeap() {
 			q.heavy.Set(&a.place, a, a.used)
-		} else if a.used < heavyUse/8 && a.detached == 0 {
+		} else if a.used < heavyUse/8 && a.detached == 0 && !a.inHandshakes {
 			delete(q.accounts, name)
 		}
 	}

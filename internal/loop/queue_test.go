@@ -102,3 +102,18 @@ func TestAnAccountWithManyDetachedTasksStartsNoMore(t *testing.T) {
 	}
 	require.Equal(t, map[string]int{"long": 3}, q.run(3, nil))
 }
+
+func TestHandshakesGetAThirdOfTheTimeByAddressAndMakeNoBacklog(t *testing.T) {
+	q, crowd, quiet := newTestQueue(), Handshake("crowd"), Handshake("quiet")
+	q.add(crowd, 5000)
+	q.add(quiet, 10)
+	q.at = time.Minute
+	q.forget(q.at)
+	require.Equal(t, q.at, q.oldest(q.at))
+	q.add("", 300)
+	q.add("r", 300)
+	costs := map[string]time.Duration{crowd: time.Millisecond, quiet: time.Millisecond, "": time.Millisecond, "r": time.Millisecond}
+	require.Equal(t, 10, q.run(60, costs)[quiet])
+	require.Equal(t, 280, q.run(840, costs)[crowd])
+	require.Equal(t, map[string]int{crowd: 100}, q.run(100, costs), "spare time is not left unused")
+}

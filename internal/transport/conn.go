@@ -117,7 +117,7 @@ func (c *conn) writeDue(last bool) error {
 	watermark := p.t.watermark()
 	h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
 	h.serving, h.report = p.t.self.serving.Load(), p.t.report()
-	h.backlog, h.report.PeerRoundTrip = loop.Backlog(), p.t.monitor.RoundTrip()
+	h.report.Backlog, h.report.PeerRoundTrip = loop.Backlog(), p.t.monitor.RoundTrip()
 	err := writeBatch(c.tls, &h, c.batch)
 	c.encoding.Store(false)
 	sentBatches.Inc()
@@ -158,7 +158,7 @@ func (c *conn) read() error {
 			opts.Heard(p.name, watermark)
 		}
 		batchAt = p.t.now()
-		p.clearsAt.Store(int64(batchAt + h.backlog))
+		p.clearsAt.Store(int64(batchAt + h.report.Backlog))
 		p.mu.Lock()
 		current := slices.Contains(p.conns, c)
 		if current {

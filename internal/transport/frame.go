@@ -58,10 +58,8 @@ type header struct {
 	// stamp is the sender's clock when the batch became due. Unless it is zero, echo is
 	// a stamp of the receiver's, which the sender had held for that long by then.
 	stamp, echo, held time.Duration
-	// backlog is that of the sender's loop.
-	backlog  time.Duration
-	report   health.Report
-	messages uint32
+	report            health.Report
+	messages          uint32
 	// ping asks for a batch in return.
 	ping bool
 }
@@ -77,7 +75,7 @@ func (h *header) counts() [5]*uint64 {
 }
 
 func (h *header) times() [6]*time.Duration {
-	return [...]*time.Duration{&h.stamp, &h.echo, &h.held, &h.backlog, &h.report.SyncDelay, &h.report.PeerRoundTrip}
+	return [...]*time.Duration{&h.stamp, &h.echo, &h.held, &h.report.Backlog, &h.report.SyncDelay, &h.report.PeerRoundTrip}
 }
 
 func (h *header) append(b []byte) []byte {

@@ -32,7 +32,7 @@ type Options struct {
 	Address func(node string) string
 	// Watermark returns how far this node's disk has come. It is nil in a gateway.
 	Watermark func() *pb.Watermark
-	// Report returns what this node says of its own health, apart from PeerRoundTrip. It may be nil.
+	// Report returns what this node says of its own health, apart from PeerRoundTrip and Backlog. It may be nil.
 	Report func() health.Report
 	// Receive is given each message, in the order of its connection.
 	Receive func(from protocol.Peer, m *pb.Message)

@@ -5,6 +5,7 @@
 //
 //   - A node is slow only relative to the median node. So a cluster with long links, or one
 //     that is busy throughout, has no slow node, and at most half of the nodes turn slow at once.
+//   - A node is not slow for being busy. Its groups would move, and take their load with them.
 //   - One delay, however long, makes no node slow.
 //   - A slow node gets no work back until it has been quick for a while, and for longer after each relapse.
 //     Meanwhile it is recovering, and so still better than a node that is slow now.
@@ -57,6 +58,8 @@ type Report struct {
 	SyncDelay time.Duration
 	// PeerRoundTrip is its own monitor's RoundTrip. It shows a node that is near this process and far from its peers.
 	PeerRoundTrip time.Duration
+	// Backlog is how long its work waits for a thread.
+	Backlog time.Duration
 	// Repairing says that it has many stale replicas.
 	Repairing bool
 }
@@ -89,6 +92,7 @@ type node struct {
 	sampledAt time.Duration
 	report    Report
 	series    [measures]series
+	backlog   series
 
 	// slow is Steady, or the cause for which the node is slow until it has been quick up to quickUntil.
 	slow       protocol.Health
@@ -97,6 +101,10 @@ type node struct {
 	// Its last delay over the limit counts as present until lateUntil. After that a slow node is only recovering.
 	lateUntil time.Duration
 }
+
+// excuse returns how much of a round trip may be due to the node's being busy. It goes by the
+// usual backlog, as a node that is often paused has a long one now and then, and is slow.
+func (n *node) excuse() time.Duration { return 2 * n.backlog.median }
 
 // Monitor is one process's view of the other nodes. It is safe for concurrent
 // use. Every now is from one monotonic clock.
@@ -160,12 +168,13 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	}
 	n.series[peerRoundTrip].add(now, report.PeerRoundTrip)
 	n.series[syncDelay].add(now, report.SyncDelay)
+	n.backlog.add(now, report.Backlog)
 	if now-m.mediansAt >= window {
 		m.findMedians(now)
 	}
 
 	v := Verdict{Stalled: m.stalled(n), RoundTrip: max(n.series[roundTrip].yardstick, m.medians[roundTrip])}
-	v.OverdueAfter, v.DownAfter = m.settings.OverdueAfter+2*v.RoundTrip, max(m.settings.DownAfter, 4*v.RoundTrip)
+	v.OverdueAfter, v.DownAfter = m.settings.OverdueAfter+2*v.RoundTrip+n.excuse(), max(m.settings.DownAfter, 4*v.RoundTrip)
 	m.classify(now, n, &v)
 	return v
 }
@@ -175,6 +184,9 @@ func (m *Monitor) classify(now time.Duration, n *node, v *Verdict) {
 	cause := protocol.Steady
 	for kind := range measures {
 		s, limit := &n.series[kind], m.limit(kind)
+		if kind != syncDelay {
+			limit += n.excuse()
+		}
 		if s.latest() > limit {
 			n.lateUntil = max(n.lateUntil, s.latestAt()+lateFor+s.latest())
 			v.PingGap = window // A pair with little traffic would take long to show whether that lasts.

@@ -60,6 +60,21 @@ func TestNoNodeIsBlamedWhenAllSlowDownTogether(t *testing.T) {
 	}
 }
 
+func TestABusyNodeIsNotSlowButOneThatPausesIs(t *testing.T) {
+	w := newWatcher(ms, ms, ms)
+	w.took["a"], w.reports["a"] = 40*ms, Report{Backlog: 30 * ms}
+	w.pass(5 * time.Second)
+	require.Equal(t, withA(protocol.Steady), w.all())
+
+	for range 20 { // Only some pauses find tasks in the queue.
+		w.reports["a"] = Report{Backlog: 40 * ms}
+		w.pass(window)
+		w.reports["a"] = Report{}
+		w.pass(3 * window)
+	}
+	require.Equal(t, withA(protocol.SlowNetwork), w.all())
+}
+
 func TestOnePauseIsNotSlowness(t *testing.T) {
 	w := newWatcher(ms, ms, ms)
 	for range 1000 {

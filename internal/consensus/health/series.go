@@ -20,8 +20,8 @@ const (
 // series estimates the delay that a node keeps reaching.
 type series struct {
 	// windows holds the longest delay of each window that had a sample, oldest first.
-	windows             []peak
-	estimate, yardstick time.Duration
+	windows                     []peak
+	estimate, yardstick, median time.Duration
 }
 
 type peak struct{ began, delay time.Duration }
@@ -45,6 +45,7 @@ func (s *series) add(now, delay time.Duration) {
 	}
 	slices.Sort(delays)
 	s.estimate = delays[max(len(delays)-badWindows, 0)]
+	s.median = delays[len(delays)/2]
 	s.yardstick = delays[max(len(delays)-yardstickWindows, 0)]
 }
 

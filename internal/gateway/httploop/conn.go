@@ -94,6 +94,7 @@ func looksLikeHTTP(start [5]byte) bool {
 
 func (c *conn) serveHTTP1() {
 	settings := c.server.settings
+	loop.Charge("")
 	c.ctx = settings.ConnContext(context.Background(), c.stream)
 	defer settings.ConnState(c.stream, http.StateClosed)
 	defer c.close()

@@ -96,7 +96,12 @@ func (s *Server) add(c *conn) {
 		return
 	}
 	s.open[c] = struct{}{}
-	loop.Go(c.serve)
+	if s.tls == nil {
+		loop.Go(c.serve)
+		return
+	}
+	address, _, _ := net.SplitHostPort(c.remote) // A socket's address always has a port.
+	loop.GoFor(loop.Handshake(address), c.serve)
 }
 
 func (s *Server) remove(c *conn) {
