@@ -104,7 +104,7 @@ type node struct {
 
 // excuse returns how much of a round trip may be due to the node's being busy. It goes by the
 // usual backlog, as a node that is often paused has a long one now and then, and is slow.
-func (n *node) excuse() time.Duration { return 2 * n.backlog.median }
+func (n *node) excuse() time.Duration { return 2 * n.backlog.usual }
 
 // Monitor is one process's view of the other nodes. It is safe for concurrent
 // use. Every now is from one monotonic clock.

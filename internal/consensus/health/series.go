@@ -20,8 +20,10 @@ const (
 // series estimates the delay that a node keeps reaching.
 type series struct {
 	// windows holds the longest delay of each window that had a sample, oldest first.
-	windows                     []peak
-	estimate, yardstick, median time.Duration
+	windows             []peak
+	estimate, yardstick time.Duration
+	// usual is the median, or more if the delay has just risen and stayed. It rises before the estimate does.
+	usual time.Duration
 }
 
 type peak struct{ began, delay time.Duration }
@@ -43,9 +45,10 @@ func (s *series) add(now, delay time.Duration) {
 	for _, p := range s.windows {
 		delays = append(delays, p.delay)
 	}
+	lately := slices.Min(delays[max(len(delays)-(badWindows-1), 0):])
 	slices.Sort(delays)
 	s.estimate = delays[max(len(delays)-badWindows, 0)]
-	s.median = delays[len(delays)/2]
+	s.usual = max(delays[len(delays)/2], lately)
 	s.yardstick = delays[max(len(delays)-yardstickWindows, 0)]
 }
 
