@@ -48,7 +48,8 @@ Three nodes of 2 cores and one gateway of 4, over HTTPS, with 3 ms between them 
 So only about half of the capacity is served there: the crowd's clients time out and connect again, and each handshake costs what a command would.
 
 With 512 pushes in flight to one repository, none failed, at 2,000 a second. But its coordinator was found slow, as its round trips took 40 ms against 10, and all its groups moved, and then the next node's.
-Taking the backlog off each round trip made the busy nodes seem quick, and so an idle one slow. Now the limit rises by twice a node's median backlog. **One node's groups still moved once**, at 19 ms against 6.
+Taking the backlog off each round trip made the busy nodes seem quick, and so an idle one slow. Raising the limit by twice a node's median backlog came too late, as a median takes seconds to rise.
+With a backlog that counts once it has lasted 0.3 s, no group moved in two runs, though one node once found another slow.
 
 ## Wrong guesses
 
