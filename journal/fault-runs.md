@@ -2,8 +2,38 @@
 
 The question: do the promises hold on real processes and real disks, judged only by what clients are told and
 by what the replicas' disks hold afterwards? Each check was made from the promises and the user docs, without reading the implementation.
-[The latest](#old-disks-and-the-event-loop) ran on one machine. [The one before](#the-check-on-25-machines) ran on 25, [an earlier one](#the-promises-and-how-each-was-judged) on one,
+[The latest](#partitions-feeds-and-overload) and [the one before](#old-disks-and-the-event-loop) ran on one machine. [Another](#the-check-on-25-machines) ran on 25, [an earlier one](#the-promises-and-how-each-was-judged) on one,
 and [the first](#earlier-runs-on-separate-machines) on thirteen.
+
+## Partitions, feeds and overload
+
+Fourteen runs, on four builds from 4def46c to 2aa0904, gave no lost, split or stale answer and skipped no event. **Two rules of overload did not always hold.**
+The client was that of the next section, with more kinds of work. Its judge catches 16 planted violations. `verify` passed after each run, and the exports of 24 repositories were equal.
+
+The 110 episodes had pauses, one-way and two-way partitions, kills, drains, and old and empty disks. Two runs had five replicas.
+In five, the nodes and gateways shared two cores and were offered about ten times what they served.
+
+| Work | Count | Judged by |
+|---|---|---|
+| Racing writes; those by `git`; those over SSH | 30,282; 2,815; 1,380 | The final history, with 82,261 reads |
+| Pushes that were told `busy` | 257 | None applied |
+| Landings | 5,508 | Each acknowledged one is on the branch once, and no refused one |
+| Forks; purges | 1,065; 620 | A fork is a current read of its parent, and is cloned after the parent's purge. A purged name is gone |
+| `repo restore` beside pushes | 809 | The events form one chain with every acknowledged push, and a restore sets the values of its position |
+| Events | 147,398 | Three readers of the cluster's feed, live, slow and late, equal each repository's own feed. So do both kinds of webhook, where they were on |
+| Revoked tokens; removed SSH keys | 467; 461 | No gateway accepts one afterwards |
+
+### What it found
+
+1. **In an overload, one paused node of three can make requests fail with `no quorum`.** Run `bench fleet --repos 200 --rate 3000` against two such clusters on the same two cores,
+   and pause each node in turn for 7 s. All four runs of that kind had such refusals, from 2 to 432. One of three runs with a single cluster and pauses had some too. None was seen to apply.
+   The silence is noticed late: a gateway took over 6 s, and pushes were refused after four or five. The heartbeat counts each tick as 10 ms however late it comes, and also waits four round trips, which include queues.
+   Counting each tick's real length, up to 100 ms, found the node sooner. But one of three runs with it still had 45 refusals, so it was not kept. This is open.
+2. **Groups changed their coordinator in three of eight overloads with no fault:** 10, 3 and 2 claims among 16 groups. In the first, nodes had called a peer's network slow.
+   Other work shared those cores, so a queue is not proven to be the cause. Nothing was told `no quorum` then.
+
+The machine's load was 50 to 240 on 32 cores, so no rate or wait here is a performance figure.
+Left out: power cuts, full disks, partitions of control, lost packets, SHA-256, restores from a backup, and runs of over three minutes.
 
 ## Old disks and the event loop
 
