@@ -26,7 +26,7 @@ In five, the nodes and gateways shared two cores and were offered about ten time
 ### What it found
 
 1. **In an overload, one paused node of three can make requests fail with `no quorum`.** Run `bench fleet --repos 200 --rate 3000` against two such clusters on the same two cores,
-   and pause each node in turn for 7 s. All four runs of that kind had such refusals, from 2 to 432. One of three runs with a single cluster and pauses had some too. None was seen to apply.
+   and pause each node in turn for 7 s. All four runs of that kind had such refusals, from 2 to 432. One of four runs with a single cluster and pauses had some too. None was seen to apply.
    The silence is noticed late: a gateway took over 6 s, and pushes were refused after four or five. The heartbeat counts each tick as 10 ms however late it comes, and also waits four round trips, which include queues.
    Counting each tick's real length, up to 100 ms, found the node sooner. But one of three runs with it still had 45 refusals, so it was not kept. This is open.
 2. **Groups changed their coordinator in three of eight overloads with no fault:** 10, 3 and 2 claims among 16 groups. In the first, nodes had called a peer's network slow.
