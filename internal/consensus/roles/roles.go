@@ -48,6 +48,8 @@ type Options struct {
 	// NotePush and RepairSlots are those of replica.Options.
 	NotePush    func()
 	RepairSlots func() int
+	// Listening, if set, is given the set before that asks its first questions. Their answers may come before Start returns.
+	Listening func(*Set)
 	// Moved and Damaged are those of coordinator.Options and replica.Options.
 	Moved   func(*pb.Config)
 	Damaged func(error)
@@ -83,6 +85,9 @@ func Start(o Options) *Set {
 			},
 		})
 		s.Recovery.Replica = s.Replica
+		if o.Listening != nil {
+			o.Listening(s)
+		}
 		s.Recovery.Review()
 		s.Finder = repair.NewFinder(repair.Options{
 			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Disk: o.Disk, Replica: s.Replica, Awaited: s.Recovery.Awaited,

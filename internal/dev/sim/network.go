@@ -82,6 +82,9 @@ func (p *process) send(name string, m *pb.Message) {
 	if publish := m.GetPublish(); publish != nil {
 		p.repoNamed(m.Repo).commit(publish.Position, publish.Id)
 	}
+	if p.set == nil && (m.From == pb.Role_RECOVERY || m.From == pb.Role_REPAIR) {
+		p.failf("%s asks a question before it can hear the answer", p.name)
+	}
 	p.checkTestimony(to, m)
 	if submit := m.GetSubmit(); submit != nil && p.twoRounds {
 		submit.SeenAt = nil

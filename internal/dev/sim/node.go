@@ -116,8 +116,9 @@ func (m *machine) start() {
 
 func (p *process) serve(start recovery.Start) {
 	start.Withdrawals = p.withdrawals
-	p.set = roles.Start(roles.Options{
-		Self: p.name, Map: p.cluster, Log: p.logger(),
+	roles.Start(roles.Options{
+		Listening: func(set *roles.Set) { p.set = set },
+		Self:      p.name, Map: p.cluster, Log: p.logger(),
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
 		Disk: p.disk, Peers: peers{p}, NotePush: func() {}, RepairSlots: func() int { return 2 },
 		Moved: func(c *pb.Config) {

@@ -274,13 +274,12 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
 		Disk: n.store, Peers: copier.Peers(peers, n.store), NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
-		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged,
+		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged, Listening: n.roles.Store,
 		Recovery: recovery.Options{
 			Start: start, Waived: n.waived, Report: func() { wake.Signal(n.reportDue) },
 			SaveWithdrawals: func(all []*pb.Watermark) error { return saveWithdrawals(n.cfg.State, all) },
 		},
 	})
-	n.roles.Store(set)
 	defer n.serveStreams(streamsPort)()
 	n.network.SetServing(true)
 	n.log.Info("serving", "listen", n.cfg.Listen, "disk", n.store.Watermark().Disk)
