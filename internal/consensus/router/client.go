@@ -99,10 +99,11 @@ func (c *Client) nearFirst(config *pb.Config, nodes []string) {
 	}
 }
 
-// timedOut returns why a group has not answered in time, which is otherwise unless that time went in its nodes' queues.
+// timedOut returns why a group has not answered in time, which is otherwise unless that time went in queues.
+// Those of processes that get no processor are in the kernel, and show only in the round trips.
 func (c *Client) timedOut(group uint32, otherwise error) error {
-	config := c.cluster.Config(group)
-	if protocol.Reachable(config, c.env) && protocol.BacklogOf(protocol.NodesOf(config), c.env.Backlog) > readTimeout/10 {
+	config, nodes := c.cluster.ConfigAndNodes(group)
+	if protocol.Reachable(config, c.env) && max(protocol.BacklogOf(nodes, c.env.Backlog), c.env.RoundTrip()) > readTimeout/10 {
 		return errBacklog
 	}
 	return otherwise

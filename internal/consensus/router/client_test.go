@@ -24,6 +24,7 @@ type stage struct {
 	returned string
 	// unwell has the health of the nodes that are slow or overdue.
 	unwell   map[string]protocol.Health
+	pingTime time.Duration
 	backlogs map[string]time.Duration
 	sent     []sent
 }
@@ -79,7 +80,7 @@ func (s *stage) Health(node string) protocol.Health {
 }
 
 func (*stage) Ping(string)                         {}
-func (*stage) RoundTrip() time.Duration            { return 0 }
+func (s *stage) RoundTrip() time.Duration          { return s.pingTime }
 func (s *stage) Backlog(node string) time.Duration { return s.backlogs[node] }
 
 func (s *stage) pass(d time.Duration) {
@@ -234,6 +235,15 @@ func TestTimeLostInQueuesIsNotCalledNoQuorum(t *testing.T) {
 			require.ErrorIs(t, err, want)
 		}
 	}
+}
+
+func TestTimeLostForWantOfProcessorsIsNotCalledNoQuorum(t *testing.T) {
+	s := newStage(1)
+	s.pingTime = time.Second
+	var got error
+	s.Locate("r", nil, func(_ Place, err error) { got = err })
+	s.pass(2 * readTimeout)
+	require.ErrorIs(t, got, admission.ErrBusy)
 }
 
 func TestAWideOutageKeepsOnlySoManyReadsWaiting(t *testing.T) {
