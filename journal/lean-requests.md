@@ -37,3 +37,19 @@ A closed loop with five reads for each push, one gateway, and six cores for the 
 A gateway at its limit spends a quarter of its time in the kernel's sending and receiving, 7% on parsing HTTP and 9% on memory. Nothing else reaches 4%.
 With Git's connections, the TLS handshake is a third. A saturated node spends 28% on checking objects, 11% on the log and about a quarter on the protocol and its messages.
 At low rates each wake-up finds the processor's caches cold, so that the same work takes three times as long.
+
+## Against `7eb7592`
+
+Three alternated runs of 5 to 10 s on a quiet 32-vCPU machine, with one generator, at `2aa0904`. Cells are the median and the range.
+
+| | `7eb7592` | Now | Ratio |
+|---|---|---|---|
+| `cost`, ms | 8.38 (8.32 to 8.97) | 4.08 (4.08 to 4.17) | 0.49 |
+| `cost-git`, ms | 16.4 (15.5 to 17.5) | 7.97 (7.46 to 8.65) | 0.49 |
+| Its p50, ms | 6.2 (6.1 to 7.3) | 7.5 (6.9 to 8.0) | |
+| `cost-real-git`, ms | 26.5 (26.3 to 28.4) | 13.8 (13.7 to 14.3) | 0.52 |
+| `cost-sparse`, ms | 10.8 (10.5 to 11.5) | 6.01 (5.65 to 6.06) | 0.56 |
+| `saturated`, pushes/s | 7,993 (7,006 to 8,664) | 11,298 (10,327 to 11,816) | 1.41 |
+| Its ms | 1.87 (1.74 to 2.11) | 1.32 (1.26 to 1.42) | 0.71 |
+| `one-repository`, pushes/s | 7,777 (7,371 to 8,436) | 11,073 (9,132 to 11,098) | 1.42 |
+| `peak` at 3,500, p99 in ms | 3,011 (940 to the timeout) | 43 (23 to 57) | |
