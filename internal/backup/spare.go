@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
 )
 
 // errUndoes is wrapped by the refusal of an import that might undo what others wrote.
@@ -25,8 +26,8 @@ func (i *importer) spareOthers(ctx context.Context, from local, updates []update
 		return err
 	}
 	if others.forgotten {
-		return fmt.Errorf("the feed no longer reaches the last import, so it cannot show that this one undoes nobody's change: %w any",
-			errUndoes)
+		return fmt.Errorf("the feed no longer reaches the last import, or a restore has come since, "+
+			"so it cannot show that this one undoes nobody's change: %w any", errUndoes)
 	}
 	// Others' work on a reference survives if they only added commits, and the source has them all.
 	risky = slices.DeleteFunc(risky, func(u update) bool {
@@ -49,8 +50,10 @@ type writes struct {
 	// updates has each reference's changes since an import last wrote it, in order.
 	updates   map[string][]update
 	movedHead bool
-	// forgotten says that the feed has lost events and has no import after them. An import vouches for all before it.
+	// forgotten says that there were writes whose events the feed lacks, and no import after them. An import vouches for all before it.
 	forgotten bool
+	// restoring says that the events have reached the start of a restore, and not its end.
+	restoring bool
 }
 
 func (i *importer) othersWrites(ctx context.Context) (writes, error) {
@@ -73,10 +76,13 @@ func (i *importer) othersWrites(ctx context.Context) (writes, error) {
 
 func (w *writes) add(event types.Event) {
 	imported := strings.HasSuffix(event.Pusher, types.ImportSuffix)
-	// An undelete starts a generation, whose feed has nothing of the one before.
-	w.forgotten = event.Op == "undelete" || w.forgotten && !imported
+	// A restore has an import's pusher, but it starts and ends by setting the default branch, as every release has done.
+	// Its end shows alone too, since an import never sets that together with other settings.
+	restored := w.restoring || event.Head == protocol.RestoringHead || imported && event.Head != "" && event.Settings != nil
+	// A restore brings back anyone's writes without their events. So does an undelete, whose feed starts afresh.
+	w.forgotten = restored || event.Op == "undelete" || w.forgotten && !imported
 	if event.Head != "" {
-		w.movedHead = !imported
+		w.movedHead, w.restoring = !imported, event.Head == protocol.RestoringHead
 	}
 	for _, u := range event.Updates {
 		ref := types.UnescapeRef(u.Ref)

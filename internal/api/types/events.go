@@ -33,7 +33,7 @@ func FeedEventsOf(repo string, entry *pb.Entry, lineage uint64) (events []FeedEv
 			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{}, Options: v.Push.Options,
 			OnBehalfOf: v.Push.OnBehalfOf,
 		}
-		if v.Push.Op == pb.Op_OP_CONFIGURE {
+		if v.Push.Op == pb.Op_OP_CONFIGURE || v.Push.Meta.GetHead() == protocol.RestoringHead {
 			event.Head, event.Settings = EscapeRef(v.Push.Meta.GetHead()), changeOf(v.Push.OldSettings, v.Push.Meta.GetSettings())
 		}
 		for i, u := range protocol.Changes(v) {
