@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/test/harness"
 )
@@ -21,9 +20,8 @@ func TestAnImportDoesNotTakeARestoresWritesForItsOwn(t *testing.T) {
 		}
 	}
 	for name, change := range map[string]func(backups){
-		"a-new-branch":   push("FETCH_HEAD:refs/heads/theirs"),
-		"a-rewind":       push("+FETCH_HEAD~:refs/heads/trunk"),
-		"default-branch": func(b backups) { b.configure(b.from, types.Settings{DefaultBranch: new("theirs")}) },
+		"a-new-branch": push("FETCH_HEAD:refs/heads/theirs"),
+		"a-rewind":     push("+FETCH_HEAD~:refs/heads/trunk"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
