@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,22 +23,13 @@ const (
 )
 
 type accessFile struct {
-	Layout int `json:"layout"`
+	header
 	types.Access
 }
 
-func (f folder) access() (saved accessFile, _ error) {
-	text, err := f.ReadFile(accessName)
-	if err != nil {
-		return saved, err
-	}
-	if err := json.Unmarshal(text, &saved); err != nil {
-		return saved, fmt.Errorf("%s is damaged: %w", accessName, err)
-	}
-	if saved.Layout != manifestLayout {
-		return saved, fmt.Errorf("%s has layout %d, which this version cannot read", accessName, saved.Layout)
-	}
-	return saved, nil
+func (f folder) access() (saved accessFile, err error) {
+	err = readJSON(f, accessName, &saved)
+	return saved, err
 }
 
 // saveAccess keeps whatever the cluster has never had, so that a new cluster does not empty its predecessor's backup.
@@ -53,7 +43,7 @@ func (t *Transfer) saveAccess(ctx context.Context, f folder) error {
 		return fmt.Errorf("%w; remove it to save it afresh", err)
 	}
 	older := lackedBy(now.Rights, last.Rights)
-	saved := accessFile{Layout: manifestLayout, Access: types.Access{Webhooks: now.Webhooks, Rights: auth.Rights{
+	saved := accessFile{Access: types.Access{Webhooks: now.Webhooks, Rights: auth.Rights{
 		SSHKeys:     append(now.Rights.SSHKeys, older.SSHKeys...),
 		Revoked:     append(now.Rights.Revoked, older.Revoked...),
 		RetiredKeys: append(now.Rights.RetiredKeys, older.RetiredKeys...),
@@ -61,17 +51,7 @@ func (t *Transfer) saveAccess(ctx context.Context, f folder) error {
 	if saved.Webhooks == nil {
 		saved.Webhooks = last.Webhooks
 	}
-	if err := putJSON(f, ".", accessName, saved); err != nil {
-		return err
-	}
-	// A partial file that a crash left has the webhooks' secrets too.
-	entries, err := fs.ReadDir(f.FS(), ".")
-	for _, entry := range entries {
-		if entry.Type().IsRegular() && strings.HasPrefix(entry.Name(), partialPrefix) {
-			err = errors.Join(err, f.Remove(entry.Name()))
-		}
-	}
-	return err
+	return putJSON(f, ".", accessName, &saved)
 }
 
 // lackedBy returns the saved rights that a cluster with the present ones has never had.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -51,17 +53,21 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode, re
 		return Report{}, err
 	}
 	defer f.close()
-	keep, err := f.retention(retention)
+	var keep time.Duration
+	var names []string
+	err = f.claim(".", func(f folder) (err error) {
+		if keep, err = f.retention(retention); err == nil {
+			names, err = f.enlist(prefix, live, deleted)
+		}
+		return err
+	})
 	if err != nil {
 		return Report{}, err
 	}
-	saved, err := f.repos(prefix)
-	if err != nil {
-		return Report{}, err
-	}
-	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(saved, maps.Keys(live)))))
-	accessErr := retry(ctx, func() error { return t.saveAccess(ctx, f) }) // Its failure must not cost the repositories their backup.
-	saveOrKeep := func(ctx context.Context, name string) (bool, error) {
+	accessErr := retry(ctx, func() error { // Its failure must not cost the repositories their backup.
+		return f.claim(".", func(f folder) error { return t.saveAccess(ctx, f) })
+	})
+	saveOrKeep := func(ctx context.Context, f folder, name string) (bool, error) {
 		if _, listed := live[name]; listed {
 			now, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true})
 			if err == nil {
@@ -73,17 +79,30 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode, re
 		// Only a tombstone says that a repository was deleted: an empty cluster must not empty its backup.
 		return f.keep(name, deleted[name].Deleted, mode)
 	}
-	report, err := t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
-		changed, err := saveOrKeep(ctx, name)
-		if err != nil { // The earlier states may be all that is sound.
+	var mu sync.Mutex
+	var forgotten []string
+	report, err := t.each(ctx, names, func(ctx context.Context, name string) (changed bool, _ error) {
+		err := f.claim(name+repoSuffix, func(f folder) (err error) {
+			if changed, err = saveOrKeep(ctx, f, name); err != nil { // The earlier states may be all that is sound.
+				return err
+			}
+			return cmp.Or(f.expire(name, keep), f.checkEarlier(name, mode))
+		})
+		if !errors.Is(err, errNoFolder) {
 			return changed, err
 		}
-		return changed, f.expire(name, keep)
+		mu.Lock()
+		defer mu.Unlock()
+		forgotten = append(forgotten, name)
+		if live[name].Name == "" && deleted[name].Name == "" {
+			return false, fmt.Errorf("%w, and the cluster does not have it: later runs will not look for it", err)
+		}
+		return false, nil
 	})
 	if accessErr != nil {
 		report.Failed = append(report.Failed, Failure{wholeCluster, accessErr.Error()})
 	}
-	return report, err
+	return report, errors.Join(err, f.delist(forgotten))
 }
 
 func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[string]types.Summary, error) {
@@ -99,10 +118,7 @@ func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[s
 
 // keep checks the bundles of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
 func (f folder) keep(name string, deleted time.Time, mode Mode) (changed bool, _ error) {
-	m, err := f.manifest(name)
-	if errors.Is(err, fs.ErrNotExist) { // It went just after the listing.
-		return false, nil
-	}
+	m, err := f.latest(name)
 	changed = err == nil && m.Deleted.IsZero() && !deleted.IsZero()
 	if changed {
 		m.Deleted = deleted
@@ -123,17 +139,26 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 		return false, errors.New("its restore has not finished, so its backup is left as it is")
 	}
 	last, err := f.manifest(now.Name)
+	if errors.Is(err, errDamaged) {
+		t.note(now.Name, "%v, so the repository is saved afresh", err)
+		err = f.keepDamaged(now.Name)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
 	f.date(last)
-	m := manifest{Layout: manifestLayout, Description: now, Bundles: []bundle{}}
+	m := manifest{Description: now, Bundles: []bundle{}}
+	if err := f.adoptStrays(m); err != nil {
+		return false, err
+	}
+	mends := false
 	// After a prune the chain starts afresh, so that the destroyed objects leave the backup too.
 	if mode != Full && m.follows(last) && last.Pruned.Equal(now.Pruned) {
 		switch damage := f.check(last, mode); {
 		case damage != nil:
 			t.note(now.Name, "%v, so the repository is saved afresh", damage)
-		case last.Version == now.Version:
+			mends = last.Version == now.Version && len(last.Bundles) == 1
+		case last.Version == now.Version && last.Layout == layout:
 			return false, nil
 		default:
 			m.Bundles = last.Bundles
@@ -142,13 +167,26 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 	if err := t.addBundle(ctx, f, &m); err != nil {
 		return false, err
 	}
+	if mends && len(m.Bundles) == 1 && m.Bundles[0].Position == now.Position {
+		return true, f.mend(last.Bundles[0], m)
+	}
 	if err := t.setAside(f, last, m); err != nil {
 		return false, err
 	}
+	return true, f.putManifest(m, manifestName)
+}
+
+// mend puts m in place, whose one bundle has the same state as a damaged one, so that no state is lost.
+func (f folder) mend(damaged bundle, m manifest) error {
+	m.Bundles[0].Saved, m.Bundles[0].Position = cmp.Or(damaged.Saved, m.Bundles[0].Saved), damaged.Position
 	if err := f.putManifest(m, manifestName); err != nil {
-		return false, err
+		return err
 	}
-	return true, f.tidy(m)
+	kept, err := f.manifests(m.Name)
+	if err != nil {
+		return err
+	}
+	return f.removeBundles(m.Name, map[string]bool{damaged.File: true}, kept)
 }
 
 // setAside keeps last under another name, unless next has all its bundles.
@@ -160,17 +198,17 @@ func (t *Transfer) setAside(f folder, last, next manifest) error {
 	case next.follows(last) && next.extends(last):
 		return nil
 	case next.follows(last):
-		last.Replaced = time.Now().UTC()
-		return f.putManifest(last, fmt.Sprintf("manifest-%s%s%d.json", last.series(), replacedMark, last.Replaced.UnixMilli()))
+		return f.keepUntilExpiry(last)
 	}
-	kept := fmt.Sprintf("manifest-%s.json", last.series())
+	label := last.series()
 	if last.series() == next.series() {
-		kept = fmt.Sprintf("manifest-%s-%.8s.json", last.series(), last.Version)
+		label = fmt.Sprintf("%s-%.8s", last.series(), last.Version)
 	}
-	if last.Generation == next.Generation {
+	kept, err := f.putAside(last, label)
+	if err == nil && last.Generation == next.Generation {
 		t.note(last.Name, "the cluster may have lost pushes since the last run; the bundles that have them stay, with %s", kept)
 	}
-	return f.putManifest(last, kept)
+	return err
 }
 
 func (m manifest) extends(last manifest) bool {

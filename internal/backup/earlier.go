@@ -4,11 +4,12 @@ package backup
 // When a chain starts afresh, the old one stays under another manifest until its states have expired.
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -22,6 +23,7 @@ const (
 )
 
 type retentionFile struct {
+	header
 	Seconds int64 `json:"keep_seconds"`
 }
 
@@ -31,26 +33,91 @@ func (f folder) retention(set *time.Duration) (time.Duration, error) {
 	if set != nil && *set < 0 {
 		return 0, errors.New("--keep must not be negative")
 	} else if set != nil {
-		return *set, putJSON(f, ".", retentionName, retentionFile{int64(set.Seconds())})
+		return *set, putJSON(f, ".", retentionName, &retentionFile{Seconds: int64(set.Seconds())})
 	}
-	text, err := f.ReadFile(retentionName)
-	if errors.Is(err, fs.ErrNotExist) {
+	saved := retentionFile{header{Layout: uncheckedLayout}, -1} // Earlier releases gave this file no layout.
+	switch err := readJSON(f, retentionName, &saved); {
+	case errors.Is(err, fs.ErrNotExist):
 		return defaultRetention, nil
-	} else if err != nil {
-		return 0, err
-	}
-	saved := retentionFile{Seconds: -1}
-	if json.Unmarshal(text, &saved) != nil || saved.Seconds < 0 {
+	case errors.Is(err, errDamaged), err == nil && saved.Seconds < 0:
 		return 0, fmt.Errorf("%s is damaged: give --keep to write it again", retentionName)
+	case err != nil:
+		return 0, err
 	}
 	return time.Duration(saved.Seconds) * time.Second, nil
 }
 
+// checkEarlier names each manifest that is set aside, and whose states could not all be restored.
+func (f folder) checkEarlier(repo string, mode Mode) error {
+	kept, err := f.manifests(repo)
+	delete(kept, manifestName)
+	for _, name := range slices.Sorted(maps.Keys(kept)) {
+		if damage := f.check(kept[name], mode); damage != nil {
+			err = errors.Join(err, fmt.Errorf("earlier states cannot be restored, as %w: put it back from a copy, or give them up by removing %s and its bundles", damage, name))
+		}
+	}
+	return err
+}
+
+// keepUntilExpiry sets a chain aside for its earlier states.
+func (f folder) keepUntilExpiry(m manifest) error {
+	m.Replaced = time.Now().UTC()
+	_, err := f.putAside(m, fmt.Sprint(m.series(), replacedMark, m.Replaced.UnixMilli()))
+	return err
+}
+
+// putAside writes a manifest under a name that no other has, and returns that name.
+func (f folder) putAside(m manifest, label string) (string, error) {
+	for name, n := "manifest-"+label+".json", 2; ; name, n = fmt.Sprintf("manifest-%s-%d.json", label, n), n+1 {
+		there, err := f.readManifest(m.Name, name)
+		switch {
+		case errors.Is(err, fs.ErrNotExist), err == nil && there.Version == m.Version && m.extends(there):
+			return name, f.putManifest(m, name)
+		case err != nil && !errors.Is(err, errDamaged):
+			return "", err
+		}
+	}
+}
+
+// adoptStrays keeps, as earlier states, the bundles of now's series that no manifest names. They may be a crashed run's,
+// but their manifest may as well have been lost, damaged or overwritten. So only expiry removes a bundle.
+func (f folder) adoptStrays(now manifest) error {
+	kept, err := f.manifests(now.Name)
+	if err != nil { // The manifest that cannot be read may name them, and expire reports it.
+		return nil
+	}
+	strays, err := f.strays(now.Name, kept)
+	strays = slices.DeleteFunc(strays, func(name string) bool { return !strings.HasPrefix(name, now.series()+"-") })
+	if err != nil || len(strays) == 0 {
+		return err
+	}
+	now.Bundles = nil
+	for _, name := range strays {
+		b, err := f.describeBundle(now.Name, name)
+		if err != nil {
+			return err
+		}
+		if b.Saved.Before(now.Pruned) { // So it expires at once.
+			now.Pruned = time.Time{}
+		}
+		now.Bundles = append(now.Bundles, b)
+	}
+	// Only the first of a chain stands alone. The others need bundles with lower numbers, and more of those do no harm.
+	if last := kept[manifestName]; last.series() == now.series() {
+		now.Bundles = append(now.Bundles, last.Bundles...)
+		if last.Pruned.Before(now.Pruned) {
+			now.Pruned = last.Pruned
+		}
+	}
+	slices.SortFunc(now.Bundles, func(a, b bundle) int { return strings.Compare(a.File, b.File) })
+	return f.keepUntilExpiry(now)
+}
+
 // expire removes the chains that were replaced more than keep ago, or that may have objects which a prune has destroyed.
 func (f folder) expire(repo string, keep time.Duration) error {
-	kept, err := f.manifests(repo, "")
+	kept, err := f.manifests(repo)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; no earlier state expires until that file is put back from a copy, or removed", err)
 	}
 	expired, pruned := map[string]manifest{}, kept[manifestName].Pruned
 	for name, m := range kept {
@@ -59,25 +126,33 @@ func (f folder) expire(repo string, keep time.Duration) error {
 			delete(kept, name)
 		}
 	}
-	needed := namedBy(kept)
 	// The manifests go last, so that the next run finishes what a crash leaves.
-	for file := range namedBy(expired) {
-		if needed[file] || path.Base(file) != file {
-			continue
-		}
-		if err := f.Remove(fileOf(repo, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := f.removeBundles(repo, namedBy(expired), kept); err != nil {
+		return err
 	}
 	for name := range expired {
-		err = errors.Join(err, f.Remove(fileOf(repo, name)))
+		err = errors.Join(err, f.remove(fileOf(repo, name)))
 	}
 	return err
 }
 
+// removeBundles spares those that a kept manifest names.
+func (f folder) removeBundles(repo string, files map[string]bool, kept map[string]manifest) error {
+	needed := namedBy(kept)
+	for file := range files {
+		if needed[file] || path.Base(file) != file {
+			continue
+		}
+		if err := f.remove(fileOf(repo, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // states returns a manifest for each state that is kept of a repository, whose last bundle is that state's.
 func (f folder) states(repo string) (states []manifest, _ error) {
-	chains, err := f.manifests(repo, "")
+	chains, err := f.manifests(repo)
 	if err != nil {
 		return nil, err
 	}

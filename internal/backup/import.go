@@ -5,13 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
-	"path"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/policy"
@@ -21,16 +17,16 @@ import (
 // Import makes a repository like source, which is a URL or a path. If source
 // is a folder of repositories, each goes under name, which may then be empty.
 func (t *Transfer) Import(ctx context.Context, name, source string) (Report, error) {
-	sources := map[string]string{name: source}
+	sources, unread := map[string]string{name: source}, []Failure(nil)
 	if info, err := os.Stat(source); err == nil && info.IsDir() && gitDir(source) == "" {
-		sources, err = findRepos(name, source)
+		sources, unread, err = findRepos(name, source)
 		if err != nil {
 			return Report{}, err
 		}
 	} else if name == "" {
 		return Report{}, errors.New("that is not a folder of repositories: to import one repository, give NAME and then URL_OR_PATH")
 	}
-	return t.each(ctx, slices.Sorted(maps.Keys(sources)), func(ctx context.Context, name string) (bool, error) {
+	report, err := t.each(ctx, slices.Sorted(maps.Keys(sources)), func(ctx context.Context, name string) (bool, error) {
 		i := &importer{remote: remote{Transfer: t, name: name}}
 		err := i.run(ctx, sources[name])
 		if errors.Is(err, errNeedsClone) {
@@ -39,30 +35,8 @@ func (t *Transfer) Import(ctx context.Context, name, source string) (Report, err
 		}
 		return i.changed, err
 	})
-}
-
-// findRepos names each repository under dir by its path there, without .git.
-func findRepos(prefix, dir string) (map[string]string, error) {
-	found := map[string]string{}
-	err := fs.WalkDir(os.DirFS(dir), ".", func(inner string, entry fs.DirEntry, err error) error {
-		full := filepath.Join(dir, inner)
-		if err != nil || entry.Type().IsRegular() || gitDir(full) == "" {
-			return err
-		}
-		name := path.Join(prefix, strings.TrimSuffix(inner, ".git"))
-		if found[name] != "" {
-			return fmt.Errorf("%s and %s would both be named %s", found[name], full, name)
-		}
-		found[name] = full
-		if entry.IsDir() {
-			return fs.SkipDir
-		}
-		return nil
-	})
-	if err == nil && len(found) == 0 {
-		err = fmt.Errorf("there is no repository in %s", dir)
-	}
-	return found, err
+	report.Failed = append(report.Failed, unread...)
+	return report, err
 }
 
 // importer is one attempt to import one repository.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"reflect"
 	"slices"
@@ -71,7 +70,7 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 
 func (t *Transfer) eachSaved(ctx context.Context, f folder, names []string, do restoreStep) (Report, error) {
 	return t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
-		m, err := f.manifest(name)
+		m, err := f.latest(name)
 		if err != nil {
 			return false, err
 		}
@@ -108,31 +107,6 @@ func (t *Transfer) openBehind(ctx context.Context, f folder, hooks types.Webhook
 	})
 	filled.Changed, filled.Failed = max(filled.Changed-len(opened.Failed), 0), append(filled.Failed, opened.Failed...)
 	return filled, err
-}
-
-var errNotSaved = errors.New("there is no such repository to restore")
-
-func (f folder) selected(s Selection) ([]string, error) {
-	for _, name := range s.Names {
-		if err := protocol.ValidRepoName(name); err != nil {
-			return nil, err
-		}
-		if _, err := f.manifest(name); errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s: %w", name, errNotSaved)
-		}
-	}
-	if len(s.Names) > 0 {
-		return slices.Compact(slices.Sorted(slices.Values(s.Names))), nil
-	}
-	names, err := f.repos(s.Prefix)
-	names = slices.DeleteFunc(names, func(name string) bool {
-		m, err := f.manifest(name)
-		return err == nil && m.Deleted.IsZero() == s.Deleted
-	})
-	if err == nil && len(names) == 0 {
-		err = errNotSaved
-	}
-	return names, err
 }
 
 // restorer is one attempt to restore one repository.
@@ -173,6 +147,8 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 	updates, sameSettings := present.changes(goal), reflect.DeepEqual(there.Settings, settings)
 	resumes := there.Head == policy.RestoringHead && !slices.ContainsFunc(updates, func(u update) bool { return u.old != "" && !isSlice(u) })
 	switch {
+	case len(updates) == 0 && sameSettings && r.to.DryRun:
+		return false, r.from.check(r.saved, Checked)
 	case len(updates) == 0 && sameSettings:
 		return false, nil
 	case !r.to.Force && !resumes:

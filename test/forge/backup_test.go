@@ -199,7 +199,7 @@ func damageIsFoundAndRestoreResumes(b backups) {
 	_, err = source.Try(nil, "ls-remote", b.to.Remote(0, b.repo))
 	require.ErrorContains(b, err, "blocked")
 
-	require.Equal(b, 1, b.save(), "a short bundle is replaced")
+	b.from.Try("backup", b.dir, "--prefix", b.repo).Fails(b, "earlier states cannot be restored")
 	b.to.Quorate("restore", b.dir)
 	b.requireRestored(source)
 }
@@ -223,6 +223,8 @@ func aCrashLeavesTheLastBackup(b backups) {
 	source.Git("push", b.from.Remote(0, b.repo), "trunk:refs/heads/latest")
 	b.save()
 	require.NoFileExists(b, partial)
+	require.Len(b, b.bundles(), 3, "the crashed run's state is kept like any other")
+	b.from.Quorate("backup", b.dir, "--prefix", b.repo, "--keep=0s")
 	require.Len(b, b.bundles(), 2)
 }
 
@@ -236,8 +238,7 @@ func nothingLeadsOutOfTheFolder(b backups) {
 
 	b.save()
 	manifest := filepath.Join(b.dir, b.repo+".git", "manifest.json")
-	text, err := os.ReadFile(manifest)
-	require.NoError(b, err)
+	text := withoutChecksum(b.T, manifest)
 	require.NoError(b, os.WriteFile(manifest, []byte(strings.Replace(string(text), `"file": "`, `"file": "../../../`, 1)), 0o600))
 	b.to.Try("restore", b.dir).Fails(b, "escapes")
 }

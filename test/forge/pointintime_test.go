@@ -230,8 +230,7 @@ func undatedBundlesGoByTheirFiles(l timeline) {
 	l.spoil()
 	l.save()
 	manifest := filepath.Join(l.dir, l.repo+".git", "manifest.json")
-	text, err := os.ReadFile(manifest)
-	require.NoError(l, err)
+	text := withoutChecksum(l.T, manifest)
 	require.NoError(l, os.WriteFile(manifest, regexp.MustCompile(`,\s*"saved": "\S+",\s*"position": \d+`).ReplaceAll(text, nil), 0o600))
 	require.NoError(l, os.Chtimes(l.bundles()[0], time.Time{}, time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)))
 
