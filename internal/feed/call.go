@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -50,14 +51,16 @@ type debt struct {
 	hook *pb.Webhook
 	// place is the repository's present one, unless the lag has its events.
 	place router.Place
-	// generation, if set, is that of every event.
+	// generation, if set, is the repository's present one. It stands for that of events that are lost.
 	generation uint64
+	// hears, if set, chooses the writes whose events are owed.
+	hears func(*pb.Push) bool
 }
 
 // call sends the start of a debt, and returns the position that the webhook has then reached.
 func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Position, err error) {
 	if len(d.events) == 0 {
-		if d.lag, err = reread(ctx, e.cluster, d.place, d.lag); err != nil {
+		if d.lag, err = d.reread(ctx, e.cluster); err != nil {
 			return 0, err
 		}
 	}
@@ -65,7 +68,7 @@ func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Posi
 	if delivery == nil {
 		return through, nil
 	}
-	delivery.Generation = cmp.Or(d.generation, delivery.Generation)
+	delivery.Generation = cmp.Or(delivery.Generation, d.generation)
 	if err := e.post(ctx, d.hook, delivery); err != nil {
 		return 0, err
 	}
@@ -76,15 +79,28 @@ func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Posi
 	return through, nil
 }
 
-// reread returns the start of a lag with its events, or with the one which says that they are lost.
-func reread(ctx context.Context, cluster router.Cluster, place router.Place, l lag) (lag, error) {
+// reread returns the start of the lag with its events, or with the one which says that they are lost.
+func (d debt) reread(ctx context.Context, cluster router.Cluster) (lag, error) {
+	l, place := d.lag, d.place
 	after := l.After.Index()
 	if l.After.Lineage() != place.Lineage || after >= place.Position { // The group has been reopened.
 		through := max(l.Through, place.At(place.Position))
 		return lag{l.After, through, []types.FeedEvent{gapEvent(place.Repo, through)}}, nil
 	}
 	h, err := readHistory(ctx, cluster, place, after, min(after+min(maxUpdates, uint64(l.Through-l.After)), place.Position))
+	if d.hears != nil {
+		h.Entries = withPushes(h.Entries, d.hears)
+	}
 	return lag{l.After, place.At(max(h.LostThrough, after+uint64(len(h.Entries)))), eventsOf(h)}, err
+}
+
+// withPushes returns entries that have only the wanted pushes.
+func withPushes(entries []*pb.Entry, wanted func(*pb.Push) bool) (chosen []*pb.Entry) {
+	for _, e := range entries {
+		pushes := slices.DeleteFunc(slices.Clone(e.Pushes), func(v *pb.Voted) bool { return !wanted(v.Push) })
+		chosen = append(chosen, &pb.Entry{Position: e.Position, Pushes: pushes})
+	}
+	return chosen
 }
 
 // firstCall returns the first call for a lag's events, if they need any, and the position that it reaches.

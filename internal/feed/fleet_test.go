@@ -229,6 +229,18 @@ func (d *stubDisk) PositionAt(repo string, sequence uint64) (uint64, error) {
 	return d.positions[repo], nil
 }
 
+func (d *stubDisk) LowestSince(repo string, sequence uint64) (uint64, error) {
+	d.RLock()
+	defer d.RUnlock()
+	lowest := d.positions[repo]
+	for _, change := range d.after(sequence) {
+		if change.Repo == repo {
+			lowest = min(lowest, change.From)
+		}
+	}
+	return lowest, nil
+}
+
 func (d *stubDisk) Trimmed() (*feedpb.Trimmed, error) {
 	d.RLock()
 	defer d.RUnlock()

@@ -104,15 +104,25 @@ func (p *page) note(change *logged) {
 	if first {
 		p.steps[change.by] = &step{at: change.by.at.CloneVT(), full: change.by.full}
 	}
-	// A disk that left before a reopening may be ahead of the repository, so its positions say nothing.
-	if slices.Contains(r.loggedBy, change.by) || r.config.GetLineage() != 0 && !protocol.HasMember(r.config, change.by.Peer) {
+	if slices.Contains(r.loggedBy, change.by) {
 		return
 	}
-	// A disk's first change of a repository starts from where that stood at the reader's place.
-	r.loggedBy, r.delivered = append(r.loggedBy, change.by), max(r.delivered, change.From)
-	if first {
-		r.delivered = max(r.delivered, change.by.at.Partial)
+	r.loggedBy = append(r.loggedBy, change.by)
+	if !r.reopened() { // A disk's first change of a repository starts from where that stood at the reader's place.
+		r.delivered = max(r.delivered, change.From)
 	}
+	if first {
+		r.delivered = max(r.delivered, protocol.Position(change.by.at.Partial).IndexIn(r.config.GetLineage()))
+	}
+}
+
+// reopened reports whether a disk may have logged positions of entries that are lost, and whose numbers are used again.
+// Only the present members then say how far the repository is delivered, and only when asked: see Service.Positions.
+func (r *repoProgress) reopened() bool { return r.config.GetLineage() != 0 }
+
+// position returns delivered with its lineage, which it must have wherever it outlasts the page.
+func (r *repoProgress) position() protocol.Position {
+	return protocol.PositionIn(r.config.GetLineage(), r.delivered)
 }
 
 func (p *page) addRepo(name string) *repoProgress {
@@ -137,7 +147,9 @@ func (p *page) fill(ctx context.Context) {
 		p.deliver(change)
 	}
 	for name, r := range p.repos {
-		p.session.delivered.set(name, protocol.PositionIn(r.config.GetLineage(), r.delivered))
+		if !r.read.GetFailed() { // Otherwise no replica may have said how far it is delivered.
+			p.session.delivered.set(name, r.position())
+		}
 	}
 }
 
@@ -147,7 +159,7 @@ func (p *page) askReplicas(ctx context.Context) (silent map[*source]bool) {
 	asked := map[*source][]string{}
 	for name, r := range p.repos {
 		for _, src := range r.replicas {
-			if !r.known && !slices.Contains(r.loggedBy, src) {
+			if !r.known && (r.reopened() || !slices.Contains(r.loggedBy, src)) {
 				asked[src] = append(asked[src], name)
 			}
 		}
@@ -255,7 +267,7 @@ func (p *page) deliver(change logged) {
 		step.at.Sequence, step.at.Partial, step.taken = change.Sequence, 0, step.taken+1
 		return
 	}
-	step.stopped, step.at.Partial = true, r.delivered
+	step.stopped, step.at.Partial = true, uint64(r.position())
 	if r.read.GetFailed() {
 		change.by.restUntil = time.Now().Add(stalledPause)
 	} else {

@@ -455,7 +455,7 @@ func TestALagThatCannotBeReadAgainIsAnnounced(t *testing.T) {
 		f.push("app")
 	}
 	again := func(l lag) (ops []string, through protocol.Position) {
-		l, err := reread(t.Context(), f, router.Place{Repo: "app", Position: 9}, l)
+		l, err := debt{lag: l, place: router.Place{Repo: "app", Position: 9}}.reread(t.Context(), f)
 		require.NoError(t, err)
 		for _, e := range l.events {
 			ops = append(ops, fmt.Sprint(e.Op, " ", e.Position))

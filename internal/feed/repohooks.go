@@ -109,7 +109,13 @@ func (d *Deliverer) owed(ctx context.Context, repo string) (debt, error) {
 		return debt{}, nil
 	}
 	owed := lag{After: a.sent, Through: place.At(state.Position)}
-	return debt{lag: owed, hook: hookOf(state), place: place, generation: state.Meta.Generation}, nil
+	return debt{lag: owed, hook: hookOf(state), place: place, generation: state.Meta.Generation, hears: underWebhook}, nil
+}
+
+// underWebhook reports whether a post-receive webhook was in force for a write. None is during a restore.
+// A write applies only under the settings that it names.
+func underWebhook(push *pb.Push) bool {
+	return push.OldSettings == nil || push.OldSettings.PostReceive != nil
 }
 
 // took raises the cursor if that is due.

@@ -37,6 +37,7 @@ type Log interface {
 	Last(ctx context.Context) (uint64, error)
 	Changes(after, through uint64, each func(*feedpb.Change) bool) error
 	PositionAt(repo string, sequence uint64) (uint64, error)
+	LowestSince(repo string, sequence uint64) (uint64, error)
 	Trimmed() (*feedpb.Trimmed, error)
 	Mark(link *feedpb.Link, at *feedpb.Place, durably bool) error
 	Find(links []*feedpb.Link) (*feedpb.Place, error)
@@ -211,7 +212,12 @@ func (s *Service) Positions(_ context.Context, request *feedpb.PositionsRequest)
 	}
 	list := &feedpb.PositionList{}
 	for _, repo := range request.Repos {
-		position, err := s.Log.PositionAt(repo, request.At.Sequence)
+		at := s.Log.PositionAt
+		// A disk gives up what it had of an earlier lineage before it joins a reopened group, and is then at zero.
+		if s.Map.Config(s.Map.Group(repo)).GetLineage() != 0 {
+			at = s.Log.LowestSince
+		}
+		position, err := at(repo, request.At.Sequence)
 		if err != nil {
 			return nil, err
 		}

@@ -51,6 +51,18 @@ func TestTheChangeLogSaysWhereARepositoryStood(t *testing.T) {
 	require.Len(t, n.changesAfter(last), 1)
 }
 
+func TestTheChangeLogSaysThatARepositoryWasDroppedSince(t *testing.T) {
+	n, client := started(t, Options{})
+	n.grow(demo, client, 3)
+	place := n.changesAfter(0)[1]
+	require.Equal(t, place.To, must(n.changes.LowestSince(demo, place.Sequence)))
+	require.NoError(t, n.Drop(n.group(demo)))
+	require.Zero(t, must(n.changes.LowestSince(demo, place.Sequence)))
+	n.create(demo, git.SHA1)
+	require.NoError(t, n.Sync())
+	require.Zero(t, must(n.changes.LowestSince(demo, place.Sequence)))
+}
+
 func TestAChangeWaitsForThoseWithLowerNumbers(t *testing.T) {
 	n, client := started(t, Options{})
 	require.NoError(t, n.Sync())

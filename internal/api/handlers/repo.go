@@ -146,7 +146,11 @@ func (c *call) tag(state *pb.State) {
 	c.w.Header().Set("ETag", fmt.Sprintf(`"%d"`, state.GetMeta().GetGeneration()))
 }
 
-func (s *Server) deleteRepo(c *call) error   { return s.perform(c, pb.Op_OP_DELETE) }
+func (s *Server) deleteRepo(c *call) error {
+	_, err := s.write(c, &pb.Push{Op: pb.Op_OP_DELETE, Meta: &pb.Meta{Owed: true}})
+	return c.done(err)
+}
+
 func (s *Server) undeleteRepo(c *call) error { return s.perform(c, pb.Op_OP_UNDELETE) }
 func (s *Server) purgeRepo(c *call) error    { return s.perform(c, pb.Op_OP_PURGE) }
 func (s *Server) pruneRepo(c *call) error    { return s.perform(c, pb.Op_OP_PRUNE) }

@@ -97,7 +97,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 			return errNoRepo
 		}
 		old := cmp.Or(state.Meta.Settings, &pb.Settings{})
-		change := &pb.Meta{Settings: ownSettings(state.Meta)}
+		change := &pb.Meta{Settings: ownSettings(state.Meta), Owed: true}
 		if err := edit(change); err != nil {
 			return err
 		}

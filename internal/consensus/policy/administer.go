@@ -7,8 +7,9 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-func appliesToTombstone(op pb.Op) bool {
-	return op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE
+func appliesToTombstone(meta *pb.Meta, op pb.Op) bool {
+	return op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE ||
+		op == pb.Op_OP_DELIVERED && meta.GetOwed()
 }
 
 // Administer decides a push that is about the repository as a whole, and that Permit has passed.
@@ -17,6 +18,9 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	// Taken from the time, so that a repository restored into another cluster does not repeat one.
 	nextGeneration := max(meta.GetGeneration()+1, uint64(max(push.TimeMs, 0)))
 	now := max(push.TimeMs, 1)
+	if asked.GetOwed() && meta.GetSettings().GetPostReceive() != nil {
+		meta.Owed = true // The entry takes that back if no event is waiting.
+	}
 	switch op := push.Op; {
 	case protocol.Exists(state) && (op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_EXPIRE):
 		return reject(pb.Verdict_EXISTS, "", "the repository exists")

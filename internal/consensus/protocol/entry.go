@@ -51,9 +51,9 @@ func NextEntry(s *pb.State, pushes []*pb.Voted, timeMs int64) (*pb.Entry, *pb.St
 		}
 		next.RewindsDigest = nextRewindsDigest(next.RewindsDigest, v.Outcome)
 	}
-	if next.Meta != s.GetMeta() && owesNothing(next, s, pushes) {
+	if next.Meta != s.GetMeta() {
 		next.Meta = next.Meta.CloneVT()
-		next.Meta.Delivered = next.Position
+		moveCursor(next, s, pushes)
 	}
 	next.Digest, next.Body = digest.Bytes(), body.sum()
 	next.Id = seal(next)
@@ -65,20 +65,19 @@ func NextEntry(s *pb.State, pushes []*pb.Voted, timeMs int64) (*pb.Entry, *pb.St
 
 // HasUndelivered reports whether a post-receive webhook may have events to hear.
 func HasUndelivered(s *pb.State) bool {
-	return s.GetMeta().GetSettings().GetPostReceive() != nil && Exists(s) && s.Meta.Delivered < s.Position
+	return s.GetMeta().GetSettings().GetPostReceive() != nil && (Exists(s) || s.Meta.Owed) && s.Meta.Delivered < s.Position
 }
 
-// owesNothing reports whether the entry from parent to s moves the webhook's
-// cursor past itself. A new webhook or generation starts there; and otherwise
-// each entry that raised the cursor would call for another.
-func owesNothing(s *pb.State, parent *pb.State, pushes []*pb.Voted) bool {
-	switch {
-	case !HasUndelivered(s):
-		return false
-	case s.Born == s.Position || parent.Meta.Settings.GetPostReceive() == nil:
-		return true
+// moveCursor moves the webhook's cursor past the entry from parent to s, if no event is waiting. A new webhook or generation
+// starts there; and otherwise each entry that raised the cursor would call for another.
+func moveCursor(s, parent *pb.State, pushes []*pb.Voted) {
+	meta := s.Meta
+	caughtUp := meta.Delivered == parent.GetPosition() && !slices.ContainsFunc(pushes, func(v *pb.Voted) bool { return len(AppliedUpdates(v)) > 0 })
+	meta.Owed = meta.Owed && !caughtUp
+	starts := s.Born == s.Position || parent.GetMeta().GetSettings().GetPostReceive() == nil
+	if HasUndelivered(s) && (caughtUp || starts && !meta.Owed) {
+		meta.Delivered = s.Position
 	}
-	return s.Meta.Delivered == parent.Position && !slices.ContainsFunc(pushes, func(v *pb.Voted) bool { return len(AppliedUpdates(v)) > 0 })
 }
 
 // ApplyEntry returns the state that e leads to, or false if e does not follow from s.

@@ -155,7 +155,7 @@ type Place struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Disk     uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Unless zero, the position up to which the next change is delivered. A repair makes one change of many entries.
+	// Unless zero, the position, with its lineage, up to which the next change is delivered. A repair makes one change of many entries.
 	Partial uint64 `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The run of the node that showed this place. A later run may have an older copy of the disk, where it means something else.
 	Run           uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`

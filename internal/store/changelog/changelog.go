@@ -163,14 +163,25 @@ func (l *Log) Changes(after, through uint64, each func(*feedpb.Change) bool) err
 
 // PositionAt returns a repository's position as of a number that is settled and not trimmed.
 func (l *Log) PositionAt(repo string, sequence uint64) (uint64, error) {
+	return l.lowest(repo, sequence, db.ErrStop)
+}
+
+// LowestSince is PositionAt, unless the disk has since dropped the repository or taken it back. It is then as far as it fell.
+func (l *Log) LowestSince(repo string, sequence uint64) (uint64, error) {
+	return l.lowest(repo, sequence, nil)
+}
+
+// lowest returns the least of a repository's present position and those that its later changes start from. Stop ends it at the first.
+func (l *Log) lowest(repo string, sequence uint64, stop error) (uint64, error) {
 	// Read the position first. Every change that it includes is then found below.
 	position, err := l.core.Position(repo)
 	if err != nil {
 		return 0, err
 	}
 	err = l.core.DB.Between(db.RepoChangeKey(repo, sequence+1), db.RepoChangeKey(repo, lastSequence+1), func(_, value []byte) error {
-		position, _ = binary.Uvarint(value)
-		return db.ErrStop
+		from, _ := binary.Uvarint(value)
+		position = min(position, from)
+		return stop
 	})
 	return position, err
 }

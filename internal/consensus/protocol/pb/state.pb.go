@@ -1001,6 +1001,9 @@ type Meta struct {
 	PurgedMs int64 `protobuf:"varint,7,opt,name=purged_ms,json=purgedMs,proto3" json:"purged_ms,omitempty"`
 	// Events up to this position have reached the post-receive webhook.
 	Delivered uint64 `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// Events were waiting for the webhook when it was turned off or the repository was deleted, so delivered
+	// moves only as they are taken. In a push, it asks for that: earlier releases' pushes dropped those events.
+	Owed bool `protobuf:"varint,110,opt,name=owed,proto3" json:"owed,omitempty"`
 	// In a tombstone, the nodes by whose clocks its time is up.
 	ExpiredBy []string `protobuf:"bytes,20,rep,name=expired_by,json=expiredBy,proto3" json:"expired_by,omitempty"`
 	// In a fork, its parent, and how far that had come when the fork was made.
@@ -1094,6 +1097,13 @@ func (x *Meta) GetDelivered() uint64 {
 		return x.Delivered
 	}
 	return 0
+}
+
+func (x *Meta) GetOwed() bool {
+	if x != nil {
+		return x.Owed
+	}
+	return false
 }
 
 func (x *Meta) GetExpiredBy() []string {
@@ -2424,7 +2434,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x11hidden_from_fetch\x182 \x03(\tR\x0fhiddenFromFetch\x12\x1f\n" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
 	"quotaBytes\x128\n" +
-	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\"\x80\x03\n" +
+	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\"\x94\x03\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2437,7 +2447,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x126\n" +
 	"\bsettings\x18\x06 \x01(\v2\x1a.quorate.protocol.SettingsR\bsettings\x12\x1b\n" +
 	"\tpurged_ms\x18\a \x01(\x03R\bpurgedMs\x12\x1c\n" +
-	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x1d\n" +
+	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x12\n" +
+	"\x04owed\x18n \x01(\bR\x04owed\x12\x1d\n" +
 	"\n" +
 	"expired_by\x18\x14 \x03(\tR\texpiredBy\x12\x17\n" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +

@@ -267,6 +267,7 @@ func (m *Meta) CloneVT() *Meta {
 	r.Settings = m.Settings.CloneVT()
 	r.PurgedMs = m.PurgedMs
 	r.Delivered = m.Delivered
+	r.Owed = m.Owed
 	r.ForkOf = m.ForkOf
 	r.ForkPosition = m.ForkPosition
 	if rhs := m.ExpiredBy; rhs != nil {
@@ -1142,6 +1143,9 @@ func (this *Meta) EqualVT(that *Meta) bool {
 		return false
 	}
 	if this.ForkPosition != that.ForkPosition {
+		return false
+	}
+	if this.Owed != that.Owed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2462,6 +2466,18 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Owed {
+		i--
+		if m.Owed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ForkPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkPosition))
@@ -4033,6 +4049,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.ForkPosition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForkPosition))
+	}
+	if m.Owed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6377,6 +6396,26 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Owed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,39 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+)
+
+func TestADiskThatRejoinsAReopenedGroupHidesNoLaterEvent(t *testing.T) {
+	for name, away := range map[string]time.Duration{"the session has the old changes": time.Second, "a new session": 2 * idleTime} {
+		for _, read := range []int{100, 1} { // The shorter page ends in the middle of a change.
+			t.Run(name, func(t *testing.T) {
+				withGroup(t, 0, func(c *client) {
+					c.push("a")
+					c.catchUp()
+					ahead := c.disks[0]
+					c.edit(func() { ahead.publish("a", 4, 0) })
+					pass(time.Second)
+					c.read(read)
+					c.edit(func() { ahead.publish("a", 5, 0) })
+					pass(away)
+					c.edit(func() {
+						ahead.positions["a"] = 0
+						c.configure(0, 1)
+					})
+					c.push("a")
+					pass(time.Second)
+					page, err := c.page(c.cursor, 100)
+					require.NoError(c, err)
+					require.Len(c, page.Events, 1)
+					require.EqualValues(c, protocol.PositionIn(1, 2), page.Events[0].Position)
+				})
+			})
+		}
+	}
+}
