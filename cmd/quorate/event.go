@@ -8,6 +8,9 @@ import (
 	"quorate/internal/api/types"
 )
 
+// eventTime is as exact as an event's time is, so that a restore to the time shown includes the event.
+const eventTime = "2006-01-02T15:04:05.000Z07:00"
+
 // forUser returns what follows the pusher's name.
 func forUser(e types.Event) string {
 	if e.OnBehalfOf == "" {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"quorate/internal/api/types"
 )
@@ -46,7 +45,7 @@ func printFeedPage(asJSON bool, page types.FeedPage) error {
 		return json.NewEncoder(os.Stdout).Encode(page)
 	}
 	for _, e := range page.Events {
-		start := fmt.Sprintf("%s %s %d %s %q", e.Time.Format(time.RFC3339), e.Repository, e.Position, e.Op, e.Pusher) + forUser(e.Event)
+		start := fmt.Sprintf("%s %s %d %s %q", e.Time.Format(eventTime), e.Repository, e.Position, e.Op, e.Pusher) + forUser(e.Event)
 		for _, change := range changesOf(e.Event, func(u types.Update) string { return fmt.Sprintf("%q %s %s", u.Ref, u.Old, *u.New) }) {
 			fmt.Println(strings.TrimSpace(start + " " + change))
 		}

@@ -348,7 +348,7 @@ func (c *repoEvents) Run(s *session) error {
 	}
 	return output(s.json, all, func(w io.Writer) {
 		for _, e := range all.Events {
-			who := fmt.Sprintf("%d\t%s\t%s\t%q\t%s", e.Position, e.Time.Format(time.RFC3339), e.Pusher+forUser(e), e.IssuedBy, e.Op)
+			who := fmt.Sprintf("%d\t%s\t%s\t%q\t%s", e.Position, e.Time.Format(eventTime), e.Pusher+forUser(e), e.IssuedBy, e.Op)
 			printEvent(w, who, e)
 		}
 	})

@@ -161,14 +161,14 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 		case last.Version == now.Version && last.Layout == layout:
 			return false, nil
 		default:
-			m.Bundles = last.Bundles
+			m.Bundles, m.Empty = last.Bundles, last.Empty
 		}
 	}
 	if err := t.addBundle(ctx, f, &m); err != nil {
 		return false, err
 	}
 	if mends && len(m.Bundles) == 1 && m.Bundles[0].Position == now.Position {
-		return true, f.mend(last.Bundles[0], m)
+		return true, f.mend(last, m)
 	}
 	if err := t.setAside(f, last, m); err != nil {
 		return false, err
@@ -177,7 +177,9 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 }
 
 // mend puts m in place, whose one bundle has the same state as a damaged one, so that no state is lost.
-func (f folder) mend(damaged bundle, m manifest) error {
+func (f folder) mend(last, m manifest) error {
+	damaged := last.Bundles[0]
+	m.Empty = last.Empty
 	m.Bundles[0].Saved, m.Bundles[0].Position = cmp.Or(damaged.Saved, m.Bundles[0].Saved), damaged.Position
 	if err := f.putManifest(m, manifestName); err != nil {
 		return err
@@ -192,6 +194,7 @@ func (f folder) mend(damaged bundle, m manifest) error {
 // setAside keeps last under another name, unless next has all its bundles.
 // It stays for good if it may have the only copy of some pushes, and otherwise until it expires.
 func (t *Transfer) setAside(f folder, last, next manifest) error {
+	last.Replaced = time.Now().UTC()
 	switch {
 	case last.Generation == 0:
 		return nil
@@ -213,7 +216,8 @@ func (t *Transfer) setAside(f folder, last, next manifest) error {
 
 func (m manifest) extends(last manifest) bool {
 	same := func(a, b bundle) bool { return a.File == b.File && a.Saved.Equal(b.Saved) }
-	return len(m.Bundles) >= len(last.Bundles) && slices.EqualFunc(m.Bundles[:len(last.Bundles)], last.Bundles, same)
+	return (last.Empty.Saved.IsZero() || m.Empty.Saved.Equal(last.Empty.Saved)) &&
+		len(m.Bundles) >= len(last.Bundles) && slices.EqualFunc(m.Bundles[:len(last.Bundles)], last.Bundles, same)
 }
 
 // addBundle makes m's bundles lead to the present references.
@@ -226,15 +230,16 @@ func (t *Transfer) addBundle(ctx context.Context, f folder, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	listed := time.Now().UTC()
+	listed := stamp{time.Now().UTC(), position}
 	before, err := f.refs(*m)
 	switch {
-	case err == nil && maps.Equal(all, before):
+	case err == nil && maps.Equal(all, before) && !m.stamp().Saved.IsZero():
 		return nil
 	case err != nil || len(all) == 0 || m.overgrown():
-		before, m.Bundles = nil, []bundle{}
+		before, m.Bundles, m.Empty = nil, []bundle{}, stamp{}
 	}
 	if len(all) == 0 {
+		m.Empty = listed
 		return nil
 	}
 	held := before.ids("")
@@ -245,7 +250,7 @@ func (t *Transfer) addBundle(ctx context.Context, f folder, m *manifest) error {
 	// A bundle may require only commits, which only branches are sure to name.
 	haves := before.ids(branches)
 	b, err := f.putBundle(*m, r.format, all, haves, func(w io.Writer) error { return r.fetch(ctx, wants, haves, "thin-pack", w) })
-	b.Saved, b.Position = listed, position
+	b.stamp = listed
 	m.Bundles = append(m.Bundles, b)
 	return err
 }

@@ -38,7 +38,7 @@ func (f folder) catalog() (catalog, error) {
 	if err := readJSON(f, catalogName, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; remove it to go by the folders that are there", err)
 	}
-	names, err := f.folders("")
+	names, err := f.folders()
 	for _, name := range names {
 		if _, listed := saved.Repos[name]; !listed {
 			saved.Repos.set(name, false)

@@ -83,8 +83,8 @@ func (f folder) putAside(m manifest, label string) (string, error) {
 // but their manifest may as well have been lost, damaged or overwritten. So only expiry removes a bundle.
 func (f folder) adoptStrays(now manifest) error {
 	kept, err := f.manifests(now.Name)
-	if err != nil { // The manifest that cannot be read may name them, and expire reports it.
-		return nil
+	if err != nil {
+		return nil //nolint:nilerr // The manifest that cannot be read may name them, and expire reports it.
 	}
 	strays, err := f.strays(now.Name, kept)
 	strays = slices.DeleteFunc(strays, func(name string) bool { return !strings.HasPrefix(name, now.series()+"-") })
@@ -119,9 +119,9 @@ func (f folder) expire(repo string, keep time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("%w; no earlier state expires until that file is put back from a copy, or removed", err)
 	}
-	expired, pruned := map[string]manifest{}, kept[manifestName].Pruned
+	expired, latest := map[string]manifest{}, kept[manifestName]
 	for name, m := range kept {
-		if strings.Contains(name, replacedMark) && (time.Since(m.Replaced) >= keep || pruned.After(m.Pruned)) {
+		if expires(name) && (time.Since(m.Replaced) >= keep || latest.prunedSince(m)) {
 			expired[name] = m
 			delete(kept, name)
 		}
@@ -134,6 +134,13 @@ func (f folder) expire(repo string, keep time.Duration) error {
 		err = errors.Join(err, f.remove(fileOf(repo, name)))
 	}
 	return err
+}
+
+func expires(manifest string) bool { return strings.Contains(manifest, replacedMark) }
+
+// prunedSince is false across generations. A purge counts as a prune, and the backup is what undoes a mistaken one.
+func (m manifest) prunedSince(earlier manifest) bool {
+	return m.Generation == earlier.Generation && m.Pruned.After(earlier.Pruned)
 }
 
 // removeBundles spares those that a kept manifest names.
@@ -156,8 +163,16 @@ func (f folder) states(repo string) (states []manifest, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, chain := range chains {
+	for name, chain := range chains {
 		f.date(chain)
+		if name == manifestName { // It may have been renamed to that.
+			chain.Replaced = time.Time{}
+		}
+		if !chain.Empty.Saved.IsZero() {
+			state := chain
+			state.Bundles = nil
+			states = append(states, state)
+		}
 		for i, b := range chain.Bundles {
 			if b.Saved.IsZero() { // Its file is gone, and the later bundles need it.
 				break

@@ -5,13 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"quorate/internal/api/client"
@@ -41,6 +38,11 @@ type Copy struct {
 
 // Erase prunes a repository unless it is purged, waits until every replica has destroyed the objects, and returns the copies that remain.
 func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
+	for _, dir := range e.Backups { // A wrong folder is refused before anything is destroyed.
+		if err := requireBackup(dir); err != nil {
+			return nil, err
+		}
+	}
 	before, err := t.Client.Remains(ctx, e.Repo, types.ShowRemainsParams{Object: e.Objects})
 	if err != nil {
 		return nil, err
@@ -150,67 +152,4 @@ func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _
 		}
 	}
 	return copies, nil
-}
-
-// inBackup returns the manifests whose bundles have any of the objects. It goes by the folder for a repository's relatives,
-// as the cluster no longer has the objects of one that was purged or rewritten.
-func inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ error) {
-	f, err := openFolder(dir, syscall.LOCK_SH)
-	if err != nil {
-		return nil, err
-	}
-	defer f.close()
-	family := protocol.FamilyOf(e.Repo)
-	repos, err := f.folders(family)
-	if err != nil {
-		return nil, err
-	}
-	for _, repo := range slices.DeleteFunc(repos, func(repo string) bool { return protocol.FamilyOf(repo) != family }) {
-		entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range entries {
-			if why := f.searchFile(ctx, repo, entry.Name(), e); why != "" {
-				copies = append(copies, Copy{filepath.Join(dir, fileOf(repo, entry.Name())), why})
-			}
-		}
-	}
-	return copies, nil
-}
-
-// searchFile says what to do about a file that is a manifest with a copy of the objects, or returns nothing.
-func (f folder) searchFile(ctx context.Context, repo, name string, e Erasure) string {
-	if !isManifest(name) {
-		return ""
-	}
-	switch held, err := f.holds(ctx, repo, name, e.Objects); {
-	case err != nil:
-		return fmt.Sprintf("its bundles cannot be searched: %v", err)
-	case !held:
-		return ""
-	case name != manifestName && !strings.Contains(name, replacedMark):
-		return "its bundles have the objects: delete them and the manifest"
-	case repo != e.Repo:
-		return "its bundles have the objects: erase them in " + repo + " and run quorate backup, or delete the folder if the repository is gone"
-	}
-	return "its bundles have the objects: run quorate backup, which replaces them, or delete the folder if the repository is gone"
-}
-
-// holds reports whether the bundles of a manifest have any of objects.
-func (f folder) holds(ctx context.Context, repo, manifest string, objects []string) (bool, error) {
-	m, err := f.readManifest(repo, manifest)
-	if err != nil {
-		return false, err
-	}
-	format, err := parseFormat(m.ObjectFormat)
-	if err != nil {
-		return false, err
-	}
-	var held []string
-	err = f.withUnbundled(ctx, m, format, func(scratch local) (err error) {
-		held, err = scratch.holds(ctx, objects)
-		return err
-	})
-	return len(held) > 0, err
 }

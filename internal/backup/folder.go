@@ -64,18 +64,18 @@ func (f folder) close() {
 
 func fileOf(repo, name string) string { return repo + repoSuffix + "/" + name }
 
-// folders lists the repositories that have a folder, and whose names start with prefix.
-func (f folder) folders(prefix string) (names []string, _ error) {
+// folders lists the repositories that have a folder.
+func (f folder) folders() (names []string, _ error) {
 	err := fs.WalkDir(f.FS(), ".", func(dir string, entry fs.DirEntry, err error) error {
 		if err != nil && dir == "lost+found" || strings.HasPrefix(dir, stagePrefix) && entry.IsDir() {
 			return fs.SkipDir
 		}
 		name, isRepo := strings.CutSuffix(dir, repoSuffix)
-		if err != nil || !isRepo || !entry.IsDir() {
+		if err != nil || !isRepo || entry.Type().IsRegular() {
 			return err
 		}
-		if strings.HasPrefix(name, prefix) {
-			names = append(names, name)
+		if names = append(names, name); !entry.IsDir() { // A link is listed, so that it fails by its name if it leads out.
+			return nil
 		}
 		return fs.SkipDir
 	})
@@ -205,7 +205,7 @@ func (f folder) describeBundle(repo, name string) (bundle, error) {
 	}
 	sum := sha256.New()
 	size, err := io.Copy(sum, file)
-	b := bundle{File: name, Bytes: size, SHA256: hex.EncodeToString(sum.Sum(nil)), Saved: info.ModTime().UTC()}
+	b := bundle{File: name, Bytes: size, SHA256: hex.EncodeToString(sum.Sum(nil)), stamp: stamp{Saved: info.ModTime().UTC()}}
 	if start := strings.TrimSuffix(name[strings.LastIndex(name, "-")+1:], bundleSuffix); !strings.HasPrefix(b.SHA256, start) {
 		b.SHA256 = start
 	}

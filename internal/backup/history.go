@@ -15,6 +15,9 @@ import (
 	"quorate/internal/api/types"
 )
 
+// longestWrite is well over the time for which a write can wait while others overtake it.
+const longestWrite = time.Hour
+
 // errNotKept is wrapped by the reason why a repository's history cannot give an earlier state.
 var errNotKept = errors.New("the kept history does not reach back that far")
 
@@ -55,37 +58,37 @@ func (r remote) requireObjects(ctx context.Context, ids []string) error {
 	return err
 }
 
-// positionAt returns the position that a repository had at a time.
-func (r remote) positionAt(ctx context.Context, there types.Summary, at time.Time) (uint64, error) {
-	// next returns the first position with events after another, unless one of them is later than at.
-	next := func(after uint64) (position uint64, found bool, _ error) {
-		params := types.ListEventsParams{After: after, Generation: there.Generation, All: true, Limit: 1}
-		page, err := r.Client.ListEvents(ctx, r.name, params)
-		if len(page.Events) == 0 || slices.ContainsFunc(page.Events, func(e types.Event) bool { return e.Time.After(at) }) {
-			return 0, false, err
-		}
-		return page.Events[0].Position, true, err
-	}
-	low, found, err := next(0)
-	if gone, ok := errors.AsType[*types.Error](err); ok && gone.Resume != nil {
-		low, found, err = next(*gone.Resume)
-		if !found && !gone.KeptSince.IsZero() && !at.Before(gone.KeptSince) { // All that was dropped is older still.
-			return *gone.Resume, err
-		}
-	}
-	if !found {
-		return 0, cmp.Or(err, errNotKept)
-	}
-	for high := there.Position; low < high; {
-		middle := low + (high-low)/2
-		switch position, found, err := next(middle); {
-		case err != nil:
+// positionAt returns the position before the first event that is later than a time. An event has the time
+// at which its write was sent, so those of writes that overlap can be out of order, and all are read.
+func (r remote) positionAt(ctx context.Context, there types.Summary, at time.Time) (position uint64, _ error) {
+	var later *types.Event
+	for after := uint64(0); after < there.Position; {
+		page, err := r.Client.ListEvents(ctx, r.name, types.ListEventsParams{After: after, Generation: there.Generation, All: true, Limit: types.MaxPage})
+		if gone, ok := errors.AsType[*types.Error](err); ok && gone.Resume != nil && after == 0 {
+			if after = *gone.Resume; !gone.KeptSince.IsZero() && !at.Before(gone.KeptSince) { // All that was dropped is older still.
+				position = after
+			}
+			continue
+		} else if err != nil {
 			return 0, err
-		case found:
-			low = position
-		default:
-			high = middle
 		}
+		if i := slices.IndexFunc(page.Events, func(e types.Event) bool { return e.Time.After(at) }); later == nil && i >= 0 {
+			later = &page.Events[i]
+		}
+		for _, e := range page.Events {
+			if later == nil || e.Position < later.Position { // The events of one position apply together.
+				position = e.Position
+			} else if e.Time.Equal(at) {
+				return 0, fmt.Errorf("the event of that time is at position %d, but position %d has a later one: give --position", e.Position, later.Position)
+			}
+		}
+		if later != nil && len(page.Events) > 0 && page.Events[len(page.Events)-1].Time.After(at.Add(longestWrite)) {
+			break
+		}
+		after = page.Next
 	}
-	return low, nil
+	if position == 0 {
+		return 0, errNotKept
+	}
+	return position, nil
 }

@@ -21,7 +21,9 @@ type manifest struct {
 	types.Description
 	// Bundles each build on those before. The last lists every reference; with none, there is no reference.
 	Bundles []bundle `json:"bundles"`
-	// Replaced is set in the manifest of a chain that a new one has replaced, and that is kept for its earlier states.
+	// Empty is set if the chain began with a state that had no reference.
+	Empty stamp `json:"empty,omitzero"`
+	// Replaced is set in the manifest of a chain that a new one has replaced.
 	Replaced time.Time `json:"replaced,omitzero"`
 }
 
@@ -42,9 +44,21 @@ type bundle struct {
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
-	// Its references include no write after Saved or Position. Earlier releases recorded neither.
+	stamp
+}
+
+// stamp dates a state, whose references include no write after Saved or Position. Earlier releases recorded neither.
+type stamp struct {
 	Saved    time.Time `json:"saved,omitzero"`
 	Position uint64    `json:"position,omitempty"`
+}
+
+// stamp is that of m's last state.
+func (m manifest) stamp() stamp {
+	if len(m.Bundles) == 0 {
+		return m.Empty
+	}
+	return m.lastBundle().stamp
 }
 
 func (f folder) manifest(repo string) (manifest, error) { return f.readManifest(repo, manifestName) }

@@ -1,6 +1,6 @@
 package backup
 
-// A restore to a point in time is one push, which expects each reference to be as it was listed at the start.
+// A restore to a point in time is one push, which expects each reference to be as it was at the start.
 // So it is atomic, obeys the repository's rules, and fails where it would undo a push that came after the start.
 
 import (
@@ -68,6 +68,12 @@ func (t *Transfer) RestoreTo(ctx context.Context, name string, at Point, dir str
 	if err == nil {
 		r.present, err = r.refs(ctx)
 	}
+	if err == nil { // The listing may be past From, and the undo would not bring back what came between.
+		r.present, err = r.refsAt(ctx, there.Summary, r.present, r.From)
+		if errors.Is(err, errNotKept) {
+			return Rollback{}, errors.New("the repository was made anew or reopened meanwhile: run this again")
+		}
+	}
 	if err == nil {
 		err = r.fromHistory(ctx, at)
 	}
@@ -110,9 +116,9 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string) error {
 	if err != nil {
 		return fmt.Errorf("%w, and %w", errNotKept, err)
 	}
-	r.Position, r.Saved = 0, state.lastBundle().Saved
+	r.Position, r.Saved = 0, state.stamp().Saved
 	if state.Generation == r.there.Generation {
-		r.Position = state.lastBundle().Position
+		r.Position = state.stamp().Position
 	}
 	goal, err := f.refs(state)
 	if err := cmp.Or(err, f.check(state, Checked)); err != nil {
@@ -131,20 +137,28 @@ func (f folder) stateAt(there types.Summary, at Point) (manifest, error) {
 		return manifest{}, err
 	}
 	states = slices.DeleteFunc(states, func(m manifest) bool {
-		return m.ObjectFormat != there.ObjectFormat || at.Position != 0 && (m.Generation != there.Generation || m.lastBundle().Position == 0)
+		return m.ObjectFormat != there.ObjectFormat || at.Position != 0 && (m.Generation != there.Generation || m.stamp().Position == 0)
 	})
 	if len(states) == 0 && at.Position != 0 {
 		return manifest{}, errors.New("the backup knows no position of this generation of the repository: give --time")
 	} else if len(states) == 0 {
 		return manifest{}, errors.New("the backup does not have this repository")
 	}
-	slices.SortFunc(states, func(a, b manifest) int { return a.lastBundle().Saved.Compare(b.lastBundle().Saved) })
+	slices.SortFunc(states, func(a, b manifest) int { return a.stamp().Saved.Compare(b.stamp().Saved) })
+	var gone time.Time
 	for _, m := range slices.Backward(states) {
-		if b := m.lastBundle(); at.Position != 0 && b.Position <= at.Position || at.Position == 0 && !b.Saved.After(at.Time) {
+		switch s := m.stamp(); {
+		case at.Position != 0 && s.Position > at.Position, at.Position == 0 && s.Saved.After(at.Time):
+		case m.Replaced.IsZero() || !at.Time.After(m.Replaced):
 			return m, nil
+		default:
+			gone = cmp.Or(gone, m.Replaced)
 		}
 	}
-	return manifest{}, fmt.Errorf("the backup's oldest state is of %s", states[0].lastBundle().Saved.Format(time.RFC3339Nano))
+	if !gone.IsZero() {
+		return manifest{}, fmt.Errorf("the backup no longer has the states that it saved from %s to that time", gone.Format(time.RFC3339))
+	}
+	return manifest{}, fmt.Errorf("the backup's oldest state is of %s", states[0].stamp().Saved.Format(time.RFC3339Nano))
 }
 
 // sendLacking makes all the updates in one push, with the objects that the cluster lacks.
