@@ -30,6 +30,7 @@ var errSlow = errors.New("slow to take up the read, or its disk has stalled")
 
 // attempt is one node's try at a read. Its context ends if the node goes silent, and with the attempt.
 type attempt struct {
+	node string
 	ctx  context.Context
 	stub readspb.ReadsClient
 	end  func()
@@ -131,7 +132,7 @@ func (c *Client) try(ctx context.Context, node string, hurried bool, read func(*
 		timeout = hurriedTimeout
 		streams.Watch(session.Ctx, stub.PingDisk, 2*timeout, giveUp)
 	}
-	a := &attempt{ctx: session.Ctx, stub: stub, end: func() { session.Cancel(nil) }, explain: session.Explain, untaken: time.AfterFunc(timeout, giveUp)}
+	a := &attempt{node: node, ctx: session.Ctx, stub: stub, end: func() { session.Cancel(nil) }, explain: session.Explain, untaken: time.AfterFunc(timeout, giveUp)}
 	a.detach = context.AfterFunc(ctx, a.end)
 	defer a.untaken.Stop()
 	err = read(a)

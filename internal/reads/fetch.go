@@ -39,16 +39,32 @@ func (f Fetch) order() []string {
 }
 
 // Round answers a round of a fetch. Any pack is left for the answer's Rest.
+//
+// One replica's history may have a gap, so a want is unknown only if no other that answers knows it.
 func (c *Client) Round(ctx context.Context, f Fetch) (fetched *pb.Fetched, err error) {
-	err = c.fromAny(ctx, f.From.Nodes, func(a *attempt) error {
+	var answered string
+	round := func(a *attempt) error {
 		stream, err := a.stub.Round(a.ctx, f.request())
+		if err != nil {
+			return err
+		}
+		a.awaitTakeUp(stream)
+		answer, err := stream.Recv()
 		if err == nil {
-			a.awaitTakeUp(stream)
-			fetched, err = stream.Recv()
+			fetched, answered = answer, a.node
 		}
 		return err
-	})
-	return fetched, err
+	}
+	if err := c.fromAny(ctx, f.From.Nodes, round); err != nil {
+		return nil, err
+	}
+	for _, node := range slices.DeleteFunc(slices.Clone(f.From.Nodes), func(node string) bool { return node == answered }) {
+		if len(fetched.Unknown) == 0 {
+			break
+		}
+		_, _ = c.try(ctx, node, true, round) // If it fails, the refusal stands.
+	}
+	return fetched, ctx.Err()
 }
 
 // Pack brings into packs the pack that an answer's Rest asks for, and returns a reader of it.

@@ -17,7 +17,7 @@ func TestAForkLinksToASiblingThatStillLinksToTheirPurgedParent(t *testing.T) {
 	require.True(t, n.view(demoFork).state.objects.HasLinks())
 
 	const second = demo + "~second"
-	linked, _, err := n.Link(second, &pb.Meta{Generation: 8, StorageId: 8, Head: main, ForkOf: demo})
+	linked, _, err := n.Link(second, &pb.Meta{Generation: 8, StorageId: 8, Head: main, ForkOf: demo}, false)
 	require.NoError(t, err)
 	require.True(t, linked)
 	require.True(t, n.purges.Of(second).GetPrune(), "it must give up the purged packs too")

@@ -11,11 +11,11 @@ import (
 )
 
 // Link is forks.Forks.Link, if there is room.
-func (s *Store) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte, err error) {
+func (s *Store) Link(repo string, meta *pb.Meta, damaged bool) (linked bool, commits [][]byte, err error) {
 	if err := s.space.Admit(0); err != nil {
 		return false, nil, err
 	}
-	return s.forks.Link(repo, meta)
+	return s.forks.Link(repo, meta, damaged)
 }
 
 // unlinked returns the published objects that are not in linked packs.

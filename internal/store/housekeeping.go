@@ -30,13 +30,15 @@ const (
 	pruneTask
 	// relinkTask is a fork's repack that is due if it would share more with a relative.
 	relinkTask
+	// historyTask fills the gaps in the history from peers.
+	historyTask
 	// completeTask has no key. The next fold, clone or scrub makes up for one that a restart forgets.
 	completeTask
 	tasks
 )
 
 func (t task) String() string {
-	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage", "relink", "complete"}[t]
+	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage", "relink", "history", "complete"}[t]
 }
 
 // heavyWorkers is how many repositories offer a job for one task at a time. Package jobs decides how many of them run.

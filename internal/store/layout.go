@@ -44,6 +44,11 @@ func (v *View) GitDir() (*gitdir.Dir, error) {
 // GitDirOfTags is GitDir with no references but the annotated tags, each under its id. It costs the same however many others there are.
 func (v *View) GitDirOfTags() (*gitdir.Dir, error) { return v.gitDirToRead(v.writeTags) }
 
+// GitDirOfObjects is GitDir with no references. It alone suits a view from OnStorage, whose storage id may have none yet.
+func (v *View) GitDirOfObjects() (*gitdir.Dir, error) {
+	return v.gitDirToRead(func(io.Writer) error { return nil })
+}
+
 // gitDirToRead puts the packs that it has to write in memory if the disk has no room for them.
 func (v *View) gitDirToRead(refs func(io.Writer) error) (*gitdir.Dir, error) {
 	v = v.forStockGit()

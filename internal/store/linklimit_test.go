@@ -65,7 +65,7 @@ func TestForksShareANewCopyBeforeTheLinksRunOut(t *testing.T) {
 		require.NoError(t, os.Link(path, filepath.Join(dir, strconv.Itoa(i))))
 	}
 	n.proposeFork().commit()
-	_, _, err := n.Link(demo+"~second", &pb.Meta{StorageId: 9, ForkOf: demo})
+	_, _, err := n.Link(demo+"~second", &pb.Meta{StorageId: 9, ForkOf: demo}, false)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, must(os.Stat(path)).Sys().(*syscall.Stat_t).Nlink)
 	n.requireSound(demo)
@@ -79,7 +79,7 @@ func TestARepositoryThatIsNoForkGivesItsPacksOnlyToItsOwnForks(t *testing.T) {
 	n.grow(plainName, gittest.New(t, git.SHA1), 1)
 	n.alter(demo, func(m *pb.Meta) { m.StorageId, m.DeletedMs = 0, 1 })
 	for parent, shares := range map[string]bool{demo: false, plainName: true} {
-		linked, _, err := n.Link(parent+"~fork", &pb.Meta{StorageId: 7, ForkOf: parent})
+		linked, _, err := n.Link(parent+"~fork", &pb.Meta{StorageId: 7, ForkOf: parent}, false)
 		require.NoError(t, err)
 		require.Equal(t, shares, linked, parent)
 	}

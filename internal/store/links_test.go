@@ -23,7 +23,7 @@ const demoFork = demo + "~fork"
 func (n *node) proposeFork() proposal {
 	meta := &pb.Meta{Generation: 7, StorageId: 7, Head: main, ForkOf: demo}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta, Updates: []*pb.Update{{Ref: main, New: n.ref(demo, main).Bytes()}}}
-	linked, _, err := n.Link(demoFork, meta)
+	linked, _, err := n.Link(demoFork, meta, false)
 	require.NoError(n.t, err)
 	require.True(n.t, linked)
 	v := n.view(demoFork)
@@ -166,7 +166,7 @@ func TestAForkTakesNoDestroyedPacksFromAnotherFork(t *testing.T) {
 	require.NoError(t, n.repack(demo, n.purges.Of(demo)))
 	require.NoError(t, n.forks.SearchLinks(demo))
 
-	from, err := n.forks.DonorFor(demo+"~second", &pb.Meta{ForkOf: demoFork})
+	from, err := n.forks.DonorFor(demo+"~second", &pb.Meta{ForkOf: demoFork}, false)
 	require.NoError(t, err)
 	defer from.Close()
 	require.NoError(t, n.repack(demoFork, n.purges.Of(demoFork)))
@@ -181,7 +181,7 @@ func TestAPruneReachesTheLinksThatAFailureLeftUnlisted(t *testing.T) {
 	v := n.view(demo)
 	index := v.r.folder.Base(v.state.objects.Packs[1]) + objects.IndexExt
 	require.NoError(t, os.Rename(index, index+".away"))
-	_, _, err := n.Link(demoFork, &pb.Meta{StorageId: 7, ForkOf: demo})
+	_, _, err := n.Link(demoFork, &pb.Meta{StorageId: 7, ForkOf: demo}, false)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	require.NoError(t, os.Rename(index+".away", index))
 

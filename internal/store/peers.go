@@ -24,17 +24,18 @@ var inProcess = fetch.Budget{Objects: 10_000, Bytes: 16 << 20}
 // Import durably adds a peer's pack, which may be thin, to a storage id, which need
 // not be the published one. It fails unless all that the pack refers to is in it or on that storage id.
 func (s *Store) Import(ctx context.Context, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader) error {
-	return s.importDownTo(ctx, space.Growth, repo, storageID, format, data)
+	return s.importDownTo(ctx, space.Growth, repo, storageID, format, data, nil)
 }
 
 // ImportForPurge is Import for a snapshot that brings a purge. It may use the reserve, or a
 // replica that fell behind when its disk filled could never reach the purge that frees it.
 func (s *Store) ImportForPurge(ctx context.Context, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader) error {
-	return s.importDownTo(ctx, space.Purge, repo, storageID, format, data)
+	return s.importDownTo(ctx, space.Purge, repo, storageID, format, data, nil)
 }
 
+// importDownTo stores nothing if allow, unless nil, refuses the repository as it is by then.
 func (s *Store) importDownTo(
-	ctx context.Context, floor space.Floor, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader,
+	ctx context.Context, floor space.Floor, repo string, storageID uint64, format pb.ObjectFormat, data io.Reader, allow func(*pb.Meta) error,
 ) error {
 	raw := s.path(disk.TempDir, disk.UniqueName())
 	defer s.objects.Remove(raw)
@@ -63,6 +64,11 @@ func (s *Store) importDownTo(
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
+		if allow != nil {
+			if err := allow(c.meta()); err != nil {
+				return err
+			}
+		}
 		if c.era != v.state.era {
 			return replica.ErrRecheck
 		}
@@ -121,7 +127,7 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 	if !errors.Is(err, git.ErrLarge) {
 		return err
 	}
-	dir, err := v.GitDir()
+	dir, err := v.GitDirOfObjects()
 	if err != nil {
 		return err
 	}

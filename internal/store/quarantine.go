@@ -56,6 +56,9 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 	}
 	tips, err = sift(v.state.source(), tips, true)
 	if err == nil {
+		err = v.eachReplaced(func(id git.ID) { tips = append(tips, id.Append(nil)) })
+	}
+	if err == nil {
 		err = v.verifyObjects(ctx, tips)
 	}
 	for _, p := range v.state.objects.Packs {
@@ -66,9 +69,7 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 	}
 	s.options.Log.Warn("setting a damaged repository aside", "repo", repo, "error", err)
 	for _, p := range v.state.objects.Packs {
-		if p.Linked() { // The origin has the same files.
-			s.options.Unsound(p.Origin)
-		}
+		s.forks.SuspectOrigin(v.state.objects, p)
 	}
 	return s.update(repo, durably, func(c *change) error {
 		c.dropObjects(0)

@@ -273,8 +273,17 @@ func (v *View) writeNamed(w *bufio.Writer) error {
 // eachReplaced calls each for the stored objects that references held in the kept entries
 // since the last purge. Each new value is a later old one, or a reference's still.
 func (v *View) eachReplaced(each func(git.ID)) error {
+	return v.eachFormerValue(func(_ *pb.Entry, id git.ID, held bool) {
+		if held {
+			each(id)
+		}
+	})
+}
+
+// eachFormerValue is eachReplaced for the values that are not stored too.
+func (v *View) eachFormerValue(each func(replacedBy *pb.Entry, id git.ID, held bool)) error {
 	purged, err := v.lastPurge()
-	if err != nil {
+	if err != nil || v.state.storageID() == 0 {
 		return err
 	}
 	source := v.state.source()
@@ -282,11 +291,11 @@ func (v *View) eachReplaced(each func(git.ID)) error {
 	err = v.kept(purged, func(stored *db.StoredEntry) bool {
 		for _, voted := range stored.Entry.Pushes {
 			for _, u := range protocol.AppliedUpdates(voted) {
-				held, err := source.Has(git.IDOf(u.Old))
-				if held {
-					each(git.IDOf(u.Old))
+				if len(u.Old) == source.Format().Size() {
+					held, err := source.Has(git.IDOf(u.Old))
+					each(stored.Entry, git.IDOf(u.Old), held)
+					failure = cmp.Or(failure, err)
 				}
-				failure = cmp.Or(failure, err)
 			}
 		}
 		return failure == nil && v.s.ctx.Err() == nil

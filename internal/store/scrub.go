@@ -71,7 +71,9 @@ func (s *Store) scrubIn(ctx context.Context, name string) error {
 	if v.state.row.Diverged {
 		return nil
 	}
-	if err := v.Verify(ctx); err != nil {
+	if err := v.Verify(ctx); errors.Is(err, ErrGap) { // The rest of the visit must not wait for what may be lost.
+		s.options.Log.Warn("the scrub found a gap in a history", "repo", name, "error", err)
+	} else if err != nil {
 		return err
 	}
 	if protocol.IsFork(v.state.meta()) {

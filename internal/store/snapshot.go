@@ -105,6 +105,9 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if protocol.IsFork(state.Meta) {
 			c.plan(relinkTask)
 		}
+		if state.Meta.GetStorageId() != 0 {
+			c.plan(historyTask)
+		}
 		if err := c.tableChange.Replace(snapshot.Refs); err != nil {
 			return err
 		}

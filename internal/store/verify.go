@@ -16,16 +16,16 @@ import (
 	"quorate/internal/store/objects"
 )
 
-// Verify recomputes the digest from the references, and checks every object's
-// hash and connectivity. What it finds wraps git.ErrDamaged.
+// Verify recomputes the digest from the references, and checks every object's hash, and that all
+// is here that the references and the history reach. What it finds wraps git.ErrDamaged or ErrGap.
 func (v *View) Verify(ctx context.Context) error {
-	if err := v.verifyRefs(); err != nil {
-		return err
-	}
 	if err := v.verifyRewinds(); err != nil {
 		return err
 	}
-	return v.verifyReachable(ctx)
+	if err := v.verifyReachable(ctx); err != nil {
+		return err
+	}
+	return v.verifyNoGaps()
 }
 
 // VerifyPacks checks the packs that stock Git is about to copy to a reader. Git checks nothing there, and damaged bytes that
@@ -67,13 +67,13 @@ func (v *View) unnamed(absent git.ID) error {
 	return err
 }
 
-// verifyReachable is verifyObjects for what the references reach.
+// verifyReachable is verifyObjects for what a repack keeps.
 func (v *View) verifyReachable(ctx context.Context) error {
-	tips, err := v.state.tips()
+	roots, err := v.keptRoots()
 	if err != nil {
 		return err
 	}
-	return v.verifyObjects(ctx, tips)
+	return v.verifyObjects(ctx, rawIDs(roots))
 }
 
 func (v *View) verifyRefs() error {
@@ -92,10 +92,10 @@ func (v *View) verifyRefs() error {
 	return err
 }
 
-// verifyObjects checks the hashes of the published objects, and that all that tips reach is here.
+// verifyObjects checks the files of every storage id, the hashes of the published objects, and that all that tips reach is here.
 func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 	published := v.state.published()
-	if err := published.VerifyFiles(); err != nil {
+	if err := v.state.objects.VerifyFiles(); err != nil {
 		return err
 	}
 	small := !published.Size().Exceeds(objects.Size{Objects: uint64(inProcess.Objects), Bytes: uint64(inProcess.Bytes)})

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
 	"quorate/internal/repair"
 )
 
@@ -46,6 +47,7 @@ type repairState struct {
 	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
 	attempts  int
 	unhelpful string
+	setbacks  setbacks
 	// restUntil holds back the next attempt. Entries from the coordinator go on meanwhile.
 	restUntil time.Time
 	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
@@ -82,6 +84,9 @@ func (p *repo) review() {
 		}
 	}
 	stale := p.stale()
+	if !stale {
+		p.repair.setbacks = setbacks{}
+	}
 	switch {
 	case p.repair.pulling:
 		p.replica.repairs.Raise(p.name, p.urgency())
@@ -175,6 +180,7 @@ func (p *repo) nextSource(sources []string) string {
 
 func (p *repo) fruitless(source string, sources int) {
 	p.repair.unhelpful = source
+	p.noteSetback(source)
 	if p.env.Now().Sub(p.knownAt) > seekFor {
 		p.known = nil
 	}
@@ -216,7 +222,7 @@ func (p *repo) pull(source string, after uint64, maxBytes uint32, sources int) {
 // takePage adds pulled entries to the stream.
 func (p *repo) takePage(source string, after uint64, pulled *pb.Pulled) {
 	repairs.WithLabelValues("entries").Inc()
-	p.repair.attempts, p.repair.needSnapshot = 0, tooFarBehind(pulled)
+	p.repair.attempts, p.repair.setbacks, p.repair.needSnapshot = 0, setbacks{}, tooFarBehind(pulled)
 	p.learn(pulled.Published.Position, pulled.Published.Id, source)
 	p.beginChase()
 	for _, parcel := range pulled.Parcels {
@@ -303,9 +309,12 @@ func (p *repo) snapshot(source string, sources int) {
 		p.repair.needSnapshot = false
 		if err != nil {
 			p.replica.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
+			p.repair.setbacks.cause = err
 			p.fruitless(source, sources)
 			if errors.Is(err, errForked) {
 				p.contradicted()
+			} else if errors.Is(err, git.ErrDamaged) { // It is this replica's, as a peer's comes only as text. The next copy sets it aside.
+				p.markDiverged(err.Error())
 			}
 			return
 		}
@@ -316,7 +325,7 @@ func (p *repo) snapshot(source string, sources int) {
 			row.Recorded = mine.Recorded
 			p.fruitless(source, sources)
 		} else {
-			p.repair.attempts = 0
+			p.repair.attempts, p.repair.setbacks = 0, setbacks{}
 		}
 		if mine.Diverged {
 			p.replica.Log.Info("replica repaired", "repo", p.name, "source", source, "position", state.GetPosition())

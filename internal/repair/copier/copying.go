@@ -24,22 +24,22 @@ type copying struct {
 	storageID uint64
 	format    pb.ObjectFormat
 	// linked is commits that a fork has from a relative.
-	linked [][]byte
-	// purging says that the objects are for a snapshot which brings a purge.
-	purging bool
+	linked     [][]byte
+	importPack func(ctx context.Context, data io.Reader) error
 }
 
-func (c *copying) importPack(ctx context.Context, data io.Reader) error {
-	if c.purging {
-		return c.store.ImportForPurge(ctx, c.repo, c.storageID, c.format, data)
-	}
-	return c.store.Import(ctx, c.repo, c.storageID, c.format, data)
+func (p *peers) copying(stub copierpb.SourceClient, repo string, storageID uint64, format pb.ObjectFormat) *copying {
+	return &copying{peers: p, stub: stub, repo: repo, storageID: storageID, format: format, importPack: func(ctx context.Context, data io.Reader) error {
+		return p.store.Import(ctx, repo, storageID, format, data)
+	}}
 }
 
-func (c *copying) copySnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
+// copySnapshot copies all that a snapshot reaches. With ownHistory set, it also copies what the replica's own entries keep.
+func (c *copying) copySnapshot(ctx context.Context, snapshot *pb.Snapshot, ownHistory bool) error {
 	if c.storageID == 0 {
 		return nil
 	}
+	defer c.families.work(c.repo)()
 	if err := c.copySteps(ctx, snapshot.Entries); err != nil {
 		return err
 	}
@@ -52,6 +52,11 @@ func (c *copying) copySnapshot(ctx context.Context, snapshot *pb.Snapshot) error
 	}
 	if err := c.copyEarlier(ctx, snapshot.Entries, tips); err != nil {
 		return err
+	}
+	if ownHistory {
+		if err := c.copyOwnHistory(ctx, tips.List()); err != nil {
+			return err
+		}
 	}
 	lacking, err := c.lacks(tips.List())
 	if err == nil && len(lacking) > 0 {
@@ -111,6 +116,19 @@ func (c *copying) copyObjects(ctx context.Context, wants [][]byte) error {
 	if err != nil {
 		return err
 	}
+	err = c.copyRequested(ctx, request)
+	if !errors.As(err, new(*git.Missing)) {
+		return err
+	}
+	// Something that the haves reach is not here, or has gone meanwhile. A copy that rests on nothing needs none of it.
+	request.Haves = nil
+	if request.Wants, err = c.lacks(wants); err != nil {
+		return err
+	}
+	return c.copyRequested(ctx, request)
+}
+
+func (c *copying) copyRequested(ctx context.Context, request *copierpb.ObjectsRequest) error {
 	plan, err := c.stub.Plan(ctx, request)
 	if err != nil {
 		return err

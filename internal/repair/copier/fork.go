@@ -18,8 +18,9 @@ import (
 // relative's packs, so it waits for its parent's, or for that of the first of its siblings.
 
 const (
-	// parentWait bounds the wait for a parent, which a reopening may have cut short for good.
-	parentWait = 10 * time.Minute
+	// A fork waits for its parent for parentWait at most, and for idleParentWait while that gets no further. The parent is
+	// known only by name: a reopening may have cut it short for good, or it may be a later fork that waits for this one.
+	parentWait, idleParentWait = 10 * time.Minute, 10 * time.Second
 	// installWait bounds the wait for a fork that has been copied whole to be published, which may never happen.
 	installWait = time.Minute
 )
@@ -30,10 +31,21 @@ var errRelativeFirst = errors.New("a relative whose objects it can share is stil
 // families holds what the copies of forks wait for.
 type families struct {
 	mu sync.Mutex
-	// awaited holds since when each parent that is behind has been waited for.
-	awaited map[string]time.Time
+	// awaited holds the parents that are behind, and working counts each family's copies and checks in progress.
+	awaited map[string]*awaitedParent
+	working map[string]int
 	// copying holds, by family, the fork that is being copied whole or has just been.
 	copying map[string]*wholeCopy
+}
+
+func newFamilies() *families {
+	return &families{awaited: map[string]*awaitedParent{}, working: map[string]int{}, copying: map[string]*wholeCopy{}}
+}
+
+type awaitedParent struct {
+	// movedAt is when it was last seen at a new position, or with work in its family.
+	since, movedAt time.Time
+	position       uint64
 }
 
 type wholeCopy struct {
@@ -43,17 +55,39 @@ type wholeCopy struct {
 	ended time.Time
 }
 
-// awaits reports whether to go on waiting for a parent.
-func (f *families) awaits(parent string, behind bool) bool {
+// work notes that a repository is being copied or checked, until done is called.
+func (f *families) work(repo string) (done func()) {
+	add := func(n int) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		family := protocol.FamilyOf(repo)
+		if f.working[family] += n; f.working[family] == 0 {
+			delete(f.working, family)
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+// awaits reports whether to go on waiting for a parent, which is at a position.
+func (f *families) awaits(parent string, position uint64, behind bool, now time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.awaited, func(name string, since time.Time) bool {
-		return name == parent && !behind || time.Since(since) > 2*parentWait
+	maps.DeleteFunc(f.awaited, func(name string, a *awaitedParent) bool {
+		return name == parent && !behind || now.Sub(a.since) > 2*parentWait
 	})
-	if _, known := f.awaited[parent]; behind && !known {
-		f.awaited[parent] = time.Now()
+	if !behind {
+		return false
 	}
-	return behind && time.Since(f.awaited[parent]) < parentWait
+	a := f.awaited[parent]
+	if a == nil {
+		a = &awaitedParent{since: now, movedAt: now}
+		f.awaited[parent] = a
+	}
+	if position != a.position || f.working[protocol.FamilyOf(parent)] > 0 {
+		a.position, a.movedAt = position, now
+	}
+	return now.Sub(a.since) < parentWait && now.Sub(a.movedAt) < idleParentWait
 }
 
 // claim makes a fork the one of its family that is copied whole, until end is called and, if it was copied, until it is published.
@@ -81,15 +115,15 @@ func (p *peers) published(c *wholeCopy) bool {
 }
 
 // afterLinking gives a fork what a relative here has, and has rest copy the rest. Rest is told of commits that the fork has.
-func (p *peers) afterLinking(repo string, meta *pb.Meta, rest func(known [][]byte) error) error {
+func (p *peers) afterLinking(repo string, meta *pb.Meta, damaged bool, rest func(known [][]byte) error) error {
 	parent, err := p.store.Row(meta.ForkOf)
 	if err != nil {
 		return err
 	}
-	if p.families.awaits(meta.ForkOf, parent.Diverged || parent.State.Position < meta.ForkPosition) {
+	if p.families.awaits(meta.ForkOf, parent.State.Position, parent.Diverged || parent.State.Position < meta.ForkPosition, time.Now()) {
 		return errRelativeFirst
 	}
-	linked, known, err := p.store.Link(repo, meta)
+	linked, known, err := p.store.Link(repo, meta, damaged)
 	if err != nil {
 		return err
 	}
@@ -101,7 +135,7 @@ func (p *peers) afterLinking(repo string, meta *pb.Meta, rest func(known [][]byt
 		return errRelativeFirst
 	}
 	// The sibling that had the claim may have been published since the first try.
-	if _, known, err = p.store.Link(repo, meta); err == nil {
+	if _, known, err = p.store.Link(repo, meta, damaged); err == nil {
 		err = rest(known)
 	}
 	end(err == nil)
@@ -110,7 +144,7 @@ func (p *peers) afterLinking(repo string, meta *pb.Meta, rest func(known [][]byt
 
 func (p *peers) Inherit(nodes []string, repo string, meta *pb.Meta, ids [][]byte) error {
 	loop.Detach()
-	return p.afterLinking(repo, meta, func(known [][]byte) error {
+	return p.afterLinking(repo, meta, false, func(known [][]byte) error {
 		lacking, err := p.store.Lacks(repo, meta.StorageId, meta.Format, ids)
 		if err != nil || len(lacking) == 0 {
 			return err
@@ -118,7 +152,8 @@ func (p *peers) Inherit(nodes []string, repo string, meta *pb.Meta, ids [][]byte
 		err = errors.New("no relative has the objects")
 		for i := 0; i < len(nodes) && err != nil; i++ {
 			err = streams.Call(p.ctx, p.streams, nodes[i], streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
-				c := copying{peers: p, stub: stub, repo: repo, storageID: meta.StorageId, format: meta.Format, linked: known}
+				c := p.copying(stub, repo, meta.StorageId, meta.Format)
+				c.linked = known
 				return c.copyObjects(ctx, ids)
 			})
 		}

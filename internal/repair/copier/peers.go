@@ -4,7 +4,7 @@ package copier
 import (
 	"context"
 	"errors"
-	"time"
+	"io"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -32,8 +32,10 @@ type peers struct {
 }
 
 // Peers returns the means to copy into a node's store. Closing c ends its copies.
-func Peers(c *streams.Client, into *store.Store) replica.Peers {
-	return &peers{c, c.Context(), into, sliceBytes, windowBytes, &families{awaited: map[string]time.Time{}, copying: map[string]*wholeCopy{}}}
+func Peers(c *streams.Client, into *store.Store) replica.Peers { return newPeers(c, into) }
+
+func newPeers(c *streams.Client, into *store.Store) *peers {
+	return &peers{c, c.Context(), into, sliceBytes, windowBytes, newFamilies()}
 }
 
 // CopyPack goes on from where an earlier copy was cut off. Every node has the pack as the client sent it.
@@ -68,8 +70,7 @@ func (p *peers) CopyObjects(node, repo string, storageID uint64, ids [][]byte) e
 		format = pb.ObjectFormat_SHA256
 	}
 	return streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
-		c := copying{peers: p, stub: stub, repo: repo, storageID: storageID, format: format}
-		return c.copyObjects(ctx, ids)
+		return p.copying(stub, repo, storageID, format).copyObjects(ctx, ids)
 	})
 }
 
@@ -97,23 +98,30 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		}
 		// Only now that a sound copy is at hand.
 		if mine.GetDiverged() {
-			if err := p.store.QuarantineDamaged(ctx, repo); err != nil {
+			done := p.families.work(repo)
+			err := p.store.QuarantineDamaged(ctx, repo)
+			done()
+			if err != nil {
 				return err
 			}
 		}
 		meta := snapshot.State.GetMeta()
-		c := copying{peers: p, stub: stub, repo: repo, storageID: meta.GetStorageId(), format: meta.GetFormat()}
-		c.purging = bringsPurge(mine.GetState().GetMeta(), meta)
-		if !c.purging && !mine.GetDiverged() && len(snapshot.Refs) > 0 && !p.store.Writable() {
+		c, purging := p.copying(stub, repo, meta.GetStorageId(), meta.GetFormat()), bringsPurge(mine.GetState().GetMeta(), meta)
+		if purging {
+			c.importPack = func(ctx context.Context, data io.Reader) error {
+				return p.store.ImportForPurge(ctx, repo, c.storageID, c.format, data)
+			}
+		} else if !mine.GetDiverged() && len(snapshot.Refs) > 0 && !p.store.Writable() {
 			return store.ErrFull // This spares the source the packing.
 		}
+		ownHistory := mine.GetDiverged() && mine.GetState().GetMeta().GetStorageId() != 0 && !purging // A purge ends what earlier entries keep.
 		fresh := mine.GetDiverged() || mine.GetState().GetMeta().GetStorageId() != c.storageID
 		if !protocol.IsFork(meta) || !fresh || len(snapshot.Refs) == 0 {
-			return c.copySnapshot(ctx, snapshot)
+			return c.copySnapshot(ctx, snapshot, ownHistory)
 		}
-		return p.afterLinking(repo, meta, func(known [][]byte) error {
+		return p.afterLinking(repo, meta, mine.GetDiverged(), func(known [][]byte) error {
 			c.linked = known
-			return c.copySnapshot(ctx, snapshot)
+			return c.copySnapshot(ctx, snapshot, ownHistory)
 		})
 	})
 	if err != nil {

@@ -53,7 +53,7 @@ func (s *Service) Plan(ctx context.Context, request *copierpb.ObjectsRequest) (*
 
 // milestones walks what wants reach and haves do not, oldest first.
 func milestones(ctx context.Context, view *store.View, wants, haves [][]byte) (items []*copierpb.Milestone, err error) {
-	dir, err := view.GitDir()
+	dir, err := view.GitDirOfObjects()
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/repair/copier/copierpb"
+	"quorate/internal/store"
 )
 
 const (
@@ -29,6 +30,9 @@ var errLongStep = errors.New("a step did not copy all its objects")
 // the paths that changed, so the copy outruns a storm of pushes. What it leaves is for copyObjects.
 func (c *copying) copySteps(ctx context.Context, entries []*pb.Entry) error {
 	tips, err := c.tips()
+	if err == nil {
+		tips, err = c.holds(tips) // The objects of a damaged replica have been set aside.
+	}
 	if err != nil {
 		return err
 	}
@@ -45,10 +49,10 @@ func (c *copying) copySteps(ctx context.Context, entries []*pb.Entry) error {
 			return c.copyStep(ctx, step, earlier, stored)
 		})
 	}
-	if err := group.Wait(); !errors.Is(err, errLongStep) {
+	if err := group.Wait(); errors.Is(err, git.ErrDamaged) || errors.Is(err, store.ErrFull) {
 		return err
 	}
-	return nil
+	return nil // Steps only save time, so after any other failure copyObjects has its try.
 }
 
 func (c *copying) copyStep(ctx context.Context, step *copierpb.ObjectsRequest, earlier <-chan bool, stored chan<- bool) (err error) {

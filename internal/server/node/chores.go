@@ -10,6 +10,8 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/router"
+	"quorate/internal/repair/copier"
+	"quorate/internal/transport/streams"
 	"quorate/internal/wake"
 )
 
@@ -30,6 +32,9 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*pb.Co
 		n.mapChanged.add(group)
 	}
 	cluster := router.Block(n.clientLoop, set.Client)
+	peers := streams.NewClient(streams.ClientOptions{TLS: n.tls, Address: n.control.Address})
+	defer peers.Close()
+	copier.MendGaps(peers, n.store, n.otherReplicas)
 	var chores sync.WaitGroup
 	chores.Go(func() { n.mapChanged.drain(ctx, set.MapChanged) })
 	chores.Go(func() {
@@ -113,6 +118,12 @@ func (n *node) turn(repo string) (index, replicas int) {
 	cluster := n.control.Map()
 	nodes := protocol.NodesOf(cluster.Config(cluster.Group(repo)))
 	return max(slices.Index(nodes, n.cfg.Name), 0), max(len(nodes), 1)
+}
+
+// otherReplicas returns the other nodes that hold a repository.
+func (n *node) otherReplicas(repo string) []string {
+	cluster := n.control.Map()
+	return slices.DeleteFunc(protocol.NodesOf(cluster.Config(cluster.Group(repo))), func(node string) bool { return node == n.cfg.Name })
 }
 
 // memberDown reports whether a node that shares a group with this one is down.

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 )
@@ -30,8 +31,8 @@ type Donor struct {
 
 // Link gives a fork the objects of a relative, on meta's storage id, which need not be the published
 // one. It reports whether there was such a relative, and returns commits that the fork then has.
-func (f *Forks) Link(repo string, meta *pb.Meta) (linked bool, commits [][]byte, err error) {
-	from, err := f.DonorFor(repo, meta)
+func (f *Forks) Link(repo string, meta *pb.Meta, damaged bool) (linked bool, commits [][]byte, err error) {
+	from, err := f.DonorFor(repo, meta, damaged)
 	if from == nil {
 		return false, nil, err
 	}
@@ -60,6 +61,10 @@ func (d *Donor) LinkInto(set *objects.Set, storageID uint64, present []objects.P
 			p.Origin, p.OriginName = origin, originName
 			made = append(made, p)
 		}
+		d.forks.blames(d, sourceOf(d).Explain(pack.AsDamage(err)))
+		if errors.Is(err, git.ErrDamaged) { // It must not pass for the fork's.
+			return maintenance.ErrOvertaken
+		}
 		return err
 	}
 	published := d.Published()
@@ -74,18 +79,40 @@ func (d *Donor) LinkInto(set *objects.Set, storageID uint64, present []objects.P
 	}
 	if published.Where(objects.Pack.Thin).Size().Objects > 0 {
 		err := add(d.Name(), "", d.CopyThin)
-		if errors.Is(err, git.ErrDamaged) { // It is the donor's damage, and not the fork's.
-			d.forks.core.Unsound(d.Name())
-			err = maintenance.ErrOvertaken
-		}
 		return made, err
 	}
 	return made, nil
 }
 
-// DonorFor returns the relative whose packs a new fork should link to, or nil.
-func (f *Forks) DonorFor(repo string, meta *pb.Meta) (*Donor, error) {
-	return f.donorFor(repo, meta, func(Replica) (bool, error) { return true, nil })
+// blames reports whether the error of reading a donor shows damage. That is the donor's and not the fork's, and it is told.
+func (f *Forks) blames(donor Replica, err error) bool {
+	damaged := errors.Is(err, git.ErrDamaged)
+	if damaged {
+		f.core.Unsound(donor.Name())
+	}
+	return damaged
+}
+
+// SuspectOrigin has the repository that one of a fork's packs came from repaired, if it still has those files and they are damaged.
+func (f *Forks) SuspectOrigin(set objects.Set, p objects.Pack) {
+	if shared, _ := f.isListedByOrigin(p); shared && errors.Is(set.Only(p).VerifyFiles(), git.ErrDamaged) { // Or its scrub finds out.
+		f.core.Unsound(p.Origin)
+	}
+}
+
+// DonorFor returns the relative whose packs a fork should link to, or nil. For a fork that may
+// have been damaged it checks the relative's files, as they may be the very ones that the fork had.
+func (f *Forks) DonorFor(repo string, meta *pb.Meta, damaged bool) (*Donor, error) {
+	return f.donorFor(repo, meta, func(r Replica) (bool, error) {
+		if !damaged {
+			return true, nil
+		}
+		err := r.Published().VerifyFiles()
+		if f.blames(r, err) {
+			return false, nil
+		}
+		return err == nil, err
+	})
 }
 
 func (f *Forks) donorFor(repo string, meta *pb.Meta, suits func(Replica) (bool, error)) (*Donor, error) {

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// A repair is failing once every attempt has failed for failingAfter, which outlasts a peer's restart. It is logged once in failingLogGap.
+	failingAfter, failingLogGap = 15 * time.Second, time.Minute
+)
+
+// setbacks is what an operator is told of a repair's attempts since the last that helped.
+type setbacks struct {
+	since, loggedAt time.Time
+	// cause is why the last snapshot failed, if one was tried.
+	cause error
+}
+
+// noteSetback takes note of an attempt that did not help.
+func (p *repo) noteSetback(source string) {
+	s, now := &p.repair.setbacks, p.env.Now()
+	if s.since.IsZero() {
+		s.since = now
+	}
+	if !p.isFailing() || now.Sub(s.loggedAt) < failingLogGap {
+		return
+	}
+	s.loggedAt = now
+	cause := "no peer has supplied the entries"
+	if s.cause != nil {
+		cause = s.cause.Error()
+	}
+	p.replica.Log.Warn("repair keeps failing", "repo", p.name, "for", now.Sub(s.since).Round(time.Second), "source", source, "error", cause)
+}
+
+func (p *repo) isFailing() bool {
+	since := p.repair.setbacks.since
+	return !since.IsZero() && p.env.Now().Sub(since) >= failingAfter
+}
+
+// FailingRepairs returns, in order, the repositories whose repair keeps failing.
+func (r *Replica) FailingRepairs() []string {
+	names := slices.DeleteFunc(slices.AppendSeq(r.repairs.Names(), maps.Keys(r.watched)), func(name string) bool {
+		p := r.repos[name]
+		return !p.isFailing() || !p.group.member()
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -1,0 +1,12 @@
+# A damaged replica that was one push behind was never repaired
+
+State: fixed. Found by the independent test of storage.
+
+After one flipped bit in a busy repository, every snapshot failed with `missing necessary object`, logged only at DEBUG. The copy by steps named the
+replica's references as what it had, just after their objects had been set aside, and its error ended the attempt before the whole copy.
+
+The steps now name only what is held. Beyond that one cause, a failed step falls through to the whole copy, and a copy that finds something missing
+below its haves is made again with none. A repair whose attempts have all failed for 15 s is logged as a warning and named by `status`.
+
+Tests: `TestAReplicaThatIsDamagedAndBehindIsRepaired`, `TestARepairThatKeepsFailingIsLoggedAndShown`, and the seeded
+`TestAnyDamageToOneNodesFilesEndsCurrentAndSoundWithItsHistory`. That one damages the files under `packs/`, and not the log or the database.
