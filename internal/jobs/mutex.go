@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"quorate/internal/loop"
 )
 
 // Mutex is a lock that a job may hold across its pauses. While anybody waits for it, the holder is not paused.
@@ -18,7 +20,7 @@ type Mutex struct {
 // Lock takes the lock for the job of ctx, if there is one.
 func (m *Mutex) Lock(ctx context.Context) {
 	m.waiters.Add(1)
-	m.mu.Lock()
+	loop.Lock(&m.mu)
 	m.waiters.Add(-1)
 	if j := jobOf(ctx); j != nil {
 		j.scheduler.mu.Lock()

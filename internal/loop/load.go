@@ -35,6 +35,8 @@ type load struct {
 	delay, takenAt time.Duration
 	// backlog is as of backlogAt.
 	backlog, backlogAt atomic.Int64
+	// measuredAt is when the queue was last looked at.
+	measuredAt time.Duration
 
 	// used is the process's processor time at usedAt.
 	used, usedAt time.Duration
@@ -65,13 +67,18 @@ func (l *load) backlogAsOf(at time.Duration) time.Duration {
 	return peak / 1024 * (1024 * max(window-max(at-time.Duration(l.backlogAt.Load()), 0), 0) / window)
 }
 
+func (l *load) noteBacklog(at, wait time.Duration) {
+	l.backlog.Store(int64(max(wait, l.backlogAsOf(at))))
+	l.backlogAt.Store(int64(at))
+}
+
 func (s *scheduler) measure(at time.Duration) {
 	l := &s.load
-	if at-time.Duration(l.backlogAt.Load()) < backlogGap {
+	if at-l.measuredAt < backlogGap {
 		return
 	}
-	l.backlog.Store(int64(max(at-s.queue.oldest(at), l.backlogAsOf(at))))
-	l.backlogAt.Store(int64(at))
+	l.measuredAt = at
+	l.noteBacklog(at, at-s.queue.oldest(at))
 	s.queue.forget(at)
 	if at-l.processorsAt >= window {
 		s.countProcessors(at)
@@ -86,7 +93,6 @@ func (s *scheduler) measure(at time.Duration) {
 func (s *scheduler) countProcessors(at time.Duration) {
 	l := &s.load
 	l.processors, l.processorsAt = runtime.GOMAXPROCS(0), at
-	s.queue.maxDetached = 2 * l.processors
 }
 
 // countRunners lets the runners follow the processors that the process really gets. Where it shares them with

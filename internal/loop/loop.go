@@ -7,6 +7,7 @@
 //
 //	loop.go      the runners
 //	queue.go     which task runs next
+//	compute.go   how much long work an account may have running
 //	load.go      how long tasks wait, and how many runners there may be
 //	task.go      tasks, and the Signal that they wait for
 //	poller.go    waiting for sockets and timers
@@ -15,7 +16,8 @@
 //	conn.go      connections
 //
 // A task is ordinary blocking code, and may run beside others, so it needs the usual locks. It waits for a Signal or a
-// Conn at no cost. Before it waits for anything else, such as a disk or a channel, or works for long, it calls Detach.
+// Conn at no cost. Before it waits for anything else, such as a disk or a channel, it calls Detach.
+// Before it works for long, it calls Compute.
 //
 // Invariants:
 //   - Some runner is always polling, running a task that has not detached, or about to start.
@@ -115,20 +117,24 @@ func Charge(account string) {
 	}
 }
 
-// Detach lets the calling task block, or work for long: the other tasks go on without its runner.
-// It lasts until the task next waits for a Signal or a Conn. Outside a task it does nothing.
+// Detach lets the calling task block: the other tasks go on without its runner, and its account is not charged for the time.
+// It lasts until the task next waits for a Signal or a Conn. It never waits itself. Outside a task it does nothing.
 func Detach() {
 	if t := current(); t != nil {
-		t.moves.Add(1)
-		s := &shared
-		s.mu.Lock()
-		if s.release(t.runner) {
-			detached.Inc()
-			s.countDetached(t)
-			s.ensureRunner()
-		}
-		s.unlock()
+		t.detach()
 	}
+}
+
+func (t *task) detach() {
+	t.stopWork()
+	t.moves.Add(1)
+	s := &shared
+	s.mu.Lock()
+	if t.detached = true; s.release(t.runner) {
+		detached.Inc()
+		s.ensureRunner()
+	}
+	s.unlock()
 }
 
 // The methods below need mu.
@@ -161,14 +167,6 @@ func (s *scheduler) release(r *runner) bool {
 		s.running = slices.Delete(s.running, i, i+1)
 	}
 	return i >= 0
-}
-
-// countDetached notes that a running task has left the loop.
-func (s *scheduler) countDetached(t *task) {
-	if t.account != "" {
-		t.detachedFrom = s.queue.account(t.account)
-		t.detachedFrom.detached++
-	}
 }
 
 // ensureRunner sees to it that the queue and the sockets are served.
@@ -229,10 +227,8 @@ func (s *scheduler) run() {
 // runNext runs the first task of the queue until it ends or waits. It releases mu meanwhile.
 func (s *scheduler) runNext(r *runner, at time.Duration) {
 	t := s.queue.pop(at)
-	if t == nil {
-		return
-	}
-	t.state, t.runner, t.begun, r.task = running, r, true, t
+	t.state, t.runner, r.task = running, r, t
+	t.workingSince, t.worked, t.detached = at, 0, false
 	t.moves.Add(1)
 	s.running = append(s.running, r)
 	waited, l := at-t.readyAt, &s.load
@@ -243,20 +239,18 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 	s.due.watchdog = s.watchdog.postpone(at)
 	s.unlock()
 	t.resume()
+	t.stopWork()
 	s.mu.Lock()
 	s.release(r)
-	s.endTurn(t, at)
+	s.endTurn(t)
 }
 
-// endTurn charges for the turn of a task that began at a time, and has now ended or waits.
-func (s *scheduler) endTurn(t *task, at time.Duration) {
-	if name := cmp.Or(t.account, t.nextAccount); t.detachedFrom != nil {
-		s.queue.charge(name, now()-at)
-		s.queue.reattach(t.detachedFrom)
-	} else if s.queue.len() > 0 {
-		s.queue.charge(name, now()-at)
+// endTurn charges for the turn of a task that has now ended or waits.
+func (s *scheduler) endTurn(t *task) {
+	if t.detached || s.queue.len() > 0 {
+		s.queue.charge(cmp.Or(t.account, t.nextAccount), t.worked)
 	}
-	t.account, t.detachedFrom = t.nextAccount, nil
+	t.account = t.nextAccount
 	switch {
 	case t.fn == nil:
 		s.retire(t)

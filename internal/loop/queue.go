@@ -47,10 +47,7 @@ type queue struct {
 	// lightShare is the light accounts' part of the recent tasks that had an account. The last of theirs ran at lightAt.
 	lightShare float64
 	lightAt    time.Duration
-	// size leaves out the tasks that are held.
-	size int
-	// maxDetached bounds an account's tasks that have left the loop, as each of those takes a thread and memory.
-	maxDetached int
+	size       int
 }
 
 type account struct {
@@ -59,9 +56,8 @@ type account struct {
 	place minheap.Place
 	// inHandshakes is set while that ring has one of its tasks.
 	inHandshakes bool
-	// held has the tasks that may not start until fewer are detached.
-	held     ring
-	detached int
+	// leases has an item for each task that may work for long now. It is nil until one has asked.
+	leases chan struct{}
 }
 
 func (q *queue) len() int { return q.size }
@@ -108,22 +104,9 @@ func (q *queue) pushIfHeavy(t *task) bool {
 	return true
 }
 
-// pop returns the task that is to run next, or nil if all that were queued are now held.
+// pop returns the task that is to run next. There must be one.
 func (q *queue) pop(at time.Duration) *task {
-	for q.size > 0 {
-		t := q.next(at)
-		q.size--
-		a := q.accounts[t.account]
-		// One that has begun is never held, as those that are detached may be waiting for it.
-		if a == nil || a.detached < q.maxDetached || t.begun {
-			return t
-		}
-		a.held.push(t)
-	}
-	return nil
-}
-
-func (q *queue) next(at time.Duration) *task {
+	q.size--
 	for q.light.size > 0 && q.pushIfHeavy(q.light.peek()) { // Its account has grown heavy since it came.
 		q.light.pop()
 	}
@@ -184,15 +167,6 @@ func (q *queue) charge(name string, took time.Duration) {
 	}
 }
 
-// reattach follows the end of a turn in which one of an account's tasks was detached.
-func (q *queue) reattach(a *account) {
-	a.detached--
-	// All go back, as the first may end without detaching.
-	for a.held.size > 0 && a.detached <= q.maxDetached/2 {
-		q.push(a.held.pop())
-	}
-}
-
 // forget halves each account's use when that is due, and drops the accounts that have nothing left to tell.
 func (q *queue) forget(at time.Duration) {
 	halvings := (at - q.halvedAt) / halfLife
@@ -204,7 +178,7 @@ func (q *queue) forget(at time.Duration) {
 		a.used >>= halvings
 		if a.place.InHeap() {
 			q.heavy.Set(&a.place, a, a.used)
-		} else if a.used < heavyUse/8 && a.detached == 0 && !a.inHandshakes {
+		} else if a.used < heavyUse/8 && len(a.leases) == 0 && !a.inHandshakes {
 			delete(q.accounts, name)
 		}
 	}

@@ -14,7 +14,7 @@ type testQueue struct {
 }
 
 func newTestQueue() *testQueue {
-	return &testQueue{queue: queue{accounts: map[string]*account{}, maxDetached: 4}}
+	return &testQueue{queue: queue{accounts: map[string]*account{}}}
 }
 
 func (q *testQueue) add(account string, count int) {
@@ -85,22 +85,6 @@ func TestAHeavyAccountIsNotStarvedByLightOnes(t *testing.T) {
 	require.Equal(t, "heavy", q.pop(q.at).account)
 	q.forget(time.Minute)
 	require.Empty(t, q.accounts)
-}
-
-func TestAnAccountWithManyDetachedTasksStartsNoMore(t *testing.T) {
-	q := newTestQueue()
-	a := q.account("long")
-	a.detached = q.maxDetached
-	q.add("long", 3)
-	q.push(&task{account: "long", begun: true})
-	q.add("other", 1)
-	require.True(t, q.pop(q.at).begun)
-	require.Equal(t, "other", q.pop(q.at).account)
-	require.Nil(t, q.pop(q.at))
-	for a.detached > 0 {
-		q.reattach(a)
-	}
-	require.Equal(t, map[string]int{"long": 3}, q.run(3, nil))
 }
 
 func TestHandshakesGetAThirdOfTheTimeByAddressAndMakeNoBacklog(t *testing.T) {

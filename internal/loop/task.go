@@ -32,15 +32,16 @@ type task struct {
 	fn      func()
 	state   taskState
 	readyAt time.Duration
-	// begun is set once fn has had a turn.
-	begun bool
-	// account is "" if it has none. DetachedFrom is that account while the task is detached.
-	account      string
-	detachedFrom *account
-	runner       *runner
-	// nextAccount is the task's own during a turn.
-	nextAccount string
-	// moves counts its turns on a runner, and its calls of Detach.
+	// account is "" if it has none.
+	account string
+	// detached is set once it has left the loop in this turn.
+	detached bool
+	runner   *runner
+	// The next four are the task's own during a turn. Worked leaves out its waits, and the time since workingSince, unless that is zero.
+	nextAccount          string
+	worked, workingSince time.Duration
+	lease                lease
+	// moves counts its turns on a runner, and the times that it has detached.
 	moves atomic.Uint64
 	// goroutine is the coroutine's id.
 	goroutine atomic.Int64
@@ -83,7 +84,7 @@ func (s *scheduler) newTask(account string, fn func()) (t *task) {
 	} else {
 		t = &task{}
 	}
-	t.fn, t.begun, t.account, t.nextAccount = fn, false, account, account
+	t.fn, t.account, t.nextAccount = fn, account, account
 	return t
 }
 

@@ -102,7 +102,7 @@ func (s *scheduler) detachAll() (stalled []stall) {
 	for _, r := range s.running {
 		if r.task != nil {
 			stalled = append(stalled, stall{r.task, r.task.moves.Load()})
-			s.countDetached(r.task)
+			r.task.detached = true
 		}
 	}
 	s.running, s.watchdog.expiresAt = nil, never

@@ -17,7 +17,7 @@ import (
 
 // Browse implements replica.View.
 func (v *View) Browse(question *pb.Browse) (*pb.Browsed, error) {
-	loop.Detach()
+	loop.Compute()
 	repo := v.browsable(question.SeeHidden)
 	if question.Push != "" {
 		if err := v.addPush(repo, question.Push, true); err != nil {

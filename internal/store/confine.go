@@ -80,7 +80,7 @@ func (v *View) Foreign(result replica.Checked) ([][]byte, error) {
 
 // CheckFork implements replica.View.
 func (v *View) CheckFork(push *pb.Push, meta *pb.Meta) (replica.Checked, error) {
-	loop.Detach()
+	loop.Compute()
 	if err := v.s.admit(v.state, push); err != nil {
 		return nil, err
 	}

@@ -81,7 +81,7 @@ func (s *countedSource) forced(from, to git.ID) pb.Forced {
 	if s.reads >= forcedReads || len(to.Bytes()) != s.Format().Size() { // The name may have been purged, and made anew in another format.
 		return pb.Forced_FORCED_UNKNOWN
 	}
-	loop.Detach()
+	loop.Compute()
 	kind, err := s.Kind(to)
 	forward := false
 	if err == nil && kind == git.Commit {

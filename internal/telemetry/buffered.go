@@ -1,101 +1,125 @@
 package telemetry
 
 import (
-	"log/slog"
+	"io"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"quorate/internal/config"
-	"quorate/internal/loop"
 )
+
+// A process has one log, and logging never waits for it. So any code may log, on the event loop and under any lock.
 
 const (
-	flushAfter       = 50 * time.Millisecond
+	// batchGap is how long the lines given to Later wait for others.
+	batchGap         = 50 * time.Millisecond
 	maxBufferedBytes = 4 << 20
-	// lineBytes is about what a line takes that has yet to be made.
-	lineBytes = 256
+	// flushTimeout keeps a stalled log from holding up the end of the process.
+	flushTimeout = 2 * time.Second
 )
 
-var droppedLines = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "quorate_log_dropped_lines_total", Help: "Lines left out of the log because it could not keep up.",
-})
-
-// Buffered is a log for a hot path: it writes in batches, and drops lines rather than wait for a stalled disk.
-type Buffered struct {
-	Logger *slog.Logger
-
-	mu       sync.Mutex
-	pending  []byte
-	deferred []Line
-	// due is set from when the timer is until the batch has been taken.
-	due   bool
-	timer *loop.Timer
-
-	flushing sync.Mutex
-	spare    []byte
-}
+var (
+	droppedLines = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "quorate_log_dropped_lines_total", Help: "Lines left out of the log because it could not keep up.",
+	})
+	stderr   = &buffered{to: os.Stderr}
+	deferred batch
+)
 
 // Line is something that can log itself.
 type Line interface{ Log() }
 
-// NewBuffered returns a log, which must be flushed before the process exits.
-func NewBuffered(p *config.Process) *Buffered {
-	b := &Buffered{}
-	b.Logger, b.timer = newLogger(p, b), loop.NewTimer(func() { go b.Flush() })
-	return b
+// Later has a line logged with the next batch. Made together, lines take a third of the time, and no request waits for that.
+func Later(line Line) { deferred.add(line) }
+
+// Flush returns once all that has been logged is written, or the log has proved to be stalled.
+func Flush() {
+	deferred.log()
+	stderr.flush(flushTimeout)
 }
 
-// Later has a line logged with the next batch. Made together, lines take a third of the time, and no request waits for that.
-func (b *Buffered) Later(line Line) {
+// Exit ends the process as failed, once the line that says why is written.
+func Exit() {
+	Flush()
+	os.Exit(1)
+}
+
+// batch holds lines for at most batchGap, even while the log is stalled. They keep their requests in memory.
+type batch struct {
+	mu    sync.Mutex
+	lines []Line
+	// logging keeps batches in order.
+	logging sync.Mutex
+}
+
+func (b *batch) add(line Line) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.hasRoom() {
-		b.deferred = append(b.deferred, line)
+	if b.lines = append(b.lines, line); len(b.lines) == 1 {
+		time.AfterFunc(batchGap, b.log)
 	}
 }
 
-func (b *Buffered) Write(line []byte) (int, error) {
+func (b *batch) log() {
+	b.logging.Lock()
+	defer b.logging.Unlock()
+	b.mu.Lock()
+	lines := b.lines
+	b.lines = make([]Line, 0, len(lines))
+	b.mu.Unlock()
+	for _, line := range lines {
+		line.Log()
+	}
+}
+
+// buffered passes lines on from a goroutine, and drops them rather than wait.
+type buffered struct {
+	to io.Writer
+
+	mu      sync.Mutex
+	pending []byte
+	// drained is nil unless the goroutine runs, and is closed as that ends.
+	drained chan struct{}
+}
+
+func (b *buffered) Write(line []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.hasRoom() {
-		b.pending = append(b.pending, line...)
+	if len(b.pending) >= maxBufferedBytes {
+		droppedLines.Inc()
+		return len(line), nil
+	}
+	b.pending = append(b.pending, line...)
+	if b.drained == nil {
+		b.drained = make(chan struct{})
+		go b.drain()
 	}
 	return len(line), nil
 }
 
-// hasRoom comes before a line is added, and counts it as dropped if there is none. It needs mu.
-func (b *Buffered) hasRoom() bool {
-	if !b.due {
-		b.due = true
-		b.timer.Reset(flushAfter)
+func (b *buffered) drain() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for lines := []byte(nil); len(b.pending) > 0; {
+		lines, b.pending = b.pending, lines[:0]
+		b.mu.Unlock()
+		_, _ = b.to.Write(lines) // There is nowhere to report a failure.
+		b.mu.Lock()
 	}
-	full := len(b.pending)+len(b.deferred)*lineBytes >= maxBufferedBytes
-	if full {
-		droppedLines.Inc()
-	}
-	return !full
+	close(b.drained)
+	b.drained = nil
 }
 
-// Flush writes what is waiting.
-func (b *Buffered) Flush() {
-	b.flushing.Lock()
-	defer b.flushing.Unlock()
+func (b *buffered) flush(timeout time.Duration) {
 	b.mu.Lock()
-	deferred := b.deferred
-	b.deferred = make([]Line, 0, len(deferred))
+	drained := b.drained
 	b.mu.Unlock()
-	for _, line := range deferred {
-		line.Log()
+	if drained != nil {
+		select {
+		case <-drained:
+		case <-time.After(timeout):
+		}
 	}
-	b.mu.Lock()
-	b.pending, b.spare = b.spare[:0], b.pending
-	if b.due = len(b.deferred) > 0; b.due {
-		b.timer.Reset(flushAfter)
-	}
-	b.mu.Unlock()
-	_, _ = os.Stderr.Write(b.spare)
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"os"
 	"runtime/debug"
 	"time"
 
@@ -33,9 +32,10 @@ func Version() string {
 	return "(devel)"
 }
 
-// Start sets slog's default logger, and serves metrics and profiles until stop is called.
+// Start sets slog's default logger, which never waits, and serves metrics and profiles until stop is called.
+// Stop also flushes the log.
 func Start(p *config.Process, role string) (stop func(), _ error) {
-	slog.SetDefault(newLogger(p, os.Stderr))
+	slog.SetDefault(newLogger(p, stderr))
 	buildInfo.WithLabelValues(p.Name, role, Version()).Set(1)
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorate_certificate_expiry_timestamp_seconds", Help: "When the process's certificate file expires. 0 if it cannot be read.",
@@ -47,7 +47,7 @@ func Start(p *config.Process, role string) (stop func(), _ error) {
 		return float64(pair.Leaf.NotAfter.Unix())
 	})
 	if p.Metrics == "" {
-		return func() {}, nil
+		return Flush, nil
 	}
 	listener, err := net.Listen("tcp", p.Metrics)
 	if err != nil {
@@ -55,7 +55,10 @@ func Start(p *config.Process, role string) (stop func(), _ error) {
 	}
 	server := &http.Server{Handler: routes(), ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }()
-	return func() { listener.Close() }, nil
+	return func() {
+		listener.Close()
+		Flush()
+	}, nil
 }
 
 func newLogger(p *config.Process, to io.Writer) *slog.Logger {

@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -97,6 +99,7 @@ func (l *Loop) runPosted() {
 // runAndUnlock runs the posted events, and then last.
 func (l *Loop) runAndUnlock(last event) {
 	defer l.running.Unlock()
+	defer endOnPanic()
 	if l.hasPosted.Load() {
 		l.postedMu.Lock()
 		events := l.posted
@@ -111,6 +114,17 @@ func (l *Loop) runAndUnlock(last event) {
 	}
 	l.run(last)
 }
+
+// endOnPanic ends the process if an event panics. The caller may be any request, whose own recovery would
+// hide that the state is half changed, and that the calls of the other posted events will never be answered.
+func endOnPanic() {
+	if cause := recover(); cause != nil {
+		report := fmt.Sprintf("%v\n\nin an event:\n%s", cause, debug.Stack())
+		go panic(report)
+		select {}
+	}
+}
+
 func (l *Loop) run(e event) {
 	switch {
 	case !l.stopped:

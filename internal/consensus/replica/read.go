@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxReads bounds the reads being served.
-	maxReads = 1024
+	// maxReads bounds the reads being served. One repository may have maxRepoReads of them, and leaves the rest to its neighbours.
+	maxReads, maxRepoReads = 1024, 256
 	// A page of entries ends once it is this large.
 	maxPageBytes = 4 << 20
 )
@@ -90,13 +90,15 @@ func (p *repo) serve(read *pb.Read, done func(*pb.Reading, pb.Why)) {
 	case read.What == nil || unchanged:
 		done(&pb.Reading{State: p.row.State, Delta: unchanged}, pb.Why_WHY_NONE)
 		return
-	case p.replica.reads >= maxReads:
+	case p.replica.reads >= maxReads || p.reads >= maxRepoReads:
 		done(nil, pb.Why_BUSY)
 		return
 	}
 	p.replica.reads++
+	p.reads++
 	look(p, func(v View) (*pb.Reading, error) { return serveFrom(v, read) }, func(reading *pb.Reading, err error) {
 		p.replica.reads--
+		p.reads--
 		switch {
 		case errors.Is(err, ErrTrimmed):
 			done(nil, pb.Why_TRIMMED)

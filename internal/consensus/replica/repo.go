@@ -52,6 +52,8 @@ type repo struct {
 	runs     map[string]*run
 	runBytes int
 	waiters  []waiter
+	// reads counts those being served.
+	reads int
 	// busy is set while the one write, replay or copy is in progress.
 	busy bool
 	// pausedUntil holds back the next of those after a failure.

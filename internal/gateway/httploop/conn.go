@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -52,7 +53,7 @@ func (c *conn) serve() {
 		if cause := recover(); cause != nil {
 			c.socket.Close()
 			if cause != http.ErrAbortHandler { //nolint:errorlint // It is never wrapped.
-				warn("a request ended in a panic", "remote", c.remote, "panic", cause, "stack", string(debug.Stack()))
+				slog.Warn("a request ended in a panic", "remote", c.remote, "panic", cause, "stack", string(debug.Stack()))
 			}
 		}
 	}()
@@ -65,7 +66,7 @@ func (c *conn) serve() {
 	switch err := c.handshake(secure); {
 	case err != nil:
 		c.socket.Close()
-		warn("a TLS handshake failed", "remote", c.remote, "error", err)
+		slog.Warn("a TLS handshake failed", "remote", c.remote, "error", err)
 	case secure.ConnectionState().NegotiatedProtocol == "h2":
 		c.server.http2.give(secure)
 	default:

@@ -74,18 +74,13 @@ func (s *Server) accept() {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
-			warn("cannot accept a connection", "error", err)
+			slog.Warn("cannot accept a connection", "error", err)
+			loop.Detach()
 			time.Sleep(acceptRetry)
 		default:
 			s.add(newConn(s, socket.(Socket)))
 		}
 	}
-}
-
-// warn detaches the task, as the log may be on a disk.
-func warn(message string, args ...any) {
-	loop.Detach()
-	slog.Warn(message, args...)
 }
 
 func (s *Server) add(c *conn) {

@@ -62,7 +62,7 @@ func newEntry(name string, onWin func(repo, pusher string)) *entry {
 // detachFor comes before work on that many references.
 func detachFor(refs int) {
 	if refs > maxLoopRefs {
-		loop.Detach()
+		loop.Compute()
 	}
 }
 

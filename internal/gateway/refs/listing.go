@@ -38,7 +38,7 @@ func (l *Listing) add(p piece) {
 	if l.pieces == nil {
 		l.pieces = make([]piece, 0, 8)
 	} else if len(l.pieces) == maxLoopChunks {
-		loop.Detach()
+		loop.Compute()
 	}
 	if l.Offering() {
 		ref, rest := cutLine(p.text)

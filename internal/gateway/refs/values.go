@@ -48,7 +48,7 @@ func (v *View) HasValues(ids [][]byte) bool {
 		}
 	}
 	if len(left) > 0 && v.root.size > maxLoopChunks*chunkBytes {
-		loop.Detach()
+		loop.Compute()
 	}
 	v.root.chunks("", pastAll, func(chunk *node, _ string) bool {
 		if len(left) > 0 && chunk.values().meets(&sought) {

@@ -59,8 +59,8 @@ func (w *Walk) Reset(source git.Source) {
 }
 
 func (w *Walk) keep(node Node) *Node {
-	if len(w.nodes) == longWalkNodes {
-		loop.Detach()
+	if len(w.nodes)%longWalkNodes == longWalkNodes-1 {
+		loop.Compute()
 	}
 	if len(w.block) == cap(w.block) {
 		w.block = make([]Node, 0, blockNodes)

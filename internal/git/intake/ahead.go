@@ -58,7 +58,7 @@ func (r Repo) CheckAhead(pushes []*pb.Push, packs [][]byte) *Ahead {
 		}
 	}
 	if len(checks) > 0 {
-		loop.Detach()
+		loop.Compute()
 	}
 	for range min(maxAheadWorkers, len(checks), (runtime.GOMAXPROCS(0)+1)/2) {
 		a.workers.Go(func() {

@@ -135,7 +135,7 @@ func (j *job) scan(data []byte) (err error) {
 	if len(data) < parallelAboveBytes {
 		return cmp.Or(j.checksum(data), j.scanEntries(int(count)))
 	}
-	loop.Detach()
+	loop.Compute()
 	var sum errgroup.Group
 	sum.Go(func() error { return j.checksum(data) })
 	defer func() { err = cmp.Or(sum.Wait(), err) }() // Also after a fault, as another pack may get the job.

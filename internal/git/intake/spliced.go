@@ -29,7 +29,7 @@ func (w *worker) splice(result, from, delta *base, size uint64) bool {
 
 // checkSpliced is check for what splice has made.
 func (w *worker) checkSpliced(i int32, object, from *base) (err error) {
-	loop.Detach()
+	loop.Compute()
 	hasher := w.format.NewHasher(object.kind, object.spliced.Size())
 	object.spliced.CopyTo(hasher)
 	object.id, err = hasher.Finish()

@@ -27,7 +27,7 @@ import (
 // is as it was. The files are the caller's to sync or to remove.
 func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
-	loop.Detach()
+	loop.Compute()
 	received, err := pack.Map(path)
 	if err != nil {
 		return err
@@ -153,7 +153,7 @@ func (r Repo) CheckStaged(push *pb.Push, file *pack.File, earlier *Checked) (*Ch
 }
 
 func (r Repo) checkStaged(push *pb.Push, file *pack.File, earlier *Checked) (c *Checked, err error) {
-	loop.Detach()
+	loop.Compute()
 	c, err = r.begin(push, earlier)
 	if err != nil {
 		return nil, err

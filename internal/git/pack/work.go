@@ -11,16 +11,14 @@ const (
 	deflateCost = 4
 )
 
-// Work counts the work of one goroutine on objects, and takes its task off the event loop once that is long.
+// Work counts the work of one goroutine on objects, and calls loop.Compute for each millisecond or so of it.
 type Work struct{ bytes uint64 }
 
 // Add counts an object of that size, before the work on it.
 func (w *Work) Add(bytes uint64) {
-	if w.bytes > longBytes {
-		return
-	}
 	w.bytes += stepWorkBytes + min(bytes, longBytes)
 	if w.bytes > longBytes {
-		loop.Detach()
+		w.bytes = 0
+		loop.Compute()
 	}
 }

@@ -36,8 +36,6 @@ import (
 
 // Run serves clients until ctx ends, and then lets their requests finish.
 func Run(ctx context.Context, cfg *config.Gateway) error {
-	log := telemetry.NewBuffered(&cfg.Process)
-	defer log.Flush()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
@@ -103,7 +101,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	go hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
 
 	g := assemble(options{
-		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: log.Logger, LogLater: log.Later, Tracer: tracer,
+		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer,
 		Up: up, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 	})
 	ctl.Describe(func() ([]types.Busy, string) { return g.busiest(), g.fault() })

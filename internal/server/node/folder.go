@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/store"
+	"quorate/internal/telemetry"
 	"quorate/internal/wake"
 )
 
@@ -72,7 +73,7 @@ func (p *process) guardFolder(ctx context.Context, opened fs.FileInfo) {
 	for ctx.Err() == nil {
 		if now, err := os.Stat(p.cfg.Data); err == nil && !os.SameFile(opened, now) {
 			p.log.Error("the data folder was exchanged for another while the node ran; start the node again", "folder", p.cfg.Data)
-			os.Exit(1)
+			telemetry.Exit()
 		}
 		select {
 		case <-mounted:

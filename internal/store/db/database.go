@@ -14,7 +14,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +28,7 @@ import (
 	"quorate/internal/loop"
 	"quorate/internal/memory"
 	"quorate/internal/store/wal"
+	"quorate/internal/telemetry"
 )
 
 const (
@@ -372,5 +372,5 @@ func (l pebbleLog) Errorf(format string, args ...any) { l.Warn(fmt.Sprintf(forma
 // Fatalf must not return: Pebble would go on as if nothing had failed.
 func (l pebbleLog) Fatalf(format string, args ...any) {
 	l.Error("the database cannot go on", "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
+	telemetry.Exit()
 }
