@@ -19,7 +19,7 @@ type folderFlag struct {
 type fixedFlags struct {
 	Port     int    `placeholder:"7400" help:"The first gateway's port, from which the others are counted."`
 	Groups   uint32 `placeholder:"16384" help:"How many groups the repositories are spread over. Fixed for good."`
-	Replicas int    `placeholder:"3" help:"Copies of each repository: 3 or 5. 'control set' changes it later."`
+	Replicas int    `placeholder:"3" help:"Copies of each repository, from 1 to 7. Three survive the loss of one, and five of two. 'control set' changes it later."`
 }
 
 type initCommand struct {

@@ -178,6 +178,7 @@ func (c *checker) label(key, name string) {
 // path resolves a required path against the folder of the file.
 func (c *checker) path(key string, path *string) {
 	c.require(*path != "", key, "must be set")
+	c.require(!strings.HasPrefix(*path, "~"), key, "starts with ~, which is not expanded: give the whole path, or ./~ for a folder of that name")
 	if *path != "" && !filepath.IsAbs(*path) {
 		*path = filepath.Join(c.dir, *path)
 	}

@@ -85,6 +85,7 @@ func TestMistakesNameTheirLineAndKey(t *testing.T) {
 		{config.DefaultGateway(), `listen = ":7400"`, "q.toml:11: listen: tokens would cross the network in the clear"},
 		{config.DefaultGateway(), "[https]\ncert = 'absent'\nkey = 'pem'", "q.toml:12: https.cert: open "},
 		{config.DefaultGateway(), "[ssh]\nlisten = ':22'", "q.toml: ssh.host_key: must be set"},
+		{config.DefaultGateway(), "[ssh]\nlisten = ':22'\nhost_key = '~/key'", "q.toml:13: ssh.host_key: starts with ~"},
 		{config.DefaultControl(), "groups = 0", "q.toml:11: groups: must be"},
 		{config.DefaultControl(), "groups = -1", "q.toml:11: groups: "},
 		{config.DefaultControl(), "peers.n2 = 'c2'", "q.toml:11: peers.n2: "},

@@ -36,7 +36,7 @@ func (f *Folder) Fix(local bool, want Fixed) error {
 	case want.Groups != 0 && want.Groups != have.Groups:
 		return fmt.Errorf("this cluster was made with --groups %d, which cannot change", have.Groups)
 	case want.Replicas != 0 && want.Replicas != have.Replicas:
-		return fmt.Errorf("this cluster was made with --replicas %d, which cannot change", have.Replicas)
+		return fmt.Errorf("this cluster was made with --replicas %d: to change that, use quorate control set --replicas", have.Replicas)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"quorate/internal/auth"
 	"quorate/internal/visible"
@@ -92,6 +93,11 @@ func (p *Plan) Grow(role auth.Role, machine Machine, count int) error {
 	}
 	if err := visible.Check(machine.Zone); err != nil {
 		return fmt.Errorf("the zone %q %w", machine.Zone, err)
+	}
+	inZone := func(q Process) bool { return q.Zone == machine.Zone }
+	alike := slices.IndexFunc(p.Processes, func(q Process) bool { return strings.EqualFold(q.Zone, machine.Zone) })
+	if alike >= 0 && !slices.ContainsFunc(p.Processes, inZone) {
+		return fmt.Errorf("the zones %q and %q differ only in case, and would count as two: write them alike", p.Processes[alike].Zone, machine.Zone)
 	}
 	number, here, port := len(p.Of(role)), 0, p.Port+gatewayPorts
 	for _, q := range p.Processes {
