@@ -74,7 +74,9 @@ type Store struct {
 	options Options
 	temp    string
 	// format is the version in the folder's stamp.
-	format     uint32
+	format uint32
+	// horizon is set when the store opens: it had trimmed no entry of that time or later.
+	horizon    time.Time
 	disk       *disk.Disk
 	lock       *pebble.Lock
 	db         *db.DB
@@ -185,7 +187,7 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	for _, step := range []func() error{s.loadNode, s.loadRows, s.loadChangeLog, s.loadPurges, s.loadTasks, s.loadStaged} {
+	for _, step := range []func() error{s.loadNode, s.loadHorizon, s.loadRows, s.loadChangeLog, s.loadPurges, s.loadTasks, s.loadStaged} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -275,7 +277,7 @@ func (s *Store) Start(disk uint64) error {
 		return space.AsFull(err)
 	}
 	s.boot.Store(boot)
-	if err := s.upgrade(); err != nil {
+	if err := cmp.Or(s.saveHorizon(), s.upgrade()); err != nil {
 		return space.AsFull(err)
 	}
 	if !s.options.still {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -57,10 +58,24 @@ func readEntries(ctx context.Context, c Cluster, place Place, asked *pb.ReadEntr
 	return reading.Entries, nil
 }
 
-// Retention returns how long one of a repository's replicas keeps entries, or zero if it does not say.
+// Retention returns an age below which some replica of a repository has trimmed no entry, or zero if none says.
+// A new disk vouches for little, so each replica that is well is asked.
 func Retention(ctx context.Context, c Cluster, place Place) (time.Duration, error) {
-	reading, err := c.Read(ctx, place, &pb.Read{What: &pb.Read_Entries{Entries: &pb.ReadEntries{After: place.Position}}})
-	return time.Duration(reading.GetHistoryMs()) * time.Millisecond, err
+	ask := func(place Place) (time.Duration, error) {
+		reading, err := c.Read(ctx, place, &pb.Read{What: &pb.Read_Entries{Entries: &pb.ReadEntries{After: place.Position}}})
+		return time.Duration(reading.GetHistoryMs()) * time.Millisecond, err
+	}
+	longest, err := ask(place)
+	for _, node := range place.Nodes {
+		if err != nil || slices.Contains(place.Avoid, node) {
+			continue
+		}
+		one := place
+		one.Nodes, one.Near = []string{node}, nil
+		retention, _ := ask(one) // Without it the answer is only more cautious.
+		longest = max(longest, retention)
+	}
+	return longest, err
 }
 
 // LastTrimmed returns the position after which history begins, given that the entry after gone is trimmed.

@@ -274,7 +274,9 @@ func (f *fleet) reopen(plans []*reopening) (rows []*clustermap.Row, err error) {
 			return nil, fmt.Errorf("%w: the disks of group %d have changed meanwhile; run this again", clustermap.ErrRefused, c.Group)
 		}
 		version := f.view.Successor(c, nil, nil).Version
-		rows = append(rows, clustermap.GroupRow(protocol.Reopened(c, version, plan.heirs, plan.applied)))
+		next := protocol.Reopened(c, version, plan.heirs, plan.applied)
+		next.Reopening.TimesMs = append(slices.Clone(c.GetReopening().GetTimesMs()), time.Now().UnixMilli())
+		rows = append(rows, clustermap.GroupRow(next))
 	}
 	return rows, nil
 }

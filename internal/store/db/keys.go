@@ -16,6 +16,7 @@ const (
 	RepoChangeKeys    = 'g' // length of name, name, sequence number → the position before that change
 	TrimmedChangesKey = 'h' // → feed.Trimmed
 	MarkKeys          = 'i' // a session's start time and id, page → feed.Place
+	HorizonKey        = 'k' // → StoredHorizon
 	LiveKeys          = 'l' // zone → bytes of recent objects in it, a sum
 	NameKeys          = 'n' // name → nothing
 	PromiseKeys       = 'p' // group → protocol.Epoch

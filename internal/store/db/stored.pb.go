@@ -563,6 +563,61 @@ func (x *StoredScrub) GetAfter() string {
 	return ""
 }
 
+// StoredHorizon bounds what has been trimmed, whatever `history` was set to before.
+type StoredHorizon struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The setting at the last start.
+	HistoryMs int64 `protobuf:"varint,1,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`
+	// Before that start, no entry of this time or later was trimmed.
+	KeptSinceMs   int64 `protobuf:"varint,2,opt,name=kept_since_ms,json=keptSinceMs,proto3" json:"kept_since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredHorizon) Reset() {
+	*x = StoredHorizon{}
+	mi := &file_internal_store_db_stored_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredHorizon) ProtoMessage() {}
+
+func (x *StoredHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_db_stored_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredHorizon.ProtoReflect.Descriptor instead.
+func (*StoredHorizon) Descriptor() ([]byte, []int) {
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoredHorizon) GetHistoryMs() int64 {
+	if x != nil {
+		return x.HistoryMs
+	}
+	return 0
+}
+
+func (x *StoredHorizon) GetKeptSinceMs() int64 {
+	if x != nil {
+		return x.KeptSinceMs
+	}
+	return 0
+}
+
 var File_internal_store_db_stored_proto protoreflect.FileDescriptor
 
 const file_internal_store_db_stored_proto_rawDesc = "" +
@@ -609,7 +664,11 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\tinherited\x18P \x01(\bR\tinherited\"#\n" +
 	"\vStoredScrub\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05afterB\x1bZ\x19quorate/internal/store/dbb\x06proto3"
+	"\x05after\x18\x01 \x01(\tR\x05after\"R\n" +
+	"\rStoredHorizon\x12\x1d\n" +
+	"\n" +
+	"history_ms\x18\x01 \x01(\x03R\thistoryMs\x12\"\n" +
+	"\rkept_since_ms\x18\x02 \x01(\x03R\vkeptSinceMsB\x1bZ\x19quorate/internal/store/dbb\x06proto3"
 
 var (
 	file_internal_store_db_stored_proto_rawDescOnce sync.Once
@@ -623,7 +682,7 @@ func file_internal_store_db_stored_proto_rawDescGZIP() []byte {
 	return file_internal_store_db_stored_proto_rawDescData
 }
 
-var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_store_db_stored_proto_goTypes = []any{
 	(*StoredRow)(nil),       // 0: quorate.store.db.StoredRow
 	(*StoredEntry)(nil),     // 1: quorate.store.db.StoredEntry
@@ -633,14 +692,15 @@ var file_internal_store_db_stored_proto_goTypes = []any{
 	(*StoredPacks)(nil),     // 5: quorate.store.db.StoredPacks
 	(*StoredPurge)(nil),     // 6: quorate.store.db.StoredPurge
 	(*StoredScrub)(nil),     // 7: quorate.store.db.StoredScrub
-	(*pb.Row)(nil),          // 8: quorate.protocol.Row
-	(*pb.Entry)(nil),        // 9: quorate.protocol.Entry
-	(pb.ObjectFormat)(0),    // 10: quorate.protocol.ObjectFormat
+	(*StoredHorizon)(nil),   // 8: quorate.store.db.StoredHorizon
+	(*pb.Row)(nil),          // 9: quorate.protocol.Row
+	(*pb.Entry)(nil),        // 10: quorate.protocol.Entry
+	(pb.ObjectFormat)(0),    // 11: quorate.protocol.ObjectFormat
 }
 var file_internal_store_db_stored_proto_depIdxs = []int32{
-	8,  // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
-	9,  // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
-	10, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
+	9,  // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
+	10, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
+	11, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
 	3,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
 	2,  // 4: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
 	5,  // [5:5] is the sub-list for method output_type
@@ -661,7 +721,7 @@ func file_internal_store_db_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_db_stored_proto_rawDesc), len(file_internal_store_db_stored_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -226,6 +226,24 @@ func (m *StoredScrub) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StoredHorizon) CloneVT() *StoredHorizon {
+	if m == nil {
+		return (*StoredHorizon)(nil)
+	}
+	r := new(StoredHorizon)
+	r.HistoryMs = m.HistoryMs
+	r.KeptSinceMs = m.KeptSinceMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredHorizon) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *StoredRow) EqualVT(that *StoredRow) bool {
 	if this == that {
 		return true
@@ -496,6 +514,28 @@ func (this *StoredScrub) EqualVT(that *StoredScrub) bool {
 
 func (this *StoredScrub) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredScrub)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StoredHorizon) EqualVT(that *StoredHorizon) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.HistoryMs != that.HistoryMs {
+		return false
+	}
+	if this.KeptSinceMs != that.KeptSinceMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoredHorizon) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoredHorizon)
 	if !ok {
 		return false
 	}
@@ -1056,6 +1096,49 @@ func (m *StoredScrub) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *StoredHorizon) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredHorizon) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredHorizon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptSinceMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.HistoryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *StoredRow) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1258,6 +1341,22 @@ func (m *StoredScrub) SizeVT() (n int) {
 	l = len(m.After)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StoredHorizon) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.HistoryMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryMs))
+	}
+	if m.KeptSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptSinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2528,6 +2627,95 @@ func (m *StoredScrub) UnmarshalVT(dAtA []byte) error {
 			}
 			m.After = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StoredHorizon) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StoredHorizon: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StoredHorizon: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryMs", wireType)
+			}
+			m.HistoryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptSinceMs", wireType)
+			}
+			m.KeptSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -453,7 +453,9 @@ type Reopening struct {
 	// The version of the lineage's first configuration.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The ids of the entries to apply. Any other that was recorded under an earlier version is discarded.
-	Applied       [][]byte `protobuf:"bytes,2,rep,name=applied,proto3" json:"applied,omitempty"`
+	Applied [][]byte `protobuf:"bytes,2,rep,name=applied,proto3" json:"applied,omitempty"`
+	// When each reopening of the group was made, oldest first. Earlier releases recorded none.
+	TimesMs       []int64 `protobuf:"varint,3,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *Reopening) GetVersion() uint64 {
 func (x *Reopening) GetApplied() [][]byte {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *Reopening) GetTimesMs() []int64 {
+	if x != nil {
+		return x.TimesMs
 	}
 	return nil
 }
@@ -2390,10 +2399,11 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x03(\v2\x18.quorate.protocol.MemberR\x04next\x12\x18\n" +
 	"\alineage\x18\x05 \x01(\x04R\alineage\x122\n" +
 	"\aplanned\x18\x06 \x03(\v2\x18.quorate.protocol.MemberR\aplanned\x129\n" +
-	"\treopening\x18\a \x01(\v2\x1b.quorate.protocol.ReopeningR\treopening\"?\n" +
+	"\treopening\x18\a \x01(\v2\x1b.quorate.protocol.ReopeningR\treopening\"Z\n" +
 	"\tReopening\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\aapplied\x18\x02 \x03(\fR\aapplied\"a\n" +
+	"\aapplied\x18\x02 \x03(\fR\aapplied\x12\x19\n" +
+	"\btimes_ms\x18\x03 \x03(\x03R\atimesMs\"a\n" +
 	"\x05Epoch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
