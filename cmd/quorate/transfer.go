@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"quorate/internal/api/types"
 	"quorate/internal/backup"
 	"quorate/internal/config"
 )
@@ -27,7 +29,7 @@ func (f *transferFlags) run(s *session, t *backup.Transfer, verb string, do func
 	if f.Parallel < 1 {
 		return errors.New("--parallel must be at least 1")
 	}
-	s.Transferring = true
+	s.TransferAs = cmp.Or(s.TransferAs, types.TransferAsRestore)
 	s.LimitSilence(maxSilence)
 	t.Client, t.Parallel, t.Progress = s.Client, f.Parallel, os.Stderr
 	report, err := do()
@@ -100,6 +102,7 @@ func (c *importCommand) Run(s *session) error {
 		c.Name, c.Source = "", c.Name
 	}
 	t := c.transfer()
+	s.TransferAs = types.TransferAsImport
 	return c.run(s, t, "Imported", func() (backup.Report, error) { return t.Import(s.ctx, c.Name, c.Source) })
 }
 

@@ -96,9 +96,11 @@ func (l local) hideRules(ctx context.Context) (fetch, push hideRules, _ error) {
 }
 
 // hide has the cluster hide what the source does, before any such reference arrives. It uncovers nothing.
-func (i *importer) hide(ctx context.Context, from local, all refs) error {
+// An import that is refused does so only if one has arrived before, as earlier releases did not hide them.
+func (i *importer) hide(ctx context.Context, from local, all refs, refused bool) error {
 	fetch, push, err := from.hideRules(ctx)
-	if err != nil || len(fetch)+len(push) == 0 {
+	arrived := func(ref string) bool { return i.present[ref] == all[ref] && (fetch.hides(ref) || push.hides(ref)) }
+	if err != nil || len(fetch)+len(push) == 0 || refused && !slices.ContainsFunc(all.names(), arrived) {
 		return err
 	}
 	fromFetch, fromPush := fetch.prefixes(all), push.prefixes(all)
@@ -120,6 +122,33 @@ func (i *importer) hide(ctx context.Context, from local, all refs) error {
 	}
 	i.changed = true
 	_, err = i.Client.Configure(ctx, i.name, types.Settings{Hidden: &hidden, HiddenFromFetch: &hiddenFromFetch})
+	return err
+}
+
+// hideSlices keeps slices from readers, as they hold the history of hidden references too, and of a push that may be refused.
+func (r remote) hideSlices(ctx context.Context) error {
+	return r.changeHidden(ctx, func(hidden []string) []string { return union(hidden, []string{sliceRefs}) })
+}
+
+// unhideSlices undoes that once they are gone, unless the repository hides more. Their events would then show hidden commits.
+func (r remote) unhideSlices(ctx context.Context) error {
+	return r.changeHidden(ctx, func(hidden []string) []string {
+		if slices.Equal(hidden, []string{sliceRefs}) {
+			return []string{}
+		}
+		return hidden
+	})
+}
+
+func (r remote) changeHidden(ctx context.Context, change func(fromFetch []string) []string) error {
+	there, err := r.Client.Describe(ctx, r.name, types.DescribeRepoParams{})
+	if err != nil {
+		return err
+	}
+	had := *there.Settings.HiddenFromFetch
+	if hidden := change(had); !slices.Equal(hidden, had) {
+		_, err = r.Client.Configure(ctx, r.name, types.Settings{HiddenFromFetch: &hidden})
+	}
 	return err
 }
 

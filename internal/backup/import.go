@@ -12,6 +12,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 // Import makes a repository like source, which is a URL or a path. If source
@@ -129,24 +130,24 @@ func (i *importer) mirror(ctx context.Context, from local, goal contents) error 
 		return fmt.Errorf("the source is %s, but the cluster's repository is %s", goal.format, i.format)
 	}
 	updates := i.present.changes(goal.refs)
-	if err := i.spareOthers(ctx, from, updates, goal.head); err != nil {
+	refusal := i.spareOthers(ctx, from, updates, goal.head)
+	if err := errors.Join(refusal, i.hide(ctx, from, goal.refs, refusal != nil)); err != nil {
 		return err
 	}
-	if err := i.hide(ctx, from, goal.refs); err != nil {
+	// HEAD moves first, because its branch cannot be deleted. If the source's HEAD names a branch that is to go, it comes back to that last.
+	head := cmp.Or(goal.head, i.head)
+	meanwhile := head
+	if i.present[head] != "" && goal.refs[head] == "" {
+		meanwhile = protocol.HeadAmong(&pb.Meta{Head: noBranch}, goal.refs.names())
+	}
+	if err := i.moveHead(ctx, meanwhile); err != nil || len(updates) == 0 {
 		return err
-	}
-	// HEAD moves first, because its branch cannot be deleted.
-	if goal.head != "" && goal.head != i.head {
-		if _, err := i.Client.Configure(ctx, i.name, types.Settings{DefaultBranch: new(types.EscapeRef(goal.head))}); err != nil {
-			return err
-		}
-		i.changed = true
-	}
-	if len(updates) == 0 {
-		return nil
 	}
 	i.changed = true
 	if err := send(ctx, from, i.remote, i.present.ids(""), updates, maxUpdates); err != nil {
+		return errors.Join(err, i.moveHead(ctx, head))
+	}
+	if err := i.moveHead(ctx, head); err != nil {
 		return err
 	}
 	if err := i.compare(ctx, goal.refs); err != nil {
@@ -159,6 +160,20 @@ func (i *importer) mirror(ctx context.Context, from local, goal contents) error 
 		return err
 	}
 	return i.survey(ctx, from, newValues(updates), haves)
+}
+
+// noBranch is the default branch while the last one is deleted.
+const noBranch = branches + "quorate-import-in-progress"
+
+func (i *importer) moveHead(ctx context.Context, head string) error {
+	if head == i.head {
+		return nil
+	}
+	_, err := i.Client.Configure(ctx, i.name, types.Settings{DefaultBranch: new(types.EscapeRef(head))})
+	if err == nil {
+		i.head, i.changed = head, true
+	}
+	return err
 }
 
 // compare requires the cluster's references to be goal.

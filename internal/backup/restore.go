@@ -155,9 +155,13 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 		return false, r.needsForce("it exists, and differs from the backup in " + difference(updates, sameSettings))
 	case r.to.DryRun:
 		return r.plan("would overwrite " + difference(updates, sameSettings))
-	case len(updates) > 0 || r.staysBlocked:
+	// A change of the default branch alone would look like an import's, which a later import may undo.
+	case len(updates) > 0 || r.staysBlocked || *there.Settings.DefaultBranch != *settings.DefaultBranch:
 		if err := r.closeToClients(ctx); err != nil {
 			return false, err
+		}
+		if present, err = r.to.refs(ctx); err != nil { // Pushes went on until now.
+			return true, err
 		}
 	}
 	return true, r.fill(ctx, present, goal)

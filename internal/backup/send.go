@@ -62,7 +62,10 @@ func send(ctx context.Context, from local, to remote, held []string, updates []u
 			return err
 		}
 	}
-	return nil
+	if len(s.cleanup) == 0 {
+		return nil
+	}
+	return to.unhideSlices(ctx)
 }
 
 // push makes updates with one pack, and returns its size.
@@ -93,6 +96,9 @@ func (s *sender) push(ctx context.Context, updates []update, limit int64) (int64
 // in a slice is found by trying: a pack is given up as soon as it is too large.
 func (s *sender) sendHistory(ctx context.Context, wants []string) error {
 	commits, err := s.from.commits(ctx, wants, s.haves)
+	if err == nil && len(commits) > 0 {
+		err = s.to.hideSlices(ctx)
+	}
 	if err != nil {
 		return err
 	}

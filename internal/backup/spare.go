@@ -80,7 +80,9 @@ func (w *writes) add(event types.Event) {
 	// Its end shows alone too, since an import never sets that together with other settings.
 	restored := w.restoring || event.Head == protocol.RestoringHead || imported && event.Head != "" && event.Settings != nil
 	// A restore brings back anyone's writes without their events. So does an undelete, whose feed starts afresh.
-	w.forgotten = restored || event.Op == "undelete" || w.forgotten && !imported
+	// An import that only hides references may have been refused, so that vouches for nothing.
+	vouches := imported && (len(event.Updates) > 0 || event.Head != "")
+	w.forgotten = restored || event.Op == "undelete" || w.forgotten && !vouches
 	if event.Head != "" {
 		w.movedHead, w.restoring = !imported, event.Head == protocol.RestoringHead
 	}

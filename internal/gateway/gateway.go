@@ -72,6 +72,8 @@ type Session struct {
 	V2      bool
 	// Transfer says that an admin is importing or backing up, and Imports that its pushes are marked as an import's.
 	Transfer, Imports bool
+	// Restores says that they are a restore's.
+	Restores bool
 	// MayWrite says that the client has the write scope, even if this session only reads.
 	MayWrite bool
 	// Writable is what the client's token or key confines a push to, and Prefixes what the client narrows it to, if anything.

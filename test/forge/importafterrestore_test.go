@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/test/harness"
 )
@@ -20,8 +21,9 @@ func TestAnImportDoesNotTakeARestoresWritesForItsOwn(t *testing.T) {
 		}
 	}
 	for name, change := range map[string]func(backups){
-		"a-new-branch": push("FETCH_HEAD:refs/heads/theirs"),
-		"a-rewind":     push("+FETCH_HEAD~:refs/heads/trunk"),
+		"a-new-branch":   push("FETCH_HEAD:refs/heads/theirs"),
+		"a-rewind":       push("+FETCH_HEAD~:refs/heads/trunk"),
+		"default-branch": func(b backups) { b.configure(b.from, types.Settings{DefaultBranch: new("theirs")}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

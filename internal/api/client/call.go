@@ -85,8 +85,8 @@ func (c *Client) stream(ctx context.Context, r call) (io.ReadCloser, error) {
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	if c.Transferring {
-		request.Header.Set(types.TransferHeader, "true")
+	if c.TransferAs != "" {
+		request.Header.Set(types.TransferHeader, c.TransferAs)
 	}
 	for _, header := range r.headers {
 		header(request.Header)

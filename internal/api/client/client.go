@@ -29,8 +29,8 @@ const (
 type Client struct {
 	// Token may be changed before the first call.
 	Token string
-	// Transferring marks every call as part of an import or a restore. It may be set before the first.
-	Transferring bool
+	// TransferAs, unless empty, is every call's types.TransferHeader. It may be set before the first.
+	TransferAs string
 	// HTTP trusts the gateways' certificates.
 	HTTP   *http.Client
 	urls   []string

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -20,13 +21,9 @@ func (c *Client) Transfer(ctx context.Context, repo, service string, body io.Rea
 	if err != nil {
 		return nil, err
 	}
-	transfer := types.TransferAsSelf
-	if c.Transferring {
-		transfer = "true"
-	}
 	request.ContentLength, request.Header = size, http.Header{
 		"Authorization": {"Bearer " + c.Token}, "Content-Type": {"application/x-" + service + "-request"},
-		"Git-Protocol": {"version=2"}, types.TransferHeader: {transfer},
+		"Git-Protocol": {"version=2"}, types.TransferHeader: {cmp.Or(c.TransferAs, types.TransferAsSelf)},
 	}
 	return c.open(request)
 }

@@ -96,6 +96,9 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		if !protocol.Exists(state) {
 			return errNoRepo
 		}
+		if state.Meta.Head == protocol.RestoringHead && c.Header.Get(types.TransferHeader) == types.TransferAsImport {
+			return problem(http.StatusConflict, "its restore has not finished")
+		}
 		old := cmp.Or(state.Meta.Settings, &pb.Settings{})
 		change := &pb.Meta{Settings: ownSettings(state.Meta), Owed: true}
 		if err := edit(change); err != nil {

@@ -29,6 +29,10 @@ const (
 	ImportSuffix = auth.ImportSuffix
 	// TransferAsSelf is the value of that header with which a Git request leaves the suffix off.
 	TransferAsSelf = "self"
+	// TransferAsImport is an import's value of that header. Any but these two is a restore's, which alone may write while one is under way.
+	TransferAsImport = "import"
+	// TransferAsRestore is the value that a restore and a backup send.
+	TransferAsRestore = "true"
 )
 
 // OnBehalfOfHeader names the user for whom an admin makes a write through the API.

@@ -143,6 +143,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	c.began = s.Authorized
 	s.Transfer = header[types.TransferHeader] != nil
 	s.Imports = s.Transfer && header.Get(types.TransferHeader) != types.TransferAsSelf
+	s.Restores = s.Imports && header.Get(types.TransferHeader) != types.TransferAsImport
 	if s.Transfer && !grant.Allows(repo, auth.Admin) {
 		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}

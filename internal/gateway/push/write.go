@@ -38,8 +38,8 @@ type write struct {
 	prefixes []string
 	writable auth.Writable
 	options  []string
-	// transfer says that an admin is importing or restoring.
-	transfer bool
+	// transfer says that an admin is importing or restoring, and restores that it is the latter.
+	transfer, restores bool
 	// approved has the pre-receive webhooks that have said yes.
 	approved []*pb.Webhook
 	// message is the webhooks' word to the pusher.
