@@ -5,7 +5,6 @@ package store
 import (
 	"bytes"
 	"strings"
-	"time"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -21,9 +20,6 @@ const (
 	forcedReadBytes      = 4 << 10
 	maxForcedCommitBytes = 4 << 20
 )
-
-// Retention implements replica.View.
-func (v *View) Retention() time.Duration { return v.s.options.History }
 
 // MarkForced implements replica.View.
 func (v *View) MarkForced(entries []*pb.Entry) (marked []*pb.Entry) {

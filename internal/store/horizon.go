@@ -26,3 +26,8 @@ func (s *Store) loadHorizon() error {
 func (s *Store) saveHorizon() error {
 	return s.setDurably([]byte{db.HorizonKey}, &db.StoredHorizon{HistoryMs: s.options.History.Milliseconds(), KeptSinceMs: s.horizon.UnixMilli()})
 }
+
+// Retention implements replica.View.
+func (v *View) Retention() time.Duration {
+	return max(min(v.s.options.History, time.Since(v.s.horizon)), 0)
+}
