@@ -20,7 +20,33 @@ const (
 func (f *Finder) Doubts() (unsettled bool, peers []string) {
 	_, waiting := f.Awaited()
 	sound := func(peer string) bool { return !f.unchecked[peer] && !f.isSlow(peer) }
-	return waiting > 0 || f.Replica.Backlog() > 0, slices.DeleteFunc(f.Peers(), sound)
+	return waiting > 0 || f.Replica.Backlog() > 0 || len(f.leftovers()) > 0, slices.DeleteFunc(f.Peers(), sound)
+}
+
+// leftovers returns the groups that the node holds though it is no member. The members have not shown that they hold them too (rule 15).
+func (f *Finder) leftovers() (groups []uint32) {
+	for group := range f.Map.Groups() {
+		if f.isLeftover(group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func (f *Finder) isLeftover(group uint32) bool {
+	_, nodes := f.Map.ConfigAndNodes(group)
+	return f.Disk.GroupDigest(group) != 0 && !slices.Contains(nodes, f.Self)
+}
+
+// namesIn returns some of the repositories of groups. It blocks.
+func (f *Finder) namesIn(groups []uint32) (names []string) {
+	for _, group := range groups[:min(len(groups), maxNamed)] {
+		repos, _ := f.Disk.List(group) // The groups are counted even so.
+		for _, s := range repos[:min(len(repos), maxNamed-len(names))] {
+			names = append(names, s.Repo)
+		}
+	}
+	return names
 }
 
 func (f *Finder) isSlow(peer string) bool { return f.Env.Health(peer).IsLastinglySlow() }
@@ -31,13 +57,15 @@ type survey struct {
 	// targets holds, for each replica that may be stale, a position that a peer had during the survey.
 	targets   map[string]uint64
 	unchecked []string
+	// leftovers holds those from the start of the survey, so a node that leaves one group after another is not blamed.
+	leftovers []uint32
 	answer    func(protocol.Body)
 }
 
 // survey counts the node's stale replicas. First it compares the node with its peers, unless the asker wants only what
 // is known, or so much is known to be stale that comparisons are put off.
 func (f *Finder) survey(question *pb.Survey, answer func(protocol.Body)) {
-	s := &survey{began: f.Env.Now(), targets: map[string]uint64{}, unchecked: f.Peers(), answer: answer}
+	s := &survey{began: f.Env.Now(), targets: map[string]uint64{}, unchecked: f.Peers(), leftovers: f.leftovers(), answer: answer}
 	end := func() {
 		maps.Copy(s.targets, f.Replica.Unsettled())
 		if len(s.targets) == 0 {
@@ -96,14 +124,21 @@ func (f *Finder) compareAll(s *survey, done func()) {
 func (f *Finder) settle(s *survey) {
 	reached := func(repo string) bool { return f.Replica.Reached(repo, s.targets[repo]) }
 	stale := slices.DeleteFunc(slices.Sorted(maps.Keys(s.targets)), reached)
-	if len(stale) > 0 && f.Replica.Backlog() < stormBacklog && f.Env.Now().Sub(s.began) < surveyTimeout {
+	s.leftovers = slices.DeleteFunc(s.leftovers, func(group uint32) bool { return !f.isLeftover(group) })
+	if len(stale)+len(s.leftovers) > 0 && f.Replica.Backlog() < stormBacklog && f.Env.Now().Sub(s.began) < surveyTimeout {
 		f.Env.After(settleGap, func() { f.settle(s) })
 		return
 	}
 	awaited, waiting := f.Awaited()
-	s.answer(&pb.Message_Surveyed{Surveyed: &pb.Surveyed{
+	surveyed := &pb.Surveyed{
 		Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: s.unchecked,
-		Awaited: awaited, WaitingGroups: uint32(waiting),
+		Awaited: awaited, WaitingGroups: uint32(waiting), LeftoverGroups: uint32(len(s.leftovers)),
 		SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.isSlow(peer) }),
-	}})
+	}
+	answer := func() { s.answer(&pb.Message_Surveyed{Surveyed: surveyed}) }
+	if len(s.leftovers) == 0 {
+		answer()
+		return
+	}
+	f.Env.Go("", func() { surveyed.LeftoverNames = f.namesIn(s.leftovers) }, answer)
 }

@@ -254,6 +254,9 @@ func (s *Store) MarkDiverged(repo string) error {
 	})
 }
 
+// Superseded implements replica.Store.
+func (s *Store) Superseded(group uint32) bool { return s.options.Superseded(group) }
+
 // Drop implements replica.Store. Files, and bytes in the log, go soon after.
 // What a reopening has superseded is quarantined first.
 func (s *Store) Drop(group uint32) error {

@@ -3,6 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +26,7 @@ type Report struct {
 func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int, progress func(Report)) (Report, error) {
 	report := Report{Failed: []types.Failure{}}
 	var mu sync.Mutex
+	whole := ctx
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(parallel)
 	check := func(batch []string) {
@@ -49,8 +54,26 @@ func (c *Client) VerifyAll(ctx context.Context, names []string, parallel int, pr
 		check(batch)
 	}
 	err = cmp.Or(checks.Wait(), err)
+	if err == nil && len(names) == 0 {
+		err = c.noLeftovers(whole)
+	}
 	report.OK = err == nil && len(report.Failed) == 0
 	return report, err
+}
+
+// noLeftovers fails if a disk holds repositories outside their groups, which no listing shows.
+func (c *Client) noLeftovers(ctx context.Context) error {
+	status, err := c.GetStatus(ctx)
+	if refusal, ok := errors.AsType[*types.Error](err); ok && refusal.Status == http.StatusForbidden {
+		return nil // The token covers some names only, and so did the listing.
+	}
+	for _, n := range status.Nodes {
+		if n.LeftoverGroups > 0 {
+			err = errors.Join(err, fmt.Errorf("%s keeps %d groups whose members have not shown that they hold as much, with %s; see `quorate status`",
+				n.Name, n.LeftoverGroups, strings.Join(n.LeftoverNames, ", ")))
+		}
+	}
+	return err
 }
 
 func (c *Client) eachRepo(ctx context.Context, names []string, each func(string)) error {

@@ -1239,6 +1239,8 @@ components:
         slow: {type: string, enum: [slow network, slow disk], x-go-type: string, description: "Set if the gateway finds it slow. Other nodes then coordinate and serve in its place."}
         waiting_groups: {type: integer, description: "The groups in which it does not count yet since its start."}
         awaited: {type: array, items: {type: string}, description: "A few of the peers that are down and that it waits for."}
+        leftover_groups: {type: integer, description: "The groups that it still holds though it is no member, as their members have not shown that they hold as much."}
+        leftover_names: {type: array, items: {type: string}, description: "A few of those groups' repositories."}
         slow_peers: {type: array, items: {type: string}, description: "A few of the peers that it finds slow."}
     Groups:
       type: object

@@ -418,16 +418,22 @@ type NodeStatus struct {
 	Address string `json:"address"`
 
 	// Awaited A few of the peers that are down and that it waits for.
-	Awaited      []string `json:"awaited,omitempty"`
-	Drain        *Drain   `json:"drain,omitempty"`
-	FreeBytes    Count    `json:"free_bytes"`
-	Groups       int      `json:"groups"`
-	Homes        int      `json:"homes"`
-	Machine      string   `json:"machine"`
-	Name         string   `json:"name"`
-	NearlyFull   bool     `json:"nearly_full,omitempty"`
-	ReadOnly     bool     `json:"read_only,omitempty"`
-	Repositories Count    `json:"repositories"`
+	Awaited   []string `json:"awaited,omitempty"`
+	Drain     *Drain   `json:"drain,omitempty"`
+	FreeBytes Count    `json:"free_bytes"`
+	Groups    int      `json:"groups"`
+	Homes     int      `json:"homes"`
+
+	// LeftoverGroups The groups that it still holds though it is no member, as their members have not shown that they hold as much.
+	LeftoverGroups int `json:"leftover_groups,omitempty"`
+
+	// LeftoverNames A few of those groups' repositories.
+	LeftoverNames []string `json:"leftover_names,omitempty"`
+	Machine       string   `json:"machine"`
+	Name          string   `json:"name"`
+	NearlyFull    bool     `json:"nearly_full,omitempty"`
+	ReadOnly      bool     `json:"read_only,omitempty"`
+	Repositories  Count    `json:"repositories"`
 
 	// SilentSeconds How long the planner has missed its reports.
 	SilentSeconds int `json:"silent_seconds,omitempty"`

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"maps"
-	"slices"
-
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -24,8 +21,7 @@ type group struct {
 	// loaded holds the repositories in memory, and writes counts those that are being written or repaired.
 	loaded map[string]*repo
 	writes int
-	// leaving is set while the group's data is being deleted.
-	leaving, dropping bool
+	departure
 }
 
 func (r *Replica) group(id uint32) *group {
@@ -148,48 +144,4 @@ func (p *repo) secure(req request, s *pb.Secure) {
 			}
 		})
 	})
-}
-
-// member reports whether the replica should hold the group. A promise newer
-// than the map comes from a coordinator that knows better.
-func (g *group) member() bool {
-	config := g.replica.Map.Config(g.id)
-	return !g.leaving && (g.promised.GetVersion() > config.GetVersion() || slices.Contains(protocol.NodesOf(config), g.replica.Self))
-}
-
-// Leave deletes a group's data if the node is no longer a member. It first
-// promises the version that removed it, so that it never tells anyone with an
-// older map that the repositories do not exist. Holds says whether the store
-// has published anything of the group. It reports whether nothing is left.
-func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
-	if g := r.groups[id]; !holds && (g == nil || g.promised.GetRound() == 0 && len(g.loaded) == 0) {
-		return g == nil || !g.leaving
-	}
-	if g := r.group(id); !g.leaving && !g.member() {
-		g.leaving = true
-		g.promised = protocol.MaxEpoch(g.promised, &pb.Epoch{Version: r.Map.Config(id).Version})
-		g.proceed()
-	}
-	return false
-}
-
-func (g *group) drop() {
-	g.dropping = true
-	g.replica.write("", func() error { return g.replica.Store.Drop(g.id) }, func(err error) {
-		if err != nil {
-			g.replica.failed("drop", "", err)
-		}
-		for _, name := range slices.Sorted(maps.Keys(g.loaded)) {
-			g.loaded[name].evict()
-		}
-		g.left(err)
-	})
-}
-
-// left ends an attempt to leave, if there is one, and has another follow if it failed.
-func (g *group) left(err error) {
-	if g.leaving && err != nil {
-		g.env.After(failurePause, func() { g.replica.Leave(g.id, true) })
-	}
-	g.leaving, g.dropping = false, false
 }

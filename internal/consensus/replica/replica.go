@@ -3,6 +3,7 @@
 // work on the Store to the Env, and go on when that is done.
 //
 //	promise.go  which epoch the replica obeys           (rules 1, 2, 15)
+//	leave.go    deleting a group that has moved away    (rule 15)
 //	vote.go     a run, and the vote on it               (rule 6)
 //	evaluate.go what a run decides
 //	stream.go   entries, recorded and published in order (rules 8, 9)
@@ -85,6 +86,7 @@ type Replica struct {
 	pulls sourcing
 	// selfChecks counts the diverged repositories that are being verified.
 	selfChecks int
+	departures departures
 }
 
 // New returns a replica, which starts to finish what its store left unfinished.
@@ -121,10 +123,12 @@ func (r *Replica) Receive(from protocol.Peer, m *pb.Message) {
 		r.disks[from.Node] = from.Disk
 	}
 	switch m.Body.(type) {
-	case *pb.Message_Attested, *pb.Message_Pulled, *pb.Message_Refusal:
+	case *pb.Message_Attested, *pb.Message_Lacking, *pb.Message_Pulled, *pb.Message_Refusal:
 		if r.believes(req) {
 			r.calls.Deliver(from, m)
 		}
+	case *pb.Message_Leaving:
+		r.group(m.Group).showLacking(req, m.GetLeaving())
 	case *pb.Message_PreVote:
 		r.group(m.Group).preVote(req)
 	case *pb.Message_Claim:

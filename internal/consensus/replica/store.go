@@ -46,8 +46,10 @@ type Store interface {
 	Sync() error
 	// Drop durably destroys every repository of a group. The promise stays.
 	Drop(group uint32) error
+	// Superseded reports whether what the store holds of a group may be from before its last reopening. Drop then sets it all aside. It does not block.
+	Superseded(group uint32) bool
 
-	// Writable reports whether an entry could be recorded now. It alone never blocks.
+	// Writable reports whether an entry could be recorded now. It does not block.
 	Writable() bool
 	// Row returns a repository's row; for a name never used, an empty one.
 	Row(repo string) (*pb.Row, error)

@@ -77,6 +77,8 @@ type Client struct {
 	incoming rowQueue
 	// unsaved holds, in a gateway, rows that are in view and not yet saved.
 	unsaved rowQueue
+	// copied holds, in a node, rows that are in view and not yet in the file of KeepCopy.
+	copied atomic.Pointer[rowQueue]
 	// confirmed is for a gateway's Relay.
 	confirmed confirmation
 	// announcing counts the changes to tables that some gateway may still lack.
@@ -290,6 +292,9 @@ func (c *Client) publish(rows ...*Row) (before, after *View) {
 	} else {
 		c.save(view, taken)
 		c.install(view, taken)
+	}
+	if copied := c.copied.Load(); copied != nil {
+		copied.add(taken)
 	}
 	return before, view
 }

@@ -118,9 +118,7 @@ func (l *Link) reconcile(ctx context.Context, known *View) (Loaded, error) {
 		if theirs := at.View.Cluster(); theirs != nil && theirs.Id != known.Cluster().Id {
 			return at, errors.New("control belongs to another cluster than the saved map does")
 		}
-		newer := slices.DeleteFunc(known.all(), func(row *Row) bool {
-			return row.Key == RecoveryRow || at.View.Like(row).GetVersion() >= row.Version
-		})
+		newer := slices.DeleteFunc(known.newerThan(at.View), func(row *Row) bool { return row.Key == RecoveryRow })
 		if len(newer) == 0 {
 			return at, nil
 		}

@@ -851,7 +851,9 @@ type Usage struct {
 	// These tell status whom to ask. Unsettled says that it has replicas to repair, or groups in which it does not count yet.
 	Unsettled bool `protobuf:"varint,40,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// The peers that it has not been able to compare itself with, or finds slow.
-	DoubtedPeers  []string `protobuf:"bytes,41,rep,name=doubted_peers,json=doubtedPeers,proto3" json:"doubted_peers,omitempty"`
+	DoubtedPeers []string `protobuf:"bytes,41,rep,name=doubted_peers,json=doubtedPeers,proto3" json:"doubted_peers,omitempty"`
+	// The groups to which it has promised a later version than its map has.
+	Promised      []*Promised `protobuf:"bytes,140,rep,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +972,92 @@ func (x *Usage) GetDoubtedPeers() []string {
 	return nil
 }
 
+func (x *Usage) GetPromised() []*Promised {
+	if x != nil {
+		return x.Promised
+	}
+	return nil
+}
+
+// Promised is what a node knows of a group whose configuration may have been forgotten.
+type Promised struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The node promised that version as it deleted the group.
+	Left bool `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	// The digest of what it has published, and whether it has recorded more.
+	Digest        uint64 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Recorded      bool   `protobuf:"varint,5,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promised) Reset() {
+	*x = Promised{}
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promised) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promised) ProtoMessage() {}
+
+func (x *Promised) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promised.ProtoReflect.Descriptor instead.
+func (*Promised) Descriptor() ([]byte, []int) {
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Promised) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Promised) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Promised) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
+}
+
+func (x *Promised) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Promised) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
 // Report is a node's latest word. Only the planner watches these.
 type Report struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -986,7 +1074,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[11]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1086,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_clustermap_rows_proto_msgTypes[11]
+	mi := &file_internal_control_clustermap_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1099,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_clustermap_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetWatermark() *pb.Watermark {
@@ -1112,7 +1200,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\x8e\x03\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xc6\x03\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -1130,7 +1218,14 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\aoverdue\x18\x1e \x01(\rR\aoverdue\x12#\n" +
 	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\x12\x1c\n" +
 	"\tunsettled\x18( \x01(\bR\tunsettled\x12#\n" +
-	"\rdoubted_peers\x18) \x03(\tR\fdoubtedPeers\"\xdf\x01\n" +
+	"\rdoubted_peers\x18) \x03(\tR\fdoubtedPeers\x126\n" +
+	"\bpromised\x18\x8c\x01 \x03(\v2\x19.quorate.control.PromisedR\bpromised\"\x82\x01\n" +
+	"\bPromised\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\bR\x04left\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1a\n" +
+	"\brecorded\x18\x05 \x01(\bR\brecorded\"\xdf\x01\n" +
 	"\x06Report\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12,\n" +
 	"\x05usage\x18\x02 \x01(\v2\x16.quorate.control.UsageR\x05usage\x12\x12\n" +
@@ -1156,7 +1251,7 @@ func file_internal_control_clustermap_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_clustermap_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_control_clustermap_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(State)(0),           // 0: quorate.control.State
 	(*Row)(nil),          // 1: quorate.control.Row
@@ -1170,33 +1265,35 @@ var file_internal_control_clustermap_rows_proto_goTypes = []any{
 	(*Recovery)(nil),     // 9: quorate.control.Recovery
 	(*Snapshot)(nil),     // 10: quorate.control.Snapshot
 	(*Usage)(nil),        // 11: quorate.control.Usage
-	(*Report)(nil),       // 12: quorate.control.Report
-	(*pb.Config)(nil),    // 13: quorate.protocol.Config
-	(*pb.Watermark)(nil), // 14: quorate.protocol.Watermark
-	(*pb.Absence)(nil),   // 15: quorate.protocol.Absence
+	(*Promised)(nil),     // 12: quorate.control.Promised
+	(*Report)(nil),       // 13: quorate.control.Report
+	(*pb.Config)(nil),    // 14: quorate.protocol.Config
+	(*pb.Watermark)(nil), // 15: quorate.protocol.Watermark
+	(*pb.Absence)(nil),   // 16: quorate.protocol.Absence
 }
 var file_internal_control_clustermap_rows_proto_depIdxs = []int32{
 	2,  // 0: quorate.control.Row.cluster:type_name -> quorate.control.Cluster
 	4,  // 1: quorate.control.Row.node:type_name -> quorate.control.Node
-	13, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
+	14, // 2: quorate.control.Row.config:type_name -> quorate.protocol.Config
 	6,  // 3: quorate.control.Row.pin:type_name -> quorate.control.Pin
 	9,  // 4: quorate.control.Row.recovery:type_name -> quorate.control.Recovery
 	7,  // 5: quorate.control.Row.hot:type_name -> quorate.control.Hot
 	3,  // 6: quorate.control.Node.info:type_name -> quorate.control.Info
 	0,  // 7: quorate.control.Node.state:type_name -> quorate.control.State
 	5,  // 8: quorate.control.Node.former:type_name -> quorate.control.FormerDisk
-	14, // 9: quorate.control.Node.trusted:type_name -> quorate.protocol.Watermark
-	14, // 10: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
+	15, // 9: quorate.control.Node.trusted:type_name -> quorate.protocol.Watermark
+	15, // 10: quorate.control.FormerDisk.watermark:type_name -> quorate.protocol.Watermark
 	1,  // 11: quorate.control.Snapshot.rows:type_name -> quorate.control.Row
 	8,  // 12: quorate.control.Usage.heat:type_name -> quorate.control.Heat
-	14, // 13: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
-	11, // 14: quorate.control.Report.usage:type_name -> quorate.control.Usage
-	15, // 15: quorate.control.Report.absences:type_name -> quorate.protocol.Absence
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 13: quorate.control.Usage.promised:type_name -> quorate.control.Promised
+	15, // 14: quorate.control.Report.watermark:type_name -> quorate.protocol.Watermark
+	11, // 15: quorate.control.Report.usage:type_name -> quorate.control.Usage
+	16, // 16: quorate.control.Report.absences:type_name -> quorate.protocol.Absence
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_clustermap_rows_proto_init() }
@@ -1210,7 +1307,7 @@ func file_internal_control_clustermap_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_clustermap_rows_proto_rawDesc), len(file_internal_control_clustermap_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -115,6 +115,11 @@ func (v *View) all() []*Row {
 	return rows
 }
 
+// newerThan returns the rows that other lacks, or has in an older version.
+func (v *View) newerThan(other *View) []*Row {
+	return slices.DeleteFunc(v.all(), func(row *Row) bool { return other.Like(row).GetVersion() >= row.Version })
+}
+
 // Like returns the view's row with the same key as row, or nil.
 func (v *View) Like(row *Row) *Row {
 	if row.Config == nil {

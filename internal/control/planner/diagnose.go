@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -44,6 +45,8 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 		s.problem(fmt.Sprintf("closed groups, which have lost most of their disks: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
 			"Bring the disks back. Only if they are gone for good, run `quorate control reopen`, which first says what may be lost.")
 	}
+	s.diagnoseForgotten(f)
+	s.diagnoseLeftovers()
 	s.diagnoseRestarts()
 	if s.Groups.Unavailable > 0 {
 		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),
@@ -70,6 +73,43 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 		s.nodesProblem(draining, "draining, with nowhere for their groups to go",
 			"Start or add a node, free some space, or run `quorate nodes undrain NAME`.")
 	}
+}
+
+func (s diagnosis) diagnoseForgotten(f *fleet) {
+	forgotten, holders := f.forgotten(), map[string]bool{}
+	for _, promisers := range forgotten {
+		for _, p := range promisers {
+			if !p.Left {
+				holders[f.nodes[p.node].Info.Name] = true
+			}
+		}
+	}
+	if len(forgotten) == 0 {
+		return
+	}
+	what := fmt.Sprint("groups that have moved since control's map of them: ", len(forgotten))
+	if len(holders) > 0 {
+		what += "; they are held by " + report.Few(slices.SortedFunc(maps.Keys(holders), clustermap.CompareNames))
+	}
+	s.problem(what, "Start every node, also those that were added since. If this lasts, the copies differ: run `quorate control restore` "+
+		"with a later snapshot or `map`, or stop the node that is behind and run `quorate nodes remove NAME`.")
+}
+
+// diagnoseLeftovers names the repositories that a disk holds and the cluster may not serve (rule 15).
+func (s diagnosis) diagnoseLeftovers() {
+	var names []string
+	for _, n := range s.Nodes {
+		for _, repo := range n.LeftoverNames {
+			names = append(names, repo+" on "+n.Name)
+		}
+	}
+	what := "nodes that keep groups which have left them, as the members have not shown that they hold as much"
+	if len(names) > 0 {
+		what += " (such as " + report.Few(names) + ")"
+	}
+	s.nodesProblem(func(n types.NodeStatus) bool { return n.LeftoverGroups > 0 }, what,
+		"Keep these disks, and start the nodes that are down. If it lasts, the members lack pushes: undrain the node, and run "+
+			"`quorate nodes pin REPO MACHINE...` with its machine among them, so that they copy from it.")
 }
 
 // diagnoseRestarts explains why a node that is up does not count yet (rule 20).

@@ -113,7 +113,7 @@ func (f *fleet) places() []placement.Node {
 
 // steps returns every step that could be taken now, the most urgent first.
 func (f *fleet) steps() (steps []step) {
-	groups := make([]placement.Group, len(f.view.Configs()))
+	groups, forgotten := make([]placement.Group, len(f.view.Configs())), f.forgotten()
 	for g, c := range f.view.Configs() {
 		members := c.Members
 		if protocol.IsMoving(c) {
@@ -126,7 +126,12 @@ func (f *fleet) steps() (steps []step) {
 		// so even a control that lost data without noticing revives no old one.
 		movable := protocol.IsMajority(c.Members, f.up)
 		groups[g].Fixed = protocol.IsMoving(c) || !movable || slices.ContainsFunc(c.Members, f.renewed)
-		switch {
+		switch promisers := forgotten[c.Group]; {
+		case promisers != nil:
+			groups[g].Fixed = true
+			if next := f.recalled(c, promisers); next != nil {
+				steps = append(steps, step{next, atOnce})
+			}
 		case movable && f.hopeless(c):
 			steps = append(steps, step{f.view.Successor(c, c.Members, nil), atOnce})
 		case movable && !protocol.IsMoving(c) && groups[g].Fixed:

@@ -201,6 +201,8 @@ type situation struct {
 type standing struct {
 	up, quiet, expired, full, readOnly bool
 	reopenings                         uint64
+	// promised is the node's report, if that has promises past its map.
+	promised *clustermap.Usage
 }
 
 func (p *planner) situation() situation {
@@ -208,8 +210,12 @@ func (p *planner) situation() situation {
 	grace := time.Duration(s.view.Cluster().GetGraceSeconds()) * time.Second
 	for name, c := range p.conditions(s.view) {
 		s.anyDown = s.anyDown || !c.up
+		var promised *clustermap.Usage
+		if len(c.usage.GetPromised()) > 0 {
+			promised = c.usage
+		}
 		s.nodes[name] = standing{
-			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.usage.GetReopenings(),
+			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.usage.GetReopenings(), promised,
 		}
 	}
 	return s
@@ -272,7 +278,7 @@ func (p *planner) move(ctx context.Context, view *clustermap.View) error {
 	ctx, cancel := context.WithTimeout(ctx, clustermap.AttemptTimeout)
 	defer cancel()
 	_ = p.Await(ctx, func(v *clustermap.View) bool {
-		return !slices.ContainsFunc(rows, func(row *clustermap.Row) bool { return v.Like(row).GetVersion() < row.Version })
+		return !slices.ContainsFunc(rows, func(row *clustermap.Row) bool { return v.Like(row).GetVersion() <= view.Like(row).GetVersion() })
 	})
 	return nil
 }

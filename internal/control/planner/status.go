@@ -141,6 +141,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 			NearlyFull: c.full(), ReadOnly: c.usage.GetReadOnly(),
 			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), report.ShownNames)], Unchecked: unchecked[:min(len(unchecked), report.ShownNames)],
 			WaitingGroups: survey.WaitingGroups, Awaited: survey.Awaited[:min(len(survey.Awaited), report.ShownNames)],
+			LeftoverGroups: survey.LeftoverGroups, LeftoverNames: survey.LeftoverNames[:min(len(survey.LeftoverNames), report.ShownNames)],
 			Slow: slowness(survey.Health), SlowPeers: survey.SlowPeers[:min(len(survey.SlowPeers), report.ShownNames)],
 		})
 	}

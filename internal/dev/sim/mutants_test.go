@@ -72,6 +72,11 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 15 lists without raising the promise", "consensus/replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
 	{"rule 15 counts the learners", "consensus/protocol/config.go", "(!IsJoint(c) || IsMajority(c.Next, yes))", "(!IsMoving(c) || IsMajority(Target(c), yes))"},
 	{"rule 15 has a lone member wait for a learner", "consensus/coordinator/acks.go", "len(members) == 1", "len(p.term.nodes) == 1"},
+	{"rule 15 deletes on the map's word", "consensus/replica/leave.go", "if held && config ==", "if config =="},
+	{"rule 15 deletes on one member's word", "consensus/replica/leave.go", "protocol.HasMajority(config, func", "slices.ContainsFunc(config.Members, func"},
+	{"rule 15 takes a member that is behind for a holder", "consensus/replica/leave.go", "own.GetPosition() < s.Position ||", ""},
+	{"rule 15 takes a diverged member for a holder", "consensus/replica/leave.go", " || own.GetDiverged()", ""},
+	{"rule 15 takes a node that is leaving for a holder", "consensus/replica/leave.go", "err != nil || !g.member() ||", "err != nil ||"},
 	{"rule 15 has no joint stage", "consensus/protocol/config.go", "return c.Members, c.Planned", "return c.Planned, nil"},
 	{"rule 15 does not wait for the learners", "consensus/coordinator/move.go", "case c.failed:", "case c.failed && protocol.IsJoint(t.config):"},
 	{"rule 15 copies to the learners only once", "consensus/coordinator/move.go", "case c.slow && ", "case false && "},
@@ -142,7 +147,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a fork's creation makes losers", "consensus/coordinator/ballot.go", " || ran.Op == pb.Op_OP_CREATE", ""},
 	{"a vote after the data is gone", "consensus/replica/vote.go", "at < position {", "false {"},
 	{"a replay runs rejections", "consensus/replica/replay.go", "won.Outcome.Verdict == pb.Verdict_ACCEPTED {", "true {"},
-	{"a failed leave is not tried again", "consensus/replica/promise.go", "g.leaving && err != nil", "false"},
+	{"a failed leave is not tried again", "consensus/replica/leave.go", "g.leaving && err != nil", "false"},
 	{"only the first objectSource is asked", "consensus/replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
 	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "consensus/coordinator/poll.go", "p.resend > stuckAfter", "false"},
@@ -162,6 +167,7 @@ var firstFailure = regexp.MustCompile(`seed (\d+): .*|FAIL: TestScenarios\w*/\S+
 func TestMutants(t *testing.T) {
 	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
 	require.True(t, t.Run("and those of recovery", TestScenariosOfRecovery))
+	require.True(t, t.Run("and those of leaving", TestScenariosOfLeaving))
 	assertions, err := filepath.Abs("../../consensus/protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")

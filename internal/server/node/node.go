@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,8 @@ const (
 	drainFor = 2 * time.Second
 	// roomGap is how often a node tries again if a full disk has refused its start.
 	roomGap = 3 * time.Second
+	// mapCopyFile, in the data folder, is a copy of the state folder's map.
+	mapCopyFile = "map-copy"
 )
 
 var errRoomy = errors.New("the disk has room again")
@@ -158,6 +161,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	go p.guardFolder(ctx, folder)
+	defer p.control.KeepCopy(filepath.Join(p.cfg.Data, mapCopyFile))()
 	if err := n.openStore(); err != nil {
 		return err
 	}

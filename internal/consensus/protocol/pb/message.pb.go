@@ -223,6 +223,8 @@ type Message struct {
 	//	*Message_Survey
 	//	*Message_Surveyed
 	//	*Message_Lagging
+	//	*Message_Leaving
+	//	*Message_Lacking
 	//	*Message_SetAside
 	//	*Message_PurgeWaits
 	//	*Message_Attest
@@ -613,6 +615,24 @@ func (x *Message) GetLagging() *Lagging {
 	return nil
 }
 
+func (x *Message) GetLeaving() *Leaving {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Leaving); ok {
+			return x.Leaving
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLacking() *Lacking {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Lacking); ok {
+			return x.Lacking
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetSetAside() *SetAside {
 	if x != nil {
 		if x, ok := x.Body.(*Message_SetAside); ok {
@@ -830,6 +850,14 @@ type Message_Lagging struct {
 	Lagging *Lagging `protobuf:"bytes,70,opt,name=lagging,proto3,oneof"`
 }
 
+type Message_Leaving struct {
+	Leaving *Leaving `protobuf:"bytes,140,opt,name=leaving,proto3,oneof"`
+}
+
+type Message_Lacking struct {
+	Lacking *Lacking `protobuf:"bytes,141,opt,name=lacking,proto3,oneof"`
+}
+
 type Message_SetAside struct {
 	SetAside *SetAside `protobuf:"bytes,90,opt,name=set_aside,json=setAside,proto3,oneof"`
 }
@@ -936,6 +964,10 @@ func (*Message_Survey) isMessage_Body() {}
 func (*Message_Surveyed) isMessage_Body() {}
 
 func (*Message_Lagging) isMessage_Body() {}
+
+func (*Message_Leaving) isMessage_Body() {}
+
+func (*Message_Lacking) isMessage_Body() {}
 
 func (*Message_SetAside) isMessage_Body() {}
 
@@ -3269,6 +3301,105 @@ func (x *Secure) GetId() []byte {
 	return nil
 }
 
+// Leaving asks a member which of these it lacks, before a former member deletes its own copies.
+type Leaving struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lineage uint64                 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// In order of name.
+	Repos         []*Summary `protobuf:"bytes,2,rep,name=repos,proto3" json:"repos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leaving) Reset() {
+	*x = Leaving{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leaving) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leaving) ProtoMessage() {}
+
+func (x *Leaving) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
+func (*Leaving) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Leaving) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Leaving) GetRepos() []*Summary {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
+type Lacking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of name.
+	Repos         []string `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lacking) Reset() {
+	*x = Lacking{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lacking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lacking) ProtoMessage() {}
+
+func (x *Lacking) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
+func (*Lacking) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Lacking) GetRepos() []string {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
 // Pull asks for published entries with their packs.
 type Pull struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3286,7 +3417,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3429,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3442,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -3360,7 +3491,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3503,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3516,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Pulled) GetParcels() []*Parcel {
@@ -3411,7 +3542,7 @@ type Lagging struct {
 
 func (x *Lagging) Reset() {
 	*x = Lagging{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3554,7 @@ func (x *Lagging) String() string {
 func (*Lagging) ProtoMessage() {}
 
 func (x *Lagging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3567,7 @@ func (x *Lagging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
 func (*Lagging) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 // Compare asks for the repositories of those groups whose digests differ.
@@ -3450,7 +3581,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3593,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3606,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -3503,7 +3634,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3646,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3659,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Survey) GetKnownOnly() bool {
@@ -3550,13 +3681,16 @@ type Surveyed struct {
 	// The groups in which it does not count yet after its start, and the peers that it waits for and that are down.
 	WaitingGroups uint32   `protobuf:"varint,40,opt,name=waiting_groups,json=waitingGroups,proto3" json:"waiting_groups,omitempty"`
 	Awaited       []string `protobuf:"bytes,41,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The groups that it still holds though it is no member, and some of their repositories.
+	LeftoverGroups uint32   `protobuf:"varint,140,opt,name=leftover_groups,json=leftoverGroups,proto3" json:"leftover_groups,omitempty"`
+	LeftoverNames  []string `protobuf:"bytes,141,rep,name=leftover_names,json=leftoverNames,proto3" json:"leftover_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3702,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3715,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -3633,6 +3767,20 @@ func (x *Surveyed) GetAwaited() []string {
 	return nil
 }
 
+func (x *Surveyed) GetLeftoverGroups() uint32 {
+	if x != nil {
+		return x.LeftoverGroups
+	}
+	return 0
+}
+
+func (x *Surveyed) GetLeftoverNames() []string {
+	if x != nil {
+		return x.LeftoverNames
+	}
+	return nil
+}
+
 // Recall asks for the highest mark that a node has heard from the asker's disk.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3643,7 +3791,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3803,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3816,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -3690,7 +3838,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3850,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3863,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -3744,7 +3892,7 @@ type AskHoldings struct {
 
 func (x *AskHoldings) Reset() {
 	*x = AskHoldings{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3904,7 @@ func (x *AskHoldings) String() string {
 func (*AskHoldings) ProtoMessage() {}
 
 func (x *AskHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3917,7 @@ func (x *AskHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
 func (*AskHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AskHoldings) GetConfigs() []*Config {
@@ -3800,7 +3948,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3960,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3973,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{45}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Held) GetRepo() string {
@@ -3866,7 +4014,7 @@ type GroupPromise struct {
 
 func (x *GroupPromise) Reset() {
 	*x = GroupPromise{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +4026,7 @@ func (x *GroupPromise) String() string {
 func (*GroupPromise) ProtoMessage() {}
 
 func (x *GroupPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +4039,7 @@ func (x *GroupPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
 func (*GroupPromise) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GroupPromise) GetGroup() uint32 {
@@ -3924,7 +4072,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4084,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4097,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Holdings) GetDisk() uint64 {
@@ -3997,7 +4145,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4157,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4170,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CatchUp) GetGroups() []uint32 {
@@ -4045,7 +4193,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4205,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4218,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{49}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Relay) GetPeer() string {
@@ -4098,7 +4246,7 @@ var File_internal_consensus_protocol_pb_message_proto protoreflect.FileDescripto
 
 const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\x8a\x13\n" +
+	",internal/consensus/protocol/pb/message.proto\x12\x10quorate.protocol\x1a+internal/consensus/protocol/pb/browse.proto\x1a*internal/consensus/protocol/pb/state.proto\"\xfa\x13\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -4139,7 +4287,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05relay\x18$ \x01(\v2\x17.quorate.protocol.RelayH\x00R\x05relay\x122\n" +
 	"\x06survey\x18% \x01(\v2\x18.quorate.protocol.SurveyH\x00R\x06survey\x128\n" +
 	"\bsurveyed\x18& \x01(\v2\x1a.quorate.protocol.SurveyedH\x00R\bsurveyed\x125\n" +
-	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x129\n" +
+	"\alagging\x18F \x01(\v2\x19.quorate.protocol.LaggingH\x00R\alagging\x126\n" +
+	"\aleaving\x18\x8c\x01 \x01(\v2\x19.quorate.protocol.LeavingH\x00R\aleaving\x126\n" +
+	"\alacking\x18\x8d\x01 \x01(\v2\x19.quorate.protocol.LackingH\x00R\alacking\x129\n" +
 	"\tset_aside\x18Z \x01(\v2\x1a.quorate.protocol.SetAsideH\x00R\bsetAside\x129\n" +
 	"\vpurge_waits\x18[ \x01(\v2\x16.quorate.protocol.PushH\x00R\n" +
 	"purgeWaits\x123\n" +
@@ -4312,7 +4462,12 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xa3\x01\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"T\n" +
+	"\aLeaving\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\x04R\alineage\x12/\n" +
+	"\x05repos\x18\x02 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\"\x1f\n" +
+	"\aLacking\x12\x14\n" +
+	"\x05repos\x18\x01 \x03(\tR\x05repos\"\xa3\x01\n" +
 	"\x04Pull\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12/\n" +
@@ -4330,7 +4485,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"3\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
-	"known_only\x18\x03 \x01(\bR\tknownOnlyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xce\x01\n" +
+	"known_only\x18\x03 \x01(\bR\tknownOnlyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
@@ -4339,7 +4494,9 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
 	"slow_peers\x18\x1e \x03(\tR\tslowPeers\x12%\n" +
 	"\x0ewaiting_groups\x18( \x01(\rR\rwaitingGroups\x12\x18\n" +
-	"\aawaited\x18) \x03(\tR\aawaitedJ\x04\b\x05\x10\x06\"\x1c\n" +
+	"\aawaited\x18) \x03(\tR\aawaited\x12(\n" +
+	"\x0fleftover_groups\x18\x8c\x01 \x01(\rR\x0eleftoverGroups\x12&\n" +
+	"\x0eleftover_names\x18\x8d\x01 \x03(\tR\rleftoverNamesJ\x04\b\x05\x10\x06\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\"a\n" +
 	"\bRecalled\x129\n" +
@@ -4409,7 +4566,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),            // 0: quorate.protocol.Role
 	(Why)(0),             // 1: quorate.protocol.Why
@@ -4449,37 +4606,39 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Summary)(nil),      // 35: quorate.protocol.Summary
 	(*Listed)(nil),       // 36: quorate.protocol.Listed
 	(*Secure)(nil),       // 37: quorate.protocol.Secure
-	(*Pull)(nil),         // 38: quorate.protocol.Pull
-	(*Pulled)(nil),       // 39: quorate.protocol.Pulled
-	(*Lagging)(nil),      // 40: quorate.protocol.Lagging
-	(*Compare)(nil),      // 41: quorate.protocol.Compare
-	(*Survey)(nil),       // 42: quorate.protocol.Survey
-	(*Surveyed)(nil),     // 43: quorate.protocol.Surveyed
-	(*Recall)(nil),       // 44: quorate.protocol.Recall
-	(*Recalled)(nil),     // 45: quorate.protocol.Recalled
-	(*AskHoldings)(nil),  // 46: quorate.protocol.AskHoldings
-	(*Held)(nil),         // 47: quorate.protocol.Held
-	(*GroupPromise)(nil), // 48: quorate.protocol.GroupPromise
-	(*Holdings)(nil),     // 49: quorate.protocol.Holdings
-	(*CatchUp)(nil),      // 50: quorate.protocol.CatchUp
-	(*Relay)(nil),        // 51: quorate.protocol.Relay
-	(*Epoch)(nil),        // 52: quorate.protocol.Epoch
-	(*Push)(nil),         // 53: quorate.protocol.Push
-	(*Watermark)(nil),    // 54: quorate.protocol.Watermark
-	(*Config)(nil),       // 55: quorate.protocol.Config
-	(*Outcome)(nil),      // 56: quorate.protocol.Outcome
-	(*Voted)(nil),        // 57: quorate.protocol.Voted
-	(*Entry)(nil),        // 58: quorate.protocol.Entry
-	(*Browse)(nil),       // 59: quorate.protocol.Browse
-	(*Ref)(nil),          // 60: quorate.protocol.Ref
-	(*State)(nil),        // 61: quorate.protocol.State
-	(*Browsed)(nil),      // 62: quorate.protocol.Browsed
-	(*Row)(nil),          // 63: quorate.protocol.Row
+	(*Leaving)(nil),      // 38: quorate.protocol.Leaving
+	(*Lacking)(nil),      // 39: quorate.protocol.Lacking
+	(*Pull)(nil),         // 40: quorate.protocol.Pull
+	(*Pulled)(nil),       // 41: quorate.protocol.Pulled
+	(*Lagging)(nil),      // 42: quorate.protocol.Lagging
+	(*Compare)(nil),      // 43: quorate.protocol.Compare
+	(*Survey)(nil),       // 44: quorate.protocol.Survey
+	(*Surveyed)(nil),     // 45: quorate.protocol.Surveyed
+	(*Recall)(nil),       // 46: quorate.protocol.Recall
+	(*Recalled)(nil),     // 47: quorate.protocol.Recalled
+	(*AskHoldings)(nil),  // 48: quorate.protocol.AskHoldings
+	(*Held)(nil),         // 49: quorate.protocol.Held
+	(*GroupPromise)(nil), // 50: quorate.protocol.GroupPromise
+	(*Holdings)(nil),     // 51: quorate.protocol.Holdings
+	(*CatchUp)(nil),      // 52: quorate.protocol.CatchUp
+	(*Relay)(nil),        // 53: quorate.protocol.Relay
+	(*Epoch)(nil),        // 54: quorate.protocol.Epoch
+	(*Push)(nil),         // 55: quorate.protocol.Push
+	(*Watermark)(nil),    // 56: quorate.protocol.Watermark
+	(*Config)(nil),       // 57: quorate.protocol.Config
+	(*Outcome)(nil),      // 58: quorate.protocol.Outcome
+	(*Voted)(nil),        // 59: quorate.protocol.Voted
+	(*Entry)(nil),        // 60: quorate.protocol.Entry
+	(*Browse)(nil),       // 61: quorate.protocol.Browse
+	(*Ref)(nil),          // 62: quorate.protocol.Ref
+	(*State)(nil),        // 63: quorate.protocol.State
+	(*Browsed)(nil),      // 64: quorate.protocol.Browsed
+	(*Row)(nil),          // 65: quorate.protocol.Row
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	52, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	54, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -4504,76 +4663,79 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	34, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
 	36, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
 	37, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	38, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	39, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	41, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	44, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	45, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	51, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	42, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	43, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	40, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
-	32, // 36: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	53, // 37: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
-	13, // 38: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
-	13, // 39: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
-	4,  // 40: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	46, // 41: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	49, // 42: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	50, // 43: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
-	54, // 44: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
-	1,  // 45: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	55, // 46: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14, // 47: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	23, // 48: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	53, // 49: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	56, // 50: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	53, // 51: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	57, // 52: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	58, // 53: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
-	11, // 54: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
-	15, // 55: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	18, // 56: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	19, // 57: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	20, // 58: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,  // 59: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	59, // 60: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	4,  // 61: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	16, // 62: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	60, // 63: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	21, // 64: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	20, // 65: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	61, // 66: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	60, // 67: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 68: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 69: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	58, // 70: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 71: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	22, // 72: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	62, // 73: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	55, // 74: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	52, // 75: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	55, // 76: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	63, // 77: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	47, // 78: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
-	35, // 79: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	13, // 80: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 81: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 82: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	54, // 83: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	55, // 84: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	52, // 85: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	52, // 86: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	47, // 87: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	48, // 88: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	55, // 89: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	54, // 90: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
-	2,  // 91: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	40, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	41, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	43, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	46, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	47, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	53, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	44, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	45, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	42, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	38, // 36: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
+	39, // 37: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
+	32, // 38: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
+	55, // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
+	13, // 40: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
+	13, // 41: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
+	4,  // 42: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
+	48, // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	51, // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	52, // 45: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
+	56, // 46: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
+	1,  // 47: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	57, // 48: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14, // 49: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	23, // 50: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	55, // 51: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	58, // 52: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	55, // 53: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	59, // 54: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	60, // 55: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	11, // 56: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
+	15, // 57: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	18, // 58: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	19, // 59: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	20, // 60: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,  // 61: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	61, // 62: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	4,  // 63: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	16, // 64: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	62, // 65: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	21, // 66: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	20, // 67: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	63, // 68: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	62, // 69: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 70: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 71: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	60, // 72: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 73: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	22, // 74: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	64, // 75: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	57, // 76: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	54, // 77: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	57, // 78: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	65, // 79: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	49, // 80: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	35, // 81: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	35, // 82: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
+	13, // 83: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 84: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 85: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	56, // 86: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	57, // 87: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	54, // 88: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	54, // 89: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	49, // 90: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	50, // 91: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	57, // 92: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	56, // 93: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	2,  // 94: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -4617,6 +4779,8 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Message_Survey)(nil),
 		(*Message_Surveyed)(nil),
 		(*Message_Lagging)(nil),
+		(*Message_Leaving)(nil),
+		(*Message_Lacking)(nil),
 		(*Message_SetAside)(nil),
 		(*Message_PurgeWaits)(nil),
 		(*Message_Attest)(nil),
@@ -4643,7 +4807,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,50 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/control/clustermap"
+)
+
+func TestAGroupWithForgottenMovesGoesOnlyToThoseThatHoldIt(t *testing.T) {
+	type promises = map[string]*clustermap.Promised
+	left, holds := &clustermap.Promised{Version: 9, Left: true}, &clustermap.Promised{Version: 8, Digest: 1}
+	behind, recorded := &clustermap.Promised{Version: 5, Digest: 2}, &clustermap.Promised{Version: 8, Digest: 1, Recorded: true}
+	for name, c := range map[string]struct {
+		promises promises
+		down     string
+		want     []string
+	}{
+		"all agree":             {promises: promises{"node1": left, "node2": left, "node3": holds, "node4": holds, "node5": recorded}, want: []string{"node3", "node4", "node5"}},
+		"no move took effect":   {promises: promises{"node1": holds, "node4": behind}, want: []string{"node1", "node2", "node3"}},
+		"the holders are away":  {promises: promises{"node1": left, "node2": left, "node3": left}},
+		"all but one are away":  {promises: promises{"node1": left, "node2": left, "node3": holds}},
+		"a node is down":        {promises: promises{"node1": left, "node2": left, "node3": holds, "node4": holds}, down: "node5"},
+		"the copies differ":     {promises: promises{"node1": left, "node2": behind, "node3": holds, "node4": holds}},
+		"two of five have more": {promises: promises{"node1": recorded, "node2": recorded, "node3": holds, "node4": holds, "node5": holds}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPaper(t, 3, 1)
+			p.add()
+			p.add()
+			p.edit(t, "node1", func(n *clustermap.Node) { n.State = clustermap.State_DRAINING })
+			for node, promised := range c.promises {
+				p.conditions[node] = condition{up: true, usage: &clustermap.Usage{Promised: []*clustermap.Promised{promised}}}
+			}
+			delete(p.conditions, c.down)
+			rows := p.plan()
+			if c.want == nil {
+				require.Empty(t, rows)
+				return
+			}
+			require.Len(t, rows, 1)
+			require.ElementsMatch(t, c.want, protocol.NodesOf(rows[0].Config))
+			require.Greater(t, rows[0].Version, left.Version)
+			p.settle()
+			require.Zero(t, p.held("node1"), "the group moves again")
+		})
+	}
+}
