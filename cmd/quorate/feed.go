@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 
+	"quorate/internal/api/client"
 	"quorate/internal/api/types"
 )
 
@@ -30,6 +32,9 @@ func (c *eventsCommand) Run(s *session) error {
 		}
 		if errors.Is(err, context.Canceled) {
 			break
+		}
+		if client.Status(err) == http.StatusGone { // The error says how to go on.
+			return err
 		} else if err != nil {
 			return fmt.Errorf("%w\nTo go on, use --cursor=%s", err, c.Cursor)
 		}

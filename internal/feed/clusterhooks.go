@@ -2,7 +2,9 @@ package feed
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
@@ -10,12 +12,18 @@ import (
 	"quorate/internal/feed/webhook"
 )
 
-const hooksRow = "cluster"
+const (
+	hooksRow = "cluster"
+	// closeTimeout bounds the wait for the feed when the webhook is turned off.
+	closeTimeout = 5 * time.Second
+)
 
 // Hooks are the webhooks of every repository. Either may be nil.
 type Hooks struct {
 	PreReceive  *pb.Webhook `json:"pre_receive,omitempty"`
 	PostReceive *pb.Webhook `json:"post_receive,omitempty"`
+	// Paused says that the checkpoint has what was waiting when PostReceive was turned off. Earlier releases abandoned it.
+	Paused bool `json:"paused,omitempty"`
 }
 
 // ClusterHooks keeps the cluster's webhooks in control, and calls the post-receive one. That is
@@ -41,25 +49,40 @@ func (c *ClusterHooks) Get() Hooks {
 // Lookup is Get that also reports whether the webhooks have ever been set.
 func (c *ClusterHooks) Lookup() (Hooks, bool) { return c.table.Get(hooksRow) }
 
-// Change stores what edit makes of the webhooks. A post-receive webhook that it turns on hears of what follows.
+// Change stores what edit makes of the webhooks. A post-receive webhook that it turns on hears of what follows,
+// and of what was waiting when the last one was turned off.
 func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) error {
-	return c.table.Update(ctx, hooksRow, func(old Hooks, _ bool) (Hooks, error) {
+	var turnedOff bool
+	err := c.table.Update(ctx, hooksRow, func(old Hooks, _ bool) (Hooks, error) {
 		hooks := old
-		if err := edit(&hooks); err != nil || old.PostReceive != nil || hooks.PostReceive == nil {
+		err := edit(&hooks)
+		turnedOff = old.PostReceive != nil && hooks.PostReceive == nil
+		hooks.Paused = hooks.PostReceive == nil && (old.Paused || turnedOff)
+		if err != nil || old.PostReceive != nil || hooks.PostReceive == nil {
 			return hooks, err
 		}
-		now, err := c.Feed.Read(ctx, Now, MaxPage, 0)
-		if err != nil {
-			return hooks, err
-		}
-		return hooks, c.job.Reset(ctx, now.Cursor)
+		return hooks, c.job.Reset(ctx, func(text string) (string, error) {
+			if !old.Paused {
+				text = ""
+			}
+			return parseCheckpoint(text).opened(ctx, c.Feed)
+		})
 	})
+	if err != nil || !turnedOff {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	if err := c.job.Reset(ctx, func(text string) (string, error) { return parseCheckpoint(text).closed(ctx, c.Feed) }); err != nil {
+		slog.Warn("the cluster's next post-receive webhook will also hear of the events from now until it is set", "error", err)
+	}
+	return nil
 }
 
 // Run takes its turn at calling the post-receive webhook, until ctx ends.
-func (c *ClusterHooks) Run(ctx context.Context, self string, cluster router.Cluster, client *webhook.Client) {
+func (c *ClusterHooks) Run(ctx context.Context, self string, cluster router.Cluster, client *webhook.Client, list Lister) {
 	hook := func() *pb.Webhook { return c.Get().PostReceive }
 	c.job.Run(ctx, self, func() bool { return hook() != nil }, func(ctx context.Context, checkpoint *atomic.Pointer[string]) {
-		relayFeed(ctx, c.Feed, cluster, client, hook, checkpoint)
+		relayFeed(ctx, c.Feed, cluster, client, hook, list, checkpoint)
 	})
 }

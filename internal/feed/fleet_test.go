@@ -38,6 +38,8 @@ type fleet struct {
 	members [][]*stubDisk
 	// committed is each repository's position, and trimmed that of the last entry which is gone.
 	committed, trimmed map[string]uint64
+	// reopenings is what readers are told of. A test that is about the events which follow one leaves it alone.
+	reopenings atomic.Uint64
 	// timeOf dates entries. The default is no time.
 	timeOf func(repo string, position uint64) int64
 }
@@ -106,7 +108,7 @@ func (f *fleet) newDisk() *stubDisk {
 }
 
 func (f *fleet) options(d *stubDisk) Options {
-	return Options{Self: d.Peer, Log: d, Cluster: f, Map: f.groups, Nodes: f.call, ClusterID: f.id, Disks: f.peers}
+	return Options{Self: d.Peer, Log: d, Cluster: f, Map: f.groups, Nodes: f.call, ClusterID: f.id, Disks: f.peers, Reopenings: f.reopenings.Load}
 }
 
 func (f *fleet) start(d *stubDisk) {

@@ -46,6 +46,8 @@ const (
 var (
 	// ErrExpired says that the feed cannot go on from a cursor without leaving something out.
 	ErrExpired = errors.New("the cursor has expired")
+	// ErrReopened says that events which the reader has had may be undone. It comes with an empty page, whose cursor goes on.
+	ErrReopened = errors.New("a group has been reopened, so pushes that you have seen may be undone")
 
 	errTrimmed = streams.Typed(fmt.Errorf("%w: the changes that follow it are no longer kept", ErrExpired))
 	errForeign = streams.Typed(fmt.Errorf("%w: it is of another cluster", ErrExpired))
@@ -103,7 +105,10 @@ func (r *Reader) Read(ctx context.Context, text string, limit int, wait time.Dur
 		if ctx.Err() != nil && err != nil && text != Now {
 			page, err = &feedpb.Page{Cursor: text}, nil
 		}
-		if err == nil || errors.Is(err, ErrExpired) {
+		if page.GetReopened() {
+			err = ErrReopened
+		}
+		if err == nil || errors.Is(err, ErrExpired) || errors.Is(err, ErrReopened) {
 			return types.FeedPage{Events: eventsOf(page.GetHistories()...), Cursor: page.GetCursor(), More: page.GetMore()}, err
 		}
 		failed = append(failed, node)

@@ -2,14 +2,14 @@ package feed
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
@@ -21,13 +21,19 @@ import (
 
 const (
 	clusterCalls = 64
-	// maxLagging bounds the checkpoint. While more repositories are behind, the feed waits.
+	// While more than maxLagging repositories are behind whose last call has not failed, the feed waits.
+	// It is also how many of the others have their events kept.
 	maxLagging = 256
+	// failingReads bounds the reads of histories a second for calls that are tried again, as in an outage all repositories may have one.
+	failingReads = 200
 	// maxHeld bounds the events that are kept for one repository. One that is further behind is read from its history.
 	maxHeld = 2000
 )
 
 var errTurnedOff = errors.New("it has been turned off")
+
+// Lister calls each for every repository, deleted or not. It fails if it may have missed one.
+type Lister func(ctx context.Context, each func(types.Summary)) error
 
 // relay is the ledger of the cluster's webhook. It reads the feed, and owes each repository what it has read.
 // The invariant is that every event before the cursor has been taken, or is in its repository's lag. The checkpoint has both.
@@ -35,16 +41,23 @@ type relay struct {
 	*engine
 	feed *Reader
 	hook func() *pb.Webhook
+	list Lister
 	lags map[string]lag
-	// shrunk is signalled when a lag ends.
+	// failing has the repositories whose last call failed.
+	failing map[string]bool
+	rereads *rate.Limiter
+	// shrunk is signalled when a lag ends or its call fails.
 	shrunk chan struct{}
 }
 
 // relayFeed takes the feed to a webhook until ctx ends.
 func relayFeed(ctx context.Context, feed *Reader, cluster router.Cluster, client *webhook.Client,
-	hook func() *pb.Webhook, checkpoint *atomic.Pointer[string],
+	hook func() *pb.Webhook, list Lister, checkpoint *atomic.Pointer[string],
 ) {
-	r := &relay{feed: feed, hook: hook, lags: map[string]lag{}, shrunk: make(chan struct{}, 1)}
+	r := &relay{
+		feed: feed, hook: hook, list: list, lags: map[string]lag{}, failing: map[string]bool{},
+		rereads: rate.NewLimiter(failingReads, clusterCalls), shrunk: make(chan struct{}, 1),
+	}
 	r.engine = newEngine(r, client, clusterCalls, slog.Default())
 	var following sync.WaitGroup
 	following.Go(func() { r.follow(ctx, checkpoint) })
@@ -52,44 +65,81 @@ func relayFeed(ctx context.Context, feed *Reader, cluster router.Cluster, client
 	following.Wait()
 }
 
-// follow goes on from the checkpoint, which is a cursor and perhaps a space and the lags, until ctx ends.
-func (r *relay) follow(ctx context.Context, checkpoint *atomic.Pointer[string]) {
-	cursor, saved, _ := strings.Cut(*checkpoint.Load(), " ")
-	var lags map[string]lag
-	_ = json.Unmarshal([]byte(saved), &lags) // A new checkpoint has none.
-	r.add(lags)
-	for {
-		saved, idle := r.awaitRoom(ctx)
+// follow goes on from the checkpoint until ctx ends.
+func (r *relay) follow(ctx context.Context, saved *atomic.Pointer[string]) {
+	from := parseCheckpoint(*saved.Load())
+	r.add(from.lags)
+	for cursor := from.cursor; ; {
+		idle := r.awaitRoom(ctx, cursor, saved)
 		if ctx.Err() != nil {
 			return
 		}
-		checkpoint.Store(new(cursor + " " + saved))
 		wait := time.Minute
 		if !idle {
 			wait = saveGap
 		}
-		page, err := r.feed.Read(ctx, cursor, MaxPage, wait)
-		switch {
-		case err == nil:
-			r.add(lagsOf(page.Events))
-			cursor = page.Cursor
+		next, err := r.read(ctx, cursor, wait)
+		if err == nil {
+			cursor = next
 			continue
-		case errors.Is(err, ErrExpired):
-			gaps.Inc()
-			r.log.Error("events left history before the cluster's post-receive webhook took them", "error", err)
-			cursor = ""
-		case ctx.Err() == nil:
+		}
+		if ctx.Err() == nil {
 			failureLog.Do(func() { r.log.Warn("the cluster's post-receive webhook is not delivered", "error", err) })
 		}
 		_ = wake.After(ctx, firstRetry) // The next round sees that ctx has ended.
 	}
 }
 
-// awaitRoom waits until the lags are few enough to save, and returns them as text.
-func (r *relay) awaitRoom(ctx context.Context) (saved string, none bool) {
+// read adds what follows a cursor to the lags, and returns the next cursor.
+func (r *relay) read(ctx context.Context, cursor string, wait time.Duration) (string, error) {
+	page, err := r.feed.Read(ctx, cursor, MaxPage, wait)
+	switch {
+	case errors.Is(err, ErrReopened):
+		return page.Cursor, r.addToEach(ctx, reopenedLag)
+	case errors.Is(err, ErrExpired):
+		r.log.Error("the cluster's post-receive webhook is further behind than the feed reaches, so it gets each repository's history", "error", err)
+		if page, err = r.feed.Read(ctx, Now, MaxPage, 0); err == nil {
+			err = r.addToEach(ctx, wholeLag)
+		}
+	}
+	r.add(lagsOf(page.Events))
+	return page.Cursor, err
+}
+
+// addToEach adds a lag for every repository. LagOf is given its present position.
+func (r *relay) addToEach(ctx context.Context, lagOf func(repo string, present protocol.Position) lag) error {
+	lags := map[string]lag{}
+	err := r.list(ctx, func(repo types.Summary) {
+		if l := lagOf(repo.Name, protocol.Position(repo.Position)); l.After < l.Through {
+			lags[repo.Name] = l
+		}
+	})
+	if err == nil {
+		r.add(lags)
+	}
+	return err
+}
+
+// wholeLag is all of a repository's history. Reading it shows what is no longer kept.
+func wholeLag(_ string, present protocol.Position) lag {
+	return lag{After: protocol.PositionIn(present.Lineage(), 0), Through: present}
+}
+
+// reopenedLag is the news that a repository's earlier lineages are lost, if it has any.
+func reopenedLag(repo string, present protocol.Position) lag {
+	if present.Lineage() == 0 {
+		return lag{}
+	}
+	start := protocol.PositionIn(present.Lineage(), 0)
+	return lag{start - 1, start, []types.FeedEvent{gapEvent(repo, start)}}
+}
+
+// awaitRoom waits until the webhook has taken or refused all but a few lags, and saves them with the cursor if they fit.
+// If they do not, the checkpoint stays where it is, and a gateway that takes over repeats more.
+func (r *relay) awaitRoom(ctx context.Context, cursor string, saved *atomic.Pointer[string]) (idle bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for len(r.lags) > maxLagging && ctx.Err() == nil {
+	for len(r.lags)-len(r.failing) > maxLagging && ctx.Err() == nil {
 		r.mu.Unlock()
 		select {
 		case <-r.shrunk:
@@ -97,8 +147,10 @@ func (r *relay) awaitRoom(ctx context.Context) (saved string, none bool) {
 		}
 		r.mu.Lock()
 	}
-	data, _ := json.Marshal(r.lags) // Strings and numbers always encode.
-	return string(data), len(r.lags) == 0
+	if text, err := (checkpoint{cursor, r.lags}).format(); err == nil {
+		saved.Store(&text)
+	}
+	return len(r.lags) == 0
 }
 
 func lagsOf(events []types.FeedEvent) map[string]lag {
@@ -120,16 +172,21 @@ func (r *relay) add(lags map[string]lag) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for repo, l := range lags {
-		if old, found := r.lags[repo]; found {
-			joined := lag{After: old.After, Through: max(old.Through, l.Through)}
-			if len(old.events) > 0 && len(old.events) < maxHeld {
-				joined.events = slices.Concat(old.events, l.past(old.Through).events)
-			}
-			l = joined
-		}
-		r.lags[repo] = l
+		r.lags[repo] = r.lags[repo].followedBy(l)
 		r.note(repo, false)
 	}
+}
+
+// followedBy returns a lag, which may be none, joined with a later one.
+func (l lag) followedBy(later lag) lag {
+	if l.Through == 0 {
+		return later
+	}
+	joined := lag{After: l.After, Through: max(l.Through, later.Through)}
+	if len(l.events) > 0 && len(l.events) < maxHeld && len(later.events) > 0 {
+		joined.events = slices.Concat(l.events, later.past(l.Through).events)
+	}
+	return joined
 }
 
 // past returns the part of a lag that follows a position.
@@ -149,11 +206,15 @@ func (r *relay) url(repo string) (string, bool) {
 func (r *relay) owed(ctx context.Context, repo string) (d debt, err error) {
 	r.mu.Lock()
 	d.lag = r.lags[repo]
+	failing := r.failing[repo]
 	r.mu.Unlock()
 	if d.hook = r.hook(); d.hook == nil { // The job ends a moment later.
 		return d, errTurnedOff
 	}
-	if len(d.events) == 0 {
+	if len(d.events) == 0 && failing {
+		err = r.rereads.Wait(ctx)
+	}
+	if len(d.events) == 0 && err == nil {
 		_, d.place, err = router.Current(ctx, r.cluster, repo)
 	}
 	return d, err
@@ -162,11 +223,17 @@ func (r *relay) owed(ctx context.Context, repo string) (d debt, err error) {
 func (r *relay) took(repo string, through protocol.Position) pause {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l := r.lags[repo].past(through); l.After < l.Through {
-		r.lags[repo] = l
-	} else {
-		delete(r.lags, repo)
-		wake.Signal(r.shrunk)
+	l := r.lags[repo].past(through)
+	delete(r.failing, repo)
+	if through == 0 {
+		if len(r.failing) >= maxLagging {
+			l.events = nil
+		}
+		r.failing[repo] = true
 	}
+	if r.lags[repo] = l; l.After >= l.Through {
+		delete(r.lags, repo)
+	}
+	wake.Signal(r.shrunk)
 	return pause{}
 }

@@ -55,7 +55,7 @@ func TestTheClustersWebhookGoesOnFromAReleasedCheckpointAndFromItsOwn(t *testing
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() {
-			relayFeed(ctx, f.reader(), f, client, func() *pb.Webhook { return &pb.Webhook{Url: server.URL} }, &checkpoint)
+			relayFeed(ctx, f.reader(), f, client, func() *pb.Webhook { return &pb.Webhook{Url: server.URL} }, f.list, &checkpoint)
 		})
 		for i := range 2 * maxHeld {
 			f.push([]string{"hot", "hot", fmt.Sprint("r", i%(2*maxLagging))}[i%3])

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 )
 
@@ -35,5 +36,26 @@ func TestADiskThatRejoinsAReopenedGroupHidesNoLaterEvent(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestAReaderIsToldOfAReopeningOnceAndMissesNothing(t *testing.T) {
+	for _, away := range []time.Duration{time.Second, 2 * idleTime} {
+		withGroup(t, 0, func(c *client) {
+			c.push("a")
+			c.catchUp()
+			c.push("a")
+			pass(away)
+			c.reopenings.Add(1)
+			var page types.FeedPage
+			for range 2 { // The first answer is lost.
+				var err error
+				page, err = c.page(c.cursor, 100)
+				require.ErrorIs(c, err, ErrReopened)
+			}
+			c.take(page)
+			c.requireAll()
+			require.Zero(c, c.repeats)
+		})
 	}
 }

@@ -54,6 +54,8 @@ type Options struct {
 	ClusterID uint64
 	// Disks returns every node's present disk.
 	Disks func() []protocol.Peer
+	// Reopenings returns the sum of the groups' lineages.
+	Reopenings func() uint64
 }
 
 // Service is a node's part in the feed. It does nothing until it is asked.

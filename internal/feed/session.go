@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -46,7 +47,9 @@ type session struct {
 	delivered          recent
 	// checked is set once the disks are known to be able to go on from the cursor.
 	checked bool
-	news    chan struct{}
+	// reopenings is how many the reader has been told of.
+	reopenings uint64
+	news       chan struct{}
 
 	mu sync.Mutex
 	// links is replaced, and never changed.
@@ -82,7 +85,8 @@ func newSession(options *Options, from cursor, limit int) *session {
 		window: windowFor(limit, disks), gap: min(time.Duration(disks)*gapPerDisk, maxGap),
 		followed: map[protocol.Peer]context.CancelFunc{}, sources: map[protocol.Peer]*source{},
 		ready: map[*source]bool{}, awaited: map[protocol.Peer]bool{},
-		checked: len(from.Links) == 0 && len(from.places) == 0,
+		checked:    len(from.Links) == 0 && len(from.places) == 0,
+		reopenings: *cmp.Or(from.Reopenings, new(options.Reopenings())),
 	}
 	if len(from.Links) == 0 {
 		s.starts = from.places
@@ -102,6 +106,11 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 		s.awaitBatches(ctx)
 		if err := s.check(); err != nil {
 			return nil, err
+		}
+		// No event can say so: a repository may stay idle, or have been lost with its creation.
+		if now := s.Reopenings(); now > s.reopenings {
+			s.reopenings = now
+			return &feedpb.Page{Cursor: s.cursor(), Reopened: true}, nil
 		}
 		p := newPage(s, limit)
 		if len(p.changes) > 0 {
@@ -125,7 +134,7 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 func (s *session) cursor() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := &feedpb.Cursor{Cluster: s.ClusterID, Links: s.links}
+	c := &feedpb.Cursor{Cluster: s.ClusterID, Links: s.links, Reopenings: &s.reopenings}
 	if 2*len(s.sources) > len(s.followed) {
 		c.Home = s.Self.Node
 	}

@@ -1,7 +1,9 @@
 package forge_test
 
 import (
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +51,30 @@ func TestEventsThatWaitForARepositorysWebhookAreKept(t *testing.T) {
 			awaitRest(t, c, nodes...)
 		})
 	}
+}
+
+func TestEventsThatWaitForTheClustersWebhookAreKeptWhileItIsOff(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	l := &listener{T: t, c: c, work: c.NewRepo("app")}
+	server := httptest.NewServer(l)
+	defer server.Close()
+	set := func(hook types.Webhook) {
+		_, err := c.API.ChangeWebhooks(t.Context(), types.Webhooks{PostReceive: &hook})
+		require.NoError(t, err)
+	}
+	set(types.Webhook{URL: server.URL, Secret: hookSecret})
+	l.down.Store(true)
+	l.push(2)
+	c.Converge("app")
+	set(types.Webhook{})
+	other := c.NewRepo("other")
+	other.Git("push", "origin", other.Commit("while it is off").String()+":refs/heads/main")
+	c.Converge("other")
+	time.Sleep(1500 * time.Millisecond) // The gateway notices within a second that it has no more to do.
+	l.down.Store(false)
+	set(types.Webhook{URL: server.URL, Secret: hookSecret})
+	l.push(1)
+	l.awaitAll()
 }

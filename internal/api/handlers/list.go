@@ -45,27 +45,52 @@ func (s *Server) listRepos(c *call) error {
 	if err := c.need(prefix+"*", auth.Read); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), listTimeout)
-	defer cancel()
-	answers, horizon, err := s.gather(ctx, inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted})
+	page, err := s.listPage(c.Context(), inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted})
 	if err != nil {
 		return err
 	}
+	return reply(c, http.StatusOK, page)
+}
+
+// EachRepo is a feed.Lister.
+func (s *Server) EachRepo(ctx context.Context, each func(types.Summary)) error {
+	for _, deleted := range []bool{false, true} {
+		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
+			page, err := s.listPage(ctx, listing)
+			if err != nil {
+				return err
+			}
+			for _, repo := range page.Repos {
+				each(repo)
+			}
+			listing.After, more = page.Next, page.Next != ""
+		}
+	}
+	return nil
+}
+
+func (s *Server) listPage(ctx context.Context, listing inspect.Listing) (types.RepoPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	answers, horizon, err := s.gather(ctx, listing)
+	if err != nil {
+		return types.RepoPage{}, err
+	}
 
 	page, names := types.RepoPage{Repos: []types.Summary{}, Next: horizon}, answers.names(horizon)
-	if len(names) > limit {
+	if limit := listing.Limit; len(names) > limit {
 		names, page.Next = names[:limit], names[limit-1]
 	}
 	states, err := s.settle(ctx, answers, names)
 	if err != nil {
-		return err
+		return types.RepoPage{}, err
 	}
 	for i, state := range states {
-		if state.GetPosition() > 0 && protocol.Exists(state) != deleted {
+		if state.GetPosition() > 0 && protocol.Exists(state) != listing.Deleted {
 			page.Repos = append(page.Repos, s.summarize(names[i], state, state.Meta.GetHead()))
 		}
 	}
-	return reply(c, http.StatusOK, page)
+	return page, nil
 }
 
 // listedPrefix returns the query's prefix, or else the one that covers all that the caller may read.

@@ -38,10 +38,31 @@ func (j Job) put(ctx context.Context, conditions []etcd.Cmp, state jobState) (*e
 	return j.client.link.Txn(ctx, conditions, etcd.OpPut(j.key, string(data)))
 }
 
-// Reset takes the job from its holder, and has the next one start from a checkpoint.
-func (j Job) Reset(ctx context.Context, checkpoint string) error {
-	_, err := j.put(ctx, nil, jobState{Checkpoint: checkpoint})
-	return err
+func (j Job) get(ctx context.Context) (state jobState, revision int64, _ error) {
+	found, _, err := j.client.link.Get(ctx, etcd.OpGet(j.key))
+	if err != nil {
+		return state, 0, err
+	}
+	value, revision := First(found[0])
+	_ = json.Unmarshal(value, &state) // A job that has never run has no value.
+	return state, revision, nil
+}
+
+// Reset takes the job from its holder, and has the next one start from what change makes of the checkpoint.
+// It calls change again if another write came first.
+func (j Job) Reset(ctx context.Context, change func(checkpoint string) (string, error)) error {
+	for {
+		state, revision, err := j.get(ctx)
+		if err == nil {
+			state.Checkpoint, err = change(state.Checkpoint)
+		}
+		if err != nil {
+			return err
+		}
+		if reply, err := j.put(ctx, Unchanged(j.key, revision), jobState{Checkpoint: state.Checkpoint}); err != nil || reply.Succeeded {
+			return err
+		}
+	}
 }
 
 // Run does the work whenever it is wanted and no other process does it, until ctx ends. Work
@@ -54,17 +75,14 @@ func (j Job) Run(ctx context.Context, self string, wanted func() bool, work func
 		if j.client.Await(ctx, func(*View) bool { return wanted() }) != nil {
 			return
 		}
-		found, _, err := j.client.link.Get(ctx, etcd.OpGet(j.key))
+		state, revision, err := j.get(ctx)
 		if err != nil {
 			seen = 0
 			continue
 		}
-		value, revision := First(found[0])
 		if revision != seen {
 			seen, seenAt = revision, time.Now()
 		}
-		var state jobState
-		_ = json.Unmarshal(value, &state) // A job that has never run has no value.
 		if state.Holder != "" && state.Holder != self && time.Since(seenAt) < abandonedAfter {
 			continue
 		}

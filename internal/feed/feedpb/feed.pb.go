@@ -31,7 +31,9 @@ type Cursor struct {
 	// The node that ran the newest session. Any other can take over.
 	Home string `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
 	// The newest session, and some of those that it took over from, newest first.
-	Links         []*Link `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*Link `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	// How many reopenings of groups the reader has been told of. Earlier releases' cursors do not say.
+	Reopenings    *uint64 `protobuf:"varint,4,opt,name=reopenings,proto3,oneof" json:"reopenings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *Cursor) GetLinks() []*Link {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *Cursor) GetReopenings() uint64 {
+	if x != nil && x.Reopenings != nil {
+		return *x.Reopenings
+	}
+	return 0
 }
 
 // Link is one page of one session.
@@ -415,10 +424,12 @@ func (x *ReadRequest) GetWaitMs() uint32 {
 }
 
 type Page struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Histories     []*History             `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Histories []*History             `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"`
+	Cursor    string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	More      bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// A group has been reopened since the cursor. The page is empty, and its cursor goes on from the same place.
+	Reopened      bool `protobuf:"varint,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +481,13 @@ func (x *Page) GetCursor() string {
 func (x *Page) GetMore() bool {
 	if x != nil {
 		return x.More
+	}
+	return false
+}
+
+func (x *Page) GetReopened() bool {
+	if x != nil {
+		return x.Reopened
 	}
 	return false
 }
@@ -1076,11 +1094,15 @@ var File_internal_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/feed/feedpb/feed.proto\x12\fquorate.feed\x1a*internal/consensus/protocol/pb/state.proto\"`\n" +
+	"\x1finternal/feed/feedpb/feed.proto\x12\fquorate.feed\x1a*internal/consensus/protocol/pb/state.proto\"\x94\x01\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12(\n" +
-	"\x05links\x18\x03 \x03(\v2\x12.quorate.feed.LinkR\x05links\"E\n" +
+	"\x05links\x18\x03 \x03(\v2\x12.quorate.feed.LinkR\x05links\x12#\n" +
+	"\n" +
+	"reopenings\x18\x04 \x01(\x04H\x00R\n" +
+	"reopenings\x88\x01\x01B\r\n" +
+	"\v_reopenings\"E\n" +
 	"\x04Link\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -1102,11 +1124,12 @@ const file_internal_feed_feedpb_feed_proto_rawDesc = "" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"g\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x83\x01\n" +
 	"\x04Page\x123\n" +
 	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"t\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1a\n" +
+	"\breopened\x18\x04 \x01(\bR\breopened\"t\n" +
 	"\rFollowRequest\x12&\n" +
 	"\x04open\x18\x01 \x01(\v2\x12.quorate.feed.OpenR\x04open\x12#\n" +
 	"\x03ack\x18\x02 \x01(\v2\x11.quorate.feed.AckR\x03ack\x12\x16\n" +
@@ -1222,6 +1245,7 @@ func file_internal_feed_feedpb_feed_proto_init() {
 	if File_internal_feed_feedpb_feed_proto != nil {
 		return
 	}
+	file_internal_feed_feedpb_feed_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_feed_feedpb_feed_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -35,6 +35,10 @@ func (m *Cursor) CloneVT() *Cursor {
 		}
 		r.Links = tmpContainer
 	}
+	if rhs := m.Reopenings; rhs != nil {
+		tmpVal := *rhs
+		r.Reopenings = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -150,6 +154,7 @@ func (m *Page) CloneVT() *Page {
 	r := new(Page)
 	r.Cursor = m.Cursor
 	r.More = m.More
+	r.Reopened = m.Reopened
 	if rhs := m.Histories; rhs != nil {
 		tmpContainer := make([]*History, len(rhs))
 		for k, v := range rhs {
@@ -430,6 +435,9 @@ func (this *Cursor) EqualVT(that *Cursor) bool {
 			}
 		}
 	}
+	if p, q := this.Reopenings, that.Reopenings; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -598,6 +606,9 @@ func (this *Page) EqualVT(that *Page) bool {
 		return false
 	}
 	if this.More != that.More {
+		return false
+	}
+	if this.Reopened != that.Reopened {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -970,6 +981,11 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reopenings != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Reopenings))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Links) > 0 {
 		for iNdEx := len(m.Links) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Links[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1284,6 +1300,16 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reopened {
+		i--
+		if m.Reopened {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.More {
 		i--
@@ -1922,6 +1948,9 @@ func (m *Cursor) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Reopenings != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Reopenings))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2046,6 +2075,9 @@ func (m *Page) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.More {
+		n += 2
+	}
+	if m.Reopened {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2377,6 +2409,26 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopenings", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reopenings = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3091,6 +3143,26 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reopened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

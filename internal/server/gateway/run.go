@@ -98,7 +98,6 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		Nodes: feed.Remote(nodes), Disks: func() []protocol.Peer { return ctl.View().Disks() },
 		Up: func(node string) bool { return ctl.View().Node(node) != nil && up(node) }, // The name may come from a cursor, and up dials.
 	}
-	go hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration))
 
 	g := assemble(options{
 		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer,
@@ -114,6 +113,7 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, IdleTime: cfg.Limits.IdleTime.Duration,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks,
 	})
+	go hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration), rest.EachRepo)
 	routes.open(&endpoints{
 		parts: g, awaitRights: access.AwaitChanges,
 		// A browser that has shown the page sends its admin token with any site's forms too.
