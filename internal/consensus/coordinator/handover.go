@@ -60,6 +60,25 @@ func (t *term) offerHome() {
 	t.env.Send(home, leadRequest(t.config, t.epoch, true))
 }
 
+// returnMoveLater gives a move that has stopped back to the home. This node may be cut off from control,
+// which must hear of each stage's end, and control sees to it that a moving group's home is not.
+func (t *term) returnMoveLater() {
+	home := t.nodes[0]
+	if home == t.coordinator.Self {
+		return
+	}
+	t.env.After(handoverGap, func() {
+		switch {
+		case !t.sound():
+		case t.move.state == moveQueued || t.move.state == moveRunning || protocol.HealthIn(t.config, t.env, home) != protocol.Steady:
+			t.returnMoveLater()
+		default:
+			t.env.Send(home, leadRequest(t.config, t.epoch, true))
+			t.end(pb.Why_NOT_COORDINATOR)
+		}
+	})
+}
+
 // abdicate offers a group that this node cannot lead to a member that it still reaches.
 // Those members stay loyal to it, and there may be no majority without them.
 func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch) {

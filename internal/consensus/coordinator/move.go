@@ -215,6 +215,6 @@ func (c *copying) secure(r *repo) {
 	}
 	c.term.gather(p, func(p *poll) bool {
 		return p.isDurableOn(protocol.Target(c.term.config)) &&
-			!slices.ContainsFunc(protocol.Additions(c.term.config), func(m *pb.Member) bool { return p.ackOf(m) == nil })
+			!slices.ContainsFunc(protocol.Needed(c.term.config), func(m *pb.Member) bool { return p.ackOf(m) == nil })
 	}, done)
 }

@@ -158,6 +158,7 @@ func (t *term) claim(highest *pb.Epoch) {
 		t.askers = nil
 		if protocol.IsMoving(t.config) {
 			t.queueMove()
+			t.returnMoveLater()
 		}
 	})
 }

@@ -86,6 +86,15 @@ func Additions(c *pb.Config) []*pb.Member {
 	return slices.DeleteFunc(slices.Clone(Target(c)), func(m *pb.Member) bool { return slices.ContainsFunc(c.Members, m.EqualVT) })
 }
 
+// Needed returns the members without which a move must not end: those that it adds or, if it makes the group smaller, all that stay.
+// Otherwise it could drop a good copy and keep a dead one.
+func Needed(c *pb.Config) []*pb.Member {
+	if len(Target(c)) < len(c.Members) {
+		return Target(c)
+	}
+	return Additions(c)
+}
+
 // Believes reports whether a peer's word on what is committed is about this lineage.
 // A disk from before a reopening has the name of a member, but another id and an older epoch.
 func Believes(c *pb.Config, p Peer, epoch *pb.Epoch) bool {

@@ -134,6 +134,10 @@ func (f *fleet) steps() (steps []step) {
 			}
 		case movable && f.hopeless(c):
 			steps = append(steps, step{f.view.Successor(c, c.Members, nil), atOnce})
+		case movable && protocol.IsMoving(c) && !f.up(c.Members[0]):
+			again := f.view.Successor(c, f.upFirst(c.Members), c.Next)
+			again.Planned = c.Planned
+			steps = append(steps, step{again, atOnce})
 		case movable && !protocol.IsMoving(c) && groups[g].Fixed:
 			steps = append(steps, f.refill(c))
 		}
@@ -160,14 +164,14 @@ func (f *fleet) renewed(m *pb.Member) bool {
 	return f.nodes[n].Disk != m.Disk && f.nodes[n].State == clustermap.State_ACTIVE && f.takes(n)
 }
 
-// hopeless reports whether a move has lost a new member, or the majority that it needs to finish.
+// hopeless reports whether a move has lost a member that it needs, or the majority that it needs to finish.
 func (f *fleet) hopeless(c *pb.Config) bool {
 	lively := func(m *pb.Member) bool {
 		condition := f.conditions[f.index[m.Node]]
 		return f.view.Sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
 	}
 	lost := func(m *pb.Member) bool { return !lively(m) }
-	return protocol.IsMoving(c) && (slices.ContainsFunc(protocol.Additions(c), lost) || !protocol.IsMajority(protocol.Target(c), lively))
+	return protocol.IsMoving(c) && (slices.ContainsFunc(protocol.Needed(c), lost) || !protocol.IsMajority(protocol.Target(c), lively))
 }
 
 func (f *fleet) member(n int) *pb.Member {

@@ -268,7 +268,7 @@ func (f *fleet) reopen(plans []*reopening) (rows []*clustermap.Row, err error) {
 			continue
 		}
 		// A move that has only begun, or has been abandoned, changes nothing for the heirs.
-		sameMembers := c.Lineage == plan.closed.Lineage && slices.EqualFunc(c.Members, plan.closed.Members, (*pb.Member).EqualVT)
+		sameMembers := c.Lineage == plan.closed.Lineage && len(except(c.Members, plan.closed.Members))+len(except(plan.closed.Members, c.Members)) == 0
 		sameHeirs := len(except(f.survivors(c.Members), plan.heirs)) == 0 && len(f.survivors(plan.heirs)) == len(plan.heirs)
 		if !sameMembers || !sameHeirs {
 			return nil, fmt.Errorf("%w: the disks of group %d have changed meanwhile; run this again", clustermap.ErrRefused, c.Group)

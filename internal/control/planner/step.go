@@ -25,6 +25,13 @@ const (
 	rehome
 )
 
+// upFirst orders the members of a moving group. Its home has to follow the map and report each stage's end,
+// and one that control does not hear may still seem sound to its peers, which then leave the group to it.
+func (f *fleet) upFirst(members []*pb.Member) []*pb.Member {
+	up := slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return !f.up(m) })
+	return append(up, except(members, up)...)
+}
+
 // refill gives new disks their predecessors' places. They need not be learners first: the old
 // members' majority must do without those predecessors, so it is a majority of the new members too.
 func (f *fleet) refill(c *pb.Config) step {
@@ -34,7 +41,7 @@ func (f *fleet) refill(c *pb.Config) step {
 			next[i] = f.member(f.index[m.Node])
 		}
 	}
-	return step{f.view.Successor(c, c.Members, next), atOnce}
+	return step{f.view.Successor(c, f.upFirst(c.Members), next), atOnce}
 }
 
 // toward returns the first step from a group's members to the target nodes. The next plan finds the rest.
@@ -49,7 +56,7 @@ func (f *fleet) toward(c *pb.Config, target []int) step {
 	if len(next) == len(c.Members) && len(except(next, c.Members)) == 0 {
 		return step{f.view.Successor(c, next, nil), rehome}
 	}
-	s := step{f.view.Successor(c, c.Members, nil), routine}
+	s := step{f.view.Successor(c, f.upFirst(c.Members), nil), routine}
 	s.to.Planned = f.replacingOne(c.Members, next)
 	if len(next) > len(c.Members) || slices.ContainsFunc(c.Members, func(m *pb.Member) bool { return !f.up(m) }) {
 		s.urgency = weakened

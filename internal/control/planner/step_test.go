@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +79,44 @@ func TestAMemberThatIsDownIsReplacedFirst(t *testing.T) {
 			require.Equal(t, down, leaving[0].Node)
 		}
 	}
+}
+
+func TestAMovingGroupHasAHomeThatControlHears(t *testing.T) {
+	for _, stage := range []string{"before the move", "learners", "joint"} {
+		t.Run(stage, func(t *testing.T) {
+			p := newPaper(t, 4, 1)
+			home := p.view.Configs()[0].Members[0].Node
+			p.edit(t, home, drain)
+			if stage != "before the move" {
+				p.plan()
+			}
+			if c := p.view.Configs()[0]; stage == "joint" {
+				p.write(clustermap.GroupRow(p.view.Successor(c, c.Members, c.Planned)))
+			}
+			p.conditions[home] = condition{silence: time.Minute}
+			require.Len(t, p.plan(), 1)
+			c := p.view.Configs()[0]
+			require.Equal(t, home, c.Members[2].Node)
+			require.Len(t, protocol.Additions(c), 1)
+			require.Equal(t, stage == "joint", protocol.IsJoint(c))
+			require.Empty(t, p.plan())
+		})
+	}
+}
+
+func TestAMoveToFewerReplicasIsAbandonedIfAMemberThatStaysDies(t *testing.T) {
+	p := newPaper(t, 5, 1)
+	p.write(p.view.EditCluster(func(c *clustermap.Cluster) { c.Replicas = 5 }))
+	p.settle()
+	p.write(p.view.EditCluster(func(c *clustermap.Cluster) { c.Replicas = 3 }))
+	dead := p.plan()[0].Config.Planned[1].Node
+	p.conditions[dead] = condition{silence: time.Minute}
+	p.settle()
+	require.False(t, protocol.IsMoving(p.view.Configs()[0]))
+	require.Len(t, p.view.Configs()[0].Members, 5)
+
+	p.edit(t, dead, drain)
+	p.settle()
+	require.Len(t, p.view.Configs()[0].Members, 3)
+	require.Zero(t, p.held(dead))
 }
