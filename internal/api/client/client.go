@@ -13,16 +13,21 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/wake"
 )
 
 const (
 	connectTimeout = 5 * time.Second
-	maxErrorBytes  = 1 << 20
+	// headStart is how much later a gateway is probed if it has answered 503 and some other has not.
+	headStart     = time.Second
+	maxErrorBytes = 1 << 20
 )
 
 // Client talks to whichever gateway answers first. It is safe for concurrent use.
@@ -35,6 +40,8 @@ type Client struct {
 	HTTP   *http.Client
 	urls   []string
 	chosen atomic.Pointer[string]
+	// unavailable has the gateways that have answered 503. One that is stopping or cut off still passes the probe.
+	unavailable sync.Map
 }
 
 // New returns a client of the gateways at urls. If roots is nil it trusts the system's authorities.
@@ -52,7 +59,7 @@ func New(urls []string, token string, roots *x509.CertPool) *Client {
 	}}
 }
 
-// URL returns a gateway that has answered. The choice stands until a call fails to reach it.
+// URL returns a gateway that has answered. The choice stands until a call fails to reach it, or finds it unavailable.
 func (c *Client) URL(ctx context.Context) (string, error) {
 	if url := c.chosen.Load(); url != nil {
 		return *url, nil
@@ -64,9 +71,17 @@ func (c *Client) URL(ctx context.Context) (string, error) {
 		err error
 	}
 	answers := make(chan answer, len(c.urls))
+	if !slices.ContainsFunc(c.urls, c.untried) {
+		c.unavailable.Clear()
+	}
 	for _, url := range c.urls {
-		url = strings.TrimSuffix(url, "/")
-		go func() { answers <- answer{url, c.probe(ctx, url+"/healthz")} }()
+		go func() {
+			if !c.untried(url) {
+				_ = wake.After(ctx, headStart) // If that fails, so does the probe.
+			}
+			url := strings.TrimSuffix(url, "/")
+			answers <- answer{url, c.probe(ctx, url+"/healthz")}
+		}()
 	}
 	var errs []error
 	for range c.urls {
@@ -78,6 +93,11 @@ func (c *Client) URL(ctx context.Context) (string, error) {
 		errs = append(errs, a.err)
 	}
 	return "", fmt.Errorf("no gateway answers: %w", errors.Join(errs...))
+}
+
+func (c *Client) untried(url string) bool {
+	_, found := c.unavailable.Load(strings.TrimSuffix(url, "/"))
+	return !found
 }
 
 // Ready returns nil if a push would succeed, or else the gateway's reason.
@@ -109,11 +129,15 @@ func discard(answer io.ReadCloser) error {
 	return err
 }
 
-// open is send for the chosen gateway, which is given up if it cannot be reached.
+// open is send for the chosen gateway, which is given up if it cannot be reached, or is unavailable and there are others.
 func (c *Client) open(request *http.Request) (io.ReadCloser, error) {
 	answer, err := c.send(request)
 	if err != nil && Status(err) == 0 {
 		c.chosen.Store(nil)
+	}
+	if url := c.chosen.Load(); Status(err) == http.StatusServiceUnavailable && len(c.urls) > 1 && url != nil && strings.HasPrefix(request.URL.String(), *url+"/") {
+		c.unavailable.Store(*url, true)
+		c.chosen.CompareAndSwap(url, nil)
 	}
 	return answer, err
 }
