@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"quorate/internal/auth"
 )
@@ -54,7 +55,7 @@ func PlannedNodes(dir string) (names []string, _ error) {
 	return names, nil
 }
 
-// Describe rewrites cluster.json. It keeps the token there, or makes one if there is none.
+// Describe rewrites cluster.json. It keeps the token there, or makes one if there is none, and keeps edits of the URLs and the authority.
 func (f *Folder) Describe(running []Running) (*Cluster, error) {
 	old, err := ReadCluster(f.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -68,7 +69,10 @@ func (f *Folder) Describe(running []Running) (*Cluster, error) {
 		}
 		c.Token = admin.Secret
 	}
-	if f.Plan.https() {
+	if slices.ContainsFunc(old.URLs, func(url string) bool { return !slices.Contains(c.URLs, url) }) {
+		c.URLs = old.URLs
+	}
+	if c.CA = old.CA; len(old.URLs) == 0 && f.Plan.https() {
 		c.CA = filepath.Join("keys", trusted)
 	}
 	for _, gateway := range f.Plan.Of(auth.Gateway) {
