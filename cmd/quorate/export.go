@@ -30,5 +30,6 @@ func (c *exportCommand) Run() error {
 	}
 	return errors.Join(append(doubts, output(c.JSON, exported, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s at position %d to %s. References: %d\n", c.Name, exported.Position, c.Out, exported.Refs)
+		fmt.Fprintln(w, "A replica cannot know of pushes that it missed. Export a majority of them, and take the highest position.")
 	}))...)
 }

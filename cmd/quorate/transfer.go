@@ -109,7 +109,7 @@ func (c *importCommand) Run(s *session) error {
 type backupCommand struct {
 	transferFlags
 	Dest   string           `arg:"" type:"path" help:"The backup's folder."`
-	Prefix once             `help:"Save only names that start with this."`
+	Prefix once             `placeholder:"PREFIX" help:"Save only names that start with this."`
 	Full   bool             `xor:"mode" help:"Save each repository afresh, in one new bundle."`
 	Quick  bool             `xor:"mode" help:"Check only the sizes of earlier bundles, and not their checksums."`
 	Keep   *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The folder remembers it."`
@@ -133,7 +133,7 @@ type restoreCommand struct {
 	pushFlags
 	Src     string   `arg:"" type:"path" help:"The backup's folder."`
 	Names   []string `arg:"" optional:"" name:"name" help:"Restore exactly these. The default is all."`
-	Prefix  filled   `help:"Restore only names that start with this."`
+	Prefix  filled   `placeholder:"PREFIX" help:"Restore only names that start with this."`
 	Deleted bool     `help:"Restore deleted repositories instead."`
 	DryRun  bool     `help:"Check the bundles and say what would change, but change nothing."`
 }

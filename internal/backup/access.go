@@ -100,6 +100,9 @@ func (t *Transfer) restoreAccess(ctx context.Context, f folder, everything bool)
 	if gained := describeAccess(rights, hooks); gained != "" {
 		t.note(wholeCluster, "from the backup it gets %s", gained)
 	}
+	if len(rights.SSHKeys) > 0 {
+		t.note(wholeCluster, "the backup cannot know of SSH keys that were removed after it: check quorate ssh-key list before you let clients in")
+	}
 	if t.DryRun {
 		return types.Webhooks{}, nil
 	}

@@ -1,0 +1,41 @@
+package forge_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"quorate/internal/dev/knownissue"
+	"quorate/test/harness"
+)
+
+func TestExportOfAReplicaThatIsBehindFails(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	work := c.NewRepo("app")
+	c.Converge("app")
+	c.Stop("node1")
+	work.Commit("missed")
+	work.Git("push", "origin", "main")
+	var broken error
+	if harness.Run(t, nil, "export", "--data", c.Process("node1").Data, "app", t.TempDir()).Code == 0 {
+		broken = errors.New("export exited with 0, and lacks an acknowledged push")
+	}
+	knownissue.Expect(t, "export-behind", "lacks an acknowledged push", broken)
+}
+
+func TestANewClusterDoesNotGetAKeyThatWasRemovedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	small := []string{"--nodes=1", "--replicas=1", "--gateways=1"}
+	from, to, dir := harness.Start(t, small...), harness.Start(t, small...), t.TempDir()
+	from.Quorate("repo", "create", "app")
+	key := addKey(t, from)
+	from.Quorate("backup", dir)
+	from.Quorate("ssh-key", "remove", key)
+	to.Try("restore", dir).OK(t)
+	var broken error
+	if strings.Contains(to.Quorate("ssh-key", "list"), key) {
+		broken = errors.New("the removed key is back")
+	}
+	knownissue.Expect(t, "restore-brings-back-removed-key", "the removed key is back", broken)
+}
