@@ -12,3 +12,6 @@ A manifest dates its empty state, and a chain that was set aside answers only fo
 **Cost.** A restore to a time reads all the kept events before it.
 
 **Test.** `TestARestoreToAPointTakesTheRightState/shown-time`, `out-of-order`, `no-references` and `expired`.
+
+**A wrong guess.** A purge was thought to count as a prune, and so to expire the earlier states once the repository was restored. Expiry was narrowed to one generation for that.
+The test, `purged`, then passed without the change too, so the change was undone.

@@ -119,9 +119,9 @@ func (f folder) expire(repo string, keep time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("%w; no earlier state expires until that file is put back from a copy, or removed", err)
 	}
-	expired, latest := map[string]manifest{}, kept[manifestName]
+	expired, pruned := map[string]manifest{}, kept[manifestName].Pruned
 	for name, m := range kept {
-		if expires(name) && (time.Since(m.Replaced) >= keep || latest.prunedSince(m)) {
+		if expires(name) && (time.Since(m.Replaced) >= keep || pruned.After(m.Pruned)) {
 			expired[name] = m
 			delete(kept, name)
 		}
@@ -137,11 +137,6 @@ func (f folder) expire(repo string, keep time.Duration) error {
 }
 
 func expires(manifest string) bool { return strings.Contains(manifest, replacedMark) }
-
-// prunedSince is false across generations. A purge counts as a prune, and the backup is what undoes a mistaken one.
-func (m manifest) prunedSince(earlier manifest) bool {
-	return m.Generation == earlier.Generation && m.Pruned.After(earlier.Pruned)
-}
 
 // removeBundles spares those that a kept manifest names.
 func (f folder) removeBundles(repo string, files map[string]bool, kept map[string]manifest) error {

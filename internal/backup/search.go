@@ -78,7 +78,6 @@ func (f folder) search(ctx context.Context, repo string, e Erasure) (map[string]
 		return nil, err
 	}
 	found, manifests := map[string]string{}, map[string]manifest{}
-	latest, _ := f.manifest(repo) // The loop reports why it cannot be read.
 	for _, entry := range entries {
 		name := entry.Name()
 		if !isManifest(name) {
@@ -94,7 +93,7 @@ func (f folder) search(ctx context.Context, repo string, e Erasure) (map[string]
 		case err != nil:
 			found[name] = fmt.Sprintf("its bundles cannot be searched: %v", err)
 		case !held:
-		case name != manifestName && (!expires(name) || m.Generation != latest.Generation):
+		case name != manifestName && !expires(name):
 			found[name] = "its bundles have the objects: delete them and the manifest"
 		case repo != e.Repo:
 			found[name] = "its bundles have the objects: erase them in " + repo + " and run quorate backup, or delete the folder if the repository is gone"
