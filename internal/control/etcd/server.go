@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -58,8 +59,13 @@ func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *c
 	}()
 	// The work answers status's roll call, which must not count a member that has no vote yet.
 	awaitVote(live, server.Server)
+	keeping, stopKeeping := context.WithCancel(live)
+	var keeper sync.WaitGroup
+	keeper.Go(func() { keepSpace(keeping, server.Server) })
 	err = work(live, cfg)
+	stopKeeping()
 	if !errors.Is(context.Cause(live), ErrStartAgain) {
+		keeper.Wait()
 		stop(server)
 		return err
 	}
@@ -116,7 +122,7 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 
 	// Most of an idle member's time goes to waking up. Its log makes writes durable, so the database may commit them rarely.
 	e.TickMs, e.ElectionMs, e.BackendBatchInterval = 100, 500, time.Second
-	e.AutoCompactionMode, e.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
+	e.AutoCompactionMode, e.AutoCompactionRetention, e.QuotaBackendBytes = embed.CompactorModePeriodic, "5m", quotaBytes
 	// The check would refuse to replace a member while that member is down, which it always is.
 	e.StrictReconfigCheck = false
 	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(etcdLog{slog.With("in", "etcd")}, zap.WithPanicHook(onPanic{lostEntries})))
