@@ -54,6 +54,8 @@ type Page struct {
 	// Disk is the node's disk, and Groups those of which it is a member, in order. Of other groups the page proves nothing.
 	Disk   uint64
 	Groups []uint32
+	// Versions has the version that the node has promised to each of Groups. Earlier releases leave it empty.
+	Versions []uint64
 }
 
 // Client asks single nodes. It is safe for concurrent use.
@@ -95,7 +97,7 @@ func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (p
 	request := &inspectpb.ListRequest{Prefix: listing.Prefix, After: listing.After, Limit: uint32(listing.Limit), Deleted: listing.Deleted}
 	err = streams.Call(ctx, c.streams, node, streams.Narrow, inspectpb.NewInspectClient, func(ctx context.Context, stub inspectpb.InspectClient) error {
 		answer, err := stub.List(ctx, request)
-		page.Disk, page.Groups = answer.GetDisk(), answer.GetGroups()
+		page.Disk, page.Groups, page.Versions = answer.GetDisk(), answer.GetGroups(), answer.GetVersions()
 		for _, r := range answer.GetItems() {
 			page.Repos = append(page.Repos, Listed{Repo: r.Name, State: r.State, Changing: r.Changing})
 		}

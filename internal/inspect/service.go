@@ -25,8 +25,8 @@ type Service struct {
 	inspectpb.UnimplementedInspectServer
 	Views *views.Opener
 	Jobs  *jobs.Scheduler
-	// Groups returns, in order, the groups of which the node's disk is a member.
-	Groups func() []uint32
+	// Groups returns, in order, the groups of which the node's disk is a member, and the version that it has promised to each.
+	Groups func() (groups []uint32, versions []uint64)
 	// ControlTables answers Client.Tables.
 	ControlTables func(digest uint64, offered []byte) []byte
 }
@@ -82,7 +82,7 @@ func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*in
 	})
 	// Asked last, since a node drops a group's repositories only after it has left the group.
 	if s.Groups != nil {
-		page.Groups = s.Groups()
+		page.Groups, page.Versions = s.Groups()
 	}
 	return page, errors.Join(err, failure, ctx.Err())
 }

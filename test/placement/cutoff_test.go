@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,7 +48,9 @@ func (f *forge) linkToControl(node string) (cut func()) {
 
 func TestANodeThatIsCutOffFromControlAloneCanBeDrained(t *testing.T) {
 	f := newForge(t, "--nodes=4", "--groups=16")
-	f.linkToControl("node1")()
+	cut := f.linkToControl("node1")
+	time.Sleep(7 * time.Second) // Its peers leave it its groups only once it has been up for some seconds.
+	cut()
 	require.Contains(t, f.Quorate("nodes", "drain", "node1"), "safe to stop")
 	f.push()
 }

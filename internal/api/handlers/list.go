@@ -18,12 +18,15 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/inspect"
+	"quorate/internal/wake"
 )
 
 const (
 	listTimeout = 10 * time.Second
 	// listGrace is how long the other nodes are waited for, once every group has a majority.
 	listGrace = 50 * time.Millisecond
+	// A listing that finds the gateway's map outdated looks every mapGap for a newer one, for mapWait at most.
+	mapGap, mapWait = 20 * time.Millisecond, 2 * time.Second
 	// listReads bounds the reads that settle doubts at one time.
 	listReads = 32
 )
@@ -72,8 +75,12 @@ func (s *Server) EachRepo(ctx context.Context, each func(types.Summary)) error {
 func (s *Server) listPage(ctx context.Context, listing inspect.Listing) (types.RepoPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	answers, horizon, err := s.gather(ctx, listing)
-	if err != nil {
+	answers, horizon, short := s.gather(ctx, listing)
+	for short != nil && s.replaced(ctx, short, answers) {
+		answers, horizon, short = s.gather(ctx, listing)
+	}
+	if short != nil {
+		err := fmt.Errorf("%w: too few members of group %d answered, so the list could be incomplete", router.ErrNoQuorum, short.Group)
 		return types.RepoPage{}, err
 	}
 
@@ -115,8 +122,11 @@ func (c *call) listedPrefix() (string, error) {
 	return "", nil
 }
 
-// listings has the page of each node that answered.
-type listings map[string]nodePage
+// listings has the page of each node that answered, and the configurations by which they were asked.
+type listings struct {
+	pages   map[string]nodePage
+	configs []*pb.Config
+}
 
 type nodePage struct {
 	inspect.Page
@@ -124,16 +134,40 @@ type nodePage struct {
 }
 
 // speaksFor reports whether a member of a group has answered, and holds the group on the disk that the configuration names.
-// An empty disk, or a node that the group has left, lacks repositories that exist.
-func (l listings) speaksFor(group uint32, m *pb.Member) bool {
-	page := l[m.Node]
-	_, member := slices.BinarySearch(page.Groups, group)
-	return member && page.Disk == m.Disk
+// An empty disk, or a node that the group has left, lacks repositories that exist. As in rule 12, one that has promised
+// a later configuration does not count: a majority of the old members need not share a node with one of the present members.
+func (l listings) speaksFor(config *pb.Config, m *pb.Member) bool {
+	promised, member := l.promised(config.Group, m)
+	return member && promised <= config.Version && l.pages[m.Node].Disk == m.Disk
 }
 
-// gather asks every node, and succeeds if a majority of every group answers.
+// promised returns the version that a member has promised to a group, and whether it lists that group.
+func (l listings) promised(group uint32, m *pb.Member) (version uint64, listed bool) {
+	page := l.pages[m.Node]
+	i, listed := slices.BinarySearch(page.Groups, group)
+	if listed && i < len(page.Versions) {
+		version = page.Versions[i]
+	}
+	return version, listed
+}
+
+// replaced reports whether the map has a later configuration than one that had no majority. If a member knows of one, it waits a little.
+func (s *Server) replaced(ctx context.Context, config *pb.Config, answers listings) bool {
+	coming := slices.ContainsFunc(protocol.Voters(config), func(m *pb.Member) bool {
+		promised, _ := answers.promised(config.Group, m)
+		return promised > config.Version
+	})
+	for began := time.Now(); s.Map.Config(config.Group).Version == config.Version; {
+		if !coming || time.Since(began) > mapWait || wake.After(ctx, mapGap) != nil {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// gather asks every node, and needs a majority of every group: short is the first without one, or nil.
 // A node with a full page has told nothing past its last name: horizon is the least of those.
-func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers listings, horizon string, err error) {
+func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers listings, horizon string, short *pb.Config) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	configs, nodes := make([]*pb.Config, s.Map.Groups()), map[string]bool{}
@@ -158,8 +192,8 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 			arrivals <- answer{node, page, err}
 		}()
 	}
-	answers = listings{}
-	answered := func(m *pb.Member) bool { return answers.speaksFor(configs[0].GetGroup(), m) }
+	answers = listings{map[string]nodePage{}, configs}
+	answered := func(m *pb.Member) bool { return answers.speaksFor(configs[0], m) }
 	for range nodes {
 		a := <-arrivals
 		if a.err != nil {
@@ -169,7 +203,7 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 		for _, listed := range repos {
 			byName[listed.Repo] = listed
 		}
-		answers[a.node] = nodePage{a.page, byName}
+		answers.pages[a.node] = nodePage{a.page, byName}
 		if n := len(repos); n >= listing.Limit && (horizon == "" || repos[n-1].Repo < horizon) {
 			horizon = repos[n-1].Repo
 		}
@@ -183,7 +217,7 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 		}
 	}
 	if len(configs) > 0 {
-		return nil, "", fmt.Errorf("%w: too few members of group %d answered, so the list could be incomplete", router.ErrNoQuorum, configs[0].GetGroup())
+		return answers, "", configs[0]
 	}
 	return answers, horizon, nil
 }
@@ -191,7 +225,7 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 // names returns, in order, every name that was listed and is not past the horizon.
 func (l listings) names(horizon string) []string {
 	names := map[string]bool{}
-	for _, page := range l {
+	for _, page := range l.pages {
 		for name := range page.byName {
 			if horizon == "" || name <= horizon {
 				names[name] = true
@@ -209,10 +243,10 @@ func (s *Server) settle(ctx context.Context, answers listings, names []string) (
 	var reads errgroup.Group
 	reads.SetLimit(listReads)
 	for i, name := range names {
-		agreed, config := true, s.Map.Config(s.Map.Group(name))
+		agreed, config := true, answers.configs[s.Map.Group(name)]
 		for _, m := range slices.Concat(config.Members, config.Next) {
-			switch listed, found := answers[m.Node].byName[name]; {
-			case !answers.speaksFor(config.Group, m):
+			switch listed, found := answers.pages[m.Node].byName[name]; {
+			case !answers.speaksFor(config, m):
 			case !found || listed.Changing:
 				agreed = false
 			case listed.State.GetPosition() > states[i].GetPosition():

@@ -7,11 +7,15 @@ import (
 	"quorate/internal/consensus/recovery"
 )
 
-// listed returns the groups whose repositories the node can list in full.
-func (n *node) listed() []uint32 {
-	groups := n.memberOf()
+// listed returns the groups whose repositories the node can list in full, and the version that it has promised to each.
+func (n *node) listed() (groups []uint32, versions []uint64) {
+	groups = n.memberOf()
 	n.withRecovery(func(r *recovery.Recovery) { groups = slices.DeleteFunc(groups, r.IsIncomplete) })
-	return groups
+	promises := n.store.Promises()
+	for _, group := range groups {
+		versions = append(versions, promises[group].GetVersion())
+	}
+	return groups, versions
 }
 
 // memberOf returns the groups that the node's map gives to its present disk.
