@@ -4,7 +4,10 @@ package store
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"strings"
+	"time"
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
@@ -16,6 +19,11 @@ import (
 const (
 	// forcedReads is how many commits may be read for one entry. A page of entries ends once it has read as many.
 	forcedReads = 50_000
+	// walkReads is how many of them one update may take. A longer walk, as after a rebase, goes through the history that is kept
+	// in memory, where generationsPerRead count as one. Loading that is done once, and is given up after historyTimeout.
+	walkReads          = 128
+	generationsPerRead = 256
+	historyTimeout     = 30 * time.Second
 	// A large commit counts as a read for every forcedReadBytes of it, and one over maxForcedCommitBytes is not read.
 	forcedReadBytes      = 4 << 10
 	maxForcedCommitBytes = 4 << 20
@@ -26,7 +34,7 @@ func (v *View) MarkForced(entries []*pb.Entry) (marked []*pb.Entry) {
 	source := v.source()
 	source.MaxBytes = maxForcedCommitBytes
 	for reads := 0; len(entries) > 0 && reads < forcedReads; entries = entries[1:] {
-		e, commits := entries[0], &countedSource{Source: source}
+		e, commits := entries[0], &countedSource{Source: source, view: v}
 		pushes := make([]*pb.Voted, len(e.Pushes))
 		for i, voted := range e.Pushes {
 			pushes[i] = &pb.Voted{Push: voted.Push, Outcome: voted.Outcome, Vote: voted.Vote, Forced: markForced(commits, voted)}
@@ -57,19 +65,35 @@ func markForced(commits *countedSource, voted *pb.Voted) (marks []pb.Forced) {
 	return marks
 }
 
-// countedSource fails with git.ErrLarge after forcedReads.
+// countedSource fails with git.ErrLarge once its reads have reached limit.
 type countedSource struct {
 	git.Source
-	reads int
+	view         *View
+	reads, limit int
 }
 
 func (s *countedSource) Read(id git.ID) (git.Object, error) {
-	if s.reads >= forcedReads {
+	if s.reads >= s.limit {
 		return git.Object{}, git.ErrLarge
 	}
 	object, err := s.Source.Read(id)
 	s.reads += 1 + len(object.Data)/forcedReadBytes
 	return object, err
+}
+
+func (s *countedSource) reaches(tip, ancestor git.ID) (bool, error) {
+	s.limit = s.reads + walkReads
+	reached, err := graph.Reaches(s, tip, ancestor)
+	if !errors.Is(err, git.ErrLarge) {
+		return reached, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), historyTimeout)
+	defer cancel()
+	reached, span, err := s.view.browsable(true).Reaches(ctx, tip, ancestor)
+	if s.reads += span / generationsPerRead; err != nil {
+		s.reads = forcedReads
+	}
+	return reached, err
 }
 
 // forced leaves an update unknown whatever the error, as one update must not hold up a feed. The scrub finds damage.
@@ -81,7 +105,7 @@ func (s *countedSource) forced(from, to git.ID) pb.Forced {
 	kind, err := s.Kind(to)
 	forward := false
 	if err == nil && kind == git.Commit {
-		forward, err = graph.Reaches(s, to, from)
+		forward, err = s.reaches(to, from)
 	}
 	switch {
 	case err != nil || kind == git.None: // A prune may have destroyed it.

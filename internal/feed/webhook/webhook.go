@@ -61,6 +61,9 @@ func New(allow []netip.Prefix, timeout time.Duration) *Client {
 		Transport: &http.Transport{
 			DialContext: dialer.DialContext, ForceAttemptHTTP2: true, MaxResponseHeaderBytes: maxReplyBytes,
 			MaxIdleConns: 256, MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second,
+			// A timeout ends only its stream, so without pings every call would go on using a connection that has died.
+			// They are sent only when nothing arrives, and a server that is merely slow gets as long to answer one as for a call.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: timeout / 2, PingTimeout: timeout},
 		},
 	}}
 }
