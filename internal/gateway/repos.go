@@ -43,33 +43,14 @@ func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
 }
 
 // Format returns the object format of a repository for a Git client, to whom a missing or blocked one is an error.
-// The command's quorum read is the listing that follows, so only a refusal needs one here.
+// A name that is purged and made again may change its format, so one replica's word will not do.
 func (r *Repos) Format(s *Session) (git.Format, error) {
-	state, err := r.likelyState(s)
-	if err == nil && s.CheckServed(state) != nil {
-		var reading *pb.Reading
-		_, reading, err = r.Read(s, &pb.Read{})
-		state = reading.GetState()
+	if _, view := r.leased(s); view != nil {
+		// Even under the lease it passes the gate, as this is where a command can be refused before it has cost anything.
+		return git.Format(view.State.Meta.Format), r.Cluster.Admit(s.Ctx, s.Repo, func() error { return nil })
 	}
-	return git.Format(state.GetMeta().GetFormat()), err
-}
-
-// likelyState returns the state under the lease, or else any one replica's. It returns nil if there may be no quorum for what follows.
-func (r *Repos) likelyState(s *Session) (state *pb.State, _ error) {
-	// Even under the lease it passes the gate, as this is where a command can be refused before it has cost anything.
-	err := r.Cluster.Admit(s.Ctx, s.Repo, func() error {
-		if _, view := r.leased(s); view != nil {
-			state = view.State
-			return nil
-		}
-		if s.Stale != nil || !r.Cluster.Reachable(s.Repo) {
-			return nil
-		}
-		reading, err := r.Cluster.Cluster.Read(s.Ctx, router.Place{Repo: s.Repo}, &pb.Read{})
-		state = reading.GetState()
-		return err
-	})
-	return state, err
+	_, reading, err := r.Read(s, &pb.Read{})
+	return git.Format(reading.GetState().GetMeta().GetFormat()), err
 }
 
 // Read has a current replica serve read for a Git client, to whom a missing or blocked repository is an error.

@@ -98,7 +98,10 @@ func (c *Cache) Peek(repo string) *View {
 func (c *Cache) Recent(repo string, age time.Duration) (router.Place, *View) {
 	if e, found := c.entries.Get(repo); found {
 		if last := e.confirmed.Load(); last != nil && time.Since(last.asked) <= age {
-			return last.place, e.view.Load()
+			// A listing that came late may have put the view back.
+			if view := e.view.Load(); view.at >= last.place.At(last.place.Position) {
+				return last.place, view
+			}
 		}
 	}
 	return router.Place{}, nil

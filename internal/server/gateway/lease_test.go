@@ -79,14 +79,14 @@ func TestAWriteThatTakesFromReadersOutlastsTheLease(t *testing.T) {
 	}
 }
 
-func TestCapabilitiesTakeAQuorumOnlyToBeRefused(t *testing.T) {
+func TestCapabilitiesTakeAQuorumOutsideTheLease(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.header.Set("Git-Protocol", "version=2")
-	for quorumReads, want := range []int{http.StatusOK, http.StatusForbidden} {
+	for earlier, want := range []int{http.StatusOK, http.StatusForbidden} {
 		status, text := r.do(http.MethodGet, "/r.git/info/refs?service=git-upload-pack", nil)
 		require.Equal(t, want, status, text)
-		require.Equal(t, quorumReads, r.locates)
+		require.Equal(t, earlier+1, r.locates)
 		r.configure(&pb.Settings{Blocked: true})
 	}
 }
