@@ -189,7 +189,7 @@ func (t *Table) wake() {
 // excuse returns how long a call may have spent in its nodes' queues. That time does not make it late,
 // as asking again, or asking another, would only lengthen the queues.
 func (t *Table) excuse(c *Call) time.Duration {
-	backlog := protocol.BacklogOf(c.Among, t.env.Backlog)
+	backlog := protocol.BacklogOf(c.Among, t.env)
 	if len(c.Among) == 0 && c.Node != "" {
 		backlog = t.env.Backlog(c.Node)
 	}

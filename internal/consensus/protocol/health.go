@@ -70,14 +70,27 @@ func Avoids(c *pb.Config, env Env, node string) bool {
 	return HasMajority(c, answers) && slices.ContainsFunc(c.Members, isWell)
 }
 
-// BacklogOf returns the backlog that no majority of nodes is under. One node's holds nothing up.
-func BacklogOf(nodes []string, of func(node string) time.Duration) time.Duration {
-	if len(nodes) == 0 {
+// Load is the part of an Env that says how nodes are keeping up.
+type Load interface {
+	Backlog(node string) time.Duration
+	Health(node string) Health
+}
+
+// BacklogOf returns the backlog that no majority of nodes is under. One node's holds nothing up while the others answer.
+// A node that does not answer counts as having the longest, since a majority must do without it.
+func BacklogOf(nodes []string, load Load) time.Duration {
+	backlogs, longest := make([]time.Duration, 0, 8), time.Duration(0)
+	for _, node := range nodes {
+		backlog := load.Backlog(node)
+		backlogs, longest = append(backlogs, backlog), max(longest, backlog)
+	}
+	if longest == 0 {
 		return 0
 	}
-	backlogs := make([]time.Duration, 0, 8)
-	for _, node := range nodes {
-		backlogs = append(backlogs, of(node))
+	for i, node := range nodes {
+		if load.Health(node) <= Overdue {
+			backlogs[i] = longest
+		}
 	}
 	slices.Sort(backlogs)
 	return backlogs[len(backlogs)/2]

@@ -99,11 +99,23 @@ func (c *Client) nearFirst(config *pb.Config, nodes []string) {
 	}
 }
 
+// noteQueue is called while a call is late. A queue that used up its time may be gone by the time that it is given up.
+// The queues of processes that get no processor are in the kernel, and show only in the round trips.
+func (c *Client) noteQueue(group uint32) {
+	if _, nodes := c.cluster.ConfigAndNodes(group); max(protocol.BacklogOf(nodes, c.env), c.env.RoundTrip()) > readTimeout/10 {
+		c.group(group).queuedAt = c.env.Now()
+	}
+}
+
+// isQueued reports whether a group has a majority up, whose queues explain why calls are late.
+func (c *Client) isQueued(group uint32) bool {
+	c.noteQueue(group)
+	return protocol.Reachable(c.cluster.Config(group), c.env) && c.env.Now().Sub(c.group(group).queuedAt) < resolveTimeout
+}
+
 // timedOut returns why a group has not answered in time, which is otherwise unless that time went in queues.
-// Those of processes that get no processor are in the kernel, and show only in the round trips.
 func (c *Client) timedOut(group uint32, otherwise error) error {
-	config, nodes := c.cluster.ConfigAndNodes(group)
-	if protocol.Reachable(config, c.env) && max(protocol.BacklogOf(nodes, c.env.Backlog), c.env.RoundTrip()) > readTimeout/10 {
+	if c.isQueued(group) {
 		return errBacklog
 	}
 	return otherwise

@@ -61,8 +61,8 @@ func (b *Blocking) Survey(ctx context.Context, node string, survey *pb.Survey) (
 // UpFor returns how long a node has been answering, or zero. It dials one that is not connected.
 func (b *Blocking) UpFor(node string) time.Duration { return b.loop.UpFor(node) }
 
-// Backlog returns how long work waits for a thread on a node.
-func (b *Blocking) Backlog(node string) time.Duration { return b.loop.Backlog(node) }
+// Backlog returns how long work waits for a thread on a majority of nodes.
+func (b *Blocking) Backlog(nodes []string) time.Duration { return protocol.BacklogOf(nodes, b.loop) }
 
 // Options is what a Connection is made from.
 type Options struct {

@@ -38,6 +38,10 @@ type group struct {
 	// lost is set once a read has waited in vain for a majority to be up. Later
 	// ones are refused sooner, or they would crowd out other groups' work.
 	lost bool
+	// queuedAt is when a late call last found a long queue on the way to a majority.
+	queuedAt time.Time
+	// loyalAt is when a member last said that it keeps a coordinator which this client finds down or slow.
+	loyalAt time.Time
 	// seekers wait for the search in progress.
 	seekers []func(*route)
 }
@@ -59,6 +63,12 @@ func (c *Client) group(id uint32) *group {
 }
 
 func (g *group) note(epoch *pb.Epoch) { g.epoch = protocol.MaxEpoch(g.epoch, epoch) }
+
+// awaitsFailover reports whether a majority is up, and has yet to give up a coordinator that does not answer this client.
+// Members wait four of their recent round trips for it, which after an overload takes seconds.
+func (g *group) awaitsFailover() bool {
+	return g.client.env.Now().Sub(g.loyalAt) < 2*seekTimeout && protocol.Reachable(g.client.cluster.Config(g.id), g.client.env)
+}
 
 // lead calls done with the way to the group's coordinator, or with nil if none was found for now.
 func (g *group) lead(done func(*route)) {
@@ -184,6 +194,7 @@ func (s *search) next() {
 
 // loyal follows a member's word that the group keeps a coordinator which this client finds down or slow.
 func (s *search) loyal(config *pb.Config) {
+	s.group.loyalAt = s.client.env.Now()
 	if r := s.group.knownRoute(); r != nil && !s.afresh || s.ended {
 		s.end(r)
 		return

@@ -23,7 +23,8 @@ const (
 	widenAfter = 2 * time.Millisecond
 	// advanceAfter is how long a read waits for a recorded entry before it has the coordinator look into it.
 	advanceAfter = 25 * time.Millisecond
-	// failoverGrace is added to the wait for a recorded entry while a majority answers. On a slow network, finding the coordinator gone takes seconds.
+	// failoverGrace is added to the wait for a recorded entry, or for a coordinator, while a majority answers.
+	// On a slow network, finding the coordinator gone takes seconds.
 	failoverGrace = 5 * time.Second
 	// maxStranded bounds the calls that wait for a majority to come up. In a wide
 	// outage they would fill the gateway, and leave no room for sound repositories.
@@ -238,6 +239,7 @@ func (p *probe) outdated() bool {
 }
 
 func (p *probe) late() {
+	p.client.noteQueue(p.group)
 	// A newer configuration may have a majority.
 	g, reachable := p.client.group(p.group), p.outdated() || protocol.Reachable(p.config, p.client.env)
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.

@@ -22,6 +22,8 @@ const (
 	suspectAfter = 300 * time.Millisecond
 	// resolveTimeout is how long the client seeks a quorum for a push that may have applied.
 	resolveTimeout = 5 * time.Second
+	// queueGrace is added to that while a majority is up, and is slow to answer only because of its queues or a failover.
+	queueGrace = 25 * time.Second
 	// overrunGrace is how long a push whose run has outlasted its deadline may take to find the next coordinator.
 	overrunGrace = 2 * time.Second
 	retryGap     = 2 * time.Millisecond
@@ -97,6 +99,7 @@ func (p *pendingPush) refuse(reason error) {
 
 // later calls fn after a pause that grows with each call, and at once the first time.
 func (p *pendingPush) later(fn func()) {
+	p.client.noteQueue(p.group.id)
 	pause := p.pause
 	p.pause = min(2*pause+retryGap, maxRetryGap)
 	if pause == 0 {
@@ -122,6 +125,9 @@ func (p *pendingPush) reopened() bool {
 
 func (p *pendingPush) attempt() {
 	p.group.lead(func(r *route) {
+		if now := p.client.now(); p.group.awaitsFailover() && p.client.env.Now().Sub(p.began) < protocol.TimeoutOf(p.push)+failoverGrace {
+			p.deadline = now.Add(max(p.deadline.Sub(now), overrunGrace))
+		}
 		switch left := p.deadline.Sub(p.client.now()); {
 		case p.last != nil && p.reopened():
 			p.last.unknown(errReopened)

@@ -42,8 +42,13 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 		client: c, done: done, deadline: c.now().Add(readTimeout), hedge: c.slowAfter(hedgeAfter), left: place.Nodes, silence: errNoMajority,
 		request: c.message(pb.Role_REPLICA, place.Repo, &pb.Message_Read{Read: &pb.Read{Min: place.Position, What: read.What}}),
 	}
-	r.call.Answer, r.call.Late, r.call.Among = r.heard, r.next, place.Nodes
+	r.call.Answer, r.call.Late, r.call.Among = r.heard, r.late, place.Nodes
 	r.request.Id = c.calls.Open(&r.call, r.hedge)
+	r.next()
+}
+
+func (r *reading) late() {
+	r.client.noteQueue(r.request.Group)
 	r.next()
 }
 

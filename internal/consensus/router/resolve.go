@@ -26,7 +26,8 @@ func (s *submission) resolve() {
 	if s.closed {
 		return
 	}
-	if s.client.now().After(s.giveUpAt) {
+	excused := s.client.isQueued(s.push.group.id) || s.push.group.awaitsFailover()
+	if overdue := s.client.now().Sub(s.giveUpAt); overdue > queueGrace || overdue > 0 && !excused {
 		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
 		return
 	}

@@ -51,8 +51,8 @@ type options struct {
 	Map     *protocol.Map
 	// Up reports whether a node is answering.
 	Up func(node string) bool
-	// Backlog returns how long work waits for a thread on a node.
-	Backlog func(node string) time.Duration
+	// Backlog returns how long work waits for a thread on a majority of those nodes.
+	Backlog func(nodes []string) time.Duration
 	Access  *auth.Access
 	Rules   func() uint32
 	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
@@ -70,7 +70,7 @@ func (o *options) reachable(group uint32) bool {
 
 func (o *options) backlog(repo string) time.Duration {
 	_, nodes := o.Map.ConfigAndNodes(o.Map.Group(repo))
-	return max(loop.Backlog(), protocol.BacklogOf(nodes, o.Backlog))
+	return max(loop.Backlog(), o.Backlog(nodes))
 }
 
 // parts is a gateway that listens nowhere yet.
