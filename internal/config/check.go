@@ -133,6 +133,7 @@ func (h *Health) check(c *checker) {
 func (l *Limits) check(c *checker) {
 	c.require(l.MaxPackBytes > 0, "limits.max_pack_bytes", "must be positive")
 	c.require(l.MaxUpdates > 0, "limits.max_updates", "must be positive")
+	c.require(l.MaxUpdateBytes > 0, "limits.max_update_bytes", "must be positive")
 	c.require(l.MaxRefNameBytes > 0 && l.MaxRefNameBytes <= 32768, "limits.max_ref_name_bytes", "must be from 1 to 32768")
 	c.require(l.MaxFetchRequestBytes > 0, "limits.max_fetch_request_bytes", "must be positive")
 	c.require(l.IdleTime.Duration >= time.Second, "limits.idle_time", "must be at least 1s")

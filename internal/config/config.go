@@ -195,8 +195,9 @@ type SSH struct {
 // Limits bounds what a client may ask of a gateway.
 type Limits struct {
 	MaxPackBytes Size `toml:"max_pack_bytes"`
-	// MaxUpdates counts the references in a push.
+	// MaxUpdates counts the references in a push or a fork, and MaxUpdateBytes adds up their names.
 	MaxUpdates           int  `toml:"max_updates"`
+	MaxUpdateBytes       Size `toml:"max_update_bytes"`
 	MaxRefNameBytes      int  `toml:"max_ref_name_bytes"`
 	MaxFetchRequestBytes Size `toml:"max_fetch_request_bytes"`
 	// IdleTime is how long a client may neither send nor read when it is its turn.
@@ -251,7 +252,7 @@ func DefaultGateway() *Gateway {
 		Process: defaultProcess(),
 		Listen:  "127.0.0.1:7400",
 		Limits: Limits{
-			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
+			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxUpdateBytes: 32 << 20, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
 			IdleTime: Duration{10 * time.Minute}, GreetingTime: Duration{30 * time.Second}, KeepAliveTime: Duration{2 * time.Minute},
 			MaxConnections: 16384,
 			SpoolBytes:     64 << 30, QueueTime: Duration{5 * time.Second}, RaceWait: Duration{5 * time.Second},

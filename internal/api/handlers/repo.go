@@ -76,7 +76,8 @@ func (s *Server) createRepo(c *call) error {
 		return invalid(`object_format must be "sha1" or "sha256"`)
 	}
 	// The replicas check this too, but only once every node has version 2 of the rules.
-	if state, _, err := s.state(c.Context(), c.repo); err != nil || undeletable(state) {
+	before, _, err := s.state(c.Context(), c.repo)
+	if err != nil || undeletable(before) {
 		return cmp.Or[error](err, errDeleted)
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
@@ -91,7 +92,11 @@ func (s *Server) createRepo(c *call) error {
 	}
 	status, state := http.StatusCreated, &pb.State{Position: answer.Position, Meta: answer.Outcome.Meta}
 	head := &pb.Ref{Name: protocol.HeadAmong(meta, namesOf(push.Updates))}
-	switch answer.Outcome.Verdict {
+	verdict := answer.Outcome.Verdict
+	if verdict == pb.Verdict_INVALID && request.ForkOf != "" && protocol.Exists(before) { // Its parent has outgrown the limits since.
+		verdict = pb.Verdict_EXISTS
+	}
+	switch verdict {
 	case pb.Verdict_EXISTS:
 		status = http.StatusOK
 		state, head, err = s.Repos.Head(c.Context(), c.repo)

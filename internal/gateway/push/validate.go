@@ -20,12 +20,18 @@ func (svc *Service) tooManyUpdates() error {
 	return gateway.OverLimit("the number of references in this push is", "max_updates", int64(svc.limits.MaxUpdates))
 }
 
-// checkLimits rejects a push that is over this gateway's limits.
+// checkLimits rejects a push that is over this gateway's limits. It comes before every kind of write, such as a fork.
+// Nodes handle an entry whole, so one without a bound would stop their other work for longer than a term lasts.
 func (svc *Service) checkLimits(push *pb.Push) *pb.Outcome {
 	if len(push.Updates) > svc.limits.MaxUpdates {
 		return reject(pb.Verdict_INVALID, "", svc.tooManyUpdates().Error())
 	}
+	var names int64
 	for _, u := range push.Updates {
+		if names += int64(len(u.Ref)); names > int64(svc.limits.MaxUpdateBytes) {
+			reason := gateway.OverLimit("the length of all the names in this push is", "max_update_bytes", int64(svc.limits.MaxUpdateBytes))
+			return reject(pb.Verdict_INVALID, "", reason.Error())
+		}
 		if len(u.Ref) > svc.limits.MaxRefNameBytes {
 			reason := gateway.OverLimit("the length of this name is", "max_ref_name_bytes", int64(svc.limits.MaxRefNameBytes))
 			return reject(pb.Verdict_INVALID, u.Ref, reason.Error())

@@ -74,6 +74,9 @@ func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack 
 // write is the one way to change a repository.
 func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) {
 	defer func() { svc.record(ctx, w, answer) }()
+	if rejection := svc.checkLimits(w.push); rejection != nil {
+		return decided(rejection, 0)
+	}
 	w.push.Rules = svc.rules(nil)
 	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
 		answer = svc.Repos.Cluster.Submit(ctx, w.repo, w.push, nil)
@@ -84,9 +87,6 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 	}
 	if w.push.Rejected != nil {
 		return svc.reject(ctx, w, w.push.Rejected, &pb.State{Meta: &pb.Meta{Generation: w.push.Generation}})
-	}
-	if rejection := svc.checkLimits(w.push); rejection != nil {
-		return decided(rejection, 0)
 	}
 	if rejection := policy.CheckNames(w.push); rejection != nil {
 		return svc.reject(ctx, w, rejection, nil)

@@ -1,0 +1,25 @@
+# In an overload, one paused node of three gave `no quorum`
+
+State: fixed.
+
+**Found by** [the fault runs](fault-runs.md), and given a script by the independent stress test: two clusters on two cores, 1,000 clients pushing to each,
+and one node at a time paused for 7 s. Up to some hundreds of pushes were told `no quorum`, and some that their outcome was unknown.
+
+**Causes,** from a build that logged each node's state at every such refusal:
+
+1. The majority's backlog was the median of three, and the paused node's was zero. With one live node at 2.4 s and the other at 0.1 s it was 0.1 s,
+   though every push needed both. So the gate held little back, and a timeout was not blamed on the queue.
+2. The queue was looked at only at the moment of the timeout.
+3. Members wait four of their recent round trips before they give up a coordinator. After an overload one member stayed loyal to the paused node
+   for 4 s, with both live nodes idle. That is all the time that a push has.
+
+**Fix.** A node that does not answer counts as having the longest backlog. A timeout is `busy` if a majority is up and had a long queue in the last five seconds.
+While members say that they keep a coordinator which does not answer, a push gets up to 7 s more. In either case a push that may have applied is
+sought for up to 30 s. Tests: `internal/consensus/router/queue_test.go`. The script then passed its six pauses.
+
+**Wrong guess.** With the first two fixed, the second pause still failed, and the slow repair of the node that had been paused first was blamed.
+Its metrics showed that it had caught up seconds before.
+
+**Not changed.** The heartbeat's patience. Less would change coordinators in an overload with no fault.
+
+**Cost.** A push whose group is overloaded or failing over may hear later that it failed. While one node is silent, one busy node is enough to hold calls at the gate.
