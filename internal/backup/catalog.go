@@ -23,7 +23,9 @@ type catalogFile struct {
 }
 
 // catalog has an entry for each repository that a backup has or should have.
-type catalog map[string]struct {
+type catalog map[string]catalogEntry
+
+type catalogEntry struct {
 	Deleted bool `json:"deleted,omitempty"`
 }
 
@@ -40,17 +42,26 @@ func (f folder) catalog() (catalog, error) {
 	}
 	names, err := f.folders()
 	for _, name := range names {
-		if _, listed := saved.Repos[name]; !listed {
-			saved.Repos.set(name, false)
+		if _, listed := saved.Repos[name]; !listed && !f.isForeign(name) {
+			saved.Repos[name] = catalogEntry{}
 		}
 	}
 	return saved.Repos, err
 }
 
-func (c catalog) set(name string, deleted bool) {
-	entry := c[name]
-	entry.Deleted = deleted
-	c[name] = entry
+// isForeign reports whether a folder is no repository's though its name ends in .git, as .git itself does.
+func (f folder) isForeign(name string) bool {
+	if protocol.ValidRepoName(name) == nil {
+		return false
+	}
+	_, err := f.Stat(fileOf(name, manifestName))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// putCatalog leaves out the folders with invalid names, which fail only for as long as they are there.
+func (f folder) putCatalog(all catalog) error {
+	maps.DeleteFunc(all, func(name string, _ catalogEntry) bool { return protocol.ValidRepoName(name) != nil })
+	return putJSON(f, ".", catalogName, &catalogFile{Repos: all})
 }
 
 func (c catalog) names(prefix string) []string {
@@ -65,13 +76,14 @@ func (f folder) enlist(prefix string, live, deleted map[string]types.Summary) ([
 	}
 	for name := range deleted {
 		if _, listed := all[name]; listed {
-			all.set(name, true)
+			all[name] = catalogEntry{Deleted: true}
 		}
 	}
 	for name := range live {
-		all.set(name, false)
+		all[name] = catalogEntry{}
 	}
-	return all.names(prefix), putJSON(f, ".", catalogName, &catalogFile{Repos: all})
+	names := all.names(prefix)
+	return names, f.putCatalog(all)
 }
 
 func (f folder) delist(names []string) error {
@@ -86,7 +98,7 @@ func (f folder) delist(names []string) error {
 		for _, name := range names {
 			delete(all, name)
 		}
-		return putJSON(f, ".", catalogName, &catalogFile{Repos: all})
+		return f.putCatalog(all)
 	})
 }
 

@@ -101,6 +101,7 @@ func lostFilesAreNamed(b backups) {
 func aDeletedRepositoryCanBeForgotten(b backups) {
 	source, gone := b.imported(git.SHA1), b.repo+"-gone"
 	b.from.Quorate("import", gone, source.Dir)
+	require.NoError(b, os.Mkdir(filepath.Join(b.dir, ".git"), 0o700)) // It is no repository's folder.
 	b.save()
 	b.from.Quorate("repo", "delete", gone)
 	b.save()
