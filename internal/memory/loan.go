@@ -17,7 +17,7 @@ var ErrLent = errors.New("there is no memory to use in place of the disk")
 
 var lendable = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(FullDisk.Bytes()) })
 
-// Loan is memory that a read uses because the disk has no room. It is for one goroutine, and must be closed.
+// Loan is memory that is used in place of the disk. It is for one goroutine, and must be closed.
 type Loan struct {
 	bytes int64
 	files []*os.File

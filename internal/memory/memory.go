@@ -38,7 +38,8 @@ const (
 	Voting       Share = 75
 	// LogQueue is the writes that wait for the log.
 	LogQueue Share = 30
-	// FullDisk is what reads use in place of a full disk. It is not in the sum, as such a node takes no pushes.
+	// FullDisk is what reads use in place of a full disk, and the tables of a large push's check in place of
+	// a disk that could stall. It is not in the sum: a full node takes no pushes, and such checks are rare and short.
 	FullDisk Share = 250
 )
 

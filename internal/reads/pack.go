@@ -134,7 +134,7 @@ func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w
 				return err
 			}
 		}
-		if err := view.VerifyPacks(len(rest.Haves) == 0); err != nil {
+		if err := view.VerifyPacks(); err != nil {
 			return err
 		}
 		dir, err = view.GitDirOfTags()

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +25,27 @@ func TestAWantIsRefusedOnlyIfNoReplicaThatAnswersHasIt(t *testing.T) {
 	fetched, err = c.client.Round(t.Context(), c.fetchOf(cloneOf(onlyOnC), "a", "b", "c"))
 	require.NoError(t, err)
 	require.Equal(t, onlyOnC.Bytes(), fetched.Unknown)
+}
+
+func TestALargePackIsCheckedForAFetch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.Work.Git("config", "core.compression", "0")
+	have := c.Commit(260 << 20)
+	want := c.Commit(20 << 20) // Too much to pack in process.
+	c.Push(nodetest.Main, c.A)
+	packs, err := filepath.Glob(filepath.Join(c.A.Dir, "packs", "*", "*.pack"))
+	require.NoError(t, err)
+	file, err := os.OpenFile(packs[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	for at := int64(10 << 20); at < 280<<20; at += 10 << 20 { // Whatever the order of the two files.
+		_, err = file.WriteAt([]byte("damage"), at)
+		require.NoError(t, err)
+	}
+	request := cloneOf(want)
+	request.Haves = [][]byte{have.Bytes()}
+	_, err = c.packIn(c.spool(nodetest.Unlimited), c.fetchOf(request, "a"))
+	require.Error(t, err)
+	require.True(t, c.A.Reported.Load())
 }

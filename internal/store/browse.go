@@ -63,7 +63,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
 		SharedGitDir: v.sharedGitDir,
 		GitDir: func() (string, io.Closer, error) {
-			dir, err := v.bareGitDir()
+			dir, err := v.GitDirOfObjects()
 			if err != nil {
 				return "", nil, err
 			}

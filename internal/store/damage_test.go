@@ -183,7 +183,7 @@ func TestStockGitIsGivenNoDamagedFile(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return errors.Join(v.VerifyPacks(true), dir.Close())
+		return errors.Join(v.VerifyPacks(), dir.Close())
 	}
 	for _, ext := range []string{".pack", ".idx", ".rev", ".bitmap", ".graph"} {
 		for name, damage := range map[string]func(*node, *faultyDisk){

@@ -28,12 +28,12 @@ type Exported struct {
 }
 
 // Export writes one replica in a stopped node's data folder as an ordinary
-// bare repository at out, which must be absent or empty. The log and the database are only read.
+// bare repository at out, which must be absent or empty. It writes nothing to the data folder.
 func Export(dir, repo, out string) (Exported, error) {
 	if children, _ := os.ReadDir(out); len(children) > 0 {
 		return Exported{}, fmt.Errorf("%s is not empty", out)
 	}
-	s, err := Open(Options{Dir: dir, readOnly: true})
+	s, err := Open(Options{Dir: dir, readOnly: true, exportTo: out})
 	if err != nil {
 		return Exported{}, err
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 
 	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,6 +91,25 @@ func (s *Store) writeStamp() error {
 		return err
 	}
 	return s.disk.Sync(s.path())
+}
+
+// claimFolder locks the folder and, unless it is opened for an export, makes it ready for writes.
+func (s *Store) claimFolder() (err error) {
+	if s.options.exportTo != "" {
+		s.lock, err = db.Lock(db.ReadLocking(s.options.fs), s.path(disk.DatabaseDir))
+		return err
+	}
+	if s.lock, err = db.Lock(s.options.fs, s.path(disk.DatabaseDir)); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.makeFolders(), s.measureSpace()); err != nil {
+		return err
+	}
+	if err := s.room(); err != nil && !s.options.readOnly {
+		s.options.Log.Error("serving only reads until there is room", "error", err)
+		s.options.readOnly = true
+	}
+	return nil
 }
 
 // makeFolders empties the scratch folder but keeps it, as a full disk might not give it back.

@@ -119,7 +119,7 @@ func (v *View) gitDirWith(refs func(io.Writer) error, loan *memory.Loan) (*gitdi
 		return nil, err
 	}
 	if err := v.layOut(dir.Path, refs, v.link); err != nil {
-		return nil, errors.Join(err, dir.Close())
+		return nil, errors.Join(space.AsFull(err), dir.Close())
 	}
 	return dir, nil
 }

@@ -64,6 +64,8 @@ type Options struct {
 	still bool
 	// readOnly leaves the log and the database as they are. Open sets it on a full disk.
 	readOnly bool
+	// exportTo, with readOnly, leaves all of the folder as it is, and takes the scratch files.
+	exportTo string
 }
 
 func (o Options) withDefaults() Options {

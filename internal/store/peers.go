@@ -127,6 +127,9 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 	if !errors.Is(err, git.ErrLarge) {
 		return err
 	}
+	if err := v.VerifyPacks(); err != nil { // The peer would refuse damaged bytes, but this node would not learn of them.
+		return err
+	}
 	dir, err := v.GitDirOfObjects()
 	if err != nil {
 		return err

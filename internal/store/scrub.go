@@ -26,7 +26,7 @@ func (s *Store) scrubLoop() {
 			if s.sleep(min(pause, wake.OnBeat(10*time.Second))) != nil {
 				return
 			}
-			share := s.options.ScrubEvery / time.Duration(1+s.existing.Load())
+			share := s.options.ScrubEvery / time.Duration(1+s.names.Load())
 			pause = max(share, time.Duration(s.options.scrubRest)*s.keeper.lastVisit, 10*time.Millisecond) - time.Since(began)
 		}
 		s.keeper.lastVisit = 0

@@ -44,11 +44,6 @@ type sharedDir struct {
 	offered bool
 }
 
-// bareGitDir is GitDir without references.
-func (v *View) bareGitDir() (*gitdir.Dir, error) {
-	return v.gitDirToRead(func(io.Writer) error { return nil })
-}
-
 // sharedGitDir returns a folder that has those objects, and must not be written to.
 func (v *View) sharedGitDir(needs []git.ID) (string, io.Closer, error) {
 	if d := v.s.sharedDirs.newest(v.r.name, v.state.era); d != nil {
@@ -57,7 +52,7 @@ func (v *View) sharedGitDir(needs []git.ID) (string, io.Closer, error) {
 		}
 		_ = d.Close() // What stays is removed at the next start.
 	}
-	dir, err := v.bareGitDir()
+	dir, err := v.GitDirOfObjects()
 	if err != nil {
 		return "", nil, err
 	}

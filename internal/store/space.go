@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/pack"
 	"quorate/internal/loop"
@@ -80,8 +82,19 @@ func (s *Store) measureSpace() error {
 	if err != nil {
 		return err
 	}
+	var system unix.Statfs_t
+	if err := unix.Statfs(s.path(), &system); err != nil {
+		return os.NewSyscallError("statfs", err)
+	}
+	reserve := cmp.Or(s.options.ReserveBytes, space.DefaultReserve(usage.TotalBytes))
+	free := min(usage.AvailBytes, space.WorthOfInodes(system.Ffree, system.Files, reserve))
+	if free < usage.AvailBytes {
+		s.inodesLog.Do(func() {
+			s.options.Log.Warn("the disk is short of inodes, and counts as nearly full", "free_inodes", system.Ffree)
+		})
+	}
 	// As in df, blocks that the filesystem keeps back count neither as free nor as used.
-	s.space.Set(usage.AvailBytes, usage.UsedBytes+usage.AvailBytes, cmp.Or(s.options.ReserveBytes, space.DefaultReserve(usage.TotalBytes)))
+	s.space.Set(free, usage.UsedBytes+usage.AvailBytes, reserve)
 	freeBytes.Set(float64(usage.AvailBytes))
 	return nil
 }

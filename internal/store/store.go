@@ -37,6 +37,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"quorate/internal/cache"
 	"quorate/internal/consensus/protocol"
@@ -82,6 +83,7 @@ type Store struct {
 	db         *db.DB
 	log        *wal.Log
 	space      space.Meter
+	inodesLog  rate.Sometimes
 	repos      *cache.Cache[string, *repo]
 	staged     *staged.Area
 	purges     *purge.Purger
@@ -107,8 +109,10 @@ type Store struct {
 	boot    atomic.Pointer[pb.Watermark]
 	digests []atomic.Uint64
 	// existing counts repositories, and byGroup those of each group.
-	existing   atomic.Int64
-	byGroup    []atomic.Int32
+	existing atomic.Int64
+	byGroup  []atomic.Int32
+	// names counts the repositories with the deleted and purged ones, all of which the scrub visits.
+	names      atomic.Int64
 	unfinished []string
 	// eras counts removals of objects, in any repository.
 	eras atomic.Uint64
@@ -123,10 +127,10 @@ var _ replica.Store = (*Store)(nil)
 // read-only until it is closed, and every write fails with ErrFull.
 func Open(options Options) (*Store, error) {
 	s := &Store{
-		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{},
+		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{}, inodesLog: rate.Sometimes{Interval: time.Minute},
 		graph: graph.NewCache(), browsing: browse.NewCache(memory.Browsing.Bytes()),
 	}
-	s.temp, s.disk = s.path(disk.TempDir), disk.New(s.options.fs)
+	s.temp, s.disk = cmp.Or(s.options.exportTo, s.path(disk.TempDir)), disk.New(s.options.fs)
 	s.objects = &objects.Shared{
 		Disk: s.disk, Log: logReader{s}, ZoneBytes: s.options.zoneBytes, Cache: pack.NewCache(memory.Objects.Bytes()),
 	}
@@ -150,16 +154,8 @@ func (s *Store) open() (err error) {
 	if err := s.checkStamp(); err != nil {
 		return err
 	}
-	s.lock, err = db.Lock(s.options.fs, s.path(disk.DatabaseDir))
-	if err != nil {
+	if err := s.claimFolder(); err != nil {
 		return err
-	}
-	if err := cmp.Or(s.makeFolders(), s.measureSpace()); err != nil {
-		return err
-	}
-	if err := s.room(); err != nil && !s.options.readOnly {
-		s.options.Log.Error("serving only reads until there is room", "error", err)
-		s.options.readOnly = true
 	}
 	if s.options.readOnly {
 		s.space.Refusal = errReadOnly
@@ -169,7 +165,7 @@ func (s *Store) open() (err error) {
 		ReadOnly: s.options.readOnly, Damaged: s.options.Damaged,
 	})
 	switch {
-	case errors.Is(err, db.ErrAbsent) && s.room() != nil:
+	case errors.Is(err, db.ErrAbsent) && s.options.exportTo == "" && s.room() != nil:
 		return fmt.Errorf("%w: there is no database yet, and no room for one", ErrFull)
 	case errors.Is(err, db.ErrAbsent): // It was asked to read only.
 		return fmt.Errorf("%w: it has no database", ErrDiskDamaged)
@@ -186,6 +182,9 @@ func (s *Store) open() (err error) {
 	}, from)
 	if err != nil {
 		return err
+	}
+	if s.options.exportTo != "" { // It needs none of what follows, which tidies the folder.
+		return nil
 	}
 	for _, step := range []func() error{s.loadNode, s.loadHorizon, s.loadRows, s.loadChangeLog, s.loadPurges, s.loadTasks, s.loadStaged} {
 		if err := step(); err != nil {
@@ -237,6 +236,7 @@ func (s *Store) loadRows() error {
 // account keeps up what depends on every repository's state.
 func (s *Store) account(name string, from, to *pb.State) {
 	s.digests[s.group(name)].Add(protocol.GroupTerm(name, to) - protocol.GroupTerm(name, from))
+	s.names.Add(int64(min(to.GetPosition(), 1)) - int64(min(from.GetPosition(), 1)))
 	if protocol.Exists(to) && !protocol.Exists(from) {
 		s.existing.Add(1)
 		s.byGroup[s.group(name)].Add(1)

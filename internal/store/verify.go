@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"quorate/internal/consensus/protocol"
@@ -29,14 +28,8 @@ func (v *View) Verify(ctx context.Context) error {
 }
 
 // VerifyPacks checks the packs that stock Git is about to copy to a reader. Git checks nothing there, and damaged bytes that
-// have been sent cannot be taken back. A clone reads about as much anyway, but a fetch does not wait for a very large pack.
-func (v *View) VerifyPacks(clone bool) error {
-	const maxFetchedFromBytes = 256 << 20
-	if clone {
-		return v.state.published().VerifyPacks(math.MaxUint64)
-	}
-	return v.state.published().VerifyPacks(maxFetchedFromBytes)
-}
+// have been sent cannot be taken back.
+func (v *View) VerifyPacks() error { return v.state.published().VerifyPacks() }
 
 // confirmed passes on the result of a round of a fetch, unless only damage has made a want unknown.
 func (v *View) confirmed(answer *pb.Fetched, err error) (*pb.Fetched, error) {

@@ -53,7 +53,7 @@ func (r *reader) blame(rev object, p path, page page) error {
 }
 
 func (r *reader) countLines(id git.ID) (count int, _ error) {
-	size, err := r.size(id)
+	size, err := r.sizeOver(id, MaxBlameBytes)
 	if err != nil {
 		return 0, err
 	}

@@ -203,7 +203,7 @@ func (r *reader) describe(o object, maxBytes uint64) (*pb.Browsed_Object, error)
 	if o.kind == git.None {
 		return &pb.Browsed_Object{}, nil
 	}
-	size, err := r.size(o.id)
+	size, err := r.sizeOver(o.id, maxBytes)
 	if err != nil || size > maxBytes {
 		return &pb.Browsed_Object{Id: o.id.Append(nil), Kind: uint32(o.kind), Size: size}, err
 	}

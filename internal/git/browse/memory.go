@@ -64,16 +64,31 @@ func (r *reader) loading(read func() error) (err error) {
 	return read()
 }
 
-// size returns the length of a stored object.
-func (r *reader) size(id git.ID) (uint64, error) {
-	size, err := r.source.Size(id)
-	if errors.Is(err, git.ErrLarge) {
-		err = r.loading(func() (err error) {
-			size, err = r.repo.Source.Size(id)
-			return err
-		})
+// size returns the length of a stored object. It is unchecked until the object is read.
+func (r *reader) size(id git.ID) (size uint64, err error) {
+	err = r.withAnySize(func(source *pack.Source) (err error) {
+		size, err = source.Size(id)
+		return err
+	})
+	return size, err
+}
+
+// sizeOver is size for an answer that will not read an object of over maxBytes. It checks the kind and size of such a one.
+func (r *reader) sizeOver(id git.ID, maxBytes uint64) (uint64, error) {
+	size, err := r.size(id)
+	if err == nil && size > maxBytes {
+		err = r.withAnySize(func(source *pack.Source) error { return source.Verify(id) })
 	}
 	return size, err
+}
+
+// withAnySize calls read again, under a loading permit, if it meets a large object.
+func (r *reader) withAnySize(read func(*pack.Source) error) error {
+	err := read(&r.source)
+	if errors.Is(err, git.ErrLarge) {
+		err = r.loading(func() error { return read(r.repo.Source) })
+	}
+	return err
 }
 
 // visit calls use with an object, and before that admit, unless it is nil, with the object's length.
@@ -85,7 +100,7 @@ func (r *reader) visit(id git.ID, admit func(bytes int) error, use func(pack.Loa
 	object, err := r.source.Load(id) // It is on the heap, or too large.
 	size, large := uint64(len(object.Data)), !r.small && errors.Is(err, git.ErrLarge)
 	if large {
-		size, err = r.size(id)
+		size, err = r.sizeOver(id, maxParsedBytes)
 	}
 	if err == nil && size > maxParsedBytes {
 		err = overLimit("object %s is larger than %d MiB, and can only be read raw", id, maxParsedBytes>>20)

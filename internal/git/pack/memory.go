@@ -121,22 +121,33 @@ func (s Scratch) keep(size uint64, fill func(io.Writer) error) (Buffer, error) {
 
 // keepInMemory maps its bytes too, so that they are free as soon as the loan ends.
 func keepInMemory(loan *memory.Loan, size int, fill func(io.Writer) error) (Buffer, error) {
-	loop.Detach()
-	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err != nil {
-		loan.Close()
-		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)
+	buffer, err := mapLent(loan, size)
+	if err == nil {
+		err = fill(bytes.NewBuffer(buffer.Data[:0]))
 	}
-	buffer := Buffer{Data: data, Mapped: true, done: loan.Close}
-	err = fill(bytes.NewBuffer(data[:0]))
 	if err != nil {
 		buffer.Free()
 	}
 	return buffer, err
 }
 
-// Spill returns size zero bytes that may be changed.
+// mapLent returns size zero bytes that belong to no file. It takes over the loan, which covers them.
+func mapLent(loan *memory.Loan, size int) (Buffer, error) {
+	loop.Detach()
+	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		loan.Close()
+		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)
+	}
+	return Buffer{Data: data, Mapped: true, done: loan.Close}, nil
+}
+
+// Spill returns size zero bytes that may be changed. They are in a file only if no memory can be lent: a write
+// to a file's mapping waits in a page fault if the disk stalls, and that stops the process at its next collection.
 func (s Scratch) Spill(size int) (Buffer, error) {
+	if loan := new(memory.Loan); size > 0 && loan.Take(int64(size)) == nil {
+		return mapLent(loan, size)
+	}
 	// Writing every block now makes a full disk an error here, not a fault later.
 	return s.mapped(unix.PROT_READ|unix.PROT_WRITE, func(file io.Writer) (err error) {
 		zeros := make([]byte, min(size, 256<<10))

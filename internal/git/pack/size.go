@@ -6,7 +6,7 @@ import (
 	"quorate/internal/git"
 )
 
-// Size returns the length of a stored object's content, without putting the content together.
+// Size returns the length of a stored object's content, without putting the content together. No checksum covers it: see Verify.
 func (s *Source) Size(id git.ID) (size uint64, err error) {
 	defer Guard(debug.SetPanicOnFault(true), &err)
 	l, err := s.find(id)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -20,6 +21,7 @@ import (
 //   - Content that comes from a pack is hashed, and an entry that is copied is checked against its CRC.
 //   - Whoever reads all the ids of an index checks the whole index.
 //   - Before a user is told that an object is absent or of the wrong kind, Source.Confirm checks that.
+//   - Before a user is told an object's kind and size without its content, Source.Verify checks those.
 
 // maxConfirmedBytes bounds what Confirm reads. Nearly all commits and tags are smaller.
 const maxConfirmedBytes = 512 << 10
@@ -152,16 +154,54 @@ func (s *Source) Confirm(id git.ID) error {
 	return s.Explain(err)
 }
 
+// Verify returns an error unless what Kind and Size say of a stored object is true. It reads all of the object.
+func (s *Source) Verify(id git.ID) error {
+	l, err := s.find(id)
+	switch {
+	case err != nil || l.file == nil: // A single object's kind and size are under a checksum.
+	case l.whole():
+		err = s.verifyWhole(&l, id)
+	default:
+		var object Loaded
+		object, err = s.load(l, id)
+		object.Free()
+	}
+	return s.Explain(err)
+}
+
+// verifyWhole hashes an entry that is no delta as it is inflated, so that it needs no room.
+func (s *Source) verifyWhole(l *link, id git.ID) error {
+	if err := cmp.Or(s.open(l), s.spend(l.Size)); err != nil {
+		return err
+	}
+	new(Work).Add(l.Size)
+	sum := l.file.objectHash(l.Kind, l.Size)
+	if _, err := new(l.stream()).inflate(copying(sum, l.Size)); err != nil {
+		return l.blame(err)
+	}
+	return l.file.verifySum(id, sum)
+}
+
 // verifyHash checks an object that was made of the file's entries. Whether it
 // is an attack on SHA-1 was checked when it came, so the plain hash will do.
 func (f *File) verifyHash(id git.ID, object Loaded) error {
-	sum := f.format.Checksum()
-	header := append(append(make([]byte, 0, 32), object.Kind.String()...), ' ')
-	sum.Write(append(strconv.AppendInt(header, int64(len(object.Data)), 10), 0))
+	sum := f.objectHash(object.Kind, uint64(len(object.Data)))
 	for piece := range Pieces(object.Data) {
 		sum.Write(piece)
 	}
-	if !bytes.Equal(sum.Sum(header[:0]), id.Bytes()) {
+	return f.verifySum(id, sum)
+}
+
+// objectHash returns a hash that awaits an object's content.
+func (f *File) objectHash(kind git.Kind, size uint64) hash.Hash {
+	sum := f.format.Checksum()
+	header := append(append(make([]byte, 0, 32), kind.String()...), ' ')
+	sum.Write(append(strconv.AppendUint(header, size, 10), 0))
+	return sum
+}
+
+func (f *File) verifySum(id git.ID, sum hash.Hash) error {
+	if !bytes.Equal(sum.Sum(nil), id.Bytes()) {
 		return f.damaged(fmt.Errorf("object %s has other content", id))
 	}
 	return nil

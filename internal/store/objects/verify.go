@@ -28,14 +28,9 @@ func (s Set) VerifyIndexes() error {
 	return s.eachGitPack(func(p Pack) error { return s.verifyUnlessTrusted(p, &p.trust.indexes, indexExts...) })
 }
 
-// VerifyPacks checks the packs of Git's that have at most so many bytes.
-func (s Set) VerifyPacks(maxBytes uint64) error {
-	return s.eachGitPack(func(p Pack) error {
-		if p.Bytes > maxBytes {
-			return nil
-		}
-		return s.verifyUnlessTrusted(p, &p.trust.pack, PackExt)
-	})
+// VerifyPacks checks the packs of Git's.
+func (s Set) VerifyPacks() error {
+	return s.eachGitPack(func(p Pack) error { return s.verifyUnlessTrusted(p, &p.trust.pack, PackExt) })
 }
 
 // VerifyFiles checks every checksum of every pack and index, apart from those of a thin pack's objects. It trusts no earlier check.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -58,6 +59,17 @@ type Meter struct {
 
 // DefaultReserve is 1 GiB, or a twentieth of a smaller disk.
 func DefaultReserve(diskBytes uint64) uint64 { return min(1<<30, diskBytes/20) }
+
+// WorthOfInodes returns the most free bytes that a disk counts as having, for its free inodes. A reserve of inodes stands for
+// that of bytes, so each floor keeps its share of both. What needs no new file is always allowed. A file system that counts no inodes has a total of zero.
+func WorthOfInodes(free, total, reserveBytes uint64) uint64 {
+	const fewest, most = 256, 1 << 16
+	reserve := min(max(total/20, min(fewest, total/4)), most)
+	if free >= 2*reserve {
+		return math.MaxUint64
+	}
+	return max(reserveBytes/reserve*free, 2*lastBytes)
+}
 
 // Set takes a measurement.
 func (m *Meter) Set(freeBytes, totalBytes, reserveBytes uint64) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -205,7 +206,10 @@ func (l *Log) replaySpan(s *segment, rest span) error {
 // the process died, they may be in the page cache alone, even after an fsync.
 func (l *Log) makeDurable(s *segment, last span) error {
 	if l.Refusal != nil { // A read-only log acknowledges nothing, and is replayed again before it does.
-		return errors.Join(l.Disk.Sync(s.path), l.Disk.Sync(l.Dir))
+		if err := errors.Join(l.Disk.Sync(s.path), l.Disk.Sync(l.Dir)); !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+		return nil // No node runs on a read-only file system, but an export does.
 	}
 	return errors.Join(disk.Rewrite(l.Disk.FS, s.path, int64(last.start-s.start), last.data), l.Disk.Sync(l.Dir))
 }

@@ -24,12 +24,12 @@ func run(c *trial.Trial, name string, args ...string) {
 }
 
 // mountImages moves each node's data to a file system of its own, in an image that ends with the test.
-func mountImages(c *trial.Trial, size string) {
+func mountImages(c *trial.Trial, size string, mkfsFlags ...string) {
 	c.T.Helper()
 	c.Stop(trial.Nodes...)
 	for _, node := range trial.Nodes {
 		data, saved, image := c.Process(node).Data, c.CopyDisk(node), filepath.Join(c.T.TempDir(), "image")
-		run(c, "mkfs.ext4", "-q", "-m", "0", "-d", saved, image, size)
+		run(c, "mkfs.ext4", slices.Concat(mkfsFlags, []string{"-q", "-m", "0", "-d", saved, image, size})...)
 		run(c, "mount", "-o", "loop", image, data)
 		c.T.Cleanup(func() {
 			_ = exec.Command("fsfreeze", "--unfreeze", data).Run() // It fails unless the test left it frozen.

@@ -1,0 +1,69 @@
+//go:build root
+
+package disks_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/test/faults/trial"
+	"quorate/test/harness"
+)
+
+func TestPushesLeaveFullDisksInodesForReadsAndPurges(t *testing.T) {
+	c := trial.New(t)
+	mountImages(c, "1G", "-N", "400")
+	work, noise := c.NewRepo("r0"), make([]byte, 600<<10)
+	_, _ = rand.Read(noise)
+	tip := work.Commit("large enough for a pack", "noise", string(noise)).String()
+	pushed := 0
+	for ; ; pushed++ {
+		name := fmt.Sprint("r", pushed)
+		_, err := c.API.Create(t.Context(), name, types.CreateRequest{})
+		if err == nil {
+			_, err = work.Try(nil, "push", c.Remote(0, name), "main")
+		}
+		if err != nil {
+			require.ErrorContains(t, err, "the disk is full")
+			break
+		}
+	}
+	require.Contains(t, work.Git("ls-remote", c.Remote(0, fmt.Sprint("r", pushed-1))), tip)
+	c.Git.Git("clone", "--bare", c.Remote(0, "r0"), filepath.Join(t.TempDir(), "clone"))
+	c.Stop(trial.Nodes...)
+	c.Up()
+	require.NoError(t, c.API.Purge(t.Context(), "r1"))
+}
+
+func TestFullDisksWithUnderAMegabyteLeftStillTakeAPurge(t *testing.T) {
+	c := trial.New(t)
+	mountImages(c, "256M")
+	c.NewRepo("app")
+	for _, node := range trial.Nodes {
+		harness.Eventually(t, func() error {
+			_, err := os.Stat(filepath.Join(c.Process(node).Data, "tmp", "ballast"))
+			return err
+		})
+		filler, err := os.Create(filepath.Join(c.Process(node).Data, "filler"))
+		require.NoError(t, err)
+		free, _ := spaceOf(c, node)
+		require.NoError(t, syscall.Fallocate(int(filler.Fd()), 0, 0, free-256<<10))
+		require.NoError(t, filler.Close())
+	}
+	for _, node := range trial.Nodes {
+		harness.Eventually(t, func() error {
+			if free, _ := spaceOf(c, node); free < 1<<20 {
+				return fmt.Errorf("%s has %d bytes free", node, free)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, c.API.Purge(t.Context(), "app"))
+}
