@@ -65,7 +65,7 @@ func ParsePublicKey(text string) (ssh.PublicKey, error) {
 	return key, nil
 }
 
-// AddSSHKey registers a key, and returns its row. A key that is registered keeps what it was allowed over other globs.
+// AddSSHKey registers a key, and returns its row. A key that is registered keeps its issuers, and what it was allowed over other globs.
 func (a *Access) AddSSHKey(ctx context.Context, by *Token, row SSHKey) (SSHKey, error) {
 	key, err := ParsePublicKey(row.PublicKey)
 	if err != nil {
@@ -84,6 +84,12 @@ func (a *Access) AddSSHKey(ctx context.Context, by *Token, row SSHKey) (SSHKey, 
 		}
 		if old.Subject != row.Subject || old.Authority != row.Authority {
 			return old, fmt.Errorf("%w: the key is registered for %q, with authority=%t: to change either, remove it first", ErrConflict, old.Subject, old.Authority)
+		}
+		stored.Issuers = slices.Clip(old.Issuers)
+		for _, issuer := range row.Issuers {
+			if !slices.Contains(stored.Issuers, issuer) {
+				stored.Issuers = append(stored.Issuers, issuer)
+			}
 		}
 		for _, kept := range old.Permissions() {
 			if !slices.ContainsFunc(row.Permissions(), func(p Permission) bool { return p.Repo == kept.Repo }) {

@@ -114,3 +114,17 @@ func TestSSHCertificatesAreRevokedBySerialIDOrKey(t *testing.T) {
 	require.ErrorIs(t, access.RevokeCertificates(t.Context(), auth.Certificates{Authority: row.Fingerprint}), auth.ErrInvalid)
 	require.ErrorIs(t, access.RevokeCertificates(t.Context(), auth.Certificates{Authority: "mistyped", KeyID: "a"}), auth.ErrNotFound)
 }
+
+func TestAKeyKeepsEveryoneWhoAddedIt(t *testing.T) {
+	access, _ := authtest.NewAccess(t)
+	key := newSigner(t).PublicKey()
+	for _, by := range []string{"eve", "bob", "bob"} {
+		_, err := access.AddSSHKey(t.Context(), &auth.Token{Grant: auth.Grant{Subject: by, Issuers: []string{"admin"}}}, auth.SSHKey{
+			Grant: grant(by+"/*", auth.Write), PublicKey: string(ssh.MarshalAuthorizedKey(key)),
+		})
+		require.NoError(t, err)
+	}
+	got, err := access.VerifySSH(key)
+	require.NoError(t, err)
+	require.Equal(t, []string{"admin", "eve", "bob"}, got.Issuers)
+}

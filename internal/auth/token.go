@@ -226,6 +226,11 @@ func AdminToken(keyFile string) (*Issued, error) {
 	return sign(key, Token{Grant: Grant{Subject: "admin", Repo: Everything, Scope: Admin}, Expires: time.Now().Add(MaxTTL)})
 }
 
+// tokenHeader returns the first part of every token that the key with that id signs.
+func tokenHeader(key string) map[string]any {
+	return map[string]any{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": key}
+}
+
 // sign gives a token its id and its key, and returns it with its text.
 func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 	t.ID, t.Expires, t.Key = rand.Text(), t.Expires.UTC().Truncate(time.Second), keyID(key)
@@ -233,7 +238,7 @@ func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
 		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Push: t.InspectsPush, Issuers: t.Issuers,
 	})
-	unsigned.Header = map[string]any{"alg": unsigned.Method.Alg(), "kid": t.Key}
+	unsigned.Header = tokenHeader(t.Key)
 	secret, err := unsigned.SignedString(key)
 	if len(secret) > maxTokenBytes {
 		return nil, fmt.Errorf("%w: the token would be over %d bytes: give fewer or shorter globs", ErrInvalid, maxTokenBytes)
