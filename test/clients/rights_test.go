@@ -110,6 +110,11 @@ func TestTheForgeDecidesWhoMayDoWhat(t *testing.T) {
 	_, err = dialSSH(strings.TrimPrefix(c.SSH[0], "ssh://git@"), stranger)
 	require.ErrorContains(t, err, "unable to authenticate")
 
+	for _, name := range []string{"Web Team/app", "ada/it's here!"} {
+		users.change(func() { users.names[name] = "stored/1" })
+		require.Contains(t, work.Git("ls-remote", c.SSH[0]+"/"+name+".git"), tip)
+	}
+
 	anonymous := c.URLs[0] + "/ada/app.git"
 	users.change(func() { users.names = map[string]string{"ada/app": "stored/1"} })
 	refused("could not read Username", "ls-remote", anonymous)

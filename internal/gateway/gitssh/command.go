@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
+	"github.com/kballard/go-shellquote"
 	"golang.org/x/crypto/ssh"
 
 	"quorate/internal/auth"
@@ -59,8 +61,8 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 }
 
 func (c *command) run(ctx context.Context, line string) error {
-	if words := strings.Fields(line); len(words) >= 3 && words[0] == "git-lfs-authenticate" {
-		c.service, c.name = gateway.UploadPack, repoOf(words[1])
+	if lfs := lfsCommand.FindStringSubmatch(line); lfs != nil {
+		c.service, c.name = gateway.UploadPack, gateway.RepoOf(strings.Trim(lfs[1], `'"`))
 		return c.step(ctx, request.Other, c.nameLFSServer)
 	}
 	service, err := parseCommand(c.session, line)
@@ -88,6 +90,9 @@ func (c *command) run(ctx context.Context, line string) error {
 	return err
 }
 
+// lfsCommand finds the name before the operation. Git LFS does not quote it as Git does.
+var lfsCommand = regexp.MustCompile(`^git-lfs-authenticate +(.+) +(?:download|upload)\b`)
+
 // nameLFSServer gives no credentials: the client has its own for that server.
 func (c *command) nameLFSServer() error {
 	server, err := c.server.Services.LFSServer(c.session)
@@ -96,8 +101,6 @@ func (c *command) nameLFSServer() error {
 	}
 	return json.NewEncoder(c.session).Encode(map[string]string{"href": server})
 }
-
-func repoOf(word string) string { return gateway.RepoOf(strings.Trim(word, `'"`)) }
 
 // step runs serve if the client may, and returns what the client is to be told.
 func (c *command) step(ctx context.Context, operation request.Operation, serve func() error) error {
@@ -149,13 +152,13 @@ func (c *command) Reauthorize(*gateway.Session) error {
 	return c.session.Grant(grant, c.service, repo)
 }
 
-// parseCommand reads what Git would have a shell run. No valid name needs more than plain quotes.
+// parseCommand reads what Git would have a shell run. A forge's names may have spaces and quotes.
 func parseCommand(s *gateway.Session, command string) (service string, err error) {
 	if rest, ok := strings.CutPrefix(command, "git "); ok {
 		command = "git-" + rest
 	}
-	words := strings.Fields(command)
-	if len(words) < 2 || (words[0] != gateway.UploadPack && words[0] != gateway.ReceivePack) {
+	words, err := shellquote.Split(command)
+	if err != nil || len(words) < 2 || (words[0] != gateway.UploadPack && words[0] != gateway.ReceivePack) {
 		return "", errNotGit
 	}
 	var lists []string
@@ -171,7 +174,7 @@ func parseCommand(s *gateway.Session, command string) (service string, err error
 			return "", err
 		}
 	}
-	s.Repo = repoOf(words[len(words)-1])
+	s.Repo = gateway.RepoOf(words[len(words)-1])
 	s.Prefixes, err = gateway.ParsePrefixes(lists...)
 	return words[0], err
 }
