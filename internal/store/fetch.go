@@ -31,8 +31,7 @@ func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget
 func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached reachTest) (*pb.Fetched, error) {
 	meta := v.state.meta()
 	hides := !request.SeeHidden && len(meta.GetSettings().GetHiddenFromFetch()) > 0
-	guarded := hides || protocol.IsFork(meta)
-	if !guarded && !request.Confined {
+	if !hides && !protocol.IsFork(meta) && !request.Confined {
 		return fetch.Round(v.state.source(), request, v, budget)
 	}
 	if budget == fetch.Small {
@@ -52,15 +51,13 @@ func (v *View) round(request *pb.Fetch, budget fetch.Budget, unreached reachTest
 		return &pb.Fetched{Unknown: request.Wants[i]}, nil
 	}
 	// Deltas against a have would show what it holds. And a have that leads to a withheld commit does not say what the reader has.
-	if guarded || len(withheld) > 0 {
-		request = request.CloneVT()
-		request.Shallows = slices.DeleteFunc(request.Shallows, withheld.Has)
-		if request.Haves, err = v.reachedCommits(repo, request.Haves, unreached); err != nil {
-			return nil, err
-		}
-		// Tags are indexed without their names. Git asks for those that it was told of and did not get.
-		request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(meta.GetSettings()))
+	request = request.CloneVT()
+	request.Shallows = slices.DeleteFunc(request.Shallows, withheld.Has)
+	if request.Haves, err = v.reachedCommits(repo, request.Haves, unreached); err != nil {
+		return nil, err
 	}
+	// Tags are indexed without their names. Git asks for those that it was told of and did not get.
+	request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(meta.GetSettings()))
 	return fetch.Round(v.state.source(), request, visibleRefs{v, repo.Hidden}, budget)
 }
 

@@ -88,3 +88,13 @@ func TestAConfinedReaderGetsWhatWasReplacedOnlyWithinTheGrace(t *testing.T) {
 	_, ahead := forceAway()
 	check([]git.ID{base}, []git.ID{ahead})
 }
+
+func TestAConfinedReadersHavesCountOnlyIfReached(t *testing.T) {
+	n, client := started(t, Options{})
+	base, gone := n.grow(demo, client, 1), n.grow(demo, client, 1)
+	n.run(demo, main, base, nil).commit()
+	request := &pb.Fetch{Haves: rawIDs([]git.ID{gone, base}), WaitForDone: true}
+	require.Len(t, must(n.view(demo).Fetch(request)).Common, 2)
+	request.Confined = true
+	require.Equal(t, rawIDs([]git.ID{base}), must(n.view(demo).Fetch(request)).Common)
+}

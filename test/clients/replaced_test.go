@@ -80,3 +80,18 @@ func TestAReadTokenFetchesAllThatAReferenceReaches(t *testing.T) {
 		reader.clone("--filter=tree:0").Git("checkout", "--quiet", "main~5")
 	}
 }
+
+func TestAReadTokenIsNotToldThatADeletedCommitIsStored(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	s := f.stage(t, way{version: 2})
+	base, gone := s.publish(1).String(), s.publish(1).String()
+	s.work.Git("push", "origin", "+"+base+":refs/heads/main")
+	common := func(scope string) string {
+		url := f.RemoteAs(f.Quorate("token", "create", "--repo", s.name, "--scope", scope), 0, s.name)
+		s.work.Git("ls-remote", url)
+		return s.work.Git("fetch", "--negotiate-only", "--negotiation-tip="+gone, url)
+	}
+	require.Contains(t, common("write"), gone)
+	require.Equal(t, base, common("read"))
+}

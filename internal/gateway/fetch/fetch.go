@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -127,7 +128,7 @@ func (svc *Service) Upload(s *gateway.Session) error {
 // round has a current replica answer one round, and checks that the repository may answer q.
 // It also returns where to get the answer's Rest.
 func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, reads.Fetch, error) {
-	fetch.SeeHidden, fetch.Confined = s.Transfer, !s.MayWrite && !svc.asksForTips(s.Repo, fetch)
+	fetch.SeeHidden, fetch.Confined = s.Transfer, !s.MayWrite && !svc.namesOnlyTips(s.Repo, fetch)
 	read := &pb.Read{}
 	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows)+len(fetch.Deepen.GetExcluded()) <= maxMessageIDs {
 		sent := fetch
@@ -161,10 +162,10 @@ func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) 
 	return fetched, stream, err
 }
 
-// asksForTips reports whether a fetch asks only for what this gateway has lately seen references hold. No replica need then check that.
-func (svc *Service) asksForTips(repo string, fetch *pb.Fetch) bool {
+// namesOnlyTips reports whether a fetch names, as wanted or had, only what this gateway has lately seen references hold. No replica need then check that.
+func (svc *Service) namesOnlyTips(repo string, fetch *pb.Fetch) bool {
 	_, view := svc.Repos.Refs.Recent(repo, protocol.ReadersGrace)
-	return view != nil && len(gitfetch.Unshallowed(fetch)) == 0 && view.HasValues(fetch.Wants)
+	return view != nil && len(gitfetch.Unshallowed(fetch)) == 0 && view.HasValues(slices.Concat(fetch.Wants, fetch.Haves))
 }
 
 // refuse tells the client and the log if the answer to a round is a refusal.
