@@ -74,7 +74,8 @@ func (t Transfers) Transfer(ctx context.Context, wanted Transfer, held *admissio
 	return t.read(ctx, fetch, held)
 }
 
-// haves returns commits that the target has: of the offered ones, and on its default branch at growing distances from the tip.
+// haves returns commits that the target's references reach, and so no prune takes: of the offered
+// ones, and on its default branch at growing distances from the tip.
 func (t Transfers) haves(ctx context.Context, wanted Transfer) ([][]byte, error) {
 	place, view, err := t.Repos.Refs.Current(ctx, wanted.To, nil)
 	if err != nil || !protocol.Exists(view.State) { // The push will say so.
@@ -82,7 +83,7 @@ func (t Transfers) haves(ctx context.Context, wanted Transfer) ([][]byte, error)
 	}
 	common, err := t.Streams.Round(ctx, reads.Fetch{
 		From: refs.Source(place), Generation: view.State.Meta.Generation, Subject: request.From(ctx).Subject,
-		Request: &pb.Fetch{Haves: wanted.Offered, WaitForDone: true, SeeHidden: wanted.UseHidden},
+		Request: &pb.Fetch{Haves: wanted.Offered, WaitForDone: true, SeeHidden: wanted.UseHidden, Confined: true},
 	})
 	if !wanted.UseHidden && protocol.HidesFromReaders(view.State.Meta.Settings, view.Head().Name) {
 		return common.GetCommon(), err

@@ -189,7 +189,7 @@ func onlyWhatIsVisibleIsServed(t *testing.T, c *harness.Cluster) {
 	writer.Call("POST repos/secrets/-/merge", `{"branch": "refs/keep/1", "source": "main", "dry_run": true}`).Is(http.StatusNotFound)
 	writer.Call("POST repos/secrets/-/commits", `{"branch": "refs/keep/1", "old": "`+base+`", "message": "m", "changes": []}`).Is(http.StatusForbidden)
 
-	admin.Call("POST repos/secrets/-/refs", `{"updates": [{"ref": "refs/keep/1", "old": "`+leak+`", "new": ""}]}`).Is(http.StatusOK)
+	admin.Call("POST repos/secrets/-/refs", `{"updates": [{"ref": "refs/keep/1", "old": "`+leak+`", "new": "`+strings.Repeat("0", 40)+`"}]}`).Is(http.StatusOK)
 	served(admin, http.StatusNotFound)
 	admin.Call("PATCH repos/secrets/-/settings", `{"blocked": true}`).Is(http.StatusOK)
 	served(writer, http.StatusForbidden)

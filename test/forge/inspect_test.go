@@ -178,3 +178,21 @@ func TestAPreReceiveWebhookReadsAPushToARepositoryThatIsBlockedForItsRestore(t *
 	work.Git("config", "http.extraHeader", types.TransferHeader+": 1")
 	require.NoError(t, s.during(t, pushing(work, "main"), http.StatusOK, func(api harness.REST) { requireListed(t, api, work, "main") }))
 }
+
+func TestABlockStopsAWebhooksToken(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	work := c.NewRepo("app")
+	work.Commit("first", "file", "1")
+	work.Git("push", "origin", "main")
+	work.Commit("second")
+	err := newScanner(t, c, "app").during(t, pushing(work, "main"), http.StatusOK, func(api harness.REST) {
+		api.Call("GET repos/app/-/raw?path=file", "").Is(http.StatusOK)
+		c.Quorate("repo", "settings", "app", "--blocked=true")
+		for _, read := range []string{"raw?path=file", "refs", "events", "push/objects"} {
+			api.Call("GET repos/app/-/"+read, "").Is(http.StatusForbidden, "blocked")
+		}
+	})
+	require.ErrorContains(t, err, "blocked")
+}

@@ -55,3 +55,35 @@ func TestAKeyedRequestKeepsEveryDefiniteAnswer(t *testing.T) {
 		c.REST(c.Token, 0).Call("GET repos/app/-/refs", "").Is(http.StatusOK, before.Body)
 	}
 }
+
+func TestAMalformedRequestLeavesItsKeyUnused(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	tip := work.Commit("base", "f", "0\n").String()
+	work.Git("push", "origin", "main")
+	api := c.REST(c.Token, 0)
+	api.Call("PUT repos/app~ada", `{"fork_of": "app"}`).Is(http.StatusCreated)
+	commit := func(branch, change string) string {
+		return fmt.Sprintf(`{"branch": %q, "old": "", "message": "m", "changes": [%s]}`, branch, change)
+	}
+	update := fmt.Sprintf(`{"ref": "refs/heads/c", "new": %q}`, tip)
+	from := func(repo string) string {
+		return fmt.Sprintf(`{"from": %q, "updates": [{"ref": "refs/heads/d", "new": %q}]}`, repo, tip)
+	}
+	for _, tc := range []struct {
+		key, endpoint, bad, good string
+		status                   int
+	}{
+		{"mode", "commits", commit("a", `{"path": "f", "mode": "755"}`), commit("a", `{"path": "f", "mode": "100755"}`), http.StatusBadRequest},
+		{"path", "commits", commit("b", `{"path": "../g", "content": "x"}`), commit("b", `{"path": "g", "content": "x"}`), http.StatusBadRequest},
+		{"twice", "refs", `{"updates": [` + update + `, ` + update + `]}`, `{"updates": [` + update + `]}`, http.StatusBadRequest},
+		{"from", "refs", from("app~adda"), from("app~ada"), http.StatusNotFound},
+	} {
+		api.Call("POST repos/app/-/"+tc.endpoint, tc.bad, "Idempotency-Key", tc.key).Is(tc.status)
+		api.Call("POST repos/app/-/"+tc.endpoint, tc.good, "Idempotency-Key", tc.key).Is(http.StatusOK)
+		api.Call("POST repos/app/-/"+tc.endpoint, tc.bad, "Idempotency-Key", tc.key).Is(http.StatusBadRequest, "another request")
+	}
+	api.Call("POST repos/app~ada/-/purge", "").Is(http.StatusNoContent)
+	api.Call("POST repos/app/-/refs", from("app~ada"), "Idempotency-Key", "from").Is(http.StatusOK)
+}

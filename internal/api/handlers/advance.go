@@ -80,9 +80,35 @@ func (s *Server) advance(c *call, update *pb.Update, q *pb.Browse) (advanced, er
 // compute fills in the new value of a push's one update. It returns the pack, and a position at which the branch had its old value.
 func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse, held *admission.Reservation) (pack []byte, position uint64, _ error) {
 	update := push.Updates[0]
-	state, present, err := s.valueOf(c, update.Ref)
+	state, err := s.checkBranch(c, push)
 	if err != nil {
 		return nil, 0, err
+	}
+	a, err := s.browse(c, q, held)
+	a.close()
+	c.w.Header().Del(types.PositionHeader) // It is from before the write.
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case a.Failure == pb.Browsed_NOT_FOUND && update.Old != nil && len(a.Resolved) == 0:
+		// The first revision is the old value. Nothing reaches it now, so the branch has moved since it was checked.
+		_, err = s.checkBranch(c, push)
+		return nil, 0, cmp.Or[error](err, errBranchUnsteady)
+	case a.Failure != pb.Browsed_NONE:
+		return nil, 0, failureOf(a.Browsed)
+	}
+	update.New = a.Made
+	return a.Pack, state.Position, nil
+}
+
+var errBranchUnsteady = problem(http.StatusServiceUnavailable, "the branch was moved away from old and back again meanwhile: try again")
+
+// checkBranch returns a current state in which a push's one update is allowed, and its branch has the old value.
+func (s *Server) checkBranch(c *call, push *pb.Push) (*pb.State, error) {
+	update := push.Updates[0]
+	state, present, err := s.valueOf(c, update.Ref)
+	if err != nil {
+		return nil, err
 	}
 	// Until it is computed, the new value is one that stands for any commit.
 	update.New = bytes.Repeat([]byte{0xff}, git.Format(state.Meta.Format).Size())
@@ -92,19 +118,9 @@ func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse, held *admission.R
 		refused = stale(update, present)
 	}
 	if refused != nil {
-		return nil, 0, rejection(push, refused)
+		return nil, rejection(push, refused)
 	}
-	a, err := s.browse(c, q, held)
-	a.close()
-	c.w.Header().Del(types.PositionHeader) // It is from before the write.
-	switch {
-	case err != nil:
-		return nil, 0, err
-	case a.Failure != pb.Browsed_NONE:
-		return nil, 0, failureOf(a.Browsed)
-	}
-	update.New = a.Made
-	return a.Pack, state.Position, nil
+	return state, nil
 }
 
 // valueOf returns a current state, and a reference's value in it or nil.

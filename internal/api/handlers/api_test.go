@@ -289,7 +289,7 @@ func TestRefusedAndUnknownWritesAreToldApart(t *testing.T) {
 	w := newWorld(t, 3)
 	for status, code := range map[router.Status]int{router.Refused: http.StatusServiceUnavailable, router.Unknown: http.StatusGatewayTimeout} {
 		w.answer = router.Answer{Status: status, Err: errors.New("no quorum: two nodes are down")}
-		e := ask[types.Error](w, "POST repos/a/-/refs", `{"updates": [{"ref": "refs/heads/main", "new": ""}]}`, code)
+		e := ask[types.Error](w, "POST repos/a/-/refs", `{"updates": [{"ref": "refs/heads/main", "new": "`+strings.Repeat("0", 40)+`"}]}`, code)
 		require.Contains(t, e.Message, w.answer.Err.Error())
 	}
 }

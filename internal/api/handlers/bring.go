@@ -1,8 +1,10 @@
 package handlers
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"quorate/internal/admission"
@@ -17,6 +19,8 @@ const (
 	maxBroughtRefs = 100
 	// offeredCommits of each new value's log are offered to the target, to learn which it has.
 	offeredCommits = 256
+	// maxBringAttempts bounds how often the pack is made.
+	maxBringAttempts = 3
 )
 
 // writeFrom is write for updates whose new values come from another repository. Their objects travel as
@@ -29,16 +33,38 @@ func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, 
 	if len(push.Updates) > maxBroughtRefs {
 		return types.Written{}, invalid("a request with from has at most %d updates", maxBroughtRefs)
 	}
-	held := s.Memory.For(c.repo)
-	defer held.Release()
-	pack, err := s.packFrom(source, c, push.Updates, &held)
-	var answer router.Answer
-	if err == nil {
-		answer, err = s.decide(c, push, pack)
-	} else {
-		answer, err = s.refuse(c, push, err)
+	if push.Key != "" {
+		push.ComputedFrom = hashOfBringing(from, push.Updates)
 	}
-	return s.written(c, push, answer, err)
+	// The source has shown every new value. So an object is missing only if one of the two has just lost it, and they can negotiate again.
+	for range maxBringAttempts {
+		answer, err := s.bring(source, c, push)
+		if err != nil || answer.Outcome.Verdict != pb.Verdict_MISSING_OBJECT {
+			return s.written(c, push, answer, err)
+		}
+	}
+	return types.Written{}, problem(http.StatusServiceUnavailable, "commits keep being removed from %s or %s meanwhile: try again", from, c.repo)
+}
+
+// hashOfBringing tells a request with from that is sent again from another.
+func hashOfBringing(from string, updates []*pb.Update) []byte {
+	sum := sha256.New()
+	_, _ = fmt.Fprintln(sum, from) // A hash takes every write.
+	for _, u := range updates {
+		_, _ = fmt.Fprintf(sum, "%s %x %x\n", u.Ref, u.Old, u.New)
+	}
+	return sum.Sum(nil)
+}
+
+// bring makes one attempt of writeFrom. It leaves the key unused if an object is missing.
+func (s *Server) bring(source, target *call, push *pb.Push) (router.Answer, error) {
+	held := s.Memory.For(target.repo)
+	defer held.Release()
+	pack, err := s.packFrom(source, target, push.Updates, &held)
+	if err != nil {
+		return s.refuse(target, push, err)
+	}
+	return s.submit(target, push, pack)
 }
 
 // packFrom returns what the updates' new values reach in the source, less most of what the target has.

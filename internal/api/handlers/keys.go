@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 
 	"quorate/internal/api/types"
@@ -13,7 +14,8 @@ import (
 )
 
 // A request with an Idempotency-Key gets the first answer that the key got. The replicas keep
-// most verdicts under the key themselves. Any other definite answer is stored there before it is given.
+// most verdicts under the key themselves. Any other definite answer is stored there before it is given,
+// unless it says that the request is malformed or names no repository. The client may mend that, and use the key again.
 
 const (
 	maxKeyBytes = 255
@@ -49,8 +51,8 @@ func (c *call) bodyHash() []byte {
 // decide is submit for a push that may have a key.
 func (s *Server) decide(c *call, push *pb.Push, pack []byte) (router.Answer, error) {
 	answer, err := s.submit(c, push, pack)
-	// Replicas keep neither of these, as a vote on them may depend on what a replica has pruned.
-	if verdict := answer.Outcome.GetVerdict(); verdict == pb.Verdict_MISSING_OBJECT || verdict == pb.Verdict_INVALID {
+	// Replicas do not keep this, as a vote on it may depend on what a replica has pruned.
+	if answer.Outcome.GetVerdict() == pb.Verdict_MISSING_OBJECT {
 		return s.refuse(c, push, rejection(push, answer.Outcome))
 	}
 	return answer, err
@@ -62,7 +64,15 @@ func (s *Server) refuse(c *call, push *pb.Push, why error) (router.Answer, error
 	if push.Key == "" || !ok || refusal.Status >= http.StatusInternalServerError {
 		return router.Answer{}, why
 	}
-	return s.keep(c, push, keptAnswer{refusal.Status, refusal.ErrorBody})
+	if refusal.Status != http.StatusBadRequest && refusal != errNoRepo {
+		return s.keep(c, push, keptAnswer{refusal.Status, refusal.ErrorBody})
+	}
+	push.Generation = math.MaxUint64 // Meant for no generation, it can only learn the key's first answer.
+	answer, err := s.keep(c, push, keptAnswer{refusal.Status, refusal.ErrorBody})
+	if answer.Outcome.GetVerdict() == pb.Verdict_WRONG_GENERATION {
+		return router.Answer{}, why
+	}
+	return answer, err
 }
 
 // keep stores an answer under the push's key, unless the key has one. It returns whichever is first.

@@ -17,10 +17,15 @@ func (c *call) readable(state *pb.State) error {
 	switch {
 	case !protocol.Exists(state):
 		return errNoRepo
-	case state.Meta.GetSettings().GetBlocked() && !c.admin() && !c.token.InspectsPush: // A restore pushes to a blocked repository.
+	case state.Meta.GetSettings().GetBlocked() && !c.admin() && !c.inspectsRestore(state.Meta):
 		return problem(http.StatusForbidden, "the repository is blocked")
 	}
 	return nil
+}
+
+// inspectsRestore reports whether the caller is a pre-receive webhook, which must read what a restore pushes behind its block.
+func (c *call) inspectsRestore(meta *pb.Meta) bool {
+	return c.token.InspectsPush && meta.Head == protocol.RestoringHead
 }
 
 func (s *Server) listRefs(c *call) error {
@@ -85,8 +90,8 @@ func parseUpdates(updates []types.Update) (parsed []*pb.Update, err error) {
 		switch {
 		case !git.ValidRefName(u.Ref):
 			return nil, invalid("updates[%d].ref is not a reference's full name, such as refs/heads/main", i)
-		case u.New == nil:
-			return nil, invalid("updates[%d].new is missing: to delete, give all zeros", i)
+		case u.New == nil || *u.New == "": // An unset variable in a script must not delete.
+			return nil, invalid("updates[%d].new is missing or empty: to delete, give all zeros", i)
 		}
 		from, fromOK := parseID(u.Old)
 		to, toOK := parseID(*u.New)
