@@ -57,6 +57,7 @@ type GateOptions struct {
 	// Backlog returns how long a repository's work waits for a thread, here or on its nodes. It must not block.
 	Backlog func(repo string) time.Duration
 	// A new call is refused once it has waited for MaxWait, and a begun one after twice that.
+	// A new call is refused at once if its line is so long that it would wait for over half of MaxWait.
 	MaxWait time.Duration
 	// MaxWaiting bounds the waiters. Beyond it, the newest of the longest line is refused.
 	MaxWaiting int
@@ -83,6 +84,9 @@ func (r *repoCalls) waiting() int { return r.begun.length + r.fresh.length }
 
 type waiter struct {
 	subject string
+	began   time.Time
+	// startedBefore is how many of its subject's line had started when it came.
+	startedBefore int
 	// line is nil once the waiter has started or, with refusal set, been refused.
 	line    *rotation
 	place   *list.Element
@@ -158,12 +162,17 @@ func (g *Gate) dropIfUnused(r *repoCalls) {
 
 // wait releases mu meanwhile.
 func (g *Gate) wait(ctx context.Context, r *repoCalls, c Call) error {
-	w, patience := &waiter{subject: c.Subject, line: &r.fresh}, g.MaxWait
+	w, patience := &waiter{subject: c.Subject, began: time.Now(), line: &r.fresh}, g.MaxWait
 	if c.Begun {
 		w.line, patience = &r.begun, 2*g.MaxWait
+	} else if r.fresh.isFull(c.Subject, w.began, g.MaxWait/2) {
+		for r.fresh.isFull(c.Subject, w.began, g.MaxWait) { // Those who came before that was known would wait in vain.
+			g.refuse(r, r.fresh.newestOf(c.Subject), errTooLong)
+		}
+		g.Refusals.Inc()
+		return errTooLong
 	}
 	g.add(r, w)
-	began := time.Now()
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errTooLong)
 	defer cancel()
 	for w.line != nil && ctx.Err() == nil {
@@ -171,7 +180,7 @@ func (g *Gate) wait(ctx context.Context, r *repoCalls, c Call) error {
 		w.decided.WaitContext(ctx)
 		g.mu.Lock()
 	}
-	secondsWaited.Add(time.Since(began).Seconds())
+	secondsWaited.Add(time.Since(w.began).Seconds())
 	if w.line != nil {
 		g.refuse(r, w, context.Cause(ctx))
 	}
