@@ -34,6 +34,9 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	result := Result{Tip: branch.tip, Skipped: skipped}
 	if i := slices.IndexFunc(steps, step.signed); i >= 0 {
 		result.Tip, err = l.keepSignatures(branch.tip, commits, steps[i].id, steps[len(steps)-1].tree)
+		if err == nil && len(skipped) > 0 && l.Version >= 4 {
+			err = conflict("%s, but a merge cannot leave it out: git rebase --onto the branch from it, and land again", skipped[len(skipped)-1])
+		}
 		return result, err
 	}
 	head, err := l.whole(commits[0])

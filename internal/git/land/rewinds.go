@@ -65,7 +65,8 @@ func (l *Landing) checkRewound(c commit) error {
 	case l.Rewinds == nil:
 		return nil
 	case slices.Contains(l.Rewinds.Commits, rewindID(c.id)):
-		return conflict("%s was forced off the branch: leave it out (git pull --rebase, or git rebase --onto), and land again", c.id)
+		// A pull with --rebase would copy one that had landed under another id, and the copy would pass.
+		return conflict("%s was forced off the branch: leave it out with git rebase --onto, and land again", c.id)
 	case c.Time() < l.Rewinds.WholeFrom:
 		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)
 	default:

@@ -1,0 +1,43 @@
+package land_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/land"
+)
+
+// stored puts what a landing makes straight into the store.
+type stored struct{ *gittest.Store }
+
+func (stored) Fresh(git.ID) bool { return false }
+
+func (s stored) Add(made land.Made) (git.ID, error) { return s.Store.Add(made.Object), nil }
+
+func TestAMergeCommitBringsBackNoCommitThatHasLanded(t *testing.T) {
+	for name, afterwards := range map[string]func(*branch){
+		"it is on the branch": func(*branch) {},
+		"it was amended, which keeps landed-from": func(b *branch) {
+			b.push(b.add(git.Object{Kind: git.Commit, Data: []byte(strings.TrimSpace(string(b.read(b.tip, git.Commit))) + ", without the secret\n")}))
+		},
+	} {
+		b, base := diverged(t)
+		first := b.commit(base, files{"first": "1\n"})
+		b.land(first)
+		afterwards(b)
+		signed := b.signed(b.commit(first, files{"second": "1\n"}))
+		byRules := func(version uint32) error {
+			l := land.Landing{Objects: stored{b.store}, Graph: graph.NewCache(), MaxTreeDepth: 10, Settings: &pb.Settings{LandingMergeCommits: true}, Version: version}
+			_, err := l.Land(signed, b.tip)
+			return err
+		}
+		require.NoError(t, byRules(3), "%s: a stored entry must run as it did", name)
+		require.ErrorContains(t, byRules(4), "a merge cannot leave it out", name)
+	}
+}
