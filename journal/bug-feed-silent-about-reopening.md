@@ -12,8 +12,6 @@ no event is left out. The cluster's webhook gets `lost_through` for each reposit
 
 **Not taken.** A `gap` event for each repository cannot name those that no survivor has.
 
-**Left as they are.** A node's wrong clock can trim its change log early, and a cursor of the first release gets 410 once all its disks are
-gone, since nothing else in it names the cluster. Both are answered with 410, so no reader is misled. A repository's own webhook still
-learns of a reopening only from its next event.
+**Left as it is.** A repository's own webhook still learns of a reopening only from its next event.
 
 **Tests.** `TestAReaderIsToldOfAReopeningOnceAndMissesNothing`, `TestTheClustersWebhookIsToldOfAReopeningOfAnIdleRepository`.

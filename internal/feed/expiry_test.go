@@ -1,0 +1,37 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/dev/knownissue"
+	"quorate/internal/feed/feedpb"
+)
+
+func TestAClockThatWasAheadExpiresNoYoungCursor(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		d := c.disks[0]
+		d.kill(false)
+		c.edit(func() { d.trimmed = &feedpb.Trimmed{Sequence: 1, TimeMs: time.Now().Add(time.Hour).UnixMilli()} })
+		c.catchUp()
+		pass(2 * idleTime)
+		c.start(d)
+		_, err := c.page(c.cursor, 100)
+		knownissue.Expect(t, "feed-cursor-expires-early", "no longer kept", err)
+	})
+}
+
+func TestACursorOfVersion1OutlivesAllItsDisks(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		cursor, first := c.releasedCursor(1, 0), slices.Clone(c.disks)
+		for slices.ContainsFunc(first, func(d *stubDisk) bool { return slices.Contains(c.members[0], d) }) {
+			c.move()
+		}
+		c.edit(func() { c.disks = slices.Clone(c.members[0]) })
+		_, err := c.page(cursor, 100)
+		knownissue.Expect(t, "feed-cursor-expires-early", "another cluster", err)
+	})
+}
