@@ -18,6 +18,7 @@ const ReadLease = 500 * time.Millisecond
 
 // EndsLease reports whether an accepted push may take from readers something that they could fetch.
 // A deleted or forced reference does not, as its commits stay readable for protocol.ReadersGrace.
+// A repository that hides references gives no such grace, so nothing is fetched from it under the lease.
 func EndsLease(push *pb.Push) bool {
 	switch push.Op {
 	case pb.Op_OP_DELETE, pb.Op_OP_PURGE, pb.Op_OP_PRUNE:
@@ -43,6 +44,9 @@ func (r *Repos) leased(s *Session) (router.Place, *refs.View) {
 func (r *Repos) fetchUnderLease(s *Session, read *pb.Read) (router.Place, *pb.Reading) {
 	place, view := r.leased(s)
 	if fetch := read.GetFetch(); view == nil || fetch == nil || len(fetch.Deepen.GetExcluded()) > 0 { // Those are references.
+		return place, nil
+	}
+	if len(view.State.Meta.Settings.GetHiddenFromFetch()) > 0 { // There is no grace, so any update may have hidden a commit.
 		return place, nil
 	}
 	reading, err := r.Cluster.Read(s.Ctx, place, read)

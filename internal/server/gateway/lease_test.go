@@ -90,3 +90,12 @@ func TestCapabilitiesTakeAQuorumOutsideTheLease(t *testing.T) {
 		r.configure(&pb.Settings{Blocked: true})
 	}
 }
+
+func TestARepositoryThatHidesReferencesServesNoFetchWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.configure(&pb.Settings{HiddenFromFetch: []string{"refs/keep/"}})
+	text, quorumReads := r.fetchAfterListing([]*pb.Fetched{{Pack: []byte("the pack")}})
+	require.Contains(t, text, "the pack")
+	require.Equal(t, 1, quorumReads)
+}
