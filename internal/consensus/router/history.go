@@ -38,9 +38,14 @@ func Entries(ctx context.Context, c Cluster, place Place, after, limit uint64) (
 	return readEntries(ctx, c, place, &pb.ReadEntries{After: after, Limit: uint32(limit), Forced: true})
 }
 
+// StoredEntries is Entries without that work.
+func StoredEntries(ctx context.Context, c Cluster, place Place, after, limit uint64) ([]*pb.Entry, error) {
+	return readEntries(ctx, c, place, &pb.ReadEntries{After: after, Limit: uint32(limit)})
+}
+
 // Entry returns the entry at a position, as it is stored. The position must not be past place.
 func Entry(ctx context.Context, c Cluster, place Place, position uint64) (*pb.Entry, error) {
-	entries, err := readEntries(ctx, c, place, &pb.ReadEntries{After: position - 1, Limit: 1})
+	entries, err := StoredEntries(ctx, c, place, position-1, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -83,6 +83,9 @@ func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
 	// push again, and the pusher would be told only what became of the copy.
 	w.submitting = keepAlive.Begin
 	answer := svc.write(s.Ctx, w)
+	if !s.Stateful && isPlainLoss(w.push, answer.Outcome) && svc.mayHaveApplied(s.Ctx, w) {
+		answer.Outcome = &pb.Outcome{Verdict: pb.Verdict_STALE, Reason: movedOn}
+	}
 	keepAlive.Stop()
 	svc.Advertiser.Pushed(s, p.Updates, answer.Outcome.GetVerdict())
 	if w.canLand {

@@ -67,7 +67,15 @@ func landingHint(updates []*pb.Update, o *pb.Outcome) string {
 	return "hint: another push came first. To have the server rebase your commits, run:\nhint:   git push origin " + refspec
 }
 
-const alreadyThere = "already at your value: an earlier send of this push may have applied; fetch to see"
+const (
+	alreadyThere = "already at your value: an earlier send of this push may have applied; fetch to see"
+	movedOn      = "already at your value: or moved on from it, as an earlier send of this push may have applied; fetch to see"
+)
+
+// isPlainLoss reports whether a push has lost a race, and its references' values give no sign of an earlier send.
+func isPlainLoss(push *pb.Push, o *pb.Outcome) bool {
+	return o.GetVerdict() == pb.Verdict_STALE && push.Op != pb.Op_OP_LAND && (len(atOwnValue(push.Updates, o)) == 0 || !mayBeResent(push.Updates, o))
+}
 
 // atOwnValue returns the references that a lost push found at the values that it would give them.
 func atOwnValue(updates []*pb.Update, o *pb.Outcome) map[string]bool {
@@ -99,6 +107,9 @@ func mayBeResent(updates []*pb.Update, o *pb.Outcome) bool {
 
 // reasons returns what each reference of a failed push is told.
 func reasons(updates []*pb.Update, answer router.Answer) func(ref string) string {
+	if answer.Outcome.GetReason() == movedOn {
+		return func(string) string { return movedOn }
+	}
 	culprits := map[string]string{}
 	for _, seen := range answer.Outcome.GetSeen() {
 		culprits[seen.Name] = "stale info: it does not exist"
@@ -123,7 +134,7 @@ func reasonOf(answer router.Answer) string {
 		return answer.Err.Error()
 	}
 	reason := cmp.Or(answer.Outcome.Reason, verdictName(answer.Outcome.Verdict))
-	if answer.Outcome.Verdict == pb.Verdict_STALE && !strings.HasPrefix(reason, "stale info") {
+	if answer.Outcome.Verdict == pb.Verdict_STALE && reason != movedOn && !strings.HasPrefix(reason, "stale info") {
 		return "stale info: " + reason
 	}
 	return reason

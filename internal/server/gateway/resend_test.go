@@ -138,3 +138,23 @@ func TestAPushThatIsSentTwiceIsToldNeitherOkNorStale(t *testing.T) {
 		require.Contains(t, report, "ng refs/heads/new atomic push failed")
 	}
 }
+
+func TestAPushThatAppliedIsNotToldStaleOnceOthersHaveMovedOn(t *testing.T) {
+	for _, between := range []int{0, 200} {
+		r := newRig(t)
+		for range 1000 {
+			r.set(trunk, id(1))
+		}
+		r.change(func(*pb.Meta, map[string][]byte) { r.trimmed = 990 })
+		sent := &pb.Update{Ref: trunk, Old: id(1), New: id(2)}
+		require.Contains(t, r.push(smallPack, sent), "ok "+trunk)
+		require.Contains(t, r.push(smallPack, &pb.Update{Ref: trunk, Old: id(2), New: id(3)}), "ok "+trunk)
+		for range between {
+			r.set("refs/heads/other", id(4))
+		}
+		require.Contains(t, r.push(smallPack, sent), "ng "+trunk+" already at your value: ")
+		for _, old := range [][]byte{id(1), id(8)} {
+			require.Contains(t, r.push(smallPack, &pb.Update{Ref: trunk, Old: old, New: id(9)}), "ng "+trunk+" stale info: now at ")
+		}
+	}
+}

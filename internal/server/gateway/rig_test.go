@@ -45,6 +45,9 @@ type cluster struct {
 	position uint64
 	meta     *pb.Meta
 	refs     map[string][]byte
+	// applied has the accepted pushes by position. Entries up to trimmed are not served.
+	applied map[uint64][]*pb.Voted
+	trimmed uint64
 	// answer, if set, is given to every push.
 	answer *router.Answer
 	// onStage, if set, is called as a pack is staged, and says how that ends.
@@ -109,6 +112,14 @@ func (c *cluster) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Re
 		digest.Change(name, nil, id)
 		reading.Refs = append(reading.Refs, &pb.Ref{Name: name, Id: id})
 	}
+	if asked := read.GetEntries(); asked != nil {
+		if asked.After < c.trimmed {
+			return nil, router.ErrTrimmed
+		}
+		for at := asked.After + 1; at <= min(c.position, asked.After+uint64(asked.Limit)); at++ {
+			reading.Entries = append(reading.Entries, &pb.Entry{Position: at, Pushes: c.applied[at]})
+		}
+	}
 	reading.State = &pb.State{Position: c.position, Meta: c.meta, Digest: digest.Bytes()}
 	return reading, nil
 }
@@ -141,6 +152,7 @@ func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
 		c.refs[u.Ref] = u.New
 	}
 	c.position++
+	c.applied[c.position] = []*pb.Voted{{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}}
 	return decided(&pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, c.position)
 }
 
@@ -178,7 +190,7 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 		tweak(cfg)
 	}
 	c := &cluster{
-		position: 1, refs: map[string][]byte{},
+		position: 1, refs: map[string][]byte{}, applied: map[uint64][]*pb.Voted{},
 		meta: &pb.Meta{Generation: 1, StorageId: 1, Head: "refs/heads/main", Settings: &pb.Settings{}},
 	}
 	access, admin := authtest.NewAccess(t)
