@@ -65,6 +65,9 @@ func (s *Server) listEvents(c *call) error {
 			for _, event := range types.EventsOf(entry, place.Lineage, all) {
 				if !c.admin() {
 					event.Options, event.Settings = nil, nil // Pushers put secrets for CI in options.
+					if protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(event.Head)) {
+						event.Head = ""
+					}
 				}
 				if c.admin() || leaveOut(&event, hidden) {
 					page.Events, updates = append(page.Events, event), updates+len(event.Updates)

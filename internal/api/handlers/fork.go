@@ -61,7 +61,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	meta.Format, meta.ForkPosition = state.Meta.Format, state.Position
 	meta.Settings.LfsUrl = state.Meta.Settings.GetLfsUrl() // The fork's commits point to files on that server.
 	if request.DefaultBranch == "" {
-		meta.Head = head
+		meta.Head = cmp.Or(head, meta.Head)
 	}
 	for _, ref := range refs {
 		push.Updates = append(push.Updates, &pb.Update{Ref: ref.Name, New: ref.Id})
@@ -69,9 +69,12 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	return nil
 }
 
-// forkedRefs returns a current state of the parent, its HEAD's branch, and the references of it that a fork starts with.
+// forkedRefs returns a current state of the parent, its HEAD's branch unless that is hidden from readers, and the references of it that a fork starts with.
 func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch string, forked []*pb.Ref, _ error) {
 	state, head, err := s.Repos.Head(parent.Context(), parent.repo)
+	if !protocol.HidesFromReaders(state.GetMeta().GetSettings(), head.GetName()) { // Even from an admin, as the fork would show it to all.
+		branch = head.GetName()
+	}
 	var refs []*pb.Ref
 	if err == nil && which == "all" {
 		state, refs, err = s.Repos.Refs(parent.Context(), parent.repo, "refs/", "", math.MaxInt, false)
@@ -93,5 +96,5 @@ func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch
 			forked = append(forked, ref)
 		}
 	}
-	return state, head.Name, forked, nil
+	return state, branch, forked, nil
 }

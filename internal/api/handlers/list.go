@@ -48,7 +48,7 @@ func (s *Server) listRepos(c *call) error {
 	if err := c.need(prefix+"*", auth.Read); err != nil {
 		return err
 	}
-	page, err := s.listPage(c.Context(), inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted})
+	page, err := s.listPage(c.Context(), inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted}, &c.token.Grant)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *Server) listRepos(c *call) error {
 func (s *Server) EachRepo(ctx context.Context, each func(types.Summary)) error {
 	for _, deleted := range []bool{false, true} {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
-			page, err := s.listPage(ctx, listing)
+			page, err := s.listPage(ctx, listing, &auth.Grant{Repo: auth.Everything, Scope: auth.Admin})
 			if err != nil {
 				return err
 			}
@@ -72,7 +72,7 @@ func (s *Server) EachRepo(ctx context.Context, each func(types.Summary)) error {
 	return nil
 }
 
-func (s *Server) listPage(ctx context.Context, listing inspect.Listing) (types.RepoPage, error) {
+func (s *Server) listPage(ctx context.Context, listing inspect.Listing, caller *auth.Grant) (types.RepoPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	answers, horizon, short := s.gather(ctx, listing)
@@ -94,7 +94,7 @@ func (s *Server) listPage(ctx context.Context, listing inspect.Listing) (types.R
 	}
 	for i, state := range states {
 		if state.GetPosition() > 0 && protocol.Exists(state) != listing.Deleted {
-			page.Repos = append(page.Repos, s.summarize(names[i], state, state.Meta.GetHead()))
+			page.Repos = append(page.Repos, s.summarize(names[i], state, state.Meta.GetHead(), caller.Allows(names[i], auth.Admin)))
 		}
 	}
 	return page, nil

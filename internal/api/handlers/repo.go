@@ -33,9 +33,12 @@ func (s *Server) position(repo string, index uint64) uint64 {
 	return uint64(s.Map.Position(repo, index))
 }
 
-// summarize describes a repository whose HEAD points to head.
-func (s *Server) summarize(name string, state *pb.State, head string) types.Summary {
+// summarize describes a repository whose HEAD points to head. It names a hidden branch only to an admin.
+func (s *Server) summarize(name string, state *pb.State, head string, admin bool) types.Summary {
 	meta := state.GetMeta()
+	if !admin && protocol.HidesFromReaders(meta.GetSettings(), head) {
+		head = ""
+	}
 	summary := types.Summary{
 		Name: name, Generation: meta.GetGeneration(), Head: types.EscapeRef(head),
 		Position: s.position(name, state.GetPosition()), ObjectFormat: git.Format(meta.GetFormat()).String(),
@@ -115,7 +118,7 @@ func (s *Server) createRepo(c *call) error {
 		return err
 	}
 	c.tag(state)
-	return reply(c, status, s.summarize(c.repo, state, head.Name))
+	return reply(c, status, s.summarize(c.repo, state, head.Name, c.admin()))
 }
 
 func namesOf(updates []*pb.Update) (names []string) {
@@ -198,7 +201,7 @@ func (s *Server) showRepo(c *call) error {
 		return doubt
 	}
 	slices.SortFunc(repo.Replicas, func(a, b types.Replica) int { return strings.Compare(a.Node, b.Node) })
-	repo.Summary = s.summarize(c.repo, state, cmp.Or(head.GetName(), state.Meta.Head))
+	repo.Summary = s.summarize(c.repo, state, cmp.Or(head.GetName(), state.Meta.Head), c.admin())
 	if !c.admin() {
 		leaveOutSums(&repo, state.Meta)
 	}

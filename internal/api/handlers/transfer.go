@@ -29,7 +29,7 @@ func (s *Server) describeRepo(c *call) error {
 		return errNoRepo
 	}
 	d := types.Description{
-		Summary: s.summarize(c.repo, state, head.Name), Version: hex.EncodeToString(state.Id), Settings: types.SettingsOf(state.Meta),
+		Summary: s.summarize(c.repo, state, head.Name, c.admin()), Version: hex.EncodeToString(state.Id), Settings: types.SettingsOf(state.Meta),
 	}
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
