@@ -137,6 +137,9 @@ var (
 	ErrNotFound        = errors.New("not found")
 )
 
+// ErrNotEverywhere ends a write to a Table that is stored, but that some gateway may serve without.
+var ErrNotEverywhere = errors.New("the change is stored, but may not hold at every gateway yet")
+
 // Table is a set of rows kept in control, and cached by each gateway so that
 // Get and All never block. Writes return once the cache shows them.
 type Table[T any] interface {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -89,7 +90,8 @@ func (a *Access) Rotate(ctx context.Context, by *Token) (*Issued, error) {
 			created = other.Created.Add(time.Millisecond)
 		}
 	}
-	if err := a.tables.Keys.Put(ctx, keyID(key), SigningKey{Seed: key.Seed(), Created: created}); err != nil {
+	// A gateway that lacks a new key honours nothing that it should not, and the caller must not lose its token.
+	if err := a.tables.Keys.Put(ctx, keyID(key), SigningKey{Seed: key.Seed(), Created: created}); err != nil && !errors.Is(err, ErrNotEverywhere) {
 		return nil, err
 	}
 	// It is no child of the caller's token, so that it can revoke that one.

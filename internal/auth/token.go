@@ -74,6 +74,8 @@ type Access struct {
 	Forge *Forge
 	// AwaitChanges returns once the tables are fit to decide a request, which is nearly always at once. Set it before the first request.
 	AwaitChanges func() error
+	// InDoubt reports whether too few could be asked for AwaitChanges to have found every change. It never blocks. Set it before the first request.
+	InDoubt func() bool
 
 	tables   Tables
 	first    ed25519.PrivateKey
@@ -94,12 +96,16 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 		Size: func(secret string, _ *Token) int64 { return 2 * int64(len(secret)) },
 	})
 	return &Access{
-		AwaitChanges: func() error { return nil }, tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now,
+		AwaitChanges: func() error { return nil }, InDoubt: func() bool { return false },
+		tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now,
 	}, nil
 }
 
 // UseClock has credentials expire by now, in place of this machine's clock. Call it before the first request.
 func (a *Access) UseClock(now func() time.Time) { a.now = now }
+
+// Now returns the time by which credentials expire.
+func (a *Access) Now() time.Time { return a.now() }
 
 // Verify checks a token's signature once, and its expiry and revocation every time.
 func (a *Access) Verify(secret string) (*Token, error) {
@@ -131,7 +137,7 @@ func (a *Access) revoked(id string) bool { return a.tables.Revoked.Had(id) }
 // AsOf returns an Access that judges expiry at an earlier time, and everything else as it is now.
 // It is for checking a slow request again: that may outlast its credentials, but not their revocation.
 func (a *Access) AsOf(began time.Time) *Access {
-	_ = a.AwaitChanges() // It fails only if no node answers, and then the request can read or change nothing.
+	_ = a.AwaitChanges() // If it fails, InDoubt says so.
 	earlier := *a
 	earlier.now = func() time.Time { return a.now().Add(-time.Since(began)) }
 	return &earlier

@@ -89,6 +89,8 @@ type Session struct {
 	Memory admission.Reservation
 	// Authorized is when the client's rights were last checked.
 	Authorized time.Time
+	// inDoubt says that they may have been taken away without this gateway's knowing.
+	inDoubt bool
 	Conn
 }
 
@@ -158,6 +160,8 @@ func ScopeOf(service string) auth.Scope {
 // CheckServed says why a repository in that state is not served to the session, or returns nil.
 func (s *Session) CheckServed(state *pb.State) error {
 	switch {
+	case s.inDoubt && !state.GetMeta().GetSettings().GetStaleReads():
+		return ErrRightsInDoubt
 	case !protocol.Exists(state):
 		return ErrNoRepository
 	case state.Meta.Settings.GetBlocked() && !s.Transfer:

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
@@ -32,6 +33,18 @@ func ParseStaleReads(value string) (*StaleReads, error) {
 		return nil, wire.Error(fmt.Sprintf(`stale reads are allowed from "any" or from a position, not from %q`, value))
 	}
 	return &StaleReads{Least: protocol.Position(least)}, nil
+}
+
+// ErrRightsInDoubt is the refusal of a gateway that may have missed a revocation.
+var ErrRightsInDoubt = fmt.Errorf("%w: neither control nor enough nodes answer, so this gateway cannot tell who has access", router.ErrNoQuorum)
+
+// CheckDoubt follows each check of a session's rights. Rights that may be out of date do only for a stale read, of a repository that allows those.
+func (s *Session) CheckDoubt(access *auth.Access) error {
+	s.inDoubt = access.InDoubt()
+	if s.inDoubt && (s.Stale == nil || s.Transfer) {
+		return ErrRightsInDoubt
+	}
+	return nil
 }
 
 // StaleWarning is for a person.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,13 @@ func revokeUnseen(t *testing.T, c *harness.Cluster, meanwhile ...string) (token 
 	token = tokenFor(c, "read", "*")
 	c.REST(token, 1).Call("GET tokens/self", "").Is(http.StatusOK)
 	c.Stop(append(meanwhile, "gateway2")...)
-	require.NoError(t, client.New(c.URLs[:1], c.Token, nil).RevokeToken(t.Context(), types.RevokeRequest{Token: token}))
+	err := client.New(c.URLs[:1], c.Token, nil).RevokeToken(t.Context(), types.RevokeRequest{Token: token})
+	if len(meanwhile) == 0 {
+		require.NoError(t, err)
+	} else { // For all that the first gateway knows, they are serving behind a partition.
+		require.Equal(t, http.StatusGatewayTimeout, client.Status(err))
+		require.ErrorContains(t, err, "no word from gateway2")
+	}
 	return token
 }
 
@@ -169,5 +176,57 @@ func TestARevocationHoldsAtEveryGatewayOnceItIsAnswered(t *testing.T) {
 		c.REST(token, other).Call("GET tokens/self", "").Is(http.StatusOK)
 		require.NoError(t, admin.RevokeToken(t.Context(), types.RevokeRequest{Token: token}))
 		c.REST(token, other).Call("GET tokens/self", "").Is(http.StatusUnauthorized)
+	}
+}
+
+func TestAGatewayThatReachesOnlyAMinorityServesNothingButStaleReads(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	tip := work.Commit("first").String()
+	work.Git("push", "origin", "main")
+	c.Quorate("repo", "settings", "app", "--stale-reads")
+	c.Converge("app")
+	c.NewRepo("closed")
+	c.Converge("closed")
+	listStale := func(repo string) (string, error) {
+		listed, err := work.Try(nil, "-c", "http.extraHeader=Quorate-Stale-Reads: any", "ls-remote", c.Remote(1, repo))
+		return string(listed), err
+	}
+
+	// The second gateway cannot tell these from processes that go on, and revoke tokens, behind a partition.
+	c.Stop("gateway1", "control1", "node1", "node2")
+	const doubt = "cannot tell who has access"
+	require.Eventually(t, func() bool {
+		return strings.Contains(c.REST(c.Token, 1).Call("GET tokens/self", "").Body, doubt)
+	}, 30*time.Second, 100*time.Millisecond)
+	c.REST(c.Token, 1).Call("GET access", "").Is(http.StatusServiceUnavailable, doubt)
+	for _, command := range []string{"ls-remote", "push"} {
+		_, err := work.Try(nil, command, c.Remote(1, "app"), "main")
+		require.ErrorContains(t, err, doubt)
+	}
+	_, err := listStale("closed")
+	require.ErrorContains(t, err, "no quorum")
+	listed, err := listStale("app")
+	require.NoError(t, err)
+	require.Contains(t, listed, tip)
+}
+
+func TestTheClustersPreReceiveWebhookHoldsAtEveryGatewayOnceItIsSet(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	work := c.NewRepo("app")
+	tip := work.Commit("first").String()
+	work.Git("push", "origin", "main")
+	declining := httptest.NewServer(http.NotFoundHandler())
+	defer declining.Close()
+	for i := range 10 {
+		setter, other := c.REST(c.Token, i%2), c.REST(c.Token, 1-i%2)
+		create := fmt.Sprintf(`{"updates": [{"ref": "refs/heads/b%d", "new": %q}]}`, i, tip)
+		setter.Call("PATCH webhooks", fmt.Sprintf(`{"pre_receive": {"url": %q, "secret": "s"}}`, declining.URL)).Is(http.StatusOK)
+		other.Call("POST repos/app/-/refs", create).Is(http.StatusForbidden, "declined")
+		setter.Call("PATCH webhooks", `{"pre_receive": {"url": ""}}`).Is(http.StatusOK)
+		other.Call("POST repos/app/-/refs", create).Is(http.StatusOK)
 	}
 }

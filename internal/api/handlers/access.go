@@ -29,6 +29,9 @@ func (c *call) checkRights() error {
 		return nil
 	}
 	access := was.access.AsOf(was.at)
+	if access.InDoubt() {
+		return gateway.ErrRightsInDoubt
+	}
 	if c.repo == "" {
 		_, err := access.Authenticate(c.Request)
 		return err

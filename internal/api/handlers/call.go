@@ -65,6 +65,8 @@ func (c *call) fail(err error) {
 		e.Status = http.StatusBadRequest
 	case errors.Is(err, clustermap.ErrRefused), errors.Is(err, auth.ErrConflict):
 		e.Status = http.StatusConflict
+	case errors.Is(err, auth.ErrNotEverywhere):
+		e.Status = http.StatusGatewayTimeout
 	case errors.Is(err, auth.ErrNotFound):
 		e.Status = http.StatusNotFound
 	}

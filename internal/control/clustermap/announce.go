@@ -1,10 +1,18 @@
 package clustermap
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
 
 	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/wake"
 )
@@ -13,19 +21,75 @@ import (
 // writing tablesCallKey. Each gateway then either says that it has caught up, or loses its lease within tablesLease:
 // it does not extend that past an announcement until it has caught up.
 
-// announce returns once every gateway has the changes that were written before the call, or must ask before it serves again.
+// spreadAtOnce bounds the nodes to which a change is being sent.
+const spreadAtOnce = 64
+
+// AnnounceThrough gives the client its way to the nodes, at which a gateway that cannot reach control renews its lease.
+func (c *Client) AnnounceThrough(r *Relay) { c.relay.Store(r) }
+
+// announce returns nil once every gateway has the changes that were written before the call, or cannot serve again without learning of them.
 func (c *Client) announce(ctx context.Context) error {
-	c.announcing.Add(1)
-	defer c.announcing.Add(-1)
-	// A gateway that cannot reach control renews its lease at the nodes, which a Relay tells within relayEvery.
-	const longest = relayEvery + tablesLease
-	_, err := c.call(ctx, tablesCallKey, longest, func(answer rollCallAnswer, _, asked int64) bool {
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	lapsed := make(chan error, 1)
+	go func() {
+		defer stop()
+		lapsed <- c.outlastLeases(waiting)
+	}()
+	roll, err := c.call(waiting, tablesCallKey, relayEvery+2*tablesLease, func(answer rollCallAnswer, _, asked int64) bool {
 		return answer.Role != string(auth.Gateway) || answer.TablesAt >= asked
 	})
-	if err != nil {
-		return wake.After(ctx, longest)
+	maps.DeleteFunc(roll, func(_ string, p *types.Presence) bool { return p.Up })
+	if err == nil && len(roll) == 0 {
+		return nil
 	}
-	return ctx.Err()
+	if err := <-lapsed; err != nil {
+		silent := cmp.Or(strings.Join(slices.Sorted(maps.Keys(roll)), ", "), "control")
+		return fmt.Errorf("%w: there is no word from %s, and %w. A gateway takes it on reaching control, or a node that has it", auth.ErrNotEverywhere, silent, err)
+	}
+	return nil
+}
+
+// outlastLeases returns nil once no gateway can hold a lease on tables that lack a row of this client's.
+func (c *Client) outlastLeases(ctx context.Context) error {
+	// Nearly always every gateway has answered by then, and no node is troubled.
+	if err := wake.After(ctx, relayEvery); err != nil {
+		return err
+	}
+	if r := c.relay.Load(); r != nil {
+		if err := r.spread(ctx); err != nil {
+			return err
+		}
+	}
+	return wake.After(ctx, tablesLease)
+}
+
+// spread returns nil once too few nodes lack a row of this gateway's for their word to confirm a copy.
+func (r *Relay) spread(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, tablesLease)
+	defer cancel()
+	nodes := r.Client.View().Nodes()
+	var reached atomic.Int64
+	enough := func() bool { return len(nodes)-int(reached.Load()) < confirmingNodes(len(nodes)) }
+	var sends errgroup.Group
+	sends.SetLimit(spreadAtOnce)
+	for _, node := range nodes {
+		sends.Go(func() error {
+			for !r.exchange(ctx, node.Info.Name).hasOurs {
+				if err := wake.After(ctx, relayGrace); err != nil {
+					return err
+				}
+			}
+			if reached.Add(1); enough() {
+				cancel()
+			}
+			return nil
+		})
+	}
+	if sends.Wait() != nil && !enough() {
+		return fmt.Errorf("only %d of %d nodes could be told", reached.Load(), len(nodes))
+	}
+	return nil
 }
 
 // catchUp takes in a gateway's tables if they were announced after the revision at. It returns the revision that they then have.

@@ -81,8 +81,8 @@ type Client struct {
 	copied atomic.Pointer[rowQueue]
 	// confirmed is for a gateway's Relay.
 	confirmed confirmation
-	// announcing counts the changes to tables that some gateway may still lack.
-	announcing atomic.Int32
+	// relay, if it is set, takes a change of the tables to the nodes.
+	relay atomic.Pointer[Relay]
 	// checkedByReport is when a node's report last found that the watch can be trusted.
 	checkedByReport confirmation
 	// syncing is held while this client's rows are compared with control's.

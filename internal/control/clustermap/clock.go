@@ -46,8 +46,10 @@ func (c *clock) compare(others []time.Time) {
 	at := time.Now()
 	agreed := at.Round(0) // Without its monotonic reading, it is compared as a date.
 	if len(others) >= 2 {
-		all := slices.SortedFunc(slices.Values(append(others, agreed)), time.Time.Compare)
-		agreed = all[len(all)/2]
+		if len(others)%2 == 0 { // Otherwise this machine's vote could only make a tie.
+			others = append(others, agreed)
+		}
+		agreed = slices.SortedFunc(slices.Values(others), time.Time.Compare)[len(others)/2]
 	}
 	c.last.Store(&comparison{at, agreed})
 	if _, own := c.now(); wasOwn && !own {

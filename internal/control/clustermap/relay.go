@@ -20,7 +20,8 @@ import (
 //   - A copy is confirmed by control, or by a majority of the nodes that were asked.
 //   - A request uses a copy that was confirmed within tablesLease, or else waits while the others are asked.
 //     A copy that was read from the saved file has never been confirmed.
-//   - If only a minority answers, the request goes on with what they have. It cannot reach a quorum either.
+//   - If only a minority answers, the copy is in doubt, and does only for a stale read.
+//   - While a gateway is silent, a change is answered only once too few nodes lack it to confirm a copy.
 
 const (
 	// tablesLease is long enough for the nodes to take over from a silent control before any request waits.
@@ -100,6 +101,13 @@ type Relay struct {
 
 	rounds singleflight.Group
 	clock  clock
+	// unconfirmed says that the last round did not confirm the tables.
+	unconfirmed atomic.Bool
+}
+
+// InDoubt reports whether the tables may lack a change that was answered, even after Await.
+func (r *Relay) InDoubt() bool {
+	return r.unconfirmed.Load() && !r.Client.confirmed.within(tablesLease)
 }
 
 // Now returns the time by which credentials expire.
@@ -108,11 +116,11 @@ func (r *Relay) Now() time.Time {
 	return now
 }
 
-// Run exchanges the tables whenever the watch fails to confirm them, or a gateway is slow to take a change, until ctx ends.
+// Run exchanges the tables whenever the watch fails to confirm them, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
 	for {
 		c := r.Client
-		if c.synced.Load() == nil || !c.confirmed.within(checkEvery+relayEvery/2) || c.announcing.Load() > 0 || r.clock.due() {
+		if c.synced.Load() == nil || !c.confirmed.within(checkEvery+relayEvery/2) || r.clock.due() {
 			_, _ = r.join() // A request that needs the answer asks again.
 		}
 		if wake.After(ctx, wake.OnBeat(relayEvery)) != nil {
@@ -142,6 +150,7 @@ func (r *Relay) join() (time.Time, error) {
 		if confirmed {
 			r.Client.confirmed.at.Store(&began)
 		}
+		r.unconfirmed.Store(!confirmed)
 		return began, err
 	})
 	return began.(time.Time), err
@@ -153,14 +162,19 @@ type answer struct {
 	weight int
 	// clock is zero unless a node told its time.
 	clock time.Time
+	// hasOurs says that the node now has every row of this gateway's.
+	hasOurs bool
 }
+
+// confirmingNodes returns how many nodes confirm a copy, in a cluster of that many.
+func confirmingNodes(all int) int { return min(all, relayNodes)/2 + 1 }
 
 // round asks control and some nodes at once. Both are asked, as either may have gone back in time.
 func (r *Relay) round() (confirmed bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), tablesLease)
 	defer cancel()
-	nodes := r.choose()
-	majority := len(nodes)/2 + 1
+	nodes, up := r.choose()
+	majority := confirmingNodes(len(nodes))
 	answers := make(chan answer, 1+len(nodes))
 	go func() {
 		var control answer
@@ -172,7 +186,7 @@ func (r *Relay) round() (confirmed bool, _ error) {
 	for _, node := range nodes {
 		go func() { answers <- r.exchange(ctx, node) }()
 	}
-	heard, clocks := gather(answers, majority)
+	heard, clocks := gather(answers, majority, up)
 	if len(clocks) >= majority {
 		r.clock.compare(clocks)
 	}
@@ -182,8 +196,8 @@ func (r *Relay) round() (confirmed bool, _ error) {
 	return heard >= majority, nil
 }
 
-// gather waits for every answer, but the more it has heard, the less long.
-func gather(answers <-chan answer, majority int) (heard int, clocks []time.Time) {
+// gather waits for every answer, but the more it has heard, the less long. If a majority of nodes is up, it gives those all their time.
+func gather(answers <-chan answer, majority, up int) (heard int, clocks []time.Time) {
 	patience := time.NewTimer(tablesLease)
 	for range cap(answers) {
 		select {
@@ -197,15 +211,15 @@ func gather(answers <-chan answer, majority int) (heard int, clocks []time.Time)
 		}
 		if heard >= majority {
 			patience.Reset(relayGrace)
-		} else if heard > 0 {
+		} else if heard > 0 && up < majority {
 			patience.Reset(relayEvery)
 		}
 	}
 	return heard, clocks
 }
 
-// choose draws the nodes to ask, from those that are up if there are enough.
-func (r *Relay) choose() []string {
+// choose draws the nodes to ask, from those that are up if there are enough. It also counts those.
+func (r *Relay) choose() (chosen []string, answering int) {
 	var up, down []string
 	nodes := r.Client.View().Nodes()
 	for _, i := range rand.Perm(len(nodes)) {
@@ -215,7 +229,7 @@ func (r *Relay) choose() []string {
 			down = append(down, name)
 		}
 	}
-	return append(up, down...)[:min(len(nodes), relayNodes)]
+	return append(up, down...)[:min(len(nodes), relayNodes)], len(up)
 }
 
 // exchange leaves this gateway and a node each with the newer of their rows.
@@ -226,7 +240,7 @@ func (r *Relay) exchange(ctx context.Context, node string) answer {
 	if err != nil {
 		return answer{}
 	}
-	heard := answer{weight: 1}
+	heard := answer{weight: 1, hasOurs: true}
 	if len(data) == 0 { // An earlier version says nothing if it has the same.
 		return heard
 	}
@@ -243,7 +257,8 @@ func (r *Relay) exchange(ctx context.Context, node string) answer {
 	rows, digest = view.tables()
 	rows = slices.DeleteFunc(rows, func(row *Row) bool { return theirs.Like(row).GetVersion() >= row.Version })
 	if len(rows) > 0 && theirs.Row(ClusterRow) != nil {
-		_, _ = r.Ask(ctx, node, digest, frame(rows)) // The next round offers them again.
+		_, err = r.Ask(ctx, node, digest, frame(rows)) // The next round offers them again.
+		heard.hasOurs = err == nil
 	}
 	return heard
 }

@@ -90,3 +90,13 @@ func TestAGatewayWithAStalledDiskStillLearnsOfARevocation(t *testing.T) {
 	require.NoError(t, relayOf(c, []*Row{{Key: valueRows + "revoked/token", Version: 2}}).Await())
 	require.True(t, revoked.Had("token"))
 }
+
+func TestAGatewayAndOneNodeThatAreAheadDecideNoExpiry(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	var c clock
+	now := time.Now().Round(0)
+	c.compare([]time.Time{now, now.Add(-day), now.Add(-day)})
+	agreed, _ := c.now()
+	require.Equal(t, -day, time.Until(agreed).Round(day))
+}

@@ -13,7 +13,7 @@ import (
 const maxValueBytes = 16 << 10
 
 // Table is a small map, stored as JSON, that every process caches. Get and All never block.
-// A change returns once it is in force at every gateway.
+// A change returns once it is in force at every gateway, or else auth.ErrNotEverywhere.
 type Table[T any] struct {
 	client *Client
 	prefix string

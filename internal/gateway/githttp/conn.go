@@ -1,6 +1,7 @@
 package githttp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -65,7 +66,7 @@ func (c *httpConn) Reauthorize(s *gateway.Session) error {
 	if err != nil {
 		return err
 	}
-	return s.Grant(&token.Grant, c.route.service, repo)
+	return cmp.Or(s.Grant(&token.Grant, c.route.service, repo), s.CheckDoubt(c.access))
 }
 
 func (c *httpConn) Read(p []byte) (int, error) {

@@ -159,6 +159,9 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 			return err
 		}
 	}
+	if err := s.CheckDoubt(h.Access); err != nil {
+		return err
+	}
 	if c.route.method == http.MethodGet {
 		return h.Services.Advertise(s, service)
 	}

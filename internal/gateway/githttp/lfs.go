@@ -1,6 +1,7 @@
 package githttp
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -22,7 +23,7 @@ func (h *Handler) serveLFS(ctx context.Context, w http.ResponseWriter, r *http.R
 	record := request.From(ctx)
 	record.Call = r.Method + " " + r.URL.Path
 	w.Header()["Cache-Control"] = noCache
-	server, err := "", gateway.Authorize(grant, gateway.UploadPack, s.Repo)
+	server, err := "", cmp.Or(gateway.Authorize(grant, gateway.UploadPack, s.Repo), s.CheckDoubt(h.Access))
 	if err == nil {
 		server, err = h.Services.LFSServer(s)
 	}

@@ -149,7 +149,7 @@ func (c *command) Reauthorize(*gateway.Session) error {
 		c.session.Subject = grant.Subject
 		return nil
 	}
-	return c.session.Grant(grant, c.service, repo)
+	return cmp.Or(c.session.Grant(grant, c.service, repo), c.session.CheckDoubt(c.server.Access))
 }
 
 // parseCommand reads what Git would have a shell run. A forge's names may have spaces and quotes.

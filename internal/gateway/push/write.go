@@ -198,8 +198,12 @@ func (svc *Service) submission(w *write) *pb.Push {
 	rules := svc.rules(w.pack.about)
 	// History that is imported or restored cannot be put right afterwards.
 	rules.Lenient = w.transfer && w.pack.about != nil && rules.Version >= 2
+	timeMs := p.TimeMs
+	if p.Key != "" { // A key expires as credentials do, by several machines' clocks.
+		timeMs = svc.Access.Now().UnixMilli()
+	}
 	return &pb.Push{
-		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: p.TimeMs, Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
+		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: timeMs, Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
 		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules,
 	}
 }

@@ -75,6 +75,9 @@ func (h *endpoints) admits(w http.ResponseWriter, r *http.Request) bool {
 		return true
 	}
 	err := h.awaitRights()
+	if err == nil && strings.HasPrefix(r.URL.Path, types.Prefix) && h.parts.Access.InDoubt() { // Git's sessions ask for themselves.
+		err = gateway.ErrRightsInDoubt
+	}
 	if err == nil || r.URL.Path == statuspage.Path || r.URL.Path == types.Prefix+"status" {
 		return true
 	}

@@ -86,7 +86,9 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	inspector := inspect.NewClient(nodes)
 	relay := &clustermap.Relay{Client: ctl, Ask: inspector.Tables, Up: up}
 	go relay.Run(ctx)
+	ctl.AnnounceThrough(relay)
 	access.UseClock(relay.Now)
+	access.InDoubt = relay.InDoubt
 	access.AwaitChanges = func() error {
 		if err := relay.Await(); err != nil {
 			return fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
