@@ -71,7 +71,11 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode, re
 		if _, listed := live[name]; listed {
 			now, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true})
 			if err == nil {
-				return t.save(ctx, f, now, mode)
+				changed, err := t.save(ctx, f, now, mode)
+				if absent(err) {
+					err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)
+				}
+				return changed, err
 			} else if !absent(err) {
 				return false, err
 			}
@@ -263,7 +267,7 @@ func (r remote) refsUnder(ctx context.Context, was types.Description) (_ refs, p
 	if err == nil {
 		now, err = r.Client.Describe(ctx, r.name, types.DescribeRepoParams{Secrets: true})
 	}
-	if absent(err) || err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
+	if err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
 		err = fmt.Errorf("it was deleted, or its settings changed, meanwhile: %w", errTransient)
 	}
 	return all, now.Position, err

@@ -80,6 +80,10 @@ func (l timeline) restore(flags ...string) harness.Result {
 
 // restoreThrough is restore through a proxy, at which answers may take a request in place of the gateway.
 func (l timeline) restoreThrough(answers func(http.ResponseWriter, *http.Request) bool, flags ...string) harness.Result {
+	return l.runThrough(answers, append([]string{"repo", "restore", l.repo}, flags...)...)
+}
+
+func (l timeline) runThrough(answers func(http.ResponseWriter, *http.Request) bool, args ...string) harness.Result {
 	gateway, err := url.Parse(l.from.URLs[0])
 	require.NoError(l, err)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -89,7 +93,7 @@ func (l timeline) restoreThrough(answers func(http.ResponseWriter, *http.Request
 	}))
 	defer proxy.Close()
 	env := []string{"QUORATE_URL=" + proxy.URL, "QUORATE_TOKEN=" + l.from.Token}
-	return harness.Run(l, env, append([]string{"repo", "restore", l.repo}, flags...)...)
+	return harness.Run(l, env, args...)
 }
 
 func everyMomentComesBackFromHistory(l timeline) {

@@ -3,11 +3,15 @@ package forge_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
@@ -26,6 +30,7 @@ func TestNothingIsLeftOutInSilence(t *testing.T) {
 		"renamed-manifest":      func(b backups) { anOldGenerationDestroysNoState(b, true) },
 		"overwritten-manifest":  func(b backups) { anOldGenerationDestroysNoState(b, false) },
 		"earlier-bundles":       earlierBundlesAreChecked,
+		"deleted-meanwhile":     aDeleteBeforeTheFetchIsNoFailure,
 		"dry-run":               aDryRunChecksAnEqualRepository,
 		"linked-and-unreadable": anImportFollowsLinksAndNamesTheRest,
 	} {
@@ -148,6 +153,21 @@ func earlierBundlesAreChecked(b backups) {
 	b.trySave().Fails(b, filepath.Base(earlier))
 	b.trySave("--quick").Fails(b, filepath.Base(earlier))
 	b.trySave("--keep=0s").OK(b)
+}
+
+func aDeleteBeforeTheFetchIsNoFailure(b backups) {
+	l := timeline{b, b.imported(git.SHA1)}
+	b.save()
+	saved := b.bundles()
+	var requests atomic.Int32
+	l.runThrough(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/git-upload-pack") && requests.Add(1) == 2 { // The first is the listing.
+			assert.Zero(b, b.from.Try("repo", "delete", b.repo).Code)
+		}
+		return false
+	}, "backup", b.dir, "--prefix", b.repo, "--full").OK(b)
+	require.EqualValues(b, 2, requests.Load())
+	require.Equal(b, saved, b.bundles())
 }
 
 func aDryRunChecksAnEqualRepository(b backups) {
