@@ -15,7 +15,12 @@ func (s *Store) Link(repo string, meta *pb.Meta, damaged bool) (linked bool, com
 	if err := s.space.Admit(0); err != nil {
 		return false, nil, err
 	}
-	return s.forks.Link(repo, meta, damaged)
+	// A relative's purge may end meanwhile. In a vote that would count as objects that are missing.
+	err = UnlessOvertaken(func() (err error) {
+		linked, commits, err = s.forks.Link(repo, meta, damaged)
+		return err
+	})
+	return linked, commits, err
 }
 
 // unlinked returns the published objects that are not in linked packs.

@@ -182,6 +182,13 @@ func (s *Store) retire(packs []objects.Retired, end uint64) {
 	}
 }
 
+// isRetired reports whether the pack whose files are named base has been replaced, and is still needed.
+func (s *Store) isRetired(base string, needed func(objects.Retired) bool) bool {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	return slices.ContainsFunc(s.keeper.retired, func(p retiredPack) bool { return p.Base() == base && needed(p.Retired) })
+}
+
 // deleteRetired deletes the packs that no crash can bring back, unless they are needed.
 func (s *Store) deleteRetired(needed func(objects.Retired) bool) {
 	k := &s.keeper

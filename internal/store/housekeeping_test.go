@@ -81,7 +81,7 @@ func TestAGitDirOutlivesARepack(t *testing.T) {
 	dir, err := v.GitDir()
 	require.NoError(t, err)
 	require.NoError(t, n.repack(demo, nil))
-	require.NoError(t, n.sweep(demo))
+	require.NoError(t, n.sweepUnlessBusy(demo))
 	requireFsck(t, dir.Path)
 	n.disk.Close()
 	_, err = v.GitDir()

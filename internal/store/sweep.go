@@ -13,9 +13,9 @@ import (
 	"quorate/internal/store/objects"
 )
 
-// sweep is sweepUnlessBusy for the scrub, which comes round again.
+// sweep is sweepUnlessBusy for the scrub, which comes round again. It spares the replaced packs that a reader still holds.
 func (s *Store) sweep(name string) error {
-	if err := s.sweepUnlessBusy(name); !errors.Is(err, maintenance.ErrOvertaken) {
+	if err := s.sweepSparing(name, objects.Retired.Held); !errors.Is(err, maintenance.ErrOvertaken) {
 		return err
 	}
 	return nil
@@ -24,6 +24,10 @@ func (s *Store) sweep(name string) error {
 // sweepUnlessBusy deletes the files in a repository's folder that it does not list, and then the folder
 // if that is empty. It returns maintenance.ErrOvertaken during a repack or a merge, which may take any time.
 func (s *Store) sweepUnlessBusy(name string) error {
+	return s.sweepSparing(name, func(objects.Retired) bool { return false })
+}
+
+func (s *Store) sweepSparing(name string, needed func(objects.Retired) bool) error {
 	r, err := s.pin(name)
 	if err != nil {
 		return err
@@ -52,7 +56,7 @@ func (s *Store) sweepUnlessBusy(name string) error {
 	strays := map[string]bool{}
 	for _, child := range children {
 		base := strings.TrimSuffix(child.Name(), filepath.Ext(child.Name()))
-		if !slices.ContainsFunc(st.objects.Packs, func(p objects.Pack) bool { return p.Name == base }) {
+		if !slices.ContainsFunc(st.objects.Packs, func(p objects.Pack) bool { return p.Name == base }) && !s.isRetired(filepath.Join(folder, base), needed) {
 			strays[child.Name()] = true
 		}
 	}

@@ -108,3 +108,14 @@ func TestAFileThatIsCutShortWhileInUseIsDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestTheScrubSparesAReplacedPackThatAReaderHolds(t *testing.T) {
+	n, client := started(t, Options{})
+	n.grow(demo, client, 2)
+	n.packNow(demo)
+	replaced, reader := n.glob("packs/*/*.pack")[0], must(n.Read(demo))
+	require.NoError(t, n.repack(demo, nil))
+	require.NoError(t, n.sweep(demo))
+	require.FileExists(t, replaced)
+	reader.Close()
+}

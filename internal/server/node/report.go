@@ -78,7 +78,12 @@ func (n *node) usage() *clustermap.Usage {
 	overdue := n.store.Overdue()
 	var unsettled bool
 	var doubted []string
-	n.replicaLoop.Do(func() { unsettled, doubted = n.roles.Load().Finder.Doubts() })
+	n.replicaLoop.Do(func() {
+		unsettled, doubted = n.roles.Load().Finder.Doubts()
+		for _, repo := range n.roles.Load().Replica.FailingRepairs() {
+			overdue = append(overdue, "repair of "+repo)
+		}
+	})
 	return &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),

@@ -60,6 +60,9 @@ type Retired struct {
 	version uint64
 }
 
+// Base returns the path of the pack's files without their extensions.
+func (r Retired) Base() string { return r.base }
+
 // Held reports whether a reader may still need the pack.
 func (r Retired) Held() bool { return r.folder.holds(r) }
 

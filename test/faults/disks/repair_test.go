@@ -62,8 +62,13 @@ func (f *family) forceAway(repo string) {
 }
 
 func (f *family) fork(parent, name string) {
-	_, err := f.API.Create(f.t.Context(), name, types.CreateRequest{ForkOf: parent})
-	require.NoError(f.t, err)
+	harness.Eventually(f.t, func() error {
+		_, err := f.API.Create(f.t.Context(), name, types.CreateRequest{ForkOf: parent})
+		if err != nil { // The manual allows this one refusal, as when the parent still links to the name's purged packs.
+			require.ErrorContains(f.t, err, "its parent was being repaired, pruned or purged")
+		}
+		return err
+	})
 	f.kept[name] = nil
 }
 
@@ -214,4 +219,25 @@ func TestDamageThatASnapshotMeetsIsRepairedWithNoCheck(t *testing.T) {
 	c.Up()
 	c.Converge("app")
 	c.Quorate("verify")
+}
+
+func TestARepairThatKeepsFailingIsLoggedAndShown(t *testing.T) {
+	f := newFamily(t, 1)
+	f.Converge("app")
+	f.Stop(trial.Nodes...)
+	for _, node := range trial.Nodes { // No sound copy is left.
+		packs, err := filepath.Glob(filepath.Join(f.Process(node).Data, "packs", "*", "*.pack"))
+		require.NoError(t, err)
+		require.NoError(t, flipMiddleByte(packs[0]))
+	}
+	f.Up()
+	require.NotZero(t, f.Try("verify").Code)
+	harness.Eventually(t, func() error {
+		log, err := os.ReadFile(f.Process("node1").Log)
+		status := f.Try("status").Stdout
+		if !strings.Contains(status, "repair of app on node1") || !strings.Contains(string(log), "repair keeps failing") {
+			return fmt.Errorf("nothing tells of it (%w): %s", err, status)
+		}
+		return nil
+	})
 }
