@@ -148,7 +148,7 @@ func (a *Admin) Trust(ctx context.Context, names []string) error {
 // running returns those of names that answer now.
 func (a *Admin) running(ctx context.Context, names []string) []string {
 	nodes := slices.DeleteFunc(a.View().Nodes(), func(n *clustermap.Node) bool { return !slices.Contains(names, n.Info.Name) })
-	surveys := a.survey(ctx, nodes, nil)
+	surveys := a.survey(ctx, nodes)
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, up := surveys[name]; return !up })
 }
 

@@ -27,12 +27,12 @@ const (
 	shownGroups = 20
 )
 
-// Status says how the cluster is now. It takes a few seconds at most.
+// Status says how the cluster is now. It takes a few seconds, or longer if thousands of nodes are slow to answer.
 func (a *Admin) Status(ctx context.Context) *types.Status {
 	s := &types.Status{Problems: []types.Problem{}}
 	var asking sync.WaitGroup
 	asking.Go(func() { s.Processes, s.ControlUp = a.processes(ctx) })
-	surveys := a.survey(ctx, a.View().Nodes(), a.lastReports(ctx))
+	surveys := a.survey(ctx, a.View().Nodes())
 	asking.Wait()
 
 	// Read after the surveys, since a node reports a new disk before it answers any.
