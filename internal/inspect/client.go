@@ -58,6 +58,13 @@ type Page struct {
 	Versions []uint64
 }
 
+// Remains is one node's answer about an erasure.
+type Remains struct {
+	store.Remains
+	// NodesVersion shows whether the node knows of nodes that the asker does not.
+	NodesVersion uint64
+}
+
 // Client asks single nodes. It is safe for concurrent use.
 type Client struct{ streams *streams.Client }
 
@@ -122,10 +129,11 @@ func (c *Client) Tables(ctx context.Context, node string, digest uint64, offered
 }
 
 // Remains asks a node what it has left of a repository's pruned or purged objects. Now is the repository's present state.
-func (c *Client) Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (remains store.Remains, err error) {
+func (c *Client) Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (remains Remains, err error) {
 	err = streams.Call(ctx, c.streams, node, streams.Narrow, inspectpb.NewInspectClient, func(ctx context.Context, stub inspectpb.InspectClient) error {
 		r, err := stub.Remains(ctx, &inspectpb.RemainsRequest{Repo: repo, Now: now, Objects: objects})
-		remains = store.Remains{State: r.GetState(), Purging: r.GetPurging(), Objects: r.GetObjects(), Quarantined: r.GetQuarantined()}
+		remains.NodesVersion = r.GetNodesVersion()
+		remains.Remains = store.Remains{State: r.GetState(), Purging: r.GetPurging(), Objects: r.GetObjects(), Quarantined: r.GetQuarantined()}
 		return err
 	})
 	return remains, err

@@ -27,6 +27,8 @@ type Service struct {
 	Jobs  *jobs.Scheduler
 	// Groups returns, in order, the groups of which the node's disk is a member, and the version that it has promised to each.
 	Groups func() (groups []uint32, versions []uint64)
+	// NodesVersion is that of the node's view of control.
+	NodesVersion func() uint64
 	// ControlTables answers Client.Tables.
 	ControlTables func(digest uint64, offered []byte) []byte
 }
@@ -115,5 +117,5 @@ func (s *Service) Remains(_ context.Context, request *inspectpb.RemainsRequest) 
 		return nil, err
 	}
 	r, err := s.Views.Store.Remains(request.Repo, request.Now, request.Objects)
-	return &inspectpb.Remnants{State: r.State, Purging: r.Purging, Objects: r.Objects, Quarantined: r.Quarantined}, err
+	return &inspectpb.Remnants{State: r.State, Purging: r.Purging, Objects: r.Objects, Quarantined: r.Quarantined, NodesVersion: s.NodesVersion()}, err
 }

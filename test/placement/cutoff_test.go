@@ -1,22 +1,26 @@
 package placement_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/config"
+	"quorate/test/harness"
 )
 
-// linkToControl restarts a node behind a proxy to control, and returns a function that cuts that link.
-func (f *forge) linkToControl(node string) (cut func()) {
+// linkToControl restarts a process behind a proxy to control, and returns a function that cuts that link.
+func (f *forge) linkToControl(name string) (cut func()) {
 	control := config.DefaultControl()
 	require.NoError(f.t, config.Load(f.controlConfig(), control))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -34,14 +38,14 @@ func (f *forge) linkToControl(node string) (cut func()) {
 	cut = func() { _ = listener.Close() }
 	f.t.Cleanup(cut)
 
-	f.Stop(node)
-	file := filepath.Join(f.Dir, "config", node, "config.toml")
+	f.Stop(name)
+	file := filepath.Join(f.Dir, "config", name, "config.toml")
 	text, err := os.ReadFile(file)
 	require.NoError(f.t, err)
 	setting := regexp.MustCompile(`(?m)^controls = .*$`)
 	require.Regexp(f.t, setting, string(text))
 	require.NoError(f.t, os.WriteFile(file, setting.ReplaceAll(text, fmt.Appendf(nil, "controls = ['%s']", listener.Addr())), 0o600))
-	f.Start(node)
+	f.Start(name)
 	f.requireWhole()
 	return cut
 }
@@ -71,4 +75,20 @@ func TestGoingToThreeReplicasKeepsNoDeadMemberInPlaceOfASoundOne(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, sound, 3, name)
 	}
+}
+
+func TestAGatewayThatHasMissedANewNodeVouchesForNoErasure(t *testing.T) {
+	f := newForge(t, "--groups=16")
+	cut := f.linkToControl("gateway2")
+	f.REST(f.Token, 1).Call("GET repos/repo0/-/remains", "").Is(http.StatusOK)
+	cut()
+	f.TryUp("--nodes=4", "--timeout=1ms")
+	harness.Eventually(t, func() error {
+		if nodes := f.Try("nodes", "list").Stdout; !strings.Contains(nodes, "node4") {
+			return errors.New(nodes)
+		}
+		return nil
+	})
+	f.REST(f.Token, 0).Call("GET repos/repo0/-/remains", "").Is(http.StatusOK)
+	f.REST(f.Token, 1).Call("GET repos/repo0/-/remains", "").Is(http.StatusServiceUnavailable, "out of date")
 }

@@ -24,7 +24,6 @@ import (
 	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/request"
 	"quorate/internal/inspect"
-	"quorate/internal/store"
 )
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
@@ -49,7 +48,7 @@ type Repos interface {
 type Nodes interface {
 	ListRepos(ctx context.Context, node string, listing inspect.Listing) (inspect.Page, error)
 	Verify(ctx context.Context, node string, repos []inspect.Target) ([]inspect.Verified, error)
-	Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (store.Remains, error)
+	Remains(ctx context.Context, node, repo string, now *pb.State, objects [][]byte) (inspect.Remains, error)
 	Rows(ctx context.Context, member *pb.Member, groups []uint32) (map[string]*pb.Row, error)
 }
 

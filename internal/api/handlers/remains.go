@@ -2,6 +2,7 @@ package handlers
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/git"
 	"quorate/internal/store"
 )
@@ -29,8 +31,25 @@ func (s *Server) showRemains(c *call) error {
 		}
 		objects = append(objects, id)
 	}
-	members, nodes := protocol.NodesOf(s.Map.Config(s.Map.Group(c.repo))), s.Control.View().Nodes()
-	found := make([]types.NodeRemains, len(nodes))
+	for {
+		view := s.Control.View()
+		found, newest := s.askRemains(c, view.Nodes(), now, objects)
+		if newest <= view.NodesVersion() {
+			return reply(c, http.StatusOK, types.Remains{Nodes: found})
+		}
+		ctx, cancel := context.WithTimeout(c.Context(), mapWait)
+		err := s.Control.Await(ctx, func(v *clustermap.View) bool { return v.NodesVersion() >= newest })
+		cancel()
+		if err != nil {
+			return types.Errorf(http.StatusServiceUnavailable, "this gateway's list of nodes is out of date, so it could miss a copy; use one that reaches control")
+		}
+	}
+}
+
+// askRemains also returns the newest version of the list of nodes that one of them has.
+func (s *Server) askRemains(c *call, nodes []*clustermap.Node, now *pb.State, objects [][]byte) (found []types.NodeRemains, newest uint64) {
+	members := protocol.NodesOf(s.Map.Config(s.Map.Group(c.repo)))
+	found, versions := make([]types.NodeRemains, len(nodes)), make([]uint64, len(nodes))
 	var asking errgroup.Group
 	asking.SetLimit(4 * listReads)
 	for i, node := range nodes {
@@ -38,7 +57,8 @@ func (s *Server) showRemains(c *call) error {
 			name := node.Info.Name
 			found[i] = types.NodeRemains{Node: name, Replica: slices.Contains(members, name), State: types.Down}
 			if r, err := s.Inspect.Remains(c.Context(), name, c.repo, now, objects); err == nil {
-				describeRemains(&found[i], r, now)
+				describeRemains(&found[i], r.Remains, now)
+				versions[i] = r.NodesVersion
 			}
 			return nil
 		})
@@ -47,7 +67,7 @@ func (s *Server) showRemains(c *call) error {
 	found = slices.DeleteFunc(found, func(n types.NodeRemains) bool {
 		return !n.Replica && n.State == types.Erased && len(n.Objects)+len(n.Quarantined) == 0
 	})
-	return reply(c, http.StatusOK, types.Remains{Nodes: found})
+	return found, slices.Max(append(versions, 0))
 }
 
 func describeRemains(n *types.NodeRemains, r store.Remains, now *pb.State) {

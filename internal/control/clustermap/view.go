@@ -81,6 +81,14 @@ func (v *View) AllNodes() (nodes []*Node) {
 	return nodes
 }
 
+// NodesVersion rises with every change to a node's row.
+func (v *View) NodesVersion() (sum uint64) {
+	for _, row := range v.Under(NodeRows) {
+		sum += row.Version
+	}
+	return sum
+}
+
 // CompareNames puts node2 before node10.
 func CompareNames(a, b string) int {
 	stem := func(name string) string { return strings.TrimRight(name, "0123456789") }

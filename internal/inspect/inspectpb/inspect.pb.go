@@ -390,13 +390,14 @@ func (x *RemainsRequest) GetNow() *pb.State {
 	return nil
 }
 
-// Remnants is a store.Remains.
+// Remnants is an inspect.Remains.
 type Remnants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         *pb.State              `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	Purging       bool                   `protobuf:"varint,2,opt,name=purging,proto3" json:"purging,omitempty"`
 	Objects       [][]byte               `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
 	Quarantined   []string               `protobuf:"bytes,4,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	NodesVersion  uint64                 `protobuf:"varint,20,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *Remnants) GetQuarantined() []string {
 		return x.Quarantined
 	}
 	return nil
+}
+
+func (x *Remnants) GetNodesVersion() uint64 {
+	if x != nil {
+		return x.NodesVersion
+	}
+	return 0
 }
 
 type RowsRequest struct {
@@ -593,12 +601,13 @@ const file_internal_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x0eRemainsRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
 	"\aobjects\x18\x02 \x03(\fR\aobjects\x12)\n" +
-	"\x03now\x18\x03 \x01(\v2\x17.quorate.protocol.StateR\x03now\"\x8f\x01\n" +
+	"\x03now\x18\x03 \x01(\v2\x17.quorate.protocol.StateR\x03now\"\xb4\x01\n" +
 	"\bRemnants\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x18\n" +
 	"\apurging\x18\x02 \x01(\bR\apurging\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\fR\aobjects\x12 \n" +
-	"\vquarantined\x18\x04 \x03(\tR\vquarantined\"9\n" +
+	"\vquarantined\x18\x04 \x03(\tR\vquarantined\x12#\n" +
+	"\rnodes_version\x18\x14 \x01(\x04R\fnodesVersion\"9\n" +
 	"\vRowsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"G\n" +

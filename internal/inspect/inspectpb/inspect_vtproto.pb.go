@@ -190,6 +190,7 @@ func (m *Remnants) CloneVT() *Remnants {
 	}
 	r := new(Remnants)
 	r.Purging = m.Purging
+	r.NodesVersion = m.NodesVersion
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -509,6 +510,9 @@ func (this *Remnants) EqualVT(that *Remnants) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NodesVersion != that.NodesVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1009,6 +1013,13 @@ func (m *Remnants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodesVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Quarantined) > 0 {
 		for iNdEx := len(m.Quarantined) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Quarantined[iNdEx])
@@ -1369,6 +1380,9 @@ func (m *Remnants) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NodesVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NodesVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2511,6 +2525,25 @@ func (m *Remnants) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Quarantined = append(m.Quarantined, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesVersion", wireType)
+			}
+			m.NodesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodesVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

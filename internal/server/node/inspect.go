@@ -28,3 +28,5 @@ func (n *node) memberOf() (groups []uint32) {
 	}
 	return groups
 }
+
+func (n *node) nodesVersion() uint64 { return n.control.View().NodesVersion() }
