@@ -77,6 +77,8 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 15 takes a member that is behind for a holder", "consensus/replica/leave.go", "own.GetPosition() < s.Position ||", ""},
 	{"rule 15 takes a diverged member for a holder", "consensus/replica/leave.go", " || own.GetDiverged()", ""},
 	{"rule 15 takes a node that is leaving for a holder", "consensus/replica/leave.go", "err != nil || !g.member() ||", "err != nil ||"},
+	{"rule 15 shrinks a group onto a dead member", "consensus/protocol/config.go", "len(Target(c)) < len(c.Members)", "false"},
+	{"a move stays with a coordinator that control does not hear", "consensus/coordinator/term.go", "t.returnMoveLater()", ""},
 	{"rule 15 has no joint stage", "consensus/protocol/config.go", "return c.Members, c.Planned", "return c.Planned, nil"},
 	{"rule 15 does not wait for the learners", "consensus/coordinator/move.go", "case c.failed:", "case c.failed && protocol.IsJoint(t.config):"},
 	{"rule 15 copies to the learners only once", "consensus/coordinator/move.go", "case c.slow && ", "case false && "},
@@ -168,6 +170,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
 	require.True(t, t.Run("and those of recovery", TestScenariosOfRecovery))
 	require.True(t, t.Run("and those of leaving", TestScenariosOfLeaving))
+	require.True(t, t.Run("and those of a move's stages", TestScenariosOfStages))
 	assertions, err := filepath.Abs("../../consensus/protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")
