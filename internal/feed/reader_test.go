@@ -144,7 +144,7 @@ func (c *client) run(fault func(*stubDisk)) {
 
 func TestEachEventComesOnceWhileEveryNodeAnswers(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		withGroup(t, seed, func(c *client) {
 			c.run(nil)
 			require.Zero(c, c.repeats, "seed %d", seed)
@@ -154,7 +154,7 @@ func TestEachEventComesOnceWhileEveryNodeAnswers(t *testing.T) {
 
 func TestNoEventIsLostOrOvertakenThroughFailuresMovesAndOldDisks(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(200) {
+	for seed := range uint64(500) {
 		withGroup(t, seed, func(c *client) {
 			copies := map[*stubDisk]contents{}
 			c.run(func(d *stubDisk) {
