@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -188,6 +189,18 @@ func TestBrokenServersAreCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireBreach(t, c.want, drive(t, serve(t, c.server), brief, c.workload))
+		})
+	}
+}
+
+func TestOneNotFoundIsABreachThoughAllIsThereAtTheEnd(t *testing.T) {
+	once := func() func() bool {
+		var asked atomic.Int32
+		return func() bool { return asked.Add(1) == 20 }
+	}
+	for name, server := range map[string]*fake{"a commit": {forgets: once()}, "a repository": {hides: once()}} {
+		t.Run(name, func(t *testing.T) {
+			requireBreach(t, history.NotFound, drive(t, serve(t, server), brief, openFleet()))
 		})
 	}
 }

@@ -85,7 +85,7 @@ func (c *committer) fetch() bool {
 		err = c.download(s, listing.Value(c.branch.ref))
 	}
 	if err != nil {
-		o.finish(o.now(), smart.Refused, err.Error())
+		o.fail(o.now(), err)
 		return false
 	}
 	o.finish(o.now(), smart.Acknowledged, "")

@@ -24,6 +24,9 @@ type fake struct {
 	list  func(r *fakeRepo) refs
 	fetch func(pack []byte) []byte
 
+	// forgets and hides, unless nil, say whether to deny having the commit, or the repository, that is asked for.
+	forgets, hides func() bool
+
 	repos sync.Map
 }
 
@@ -83,7 +86,7 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	}
 	name, service, _ := strings.Cut(req.URL.Path, ".git/")
 	found, ok := f.repos.Load(name)
-	if !ok {
+	if !ok || f.hides != nil && service == "git-upload-pack" && f.hides() {
 		http.NotFound(w, req)
 		return
 	}
@@ -154,6 +157,9 @@ func (f *fake) upload(repo *fakeRepo, body *wire.Reader) []byte {
 	repo.Lock()
 	pack := repo.packs[idOf(request.Fetch.Wants[0])]
 	repo.Unlock()
+	if f.forgets != nil && f.forgets() {
+		return wire.Append(nil, "ERR upload-pack: not our ref ", idOf(request.Fetch.Wants[0]).String())
+	}
 	if f.fetch != nil {
 		pack = f.fetch(bytes.Clone(pack))
 	}

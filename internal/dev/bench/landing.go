@@ -201,7 +201,7 @@ func (c *landingChecker) follow(s *smart.Session) error {
 	repo, view, call := c.branch.repo, c.branch.fetched, c.run.now()
 	listing, err := s.List(repo.name, view.Prefixes)
 	if err != nil {
-		return err
+		return repo.judge(err)
 	}
 	view.Listed(history.Span{Call: call, Return: c.run.now()}, listing)
 	have, want := repo.latest.Load().Commit, listing.Value(mainRef)
@@ -210,7 +210,7 @@ func (c *landingChecker) follow(s *smart.Session) error {
 	}
 	pack, err := s.Fetch(repo.name, want, []content.ID{have.ID}, "filter tree:0")
 	if err != nil {
-		return err
+		return repo.judge(err)
 	}
 	if err := c.replay(pack, have, want); err != nil {
 		c.astray = true

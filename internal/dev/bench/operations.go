@@ -67,6 +67,11 @@ func (o *operation) finish(end time.Duration, outcome smart.Outcome, reason stri
 	}
 }
 
+// fail finishes an operation that got no listing or no pack.
+func (o *operation) fail(end time.Duration, err error) {
+	o.finish(end, smart.Refused, o.repo.judge(err).Error())
+}
+
 // proposal is what a client decides to push, once it has the advertisement.
 type proposal struct {
 	// updates is empty if the advertisement shows that the client has lost.
@@ -97,7 +102,7 @@ func (o *operation) push(propose func(smart.Listing) proposal) smart.Outcome {
 		err = o.repo.learn(listing)
 	}
 	if err != nil {
-		o.finish(get.Return, smart.Refused, err.Error())
+		o.fail(get.Return, err)
 		return smart.Refused
 	}
 	p := propose(listing)
@@ -154,7 +159,7 @@ func (o *operation) read(rng *rand.Rand) {
 		err = o.repo.fetch(s, o.repo.latest.Load())
 	}
 	if err != nil {
-		o.finish(o.now(), smart.Refused, err.Error())
+		o.fail(o.now(), err)
 		return
 	}
 	o.finish(o.now(), smart.Acknowledged, "")

@@ -146,7 +146,7 @@ func (r *run) closeAll(ctx context.Context) error {
 			call := r.now()
 			listing, err := s.List(repo.name, nil)
 			if err != nil {
-				return err
+				return repo.judge(err)
 			}
 			repo.all.Closed(history.Span{Call: call, Return: r.now()}, listing)
 			if err := repo.learn(listing); err != nil {
@@ -156,7 +156,7 @@ func (r *run) closeAll(ctx context.Context) error {
 			if now := listing.Value(mainRef); repo.mainStays && now != repo.first.Commit.ID {
 				repo.history.Breached(history.LostPush, "%s was set up at %s and is at %s", mainRef, repo.first.Commit.ID, now)
 			}
-			return repo.fetch(s, repo.latest.Load())
+			return repo.judge(repo.fetch(s, repo.latest.Load()))
 		})
 		if err != nil {
 			unreadable.Store(true)
@@ -164,6 +164,15 @@ func (r *run) closeAll(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// judge returns the error of a read, after recording it if it is a wrong answer. A run asks only for
+// repositories that it has set up, and for commits that it has seen acknowledged or listed.
+func (repo *repository) judge(err error) error {
+	if smart.IsNotFound(err) {
+		repo.history.Breached(history.NotFound, "%v", err)
+	}
+	return err
 }
 
 // fetch asks for one change as a client that has its parent would, and checks the pack.

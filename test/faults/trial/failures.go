@@ -8,8 +8,7 @@ import (
 	"time"
 )
 
-// The failures that an outage may explain. The history checker judges only answers, so any
-// other failure, such as a repository or an acknowledged commit that is not found, is caught here.
+// The failures that an outage may explain. The history checker judges only answers, so any other failure is caught here.
 var (
 	Refused     = regexp.MustCompile(`no quorum|waited too long for its turn`)
 	NoQuorum    = regexp.MustCompile(Refused.String() + `|outcome unknown: the quorum was lost`)

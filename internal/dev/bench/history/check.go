@@ -22,6 +22,7 @@ const (
 	StrangeValue   Kind = "a listing shows a value that nobody pushed"
 	StaleRead      Kind = "a listing is out of date"
 	TornPush       Kind = "a push of several references appeared in part"
+	NotFound       Kind = "a repository or a commit that had been acknowledged was not found"
 	BadPack        Kind = "a fetched pack does not hold what was asked for"
 	BadLanding     Kind = "a landing is not on its branch exactly once, as pushed"
 	Unreadable     Kind = "the final read failed"

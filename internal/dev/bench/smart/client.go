@@ -215,6 +215,12 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %.200s", e.Code, e.Text) }
 
+// IsNotFound reports whether err is a server's word that it has no such repository or commit. That is an answer, and no failure to give one.
+func IsNotFound(err error) bool {
+	var status *StatusError
+	return errors.As(err, &status) && status.Code == http.StatusNotFound || err != nil && strings.Contains(err.Error(), "not our ref")
+}
+
 // request is sent with the session's body, followed by pack.
 type request struct {
 	method    string
